@@ -1,0 +1,1 @@
+//! Switching, routing, firewall, NAT and handoff, with no I/O.

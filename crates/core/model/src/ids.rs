@@ -1,0 +1,131 @@
+//! Identifiers. None is ever reused, which is what lets a stale host be told from a current one.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
+use uuid::Uuid;
+
+/// A UUID has 122 free bits, and an [`Id`] takes 64.
+const TENANT_MASK: u64 = (1 << 58) - 1;
+
+/// A tenant, as hosts know it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct TenantId(pub u64);
+
+impl TenantId {
+    /// The tenant whose objects are the hosts and gateways. Every agent follows it.
+    pub const FLEET: Self = Self(0);
+
+    /// The tenant of an OpenStack project.
+    ///
+    /// A hash needs no fleet-wide counter and cannot rewind with a restore. The tenant's
+    /// [`Head`](crate::Head) names its project, so a collision is refused instead of shared.
+    pub fn of_project(project: &str) -> Self {
+        Self((SipHasher24::new().hash(project.as_bytes()) & TENANT_MASK).max(1))
+    }
+}
+
+impl fmt::Display for TenantId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:015x}", self.0)
+    }
+}
+
+/// An object within its tenant, from [`Head::take_id`](crate::Head::take_id).
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Id(pub u64);
+
+impl Id {
+    /// Where every tenant keeps its [`Secret`](crate::Secret).
+    pub const SECRET: Self = Self(0);
+}
+
+/// A host or gateway: the [`Id`] of its object in [`TenantId::FLEET`].
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct HostId(pub u64);
+
+impl From<Id> for HostId {
+    fn from(id: Id) -> Self {
+        Self(id.0)
+    }
+}
+
+/// An object anywhere in the cloud.
+///
+/// Its UUID is a reversible scramble of the two ids. So no table maps one to the other, any
+/// request finds its tenant from its path, and an agent can work out a port's TAP name.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ObjectRef {
+    /// The owner.
+    pub tenant: TenantId,
+    /// The object within it.
+    pub id: Id,
+}
+
+impl ObjectRef {
+    /// The id that API clients see: a version 8 (vendor-defined) UUID, RFC 9562.
+    pub fn uuid(self) -> Uuid {
+        let right = self.id.0 ^ mix(self.tenant.0);
+        let left = (self.tenant.0 ^ mix(right)) & TENANT_MASK;
+        let right = right ^ mix(left);
+        let high = (left >> 10) << 16 | 0x8000 | (left & 0x3ff) << 2 | right >> 62;
+        Uuid::from_u64_pair(high, 0b10 << 62 | right & (u64::MAX >> 2))
+    }
+
+    /// The inverse of [`uuid`](Self::uuid). `None` for a UUID that Meshgate cannot have made.
+    pub fn from_uuid(uuid: Uuid) -> Option<Self> {
+        let (high, low) = uuid.as_u64_pair();
+        if high & 0xf000 != 0x8000 || low >> 62 != 0b10 {
+            return None;
+        }
+        let left = (high >> 16) << 10 | (high >> 2) & 0x3ff;
+        let right = (high << 62 | low & (u64::MAX >> 2)) ^ mix(left);
+        let tenant = (left ^ mix(right)) & TENANT_MASK;
+        Some(Self { tenant: TenantId(tenant), id: Id(right ^ mix(tenant)) })
+    }
+
+    /// The TAP device of a port, as Nova names it.
+    pub fn tap_name(self) -> String {
+        format!("tap{:.11}", self.uuid().to_string())
+    }
+}
+
+/// One round of SplitMix64. It spreads bits; it hides nothing.
+fn mix(x: u64) -> u64 {
+    let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ x >> 31
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn uuids_round_trip_and_give_distinct_tap_names() {
+        let mut names = BTreeSet::new();
+        for project in 0..50 {
+            for id in (0..50).chain([u64::MAX]) {
+                let object =
+                    ObjectRef { tenant: TenantId::of_project(&project.to_string()), id: Id(id) };
+                assert_eq!(ObjectRef::from_uuid(object.uuid()), Some(object));
+                assert_eq!(object.uuid().get_version_num(), 8);
+                assert_eq!(object.tap_name().len(), 14);
+                assert!(names.insert(object.tap_name()));
+            }
+        }
+        assert_eq!(ObjectRef::from_uuid(Uuid::nil()), None);
+    }
+}

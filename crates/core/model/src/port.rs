@@ -1,0 +1,206 @@
+//! Ports. Every host of a tenant holds each [`Port`], so it is small. Whatever only the port's
+//! own hosts and the gateways need is in [`PortDetail`], which is sent to them alone.
+
+use std::net::{IpAddr, SocketAddr};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{HostId, Id, Mac, ObjectRef, Version};
+
+/// How many earlier bindings a port remembers, for moves that outrun their handoffs.
+pub const MAX_PREVIOUS_BINDINGS: usize = 4;
+
+/// Where a VM or a router meets a network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Port {
+    /// The network that it is on.
+    pub network: Id,
+    /// Unique within that network.
+    pub mac: Mac,
+    /// Its addresses.
+    pub fixed_ips: SmallVec<[FixedIp; 1]>,
+    /// Its security groups.
+    pub groups: SmallVec<[Id; 2]>,
+    /// A port that is down carries nothing.
+    pub up: bool,
+    /// Whether the firewall and anti-spoofing apply.
+    pub port_security: bool,
+    /// Further addresses that it may use.
+    pub address_pairs: Vec<AddressPair>,
+    /// The router that it is an interface of. Such a port is never bound.
+    pub router: Option<Id>,
+    /// Where its VM runs.
+    pub binding: Option<Binding>,
+    /// Present in the store; stripped for hosts that are not among [`Port::own_hosts`].
+    pub detail: Option<Box<PortDetail>>,
+}
+
+impl Port {
+    /// The hosts that run this VM, are about to, or lately did.
+    pub fn own_hosts(&self) -> impl Iterator<Item = HostId> + '_ {
+        let previous = self.detail.iter().flat_map(|detail| &detail.previous);
+        self.placed_on().chain(previous.map(|binding| binding.host.id))
+    }
+
+    /// The hosts that run this VM or are about to.
+    pub fn placed_on(&self) -> impl Iterator<Item = HostId> + use<> {
+        let prepared = self.detail.as_ref().and_then(|detail| detail.prepared);
+        self.binding.map(|binding| binding.host).into_iter().chain(prepared).map(|host| host.id)
+    }
+
+    /// Whether any public address leads to it, which is when gateways need it.
+    pub fn is_public(&self) -> bool {
+        self.detail.as_ref().is_some_and(|d| {
+            !(d.ranges.is_empty() && d.floating.is_empty() && d.forwards.is_empty())
+        })
+    }
+}
+
+/// An address of a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FixedIp {
+    /// The subnet that it came from.
+    pub subnet: Id,
+    /// Unique within the port's network.
+    pub address: IpAddr,
+}
+
+/// A source that a port may use besides its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AddressPair {
+    /// The addresses.
+    pub cidr: IpNet,
+    /// The MAC that goes with them.
+    pub mac: Mac,
+}
+
+/// A host with its address. Bindings carry both, so that no host needs a list of all hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct HostRef {
+    /// Never reused, although the address may be.
+    pub id: HostId,
+    /// Where it receives tunnel packets.
+    pub tunnel: SocketAddr,
+}
+
+/// One placement of a port.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Binding {
+    /// Where.
+    pub host: HostRef,
+    /// Orders a port's placements. Drawn from the tenant's id counter, so it never rewinds.
+    pub generation: u64,
+}
+
+/// The part of a port that only its own hosts and the gateways are sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PortDetail {
+    /// The host that a move has been prepared to, which copies flows ahead.
+    pub prepared: Option<HostRef>,
+    /// Where it ran before, newest first. Empty for a VM that never moved.
+    pub previous: Vec<Binding>,
+    /// Its source NAT ports, which move with it.
+    pub ranges: Vec<NatRange>,
+    /// Public addresses that are wholly its own.
+    pub floating: Vec<Floating>,
+    /// Public ports that lead to it.
+    pub forwards: Vec<Forward>,
+    /// Further options that DHCP gives it.
+    pub dhcp_options: Vec<DhcpOption>,
+}
+
+/// A run of ports on a router's public address. It holds for TCP, UDP and ICMP identifiers alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NatRange {
+    /// Names this grant; a later grant of the same ports has another id.
+    pub id: Id,
+    /// The router whose address it is.
+    pub router: Id,
+    /// The public address.
+    pub address: IpAddr,
+    /// The lowest port.
+    pub first: u16,
+    /// The highest port.
+    pub last: u16,
+    /// Whether new connections may use it.
+    pub state: RangeState,
+}
+
+/// What a host may do with a range. Gateways treat all three alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RangeState {
+    /// New connections take ports from it.
+    Active,
+    /// Untouched until connection state is lost.
+    Spare,
+    /// It may carry connections that no host remembers, so it takes no new ones.
+    Resting,
+}
+
+/// A host's request about a port's ranges. It repeats the request until it sees the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeAsk {
+    /// The port.
+    pub port: ObjectRef,
+    /// The asker's binding. A request from any other is ignored.
+    pub generation: u64,
+    /// The version that the asker holds.
+    pub seen: Version,
+    /// What it needs.
+    pub need: RangeNeed,
+}
+
+/// Each names the state that it starts from, so that a repeated request changes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RangeNeed {
+    /// Bring the active ranges up to this many ports in all.
+    Grow {
+        /// The total wanted.
+        ports: u32,
+    },
+    /// State was lost: rest the active ranges, make this spare active, and grant a new spare.
+    Rotate {
+        /// The spare now in use.
+        spare: Id,
+    },
+    /// No connection uses this range, and none will.
+    Release {
+        /// The range.
+        range: Id,
+    },
+}
+
+/// A floating IP: one public address for one private one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Floating {
+    /// The router that it goes through.
+    pub router: Id,
+    /// What the outside sees.
+    pub public: IpAddr,
+    /// One of the port's fixed IPs.
+    pub private: IpAddr,
+}
+
+/// Some ports of a floating IP that lead to a VM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forward {
+    /// The addresses and the router.
+    pub via: Floating,
+    /// The IP protocol number.
+    pub protocol: u8,
+    /// The lowest and highest public port.
+    pub public_ports: (u16, u16),
+    /// The lowest and highest private port: as many as the public ones, or one for them all.
+    pub private_ports: (u16, u16),
+}
+
+/// A DHCP option, ready for the wire.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DhcpOption {
+    /// Its number in RFC 2132.
+    pub code: u8,
+    /// At most 255 bytes.
+    pub value: Vec<u8>,
+}

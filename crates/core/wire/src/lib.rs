@@ -1,0 +1,5 @@
+//! Byte formats: packets, tunnel headers and control streams.
+//!
+//! Bytes are checked once, at the edge. After that no accessor can fail.
+
+pub mod stream;

@@ -1,0 +1,82 @@
+//! Messages between a relay and an agent.
+
+use std::net::IpAddr;
+
+use meshgate_model::{RangeAsk, Revision, TenantId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Frame;
+
+/// From an agent, which its certificate names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FromAgent {
+    /// Opens the stream, saying where to resume.
+    Hello {
+        /// [`STREAM_FORMAT`](super::STREAM_FORMAT).
+        format: u16,
+        /// The last batch applied. A relay that is behind it sends nothing until it has caught up.
+        revision: Revision,
+        /// The tenants held.
+        held: Vec<(TenantId, Version)>,
+    },
+    /// The batch with this revision is logged and in use.
+    Applied(Revision),
+    /// Traffic here is waiting for something.
+    Want(Want),
+    /// For an API server.
+    Ranges(RangeAsk),
+    /// The reply to a [`ToAgent::Query`].
+    Answer {
+        /// The query's.
+        id: u64,
+        /// JSON.
+        body: String,
+    },
+}
+
+/// A hint that puts a host in the fast lane for one thing. Nothing depends on an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Want {
+    /// In which tenant.
+    pub tenant: TenantId,
+    /// What.
+    pub what: Wanted,
+}
+
+/// What traffic is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Wanted {
+    /// A VM here called this private address, and no bound port has it.
+    Address(IpAddr),
+    /// A peer holds this version, and the difference mattered to a packet.
+    Version(Version),
+}
+
+/// From a relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToAgent<'a> {
+    /// Changes; with no frames, a heartbeat.
+    #[serde(borrow)]
+    Batch(Batch<'a>),
+    /// An operator's question.
+    Query {
+        /// To put in the answer.
+        id: u64,
+        /// JSON.
+        body: &'a str,
+    },
+    /// Why the relay is closing the stream.
+    Refused(&'a str),
+}
+
+/// Everything that a host lacks, so that afterwards it is current as of one store revision.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch<'a> {
+    /// That revision.
+    pub revision: Revision,
+    /// How long ago the store's leader last confirmed that the relay lacked nothing.
+    pub stale_ms: u32,
+    /// At most one for each tenant.
+    #[serde(borrow)]
+    pub frames: Vec<Frame<'a>>,
+}

@@ -1,0 +1,54 @@
+//! The streams that a relay serves: one to each agent, and one to each API server.
+//!
+//! A stream is a run of messages, each a little-endian `u32` length and a postcard body. The
+//! client speaks first, and its first message carries [`STREAM_FORMAT`].
+
+mod agent;
+mod control;
+mod frame;
+
+pub use agent::{Batch, FromAgent, ToAgent, Want, Wanted};
+pub use control::{FromApi, HostLag, Progress, ToApi};
+pub use frame::{Entries, Entry, Frame, FrameKind, put_entry};
+use serde::{Deserialize, Serialize};
+
+/// Raise it when any message changes. A relay refuses a client with another.
+pub const STREAM_FORMAT: u16 = 1;
+
+/// The longest message from a relay: a gateway's copy of the whole cloud.
+pub const MAX_DOWN_BYTES: usize = 256 << 20;
+
+/// The longest message to a relay.
+pub const MAX_UP_BYTES: usize = 4 << 20;
+
+/// The bytes of a message's length.
+pub const PREFIX_BYTES: usize = 4;
+
+/// The peer sent something that is not a message. The stream cannot be trusted after it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed stream message; check that both ends run compatible releases")]
+pub struct Malformed;
+
+/// Appends one message.
+pub fn put_message<T: Serialize>(out: &mut Vec<u8>, message: &T) {
+    let start = out.len();
+    out.extend([0; PREFIX_BYTES]);
+    // Writing these types to a vector has no way to fail.
+    let _ = postcard::to_io(message, &mut *out);
+    let length = (out.len() - start - PREFIX_BYTES) as u32;
+    out[start..start + PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The first message of `bytes` and how many bytes it took, or `None` if it is still incomplete.
+pub fn take_message<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+    max_bytes: usize,
+) -> Result<Option<(T, usize)>, Malformed> {
+    let Some((prefix, rest)) = bytes.split_first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
+    let length = u32::from_le_bytes(*prefix) as usize;
+    if length > max_bytes {
+        return Err(Malformed);
+    }
+    let Some(body) = rest.get(..length) else { return Ok(None) };
+    Ok(Some((postcard::from_bytes(body).map_err(|_| Malformed)?, PREFIX_BYTES + length)))
+}

@@ -1,0 +1,1 @@
+//! Plays a workload against a cluster and reports on it.

@@ -1,0 +1,1 @@
+//! Emulated VMs and outside servers, and the oracle that judges their frames.

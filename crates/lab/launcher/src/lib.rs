@@ -1,0 +1,1 @@
+//! Starts, stops and disturbs the processes of a cluster.

@@ -1,0 +1,1 @@
+//! Workload files, and the plan that a seed makes of one.

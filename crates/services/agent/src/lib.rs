@@ -1,0 +1,1 @@
+//! The agent of a host or gateway.

@@ -1,0 +1,1 @@
+//! The relay: one watch on the store, one stream to each agent.
