@@ -1,1 +1,11 @@
 //! Switching, routing, firewall, NAT and handoff, with no I/O.
+//!
+//! A [`Host`] takes frames, config and the time, and hands what it decides to a [`Sink`].
+
+mod drops;
+mod host;
+mod io;
+
+pub use drops::{DropCounts, DropReason};
+pub use host::{ApplyError, Host, Settings, Stats};
+pub use io::{FlowMemory, Sink, Words};

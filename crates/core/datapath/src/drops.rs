@@ -1,0 +1,111 @@
+//! Why a packet goes no further. One list feeds the counters, `trace` and the tests.
+
+macro_rules! reasons {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// Why a packet was dropped.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum DropReason {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl DropReason {
+            /// Every reason.
+            pub const ALL: &[Self] = &[$(Self::$variant),*];
+
+            /// The label in metrics and traces.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+reasons! {
+    /// A frame from a VM or the outside failed its checks.
+    Malformed = "malformed",
+    /// A datagram from another agent failed its checks.
+    MalformedTunnel = "malformed_tunnel",
+    /// Neither IPv4 nor ARP, or a protocol that cannot be translated.
+    Unsupported = "unsupported",
+    /// Broadcast or multicast. Nothing floods.
+    NotUnicast = "not_unicast",
+    /// The authentication tag is wrong.
+    Forged = "forged",
+    /// It was seen before, or is too old to tell.
+    Replayed = "replayed",
+    /// This agent does not hold the tenant.
+    UnknownTenant = "unknown_tenant",
+    /// The port is not bound here.
+    NotHere = "not_here",
+    /// The port that sent it is unknown, or has been deleted.
+    UnknownSource = "unknown_source",
+    /// A port, network or router on its way is down.
+    AdminDown = "admin_down",
+    /// Its source address is not the port's.
+    Spoofed = "spoofed",
+    /// No bound port has its destination address.
+    NoSuchAddress = "no_such_address",
+    /// A router has no route for it.
+    NoRoute = "no_route",
+    /// Its time to live ran out, or it met a routing loop.
+    TtlExpired = "ttl_expired",
+    /// It exceeds the next network's MTU.
+    TooBig = "too_big",
+    /// No egress rule allows it.
+    EgressDenied = "egress_denied",
+    /// No ingress rule allows it.
+    IngressDenied = "ingress_denied",
+    /// It belongs to no known connection, and cannot open one.
+    NoFlow = "no_flow",
+    /// It may belong to a connection whose state was lost.
+    Unconfirmed = "unconfirmed",
+    /// The port, address or route that its connection relied on is gone.
+    FlowCut = "flow_cut",
+    /// A later fragment whose first fragment was not passed.
+    OrphanFragment = "orphan_fragment",
+    /// The VM has as many flows as it may.
+    FlowQuota = "flow_quota",
+    /// The VM has as many half-open flows as it may.
+    HalfOpenQuota = "half_open_quota",
+    /// The host's flow table is full.
+    TableFull = "table_full",
+    /// The VM has no free NAT port for this destination.
+    NatExhausted = "nat_exhausted",
+    /// The port does not own the public address or port.
+    NotOwner = "not_owner",
+    /// No gateway is known.
+    NoGateway = "no_gateway",
+    /// It has been passed on once, or would go back to where it came from.
+    AlreadyForwarded = "already_forwarded",
+    /// It had to wait, and there was no room.
+    HoldFull = "hold_full",
+}
+
+/// How many packets were dropped, by reason.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DropCounts([u64; DropReason::ALL.len()]);
+
+impl Default for DropCounts {
+    fn default() -> Self {
+        Self([0; DropReason::ALL.len()])
+    }
+}
+
+impl DropCounts {
+    /// Counts one drop.
+    pub fn count(&mut self, reason: DropReason) {
+        self.0[reason as usize] += 1;
+    }
+
+    /// The count for one reason.
+    pub fn get(&self, reason: DropReason) -> u64 {
+        self.0[reason as usize]
+    }
+
+    /// Every reason with its count.
+    pub fn iter(&self) -> impl Iterator<Item = (DropReason, u64)> + '_ {
+        DropReason::ALL.iter().copied().zip(self.0)
+    }
+}

@@ -1,0 +1,56 @@
+//! What the shell lends to the datapath, and where the datapath's outputs go.
+
+use std::{
+    net::SocketAddr,
+    ops::Deref,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use meshgate_model::{ObjectRef, RangeAsk};
+use meshgate_wire::stream::Want;
+
+/// Takes the datapath's outputs. No call may block.
+pub trait Sink {
+    /// An Ethernet frame for the VM on a port of this host.
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]);
+
+    /// One UDP datagram for another agent: `header`, then `payload`.
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]);
+
+    /// A hint for the relay. It may be lost.
+    fn want(&mut self, want: Want);
+
+    /// A request for the relay. It may be lost, and is repeated while it matters.
+    fn ask_ranges(&mut self, ask: RangeAsk);
+
+    /// A port is now bound or prepared here (`true`), or no longer has any use for this host.
+    fn port_present(&mut self, port: ObjectRef, present: bool);
+}
+
+/// Memory that outlives the process: a shared file mapping, or an `Arc<[AtomicU64]>` in a test.
+///
+/// The words are atomic so that stores reach memory whole and in program order, which is what
+/// keeps the table valid if the process is killed between any two of them.
+pub type Words = Box<dyn Deref<Target = [AtomicU64]> + Send>;
+
+/// The two files that hold connection state. New ones are all zeroes, and should be sparse: pages
+/// are touched from the start, as they are needed.
+pub struct FlowMemory {
+    /// In the data folder. Its size bounds the number of flows.
+    pub table: Words,
+    /// In a folder that is emptied at boot, and is never restored from a copy.
+    pub witness: Words,
+}
+
+impl FlowMemory {
+    /// The usual size of the table.
+    pub const TABLE_BYTES: usize = 64 << 20;
+
+    /// The size of the witness.
+    pub const WITNESS_BYTES: usize = 64 << 10;
+
+    /// Zeroed words on the heap. Keep a clone to restart a host on them.
+    pub fn heap_words(bytes: usize) -> Arc<[AtomicU64]> {
+        (0..bytes / 8).map(|_| AtomicU64::new(0)).collect()
+    }
+}
