@@ -1,1 +1,8 @@
-//! The etcd client, and the keeper that runs a member.
+//! Meshgate's store: the client that API servers and relays use.
+
+mod client;
+
+pub use client::{
+    Commit, Feed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MemberStatus, Outcome, Refusal,
+    SideGuard, SideWrite, Snapshot, Store, StoreArgs, Transaction, Unavailable,
+};
