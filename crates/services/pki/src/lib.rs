@@ -1,1 +1,20 @@
-//! Certificates and TLS settings.
+//! Certificates and mutual TLS between Meshgate's processes.
+//!
+//! A cluster has two certificate authorities. The store's signs for store members, API servers
+//! and relays; the fleet's signs for relays, API servers and agents. A host therefore cannot
+//! talk to the store, whatever it does with its key.
+//!
+//! A process finds its identity in a *credentials folder*, see [`Credentials`]. Making
+//! certificates needs the `authority` feature.
+
+#[cfg(feature = "authority")]
+mod authority;
+mod credentials;
+mod error;
+mod identity;
+
+#[cfg(feature = "authority")]
+pub use authority::{Authority, Issued, Secret};
+pub use credentials::{CA_FILE, CERT_FILE, Credentials, KEY_FILE, client_config_trusting};
+pub use error::Error;
+pub use identity::{CONTROL_NAME, Peer, control_name, peer};

@@ -1,0 +1,204 @@
+//! Making certificates.
+//!
+//! An authority is derived from a [`Secret`]. Ed25519 signatures are deterministic, so machines
+//! that share the secret make the very same authority without talking to each other.
+
+use std::fmt::Write as _;
+use std::fs;
+use std::io::{self, Write as _};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ED25519, SanType,
+};
+use ring::hmac;
+use ring::rand::{SecureRandom, SystemRandom};
+
+use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, Peer};
+
+/// What comes before the 32-byte seed in an Ed25519 private key (RFC 8410, section 7).
+const PKCS8_PREFIX: [u8; 16] = [
+    0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
+];
+const MAX_NAME_LEN: usize = 253;
+
+/// The root of a cluster's trust: its authorities, and the lab's passwords, derive from it.
+#[derive(Clone)]
+pub struct Secret(hmac::Key);
+
+impl Secret {
+    /// The secret with this text. White space around it does not count.
+    pub fn new(text: &str) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, text.trim().as_bytes()))
+    }
+
+    /// Reads the secret in `path`.
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        match fs::read_to_string(path) {
+            Ok(text) if text.trim().is_empty() => Err(Error::unusable(path, "it is empty")),
+            Ok(text) => Ok(Self::new(&text)),
+            Err(reason) => Err(Error::unusable(path, reason)),
+        }
+    }
+
+    /// Reads the secret in `path`, after writing a random one there if there is none.
+    pub fn load_or_create(path: &Path) -> Result<Self, Error> {
+        if !path.exists() {
+            let seed = random_seed().map_err(|reason| Error::unusable(path, reason))?;
+            write_file(path, &(hex(&seed) + "\n"), 0o600)?;
+        }
+        Self::load(path)
+    }
+
+    /// 32 hex digits that only a holder of the secret can work out, different for each purpose.
+    pub fn token(&self, purpose: &str) -> String {
+        hex(&self.derive("token", purpose).as_ref()[..16])
+    }
+
+    fn derive(&self, kind: &str, purpose: &str) -> hmac::Tag {
+        hmac::sign(&self.0, format!("{kind}/{purpose}").as_bytes())
+    }
+}
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// A certificate authority.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    pem: String,
+}
+
+/// The contents of a credentials folder.
+pub struct Issued {
+    ca: String,
+    certificate: String,
+    key: String,
+}
+
+impl Authority {
+    /// The authority of relays, API servers and agents.
+    pub fn fleet(secret: &Secret) -> Result<Self, Error> {
+        Self::derive(secret, "Meshgate fleet")
+    }
+
+    /// The authority of store members and their clients.
+    pub fn store(secret: &Secret) -> Result<Self, Error> {
+        Self::derive(secret, "Meshgate store")
+    }
+
+    fn derive(secret: &Secret, name: &str) -> Result<Self, Error> {
+        let failed = |reason| unsignable(name, reason);
+        let key = key_from_seed(secret.derive("authority", name).as_ref()).map_err(failed)?;
+        let mut params = named(name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let pem = params.self_signed(&key).map_err(failed)?.pem();
+        Ok(Self { issuer: Issuer::new(params, key), pem })
+    }
+
+    /// The authority's certificate.
+    pub fn pem(&self) -> &str {
+        &self.pem
+    }
+
+    /// Credentials for the agent of a host or gateway. They are no good for a server.
+    pub fn issue_agent(&self, name: &str) -> Result<Issued, Error> {
+        let mut params = named(name);
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        self.issue(&Peer::Agent(name.to_owned()), params)
+    }
+
+    /// Credentials for a store member, API server or relay. `reached_at` lists the IP addresses
+    /// and DNS names under which other people's clients, and etcd's peers, will verify it.
+    pub fn issue_control(&self, name: &str, reached_at: &[String]) -> Result<Issued, Error> {
+        let mut params = named(name);
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        for address in reached_at.iter().map(String::as_str).chain([CONTROL_NAME]) {
+            params.subject_alt_names.push(match address.parse() {
+                Ok(ip) => SanType::IpAddress(ip),
+                Err(_) => SanType::DnsName(address.try_into().map_err(|e| unsignable(name, e))?),
+            });
+        }
+        self.issue(&Peer::Control(name.to_owned()), params)
+    }
+
+    fn issue(&self, holder: &Peer, mut params: CertificateParams) -> Result<Issued, Error> {
+        let name = holder.name();
+        check_name(name)?;
+        let failed = |reason| unsignable(name, reason);
+        let seed = random_seed().map_err(|reason| unsignable(name, reason))?;
+        let key = key_from_seed(&seed).map_err(failed)?;
+        params.subject_alt_names.push(SanType::URI(holder.to_uri().try_into().map_err(failed)?));
+        // Python's strict verification wants all three.
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.use_authority_key_identifier_extension = true;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?.pem();
+        Ok(Issued { ca: self.pem.clone(), certificate, key: key.serialize_pem() })
+    }
+}
+
+impl Issued {
+    /// Writes the credentials folder `dir`.
+    pub fn save(&self, dir: impl AsRef<Path>) -> Result<(), Error> {
+        let dir = dir.as_ref();
+        fs::create_dir_all(dir).map_err(|reason| unwritable(dir, reason))?;
+        write_file(&dir.join(CA_FILE), &self.ca, 0o644)?;
+        write_file(&dir.join(CERT_FILE), &self.certificate, 0o644)?;
+        write_file(&dir.join(KEY_FILE), &self.key, 0o600)
+    }
+}
+
+fn check_name(name: &str) -> Result<(), Error> {
+    let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if (1..=MAX_NAME_LEN).contains(&name.len()) && name.bytes().all(plain) {
+        return Ok(());
+    }
+    Err(unsignable(name, "use 1 to 253 letters, digits, '-', '_' and '.'"))
+}
+
+/// Certificates do not expire, so a wrong clock never cuts a host off. Deleting the host's
+/// record is what withdraws its access.
+fn named(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params
+}
+
+fn key_from_seed(seed: &[u8]) -> Result<KeyPair, rcgen::Error> {
+    KeyPair::from_pkcs8_der_and_sign_algo(&[&PKCS8_PREFIX, seed].concat().into(), &PKCS_ED25519)
+}
+
+fn random_seed() -> Result<[u8; 32], &'static str> {
+    let mut seed = [0; 32];
+    SystemRandom::new().fill(&mut seed).map_err(|_| "the system gave no random bytes")?;
+    Ok(seed)
+}
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().fold(String::new(), |mut text, byte| {
+        let _ = write!(text, "{byte:02x}");
+        text
+    })
+}
+
+fn write_file(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    let file = fs::OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(|e| unwritable(path, e))
+}
+
+fn unwritable(path: &Path, reason: io::Error) -> Error {
+    Error::Unwritable { path: path.to_owned(), reason }
+}
+
+fn unsignable(name: &str, reason: impl ToString) -> Error {
+    Error::Unsignable { name: name.to_owned(), reason: reason.to_string() }
+}

@@ -1,0 +1,141 @@
+//! A credentials folder, and the TLS settings made from it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+
+use crate::{Error, Peer};
+
+/// The authority to trust, in a credentials folder.
+pub const CA_FILE: &str = "ca.pem";
+/// The holder's certificate, in a credentials folder.
+pub const CERT_FILE: &str = "cert.pem";
+/// The holder's private key, in a credentials folder.
+pub const KEY_FILE: &str = "key.pem";
+
+/// One process's identity, and the authority that it trusts.
+///
+/// All settings are TLS 1.3 without session tickets or caches: connections last for days, and
+/// thousands of agents share a relay.
+#[derive(Clone, Debug)]
+pub struct Credentials {
+    holder: Option<Peer>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    open_server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// Reads `ca.pem`, `cert.pem` and `key.pem` from `dir`, and checks that the key fits.
+    pub fn load(dir: impl AsRef<Path>) -> Result<Self, Error> {
+        let dir = dir.as_ref();
+        let roots = read_roots(&dir.join(CA_FILE))?;
+        let chain = read_certificates(&dir.join(CERT_FILE))?;
+        let key_file = dir.join(KEY_FILE);
+        let key = PrivateKeyDer::from_pem_file(&key_file)
+            .map_err(|reason| Error::unusable(&key_file, reason))?;
+        Self::assemble(roots, chain, key).map_err(|reason| Error::unusable(dir, reason))
+    }
+
+    fn assemble(
+        roots: Arc<RootCertStore>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> Result<Self, rustls::Error> {
+        let holder = crate::peer(&chain);
+        let own = Arc::new(SingleCertAndKey::from(CertifiedKey::from_der(chain, key, &ring())?));
+        let mutual = WebPkiClientVerifier::builder_with_provider(roots.clone(), ring())
+            .build()
+            .map_err(|reason| rustls::Error::General(reason.to_string()))?;
+        Ok(Self {
+            holder,
+            client: without_resumption(client(roots)?.with_client_cert_resolver(own.clone())),
+            server: server(mutual, own.clone())?,
+            open_server: server(WebPkiClientVerifier::no_client_auth(), own)?,
+        })
+    }
+
+    /// Whom the certificate names.
+    pub fn holder(&self) -> Option<&Peer> {
+        self.holder.as_ref()
+    }
+
+    /// Settings for a client that shows its certificate. Ask for [`crate::control_name`].
+    pub fn client_config(&self) -> Arc<ClientConfig> {
+        self.client.clone()
+    }
+
+    /// Settings for a server that demands a certificate from the same authority.
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        self.server.clone()
+    }
+
+    /// Settings for a server whose clients bring tokens instead.
+    pub fn server_config_without_client_auth(&self) -> Arc<ServerConfig> {
+        self.open_server.clone()
+    }
+}
+
+/// Settings for a client that has no certificate, and trusts the authorities in `ca_file`.
+pub fn client_config_trusting(ca_file: &Path) -> Result<Arc<ClientConfig>, Error> {
+    let builder =
+        client(read_roots(ca_file)?).map_err(|reason| Error::unusable(ca_file, reason))?;
+    Ok(without_resumption(builder.with_no_client_auth()))
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but keeps the agent small")]
+fn ring() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn client(
+    roots: Arc<RootCertStore>,
+) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, rustls::Error> {
+    Ok(ClientConfig::builder_with_provider(ring())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots))
+}
+
+fn without_resumption(mut config: ClientConfig) -> Arc<ClientConfig> {
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}
+
+fn server(
+    verifier: Arc<dyn ClientCertVerifier>,
+    own: Arc<SingleCertAndKey>,
+) -> Result<Arc<ServerConfig>, rustls::Error> {
+    let mut config = ServerConfig::builder_with_provider(ring())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(own);
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+fn read_roots(path: &Path) -> Result<Arc<RootCertStore>, Error> {
+    let mut roots = RootCertStore::empty();
+    for certificate in read_certificates(path)? {
+        roots.add(certificate).map_err(|reason| Error::unusable(path, reason))?;
+    }
+    Ok(Arc::new(roots))
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|reason| Error::unusable(path, reason))?;
+    if certificates.is_empty() {
+        return Err(Error::unusable(path, "it holds no certificate"));
+    }
+    Ok(certificates)
+}

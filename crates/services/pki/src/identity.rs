@@ -1,0 +1,55 @@
+//! Who a certificate says that its holder is.
+
+use rustls::pki_types::{CertificateDer, DnsName, ServerName};
+
+/// The DNS name that every control certificate carries, and no agent's. Clients verify it
+/// instead of an address, so a relay or store member can move without a new certificate.
+pub const CONTROL_NAME: &str = "control.meshgate.internal";
+
+// Identities are URI subject names in SPIFFE's form.
+const AGENT_PREFIX: &str = "spiffe://meshgate/agent/";
+const CONTROL_PREFIX: &str = "spiffe://meshgate/control/";
+
+/// The holder of a certificate.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Peer {
+    /// The agent of the host or gateway with this name.
+    Agent(String),
+    /// A store member, API server or relay.
+    Control(String),
+}
+
+impl Peer {
+    /// The holder's name.
+    pub fn name(&self) -> &str {
+        let (Self::Agent(name) | Self::Control(name)) = self;
+        name
+    }
+
+    #[cfg(feature = "authority")]
+    pub(crate) fn to_uri(&self) -> String {
+        match self {
+            Self::Agent(name) => format!("{AGENT_PREFIX}{name}"),
+            Self::Control(name) => format!("{CONTROL_PREFIX}{name}"),
+        }
+    }
+
+    fn from_uri(uri: &str) -> Option<Self> {
+        match uri.strip_prefix(AGENT_PREFIX) {
+            Some(name) => Some(Self::Agent(name.to_owned())),
+            None => uri.strip_prefix(CONTROL_PREFIX).map(|name| Self::Control(name.to_owned())),
+        }
+    }
+}
+
+/// Reads the holder from a chain that TLS has already verified.
+pub fn peer(chain: &[CertificateDer<'_>]) -> Option<Peer> {
+    let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+    leaf.valid_uri_names().find_map(Peer::from_uri)
+}
+
+/// [`CONTROL_NAME`], as a TLS client asks for it.
+#[expect(clippy::expect_used, reason = "a constant, which every handshake in the tests parses")]
+pub fn control_name() -> ServerName<'static> {
+    DnsName::try_from(CONTROL_NAME).expect("a valid DNS name").into()
+}

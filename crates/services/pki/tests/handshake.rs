@@ -1,0 +1,67 @@
+//! Real handshakes, in memory, between credentials that were written to disk and read back.
+#![expect(clippy::unwrap_used, reason = "test helpers")]
+
+use meshgate_pki::{Authority, Credentials, Issued, Peer, Secret, control_name, peer};
+use rustls::{ClientConnection, Connection, ServerConnection};
+
+fn reload(issued: Issued) -> Credentials {
+    let dir = tempfile::tempdir().unwrap();
+    issued.save(dir.path()).unwrap();
+    Credentials::load(dir.path()).unwrap()
+}
+
+fn fleet(secret: &str) -> Authority {
+    Authority::fleet(&Secret::new(secret)).unwrap()
+}
+
+fn pass(from: &mut Connection, to: &mut Connection) -> Result<(), rustls::Error> {
+    let mut bytes = Vec::new();
+    while from.wants_write() {
+        from.write_tls(&mut bytes).unwrap();
+    }
+    let mut rest = bytes.as_slice();
+    while !rest.is_empty() {
+        to.read_tls(&mut rest).unwrap();
+        to.process_new_packets()?;
+    }
+    Ok(())
+}
+
+/// Who the server believes its client to be.
+fn handshake(client: &Credentials, server: &Credentials) -> Result<Option<Peer>, rustls::Error> {
+    let mut client = ClientConnection::new(client.client_config(), control_name())?.into();
+    let mut server = ServerConnection::new(server.server_config())?.into();
+    pass(&mut client, &mut server)?;
+    pass(&mut server, &mut client)?;
+    pass(&mut client, &mut server)?;
+    Ok(server.peer_certificates().and_then(peer))
+}
+
+#[test]
+fn machines_that_share_a_secret_trust_each_other() {
+    assert_eq!(fleet("one").pem(), fleet("one\n").pem());
+    let agent = reload(fleet("one").issue_agent("host-7").unwrap());
+    let relay = reload(fleet("one").issue_control("relay-0", &["10.0.0.1".into()]).unwrap());
+    assert_eq!(handshake(&agent, &relay), Ok(Some(Peer::Agent("host-7".into()))));
+    assert_eq!(handshake(&relay, &relay), Ok(Some(Peer::Control("relay-0".into()))));
+}
+
+#[test]
+fn an_agent_cannot_pose_as_a_relay() {
+    let agent = reload(fleet("one").issue_agent("control.meshgate.internal").unwrap());
+    assert!(handshake(&agent, &agent).is_err());
+}
+
+#[test]
+fn other_authorities_are_refused() {
+    let agent = reload(fleet("one").issue_agent("host-7").unwrap());
+    for other in [fleet("two"), Authority::store(&Secret::new("one")).unwrap()] {
+        assert!(handshake(&agent, &reload(other.issue_control("x", &[]).unwrap())).is_err());
+    }
+}
+
+#[test]
+fn a_missing_file_is_named() {
+    let error = Credentials::load("/nonexistent").unwrap_err().to_string();
+    assert!(error.contains("/nonexistent/ca.pem"), "{error}");
+}

@@ -1,0 +1,97 @@
+//! `/metrics` and `/healthz`.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use parking_lot::Mutex;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// An empty registry whose metrics are named `meshgate_<role>_...`.
+pub fn registry(role: &str) -> Registry {
+    Registry::with_prefix(format!("meshgate_{role}"))
+}
+
+/// Whether a role can do its job, and if not, what it waits for. Clones share one state.
+#[derive(Clone, Debug)]
+pub struct Health {
+    waiting_for: Arc<Mutex<Option<String>>>,
+    healthy: Gauge,
+}
+
+impl Default for Health {
+    fn default() -> Self {
+        let waiting_for = Arc::new(Mutex::new(Some("starting".to_owned())));
+        Self { waiting_for, healthy: Gauge::default() }
+    }
+}
+
+impl Health {
+    /// `/healthz` answers 200 from now on.
+    pub fn set_ready(&self) {
+        self.set(None);
+    }
+
+    /// `/healthz` answers 503 with this reason from now on.
+    pub fn set_waiting(&self, reason: impl Into<String>) {
+        self.set(Some(reason.into()));
+    }
+
+    fn set(&self, reason: Option<String>) {
+        let mut waiting_for = self.waiting_for.lock();
+        self.healthy.set(reason.is_none().into());
+        *waiting_for = reason;
+    }
+
+    fn reply(&self) -> (StatusCode, String) {
+        match &*self.waiting_for.lock() {
+            None => (StatusCode::OK, "ok\n".to_owned()),
+            Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+        }
+    }
+}
+
+/// The flag that every role has. Flatten it into the role's own arguments.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct MetricsArgs {
+    /// Serve /metrics and /healthz on this address
+    #[arg(long, value_name = "ADDR")]
+    pub metrics_listen: Option<SocketAddr>,
+}
+
+impl MetricsArgs {
+    /// Serves `registry`, with a `healthy` gauge added, in the background; or, without the flag,
+    /// does nothing.
+    pub async fn serve(&self, mut registry: Registry, health: Health) -> anyhow::Result<()> {
+        let Some(address) = self.metrics_listen else { return Ok(()) };
+        let listener = tokio::net::TcpListener::bind(address).await.with_context(|| {
+            format!("cannot listen on {address}; choose another --metrics-listen")
+        })?;
+        registry.register("healthy", "1 while /healthz answers 200", health.healthy.clone());
+        let registry = Arc::new(registry);
+        let routes = axum::Router::new()
+            .route("/metrics", get(move || async move { metrics(&registry) }))
+            .route("/healthz", get(move || async move { health.reply() }));
+        tokio::spawn(async move {
+            if let Err(error) = axum::serve(listener, routes).await {
+                tracing::error!(%error, "the metrics endpoint stopped");
+            }
+        });
+        Ok(())
+    }
+}
+
+fn metrics(registry: &Registry) -> Response {
+    let mut text = String::new();
+    match encode(&mut text, registry) {
+        Ok(()) => ([(header::CONTENT_TYPE, OPEN_METRICS)], text).into_response(),
+        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+    }
+}

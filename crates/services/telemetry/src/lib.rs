@@ -1,0 +1,8 @@
+//! Logs, metrics and health checks for the control plane's roles.
+
+mod endpoint;
+mod logging;
+
+pub use endpoint::{Health, MetricsArgs, registry};
+pub use logging::{LogFormat, init_logging};
+pub use prometheus_client;
