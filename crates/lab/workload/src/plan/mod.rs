@@ -1,0 +1,83 @@
+//! What a workload and its seed decide: every object, every change and every fault.
+//!
+//! The plan is what *should* happen. A refused write makes the run differ from it: a VM is not
+//! born, or stays where it was. So whoever judges packets goes by what the API answered.
+
+mod objects;
+mod timeline;
+
+pub use objects::*;
+pub use timeline::*;
+
+use crate::Spec;
+
+/// Microseconds since the warm-up began.
+pub type Micros = u64;
+/// One second.
+pub const SECOND: Micros = 1_000_000;
+
+/// An index into [`Plan::tenants`].
+pub type TenantIx = u32;
+/// An index into [`Plan::vms`].
+pub type VmIx = u32;
+/// An index into [`Plan::changes`].
+pub type ChangeIx = u32;
+/// An index into [`Plan::floating_ips`].
+pub type FloatingIx = u32;
+/// An agent: hosts are `0..fleet.hosts`, and the gateways follow them.
+pub type HostIx = u32;
+
+/// A whole run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    /// The file, scaled.
+    pub spec: Spec,
+    /// The first `spec.tenants.count` exist at the start, largest first. The rest replace some.
+    pub tenants: Vec<Tenant>,
+    /// The first `spec.tenants.vms` exist at the start, tenant by tenant. The rest boot later.
+    pub vms: Vec<Vm>,
+    /// All exist at the start.
+    pub floating_ips: Vec<FloatingIp>,
+    /// In order of time.
+    pub changes: Vec<Change>,
+    /// In order of time.
+    pub faults: Vec<Fault>,
+    /// Times when the connection rate is multiplied. Where they overlap, so do the factors.
+    pub surges: Vec<Surge>,
+    /// SYN floods.
+    pub floods: Vec<Flood>,
+    /// When the warm-up ends and speed starts to count.
+    pub warm_at: Micros,
+    /// When the last connection is offered.
+    pub end_at: Micros,
+}
+
+impl Plan {
+    /// The tenant with this index.
+    pub fn tenant(&self, tenant: TenantIx) -> &Tenant {
+        &self.tenants[tenant as usize]
+    }
+
+    /// The VM with this index.
+    pub fn vm(&self, vm: VmIx) -> &Vm {
+        &self.vms[vm as usize]
+    }
+
+    /// The change with this index.
+    pub fn change(&self, change: ChangeIx) -> &Change {
+        &self.changes[change as usize]
+    }
+
+    /// How many hosts and gateways there are.
+    pub fn agents(&self) -> u32 {
+        self.spec.fleet.hosts + self.spec.fleet.gateways
+    }
+
+    /// An agent's name in the API.
+    pub fn host_name(&self, host: HostIx) -> String {
+        match host.checked_sub(self.spec.fleet.hosts) {
+            None => format!("host-{host}"),
+            Some(gateway) => format!("gateway-{gateway}"),
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Changes, their probes, and faults.
+
+use std::net::Ipv4Addr;
+
+use super::{ChangeIx, FloatingIx, HostIx, Micros, Protocol, SECOND, TenantIx, VmIx};
+use crate::spec::{Disk, Target};
+
+/// How long before its activation a move's new binding is prepared: the copy of the VM's memory.
+pub const PREPARE_LEAD: Micros = SECOND / 2;
+
+/// One thing that a tenant or the operator does through the API.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Change {
+    /// When it is due. For a move, when its activation is.
+    pub at: Micros,
+    /// Whose objects it changes.
+    pub tenant: TenantIx,
+    /// What it does.
+    pub action: Action,
+    /// Whether it is part of an event, and so is retried when refused. Churn is not.
+    pub of_event: bool,
+    /// Earlier changes to the same objects, whose outcomes it waits for.
+    pub after: Vec<ChangeIx>,
+    /// At most 8. Empty if it is not timed.
+    pub probes: Vec<Probe>,
+}
+
+/// What a change does. A `rule` indexes the tenant's rules, and a `route` its routes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields are indices, named for what they index")]
+pub enum Action {
+    /// A port is made, bound to the VM's first host. Probes lead to the VM, and are to be opened
+    /// from either side.
+    Boot { vm: VmIx },
+    /// The VM's port is deleted. Any floating IP was released first.
+    Delete { vm: VmIx },
+    /// A live migration. Probes lead to the VM, on connections established beforehand.
+    Move { vm: VmIx, to: HostIx },
+    /// Probes start to pass. They lead to VMs on different hosts, since the receiver decides.
+    AddRule { rule: u16 },
+    /// Probes start to fail.
+    RemoveRule { rule: u16 },
+    /// Probes start to pass. They come from VMs on different hosts, since the sender decides.
+    AddRoute { route: u16 },
+    /// Probes start to fail.
+    RemoveRoute { route: u16 },
+    /// The floating IP is deleted. Probes from outside, each by another gateway, start to fail.
+    Release { floating: FloatingIx, vm: VmIx },
+    /// The floating IP is made again, for this VM. Probes from outside start to pass.
+    Claim { floating: FloatingIx, vm: VmIx },
+    /// The tenant's router, networks, groups and initial rules are made. Its VMs then boot, and
+    /// its routes are added, by changes of their own.
+    CreateTenant,
+    /// What is left of the tenant is deleted, after its routes and VMs were.
+    DeleteTenant,
+}
+
+/// The kinds of change that are timed apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs)]
+pub enum ChangeKind {
+    Boot,
+    Move,
+    Rule,
+    Route,
+    FloatingIp,
+}
+
+impl Action {
+    /// What its time to effect counts as, if it has one.
+    pub fn kind(self) -> Option<ChangeKind> {
+        match self {
+            Self::Boot { .. } => Some(ChangeKind::Boot),
+            Self::Move { .. } => Some(ChangeKind::Move),
+            Self::AddRule { .. } | Self::RemoveRule { .. } => Some(ChangeKind::Rule),
+            Self::AddRoute { .. } | Self::RemoveRoute { .. } => Some(ChangeKind::Route),
+            Self::Release { .. } | Self::Claim { .. } => Some(ChangeKind::FloatingIp),
+            Self::Delete { .. } | Self::CreateTenant | Self::DeleteTenant => None,
+        }
+    }
+
+    /// The VM that it is about.
+    pub fn vm(self) -> Option<VmIx> {
+        match self {
+            Self::Boot { vm }
+            | Self::Delete { vm }
+            | Self::Move { vm, .. }
+            | Self::Release { vm, .. }
+            | Self::Claim { vm, .. } => Some(vm),
+            _ => None,
+        }
+    }
+
+    /// Whether its probes pass once it has taken effect. If not, they fail.
+    pub fn opens(self) -> bool {
+        !matches!(self, Self::RemoveRule { .. } | Self::RemoveRoute { .. } | Self::Release { .. })
+    }
+}
+
+/// One prober's part in timing a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Probe {
+    /// The call whose outcome the change decides.
+    pub path: Path,
+    /// For a path that must fail: a call from the same end that must pass.
+    pub control: Option<Path>,
+}
+
+/// A call from one end to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// Who opens it.
+    pub from: End,
+    /// Who answers. `Outside` only for the boot or move of a VM that is alone in its tenant.
+    pub to: End,
+    /// The address called, if it is not `to`'s own: a floating IP, or one behind a route.
+    pub via: Option<Ipv4Addr>,
+    /// The protocol.
+    pub protocol: Protocol,
+    /// The port called.
+    pub port: u16,
+}
+
+/// An end of a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum End {
+    /// A VM.
+    Vm(VmIx),
+    /// Any outside server, sending by this gateway (`0..fleet.gateways`) while that is in service.
+    Outside(u32),
+}
+
+/// A failure that lasts a while.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fault {
+    /// When it starts.
+    pub at: Micros,
+    /// When the processes are restarted, resumed or reconnected.
+    pub until: Micros,
+    /// What is done.
+    pub harm: Harm,
+    /// To whom.
+    pub victims: Victims,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    /// SIGKILL, then a restart on this disk.
+    Kill(Disk),
+    /// SIGSTOP, then SIGCONT.
+    Pause,
+    /// Cut off from the control plane, without a reset.
+    Cut,
+    /// This share of the datagrams between agents is lost.
+    Lose(f64),
+}
+
+/// Whom a fault hits.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Victims {
+    /// These hosts or gateways.
+    Agents(Vec<HostIx>),
+    /// The agents in this range that have carried the most connections by then.
+    Busiest {
+        /// The hosts, or the gateways.
+        among: std::ops::Range<HostIx>,
+        /// How many of them.
+        count: u32,
+    },
+    /// Part of the store or of the rest of the control plane.
+    Control(Target),
+}
+
+/// A time of more connections.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Surge {
+    /// When it starts.
+    pub at: Micros,
+    /// When it ends.
+    pub until: Micros,
+    /// What the rate is multiplied by.
+    pub factor: f64,
+}
+
+/// Some VMs send SYNs that they never complete.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Flood {
+    /// When it starts.
+    pub at: Micros,
+    /// When it ends.
+    pub until: Micros,
+    /// The senders.
+    pub vms: Vec<VmIx>,
+    /// For all of them together.
+    pub packets_per_s: f64,
+}

@@ -1,0 +1,213 @@
+//! The `[[event]]` tables of a workload file.
+
+use serde::{Deserialize, Serialize};
+
+/// Something that happens once, `at_s` after the warm-up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Event {
+    Evacuate {
+        at_s: f64,
+        vms: u32,
+        #[serde(default)]
+        over_s: f64,
+    },
+    Boot {
+        at_s: f64,
+        vms: u32,
+        #[serde(default)]
+        over_s: f64,
+        #[serde(default)]
+        tenant: Whose,
+    },
+    Bounce {
+        at_s: f64,
+        vms: u32,
+        every_ms: f64,
+        for_s: f64,
+        #[serde(default)]
+        tenant: Whose,
+    },
+    EditRouter {
+        at_s: f64,
+        #[serde(default = "one")]
+        count: u32,
+        #[serde(default)]
+        over_s: f64,
+        #[serde(default)]
+        tenant: Whose,
+    },
+    EditFirewall {
+        at_s: f64,
+        #[serde(default = "one")]
+        count: u32,
+        #[serde(default)]
+        over_s: f64,
+        #[serde(default)]
+        tenant: Whose,
+    },
+    RecycleTenants {
+        at_s: f64,
+        #[serde(default = "one")]
+        count: u32,
+        #[serde(default)]
+        over_s: f64,
+    },
+    Surge {
+        at_s: f64,
+        factor: f64,
+        for_s: f64,
+    },
+    Flood {
+        at_s: f64,
+        vms: u32,
+        packets_per_s: f64,
+        for_s: f64,
+        #[serde(default)]
+        tenant: Whose,
+    },
+    Kill(Outage),
+    Pause(Outage),
+    Cut(Outage),
+    Lose {
+        at_s: f64,
+        share: f64,
+        for_s: f64,
+    },
+}
+
+/// The keys of `kill`, `pause` and `cut`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outage {
+    pub at_s: f64,
+    pub target: Target,
+    #[serde(default = "one")]
+    pub count: u32,
+    #[serde(default)]
+    pub pick: Pick,
+    pub for_s: f64,
+    #[serde(default)]
+    pub disk: Disk,
+}
+
+fn one() -> u32 {
+    1
+}
+
+/// Which tenant an event hits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Whose {
+    #[default]
+    Largest,
+    Any,
+}
+
+/// Which processes a fault hits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Hosts,
+    Gateways,
+    StoreLeader,
+    StoreMinority,
+    StoreMajority,
+    StoreAll,
+    ControlHalf,
+    ControlAll,
+}
+
+/// How hosts or gateways are chosen for a fault.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Pick {
+    #[default]
+    Random,
+    Busiest,
+    Moving,
+}
+
+/// What a killed process finds when it starts again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Kept,
+    Empty,
+    Old,
+}
+
+impl Event {
+    /// When it starts, in seconds after the warm-up.
+    pub fn at_s(&self) -> f64 {
+        match *self {
+            Self::Evacuate { at_s, .. }
+            | Self::Boot { at_s, .. }
+            | Self::Bounce { at_s, .. }
+            | Self::EditRouter { at_s, .. }
+            | Self::EditFirewall { at_s, .. }
+            | Self::RecycleTenants { at_s, .. }
+            | Self::Surge { at_s, .. }
+            | Self::Flood { at_s, .. }
+            | Self::Lose { at_s, .. } => at_s,
+            Self::Kill(ref outage) | Self::Pause(ref outage) | Self::Cut(ref outage) => outage.at_s,
+        }
+    }
+
+    /// How long it lasts.
+    pub fn length_s(&self) -> f64 {
+        match *self {
+            Self::Evacuate { over_s, .. }
+            | Self::Boot { over_s, .. }
+            | Self::EditRouter { over_s, .. }
+            | Self::EditFirewall { over_s, .. }
+            | Self::RecycleTenants { over_s, .. } => over_s,
+            Self::Bounce { for_s, .. }
+            | Self::Surge { for_s, .. }
+            | Self::Flood { for_s, .. }
+            | Self::Lose { for_s, .. } => for_s,
+            Self::Kill(ref outage) | Self::Pause(ref outage) | Self::Cut(ref outage) => {
+                outage.for_s
+            }
+        }
+    }
+
+    /// A few words for a plot or a progress line.
+    pub fn label(&self) -> String {
+        match self {
+            Self::Evacuate { vms, .. } => format!("evacuate {vms} VMs"),
+            Self::Boot { vms, .. } => format!("boot {vms} VMs"),
+            Self::Bounce { vms, .. } => format!("bounce {vms} VMs"),
+            Self::EditRouter { count, .. } => format!("edit {count} routes"),
+            Self::EditFirewall { count, .. } => format!("edit {count} rules"),
+            Self::RecycleTenants { count, .. } => format!("recycle {count} tenants"),
+            Self::Surge { factor, .. } => format!("surge x{factor}"),
+            Self::Flood { vms, .. } => format!("flood from {vms} VMs"),
+            Self::Kill(outage) => format!("kill {}", outage.label()),
+            Self::Pause(outage) => format!("pause {}", outage.label()),
+            Self::Cut(outage) => format!("cut {}", outage.label()),
+            Self::Lose { share, .. } => format!("lose {}%", share * 100.0),
+        }
+    }
+}
+
+impl Outage {
+    fn label(&self) -> String {
+        let who = match self.target {
+            Target::Hosts => format!("{} hosts", self.count),
+            Target::Gateways => format!("{} gateways", self.count),
+            Target::StoreLeader => "the store's leader".into(),
+            Target::StoreMinority => "a store minority".into(),
+            Target::StoreMajority => "a store majority".into(),
+            Target::StoreAll => "the whole store".into(),
+            Target::ControlHalf => "half the control plane".into(),
+            Target::ControlAll => "the control plane".into(),
+        };
+        match self.disk {
+            Disk::Kept => who,
+            Disk::Empty => who + " (empty disk)",
+            Disk::Old => who + " (old disk)",
+        }
+    }
+}
