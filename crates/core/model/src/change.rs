@@ -16,8 +16,7 @@ pub struct Head {
     pub last_id: Id,
     /// The OpenStack project that the tenant is.
     pub project: String,
-    /// Names the attempt that wrote it. An API server that got no answer from the store learns
-    /// its attempt's fate from whose name the next version carries.
+    /// Names the attempt that wrote it, so that no two attempts at one version look alike.
     pub writer: u64,
 }
 

@@ -9,6 +9,7 @@ mod ids;
 mod mac;
 mod object;
 mod port;
+mod transaction;
 mod version;
 
 pub use change::{Change, DecodeError, Head, Record, STORE_FORMAT};
@@ -20,5 +21,9 @@ pub use object::{
 pub use port::{
     AddressPair, Binding, DhcpOption, FixedIp, Floating, Forward, HostRef, MAX_PREVIOUS_BINDINGS,
     NatRange, Port, PortDetail, RangeAsk, RangeNeed, RangeState,
+};
+pub use transaction::{
+    Commit, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, SideGuard, SideWrite,
+    Snapshot, Transaction,
 };
 pub use version::{Epoch, Revision, Version};

@@ -1,0 +1,85 @@
+//! What is given to the store, and what comes back from it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Revision, TenantId, Version};
+
+/// The most records, heads and side keys that one transaction may write, and the most guards.
+pub const MAX_TRANSACTION_KEYS: usize = 65_000;
+
+/// The most bytes that one transaction may take, encoded.
+pub const MAX_TRANSACTION_BYTES: usize = 16 << 20;
+
+/// A key outside any tenant, for claims that tenants compete for, and its value. `None` deletes.
+pub type SideWrite = (String, Option<Vec<u8>>);
+
+/// A side key and the value that it must have. `None` means that it must not exist.
+pub type SideGuard = (String, Option<Vec<u8>>);
+
+/// Writes that happen together or not at all, and only if every guard holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Transaction {
+    /// A revision that the writer has seen. The store must be in its epoch, and not behind it.
+    pub basis: Revision,
+    /// At most one for each tenant. Each is guarded by the version before its head's, so wait for
+    /// a tenant's outcome before sending its next change. A first change has number 1.
+    pub changes: Vec<Change>,
+    /// Tenants that were only read, and the versions that they must still have.
+    pub unchanged: Vec<(TenantId, Version)>,
+    /// What side keys must hold.
+    pub side_guards: Vec<SideGuard>,
+    /// What to write to side keys, each at most once.
+    pub side: Vec<SideWrite>,
+}
+
+/// How a transaction ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// A majority has it on disk.
+    Saved(Revision),
+    /// A guard failed, and it never takes effect. Catch up and decide again.
+    Conflict,
+    /// It never takes effect.
+    Refused(Refusal),
+    /// It may have taken effect, or may yet.
+    Unknown,
+}
+
+/// Why a transaction was certainly not applied.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// No member with a leader could be reached.
+    #[error("the store has no majority or cannot be reached; nothing was changed, try again later")]
+    NoMajority,
+    /// It is over a limit, Meshgate's or etcd's.
+    #[error("the change is too large for one transaction; nothing was changed, split it up")]
+    TooLarge,
+    /// The store is out of space.
+    #[error("the store is full; nothing was changed, ask the operator to give it more space")]
+    Full,
+    /// etcd rejected it for another reason.
+    #[error("the store rejected the change: {0}")]
+    Rejected(String),
+}
+
+/// The whole store at one revision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    /// The revision of the last transaction in it.
+    pub revision: Revision,
+    /// Each tenant as one change from nothing, by tenant and then by id.
+    pub tenants: Vec<Change>,
+    /// Every side key, in order.
+    pub side: Vec<(String, Vec<u8>)>,
+}
+
+/// One saved transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Commit {
+    /// The same as in the writer's [`Outcome::Saved`]. Revisions rise, but may skip numbers.
+    pub revision: Revision,
+    /// Each takes a tenant to its next version. Deleting what does not exist is left out.
+    pub changes: Vec<Change>,
+    /// The side keys that it wrote.
+    pub side: Vec<SideWrite>,
+}
