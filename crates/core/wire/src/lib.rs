@@ -2,4 +2,8 @@
 //!
 //! Bytes are checked once, at the edge. After that no accessor can fail.
 
+pub mod admin;
+pub mod packet;
 pub mod stream;
+pub mod tunnel;
+pub mod vm;

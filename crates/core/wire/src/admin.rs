@@ -1,0 +1,240 @@
+//! An operator's questions to one agent, and its answers, as JSON.
+//!
+//! They travel on the agent's admin socket, one line each way, or through the API and a relay.
+//! For example `{"query":"counters"}` is answered by `{"answer":"counters","counters":{...},...}`.
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+};
+
+use meshgate_model::{HostId, HostRole, Revision, TenantId, Version};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+/// A question.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "query", rename_all = "snake_case")]
+pub enum Query {
+    /// Answered by [`Answer::Counters`].
+    Counters,
+    /// Answered by [`Answer::Versions`].
+    Versions,
+    /// What would this agent do with a packet? Changes nothing. Answered by [`Answer::Trace`].
+    Trace(TraceQuery),
+    /// A port's connections. Answered by [`Answer::Flows`].
+    Flows {
+        /// The port.
+        port: Uuid,
+        /// The most to list.
+        limit: usize,
+    },
+    /// A port's frames, both ways. The first question starts the capture, which ends by itself
+    /// a few seconds after the last. Answered by [`Answer::Capture`].
+    Capture {
+        /// The port.
+        port: Uuid,
+        /// The previous answer's `next`, or zero.
+        #[serde(default)]
+        from: u64,
+    },
+    /// A fault: the control link goes silent, without a reset. Local only, with `--allow-faults`.
+    Cut {
+        /// `false` ends it.
+        on: bool,
+    },
+    /// A fault: datagrams to other agents are lost. Local only, with `--allow-faults`.
+    Lose {
+        /// The chance for each, from 0 to 1.
+        share: f64,
+    },
+}
+
+/// An answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "answer", rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each variant is its type")]
+pub enum Answer {
+    Counters(Counters),
+    Versions(Versions),
+    Trace(Trace),
+    Flows(Flows),
+    Capture(Capture),
+    /// The fault is set.
+    Done,
+    /// The question cannot be answered.
+    Error {
+        /// Why, and what to do.
+        message: String,
+    },
+}
+
+/// An agent's figures. Counters start from zero with its process.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// Totals that only rise, such as `tunnel_sent`, `state_messages_sent` and `flows_opened`.
+    pub counters: BTreeMap<String, u64>,
+    /// Levels, such as `flows` and `tenants`.
+    pub gauges: BTreeMap<String, u64>,
+    /// Dropped packets by reason.
+    pub drops: BTreeMap<String, u64>,
+}
+
+/// What an agent holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// Its name.
+    pub name: String,
+    /// Its role.
+    pub role: HostRole,
+    /// Its id, once it has been told.
+    pub host: Option<HostId>,
+    /// Whether it has a relay.
+    pub connected: bool,
+    /// Whether it forwards.
+    pub in_service: bool,
+    /// The store revision that it is current with.
+    pub revision: Revision,
+    /// Its tenants.
+    pub tenants: Vec<(TenantId, Version)>,
+}
+
+/// An imagined packet, and where it enters the agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceQuery {
+    /// Where it enters.
+    pub entry: TraceEntry,
+    /// The IP protocol number. TCP is a SYN, and ICMP an echo request.
+    pub protocol: u8,
+    /// Left out for a VM's packet, it is the VM's first address.
+    #[serde(default)]
+    pub source: Option<IpAddr>,
+    /// For ICMP, the identifier.
+    pub source_port: u16,
+    /// The address called.
+    pub destination: IpAddr,
+    /// The port called.
+    pub destination_port: u16,
+}
+
+/// Where a traced packet enters an agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "from", rename_all = "snake_case")]
+pub enum TraceEntry {
+    /// From a VM on this host.
+    Vm {
+        /// Its port.
+        port: Uuid,
+    },
+    /// From another agent.
+    Tunnel {
+        /// The sending port, or none for the outside.
+        source: Option<Uuid>,
+        /// The receiving port, or none for the outside.
+        destination: Option<Uuid>,
+    },
+    /// From the outside, at a gateway.
+    Outside,
+}
+
+/// One agent's part of a trip.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The version of the tenant that decided, if this agent holds it.
+    pub version: Option<Version>,
+    /// What it checked and did, in order.
+    pub steps: Vec<TraceStep>,
+    /// How that ended.
+    pub outcome: TraceOutcome,
+}
+
+/// One decision.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceStep {
+    /// A word or two, such as `egress`, `route` or `nat`.
+    pub stage: String,
+    /// What was decided, for people.
+    pub detail: String,
+    /// The rule, router or port that decided it.
+    pub object: Option<Uuid>,
+}
+
+/// How one agent's part of a trip ends.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum TraceOutcome {
+    /// A VM here gets it.
+    Delivered {
+        /// Its port.
+        port: Uuid,
+    },
+    /// Another agent gets it. Ask that one `next`.
+    Tunnelled {
+        /// The host or gateway.
+        host: HostId,
+        /// The packet as it would arrive there.
+        next: TraceQuery,
+    },
+    /// It leaves for the outside.
+    Outside,
+    /// The agent itself answers it.
+    Answered,
+    /// It is dropped.
+    Dropped {
+        /// As in [`Counters::drops`].
+        reason: String,
+    },
+}
+
+/// A port's connections.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flows {
+    /// How many it has.
+    pub total: usize,
+    /// As many as were asked for.
+    pub flows: Vec<Flow>,
+}
+
+/// One connection, from its VM's side.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flow {
+    /// The IP protocol number.
+    pub protocol: u8,
+    /// The VM's end.
+    pub local: SocketAddr,
+    /// The other end.
+    pub remote: SocketAddr,
+    /// The VM's end as the outside sees it.
+    pub public: Option<SocketAddr>,
+    /// Whether the VM opened it.
+    pub outbound: bool,
+    /// Such as `established`.
+    pub state: String,
+    /// How long since its last packet.
+    pub idle_ms: u64,
+    /// The version that last judged it.
+    pub version: Version,
+}
+
+/// Frames captured since the last question.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capture {
+    /// Oldest first.
+    pub frames: Vec<CapturedFrame>,
+    /// The `from` of the next question.
+    pub next: u64,
+    /// Frames that did not fit between two questions.
+    pub missed: u64,
+}
+
+/// One frame to or from a VM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CapturedFrame {
+    /// When, in microseconds since 1970.
+    pub unix_us: u64,
+    /// Its whole length, which may be more than was kept.
+    pub length: usize,
+    /// The frame; hex in JSON.
+    #[serde(with = "hex")]
+    pub bytes: Vec<u8>,
+}

@@ -1,0 +1,73 @@
+//! The Internet checksum (RFC 1071), whole and incremental (RFC 1624).
+
+use std::net::Ipv4Addr;
+
+/// A running one's complement sum.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sum(u64);
+
+impl Sum {
+    /// The sum of `bytes`.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self::default().bytes(bytes)
+    }
+
+    /// The pseudo-header that TCP and UDP checksums cover.
+    pub fn pseudo(source: Ipv4Addr, destination: Ipv4Addr, protocol: u8, length: u16) -> Self {
+        Self::of(&source.octets()).bytes(&destination.octets()).word(protocol.into()).word(length)
+    }
+
+    /// Adds bytes that start at an even offset.
+    #[must_use]
+    pub fn bytes(self, bytes: &[u8]) -> Self {
+        // The sum is the same in either byte order, and native words let the compiler vectorise.
+        let (words, rest) = bytes.as_chunks::<4>();
+        let mut last = [0; 4];
+        last[..rest.len()].copy_from_slice(rest);
+        let wide = |word: &[u8; 4]| u64::from(u32::from_ne_bytes(*word));
+        let native = words.iter().map(wide).sum::<u64>() + wide(&last);
+        self.word(u16::from_be(Self(native).fold()))
+    }
+
+    /// Adds one word.
+    #[must_use]
+    pub fn word(self, word: u16) -> Self {
+        Self(self.0 + u64::from(word))
+    }
+
+    /// Takes one word away and adds another.
+    #[must_use]
+    pub fn replace(self, old: u16, new: u16) -> Self {
+        self.word(!old).word(new)
+    }
+
+    /// Takes one address away and adds another.
+    #[must_use]
+    pub fn replace_address(self, old: Ipv4Addr, new: Ipv4Addr) -> Self {
+        Self(self.0 + u64::from(!old.to_bits()) + u64::from(new.to_bits()))
+    }
+
+    /// The sum in 16 bits.
+    pub fn fold(self) -> u16 {
+        let mut sum = self.0;
+        while sum > 0xffff {
+            sum = (sum & 0xffff) + (sum >> 16);
+        }
+        sum as u16
+    }
+
+    /// The value for a checksum field. Over bytes that include a right one, it is zero.
+    pub fn checksum(self) -> u16 {
+        !self.fold()
+    }
+
+    /// What `checksum` becomes when the bytes under it change by this much.
+    pub fn applied_to(self, checksum: u16) -> u16 {
+        self.word(!checksum).checksum()
+    }
+}
+
+/// UDP keeps zero to mean "no checksum", and sends its other spelling instead.
+pub fn never_zero(checksum: u16) -> u16 {
+    if checksum == 0 { 0xffff } else { checksum }
+}

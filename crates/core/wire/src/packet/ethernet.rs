@@ -1,0 +1,61 @@
+//! Ethernet II.
+
+use meshgate_model::Mac;
+
+use super::{BadPacket, array, be16, put16};
+
+/// The bytes of an Ethernet header.
+pub const ETHERNET_BYTES: usize = 14;
+
+/// What a frame carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EtherType(pub u16);
+
+impl EtherType {
+    /// An [`Ipv4`](super::Ipv4) packet.
+    pub const IPV4: Self = Self(0x0800);
+    /// An [`Arp`](super::Arp) message.
+    pub const ARP: Self = Self(0x0806);
+}
+
+/// An Ethernet header. The payload is the frame from [`ETHERNET_BYTES`] on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ethernet {
+    /// To whom.
+    pub destination: Mac,
+    /// From whom.
+    pub source: Mac,
+    /// What follows.
+    pub ether_type: EtherType,
+}
+
+impl Ethernet {
+    /// Reads the start of a frame.
+    pub fn parse(frame: &[u8]) -> Result<Self, BadPacket> {
+        let header = frame.first_chunk::<ETHERNET_BYTES>().ok_or(BadPacket::Truncated)?;
+        Ok(Self {
+            destination: Mac(array(header, 0)),
+            source: Mac(array(header, 6)),
+            ether_type: EtherType(be16(header, 12)),
+        })
+    }
+
+    /// Splits a frame into its header's bytes, to overwrite, and its payload.
+    pub fn split(frame: &mut [u8]) -> Result<(&mut [u8; ETHERNET_BYTES], &mut [u8]), BadPacket> {
+        frame.split_first_chunk_mut().ok_or(BadPacket::Truncated)
+    }
+
+    /// The header of an IPv4 frame.
+    pub fn ipv4(source: Mac, destination: Mac) -> Self {
+        Self { destination, source, ether_type: EtherType::IPV4 }
+    }
+
+    /// The header on the wire.
+    pub fn to_bytes(self) -> [u8; ETHERNET_BYTES] {
+        let mut bytes = [0; ETHERNET_BYTES];
+        bytes[..6].copy_from_slice(&self.destination.0);
+        bytes[6..12].copy_from_slice(&self.source.0);
+        put16(&mut bytes, 12, self.ether_type.0);
+        bytes
+    }
+}

@@ -1,0 +1,202 @@
+//! What agents send each other: Geneve (RFC 8926) with one option, then the payload.
+//!
+//! ```text
+//!  0  Geneve: option length, flags, protocol, the tenant's low 24 bits as VNI
+//!  8  option: class, type, length
+//! 12  format, kind, forwarded, marks
+//! 16  tenant, source port and generation, destination port and generation,
+//!     sender, the sender's version, sequence             (eight big-endian u64)
+//! 80  tag, over the receiver's id, bytes 0 to 80 and the payload
+//! 88  an Ethernet frame, a state message or a probe
+//! ```
+//!
+//! The tag is keyed by the tenant's [`Secret`], so only its hosts and the gateways can speak for
+//! it. The receiver's id is covered but not sent: a packet is worthless at any other host, even
+//! one that has taken over the address. [`Peers`] refuses a second copy.
+
+mod peers;
+mod tag;
+
+use meshgate_model::{HostId, Id, Secret, TenantId, Version};
+pub use peers::Peers;
+
+use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
+
+/// Raise it when the header or the tag changes.
+pub const TUNNEL_FORMAT: u8 = 1;
+
+/// The bytes before the payload.
+pub const HEADER_BYTES: usize = 88;
+
+/// How much an IPv4 underlay's MTU must exceed a tenant network's, or the underlay fragments.
+pub const OVERHEAD_BYTES: usize = IPV4_BYTES + UDP_BYTES + HEADER_BYTES + ETHERNET_BYTES;
+
+/// The largest payload of one UDP datagram.
+pub const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize - IPV4_BYTES - UDP_BYTES - HEADER_BYTES;
+
+const WORDS_AT: usize = 16;
+const TAG_AT: usize = 80;
+
+/// A class from the experimental range, and a type that a receiver must understand.
+const OPTION: [u8; 4] = [0xff, 0x4d, 0x80, ((HEADER_BYTES - 12) / 4) as u8];
+
+/// What a packet carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Kind {
+    /// A tenant's Ethernet frame.
+    #[default]
+    Data,
+    /// Connection state, between the hosts of a moving VM.
+    State,
+    /// "Are you in service?", to a gateway, as [`TenantId::FLEET`].
+    Probe,
+    /// "Yes", with the probe's payload. A gateway that is out of service stays silent.
+    ProbeReply,
+}
+
+impl Kind {
+    const ALL: [Self; 4] = [Self::Data, Self::State, Self::Probe, Self::ProbeReply];
+
+    /// Geneve's first four bytes. All but data has the control bit and an experimental protocol.
+    fn geneve(self) -> [u8; 4] {
+        let words = ((HEADER_BYTES - 8) / 4) as u8;
+        if self == Self::Data { [words, 0x40, 0x65, 0x58] } else { [words, 0xc0, 0x88, 0xb5] }
+    }
+}
+
+/// One end of a packet's trip, as its sender knew it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct End {
+    /// The VM's port.
+    pub port: Id,
+    /// The generation of that port's binding.
+    pub generation: u64,
+}
+
+impl End {
+    /// The outside: the destination on the way to a gateway, and the source on the way from one.
+    /// No port has this id, because it is the secret's.
+    pub const OUTSIDE: Self = Self { port: Id::SECRET, generation: 0 };
+}
+
+/// What the option says.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Header {
+    /// What the payload is.
+    pub kind: Kind,
+    /// Whether it has been passed on already, after which it is delivered or dropped.
+    pub forwarded: bool,
+    /// Bits that the datapath gives meaning to.
+    pub marks: u8,
+    /// Whose it is.
+    pub tenant: TenantId,
+    /// Where it came from.
+    pub source: End,
+    /// Where it is going.
+    pub destination: End,
+    /// The agent that sealed it: the forwarder, if it was passed on.
+    pub sender: HostId,
+    /// The version of the tenant that decided the trip.
+    pub version: Version,
+    /// From [`Peers::next_sequence`].
+    pub sequence: u64,
+}
+
+/// Why a datagram is not obeyed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadTunnel {
+    /// It is not Geneve with Meshgate's option.
+    #[error("not a Meshgate tunnel packet")]
+    Malformed,
+    /// Another release sent it.
+    #[error("tunnel format {0}, and this release speaks {TUNNEL_FORMAT}; finish the upgrade")]
+    Format(u8),
+    /// It is forged, damaged, or meant for another host.
+    #[error("the tunnel packet's tag is wrong")]
+    Tag,
+}
+
+impl Header {
+    /// The bytes to send to `receiver` in front of `payload`.
+    pub fn seal(&self, secret: &Secret, receiver: HostId, payload: &[u8]) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        bytes[..4].copy_from_slice(&self.kind.geneve());
+        bytes[4..7].copy_from_slice(&self.tenant.0.to_be_bytes()[5..]);
+        bytes[8..12].copy_from_slice(&OPTION);
+        let small = [TUNNEL_FORMAT, self.kind as u8, self.forwarded.into(), self.marks];
+        bytes[12..WORDS_AT].copy_from_slice(&small);
+        let words = [
+            self.tenant.0,
+            self.source.port.0,
+            self.source.generation,
+            self.destination.port.0,
+            self.destination.generation,
+            self.sender.0,
+            self.version.0,
+            self.sequence,
+        ];
+        bytes[WORDS_AT..TAG_AT].copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
+        let tag = tag::compute(secret, receiver, &bytes[..TAG_AT], payload);
+        bytes[TAG_AT..].copy_from_slice(&tag.to_be_bytes());
+        bytes
+    }
+}
+
+/// A well-formed datagram that nobody has vouched for yet.
+#[derive(Clone, Copy, Debug)]
+pub struct Sealed<'a> {
+    claimed: Header,
+    bytes: &'a [u8; HEADER_BYTES],
+    payload: &'a [u8],
+}
+
+impl<'a> Sealed<'a> {
+    /// Checks the layout. The payload is the datagram from [`HEADER_BYTES`] on.
+    pub fn parse(datagram: &'a [u8]) -> Result<Self, BadTunnel> {
+        let (bytes, payload) =
+            datagram.split_first_chunk::<HEADER_BYTES>().ok_or(BadTunnel::Malformed)?;
+        if bytes[8..11] != OPTION[..3] {
+            return Err(BadTunnel::Malformed);
+        }
+        if bytes[12] != TUNNEL_FORMAT {
+            return Err(BadTunnel::Format(bytes[12]));
+        }
+        let kind = Kind::ALL.get(usize::from(bytes[13]));
+        let kind = *kind.filter(|kind| bytes[..4] == kind.geneve()).ok_or(BadTunnel::Malformed)?;
+        let word = |index: usize| word(bytes, WORDS_AT + 8 * index);
+        let claimed = Header {
+            kind,
+            forwarded: bytes[14] != 0,
+            marks: bytes[15],
+            tenant: TenantId(word(0)),
+            source: End { port: Id(word(1)), generation: word(2) },
+            destination: End { port: Id(word(3)), generation: word(4) },
+            sender: HostId(word(5)),
+            version: Version(word(6)),
+            sequence: word(7),
+        };
+        Ok(Self { claimed, bytes, payload })
+    }
+
+    /// What it says of itself. Good for finding the secret, and for no decision.
+    pub fn claimed(&self) -> &Header {
+        &self.claimed
+    }
+
+    /// What follows the header.
+    pub fn payload(&self) -> &'a [u8] {
+        self.payload
+    }
+
+    /// The header, if a holder of `secret` sealed these very bytes for `receiver`.
+    /// Pass its sender and sequence to [`Peers::accept`] before acting on it.
+    pub fn verify(&self, secret: &Secret, receiver: HostId) -> Result<Header, BadTunnel> {
+        let expected = tag::compute(secret, receiver, &self.bytes[..TAG_AT], self.payload);
+        // One machine word, so the comparison takes the same time wherever they differ.
+        if expected == word(self.bytes, TAG_AT) { Ok(self.claimed) } else { Err(BadTunnel::Tag) }
+    }
+}
+
+fn word(bytes: &[u8; HEADER_BYTES], at: usize) -> u64 {
+    u64::from_be_bytes(bytes.as_chunks().0[at / 8])
+}
