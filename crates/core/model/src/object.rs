@@ -24,7 +24,7 @@ pub enum Object {
 }
 
 /// An Ethernet segment.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Network {
     /// A network that is down carries nothing.
     pub up: bool,
@@ -33,7 +33,7 @@ pub struct Network {
 }
 
 /// An address range on a network.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subnet {
     /// The network that it is on.
     pub network: Id,
@@ -50,7 +50,7 @@ pub struct Subnet {
 }
 
 /// A router. Its interfaces are the ports that name it in [`Port::router`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Router {
     /// A router that is down forwards nothing.
     pub up: bool,
@@ -72,7 +72,7 @@ pub struct Route {
 }
 
 /// A security group rule. Rules only allow, and a group is no more than the id that they share.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rule {
     /// The group whose ports it applies to.
     pub group: Id,
@@ -89,9 +89,12 @@ pub struct Rule {
 }
 
 /// Which way a connection is opened, seen from a VM.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Direction {
     /// Towards the VM.
+    #[default]
     Ingress,
     /// By the VM.
     Egress,
@@ -104,6 +107,13 @@ pub enum Remote {
     Cidr(IpNet),
     /// Any port in this group. Membership goes by port id, because addresses are reused.
     Group(Id),
+}
+
+impl Default for Remote {
+    /// Anyone.
+    fn default() -> Self {
+        Self::Cidr(IpNet::default())
+    }
 }
 
 /// The key that authenticates a tenant's tunnel packets. Only its hosts and the gateways get it.

@@ -1,0 +1,76 @@
+//! What a request needs from outside its own tenant.
+
+use std::net::Ipv4Addr;
+
+use meshgate_model::{HostRef, ObjectRef, TenantId};
+
+use crate::state::{Pool, Port, Quotas, Tenant};
+
+/// The committed state of the whole cloud, the clock, and chance.
+pub trait Cloud {
+    /// Seconds since 1970.
+    fn now(&self) -> u64;
+
+    /// Bytes that nobody can guess. They become secrets, as well as MAC addresses.
+    fn random(&self) -> [u8; 16];
+
+    /// One tenant, if it was ever written.
+    fn tenant(&self, id: TenantId) -> Option<Tenant>;
+
+    /// Every tenant, in any order. Only an admin's list asks.
+    fn tenants(&self) -> Vec<Tenant>;
+
+    /// The tenants for which [`Tenant::has_external_networks`] holds, in any order.
+    fn external_tenants(&self) -> Vec<Tenant>;
+
+    /// The enrolled host of this name. A gateway is not one: it runs no VMs.
+    fn host(&self, name: &str) -> Option<HostRef>;
+
+    /// Whether the hosts that need this bound port have applied [`Port::placed_at`].
+    fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
+
+    /// The limits of a tenant that has none of its own.
+    fn default_quotas(&self) -> Quotas;
+
+    /// Where clients reach this API, without `/v2.0`, for links.
+    fn base_url(&self) -> String;
+}
+
+/// Public addresses, which tenants compete for.
+///
+/// Claims and releases made for a request that then fails must be undone by the implementer.
+pub trait Claims {
+    /// Takes `wanted`, which is known to lie in the subnet, or any free address of its pools.
+    fn claim(
+        &mut self,
+        subnet: &PublicSubnet,
+        wanted: Option<Ipv4Addr>,
+        owner: ObjectRef,
+    ) -> Result<Ipv4Addr, ClaimError>;
+
+    /// Gives up an address that this tenant holds.
+    fn release(&mut self, address: Ipv4Addr);
+
+    /// Whether any tenant holds an address of this subnet.
+    fn in_use(&self, subnet: &PublicSubnet) -> bool;
+}
+
+/// A subnet of an external network.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PublicSubnet {
+    /// Which.
+    pub id: ObjectRef,
+    /// Its whole range.
+    pub cidr: ipnet::Ipv4Net,
+    /// The part that is handed out unasked, in rising order.
+    pub pools: Vec<Pool>,
+}
+
+/// Why a public address was not granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimError {
+    /// The wanted address has an owner, or not every gateway has forgotten its last one.
+    Taken,
+    /// The pools have no free address.
+    Exhausted,
+}

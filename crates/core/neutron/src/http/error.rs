@@ -1,0 +1,47 @@
+//! Refusals, in Neutron's words.
+
+use std::fmt::Display;
+
+/// A refused request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// The HTTP status.
+    pub status: u16,
+    /// The name of Neutron's exception, by which clients tell errors apart.
+    pub kind: &'static str,
+    /// For people.
+    pub message: String,
+}
+
+impl Error {
+    /// Any refusal.
+    pub fn new(status: u16, kind: &'static str, message: impl Into<String>) -> Self {
+        Self { status, kind, message: message.into() }
+    }
+
+    /// 400, for a request that is malformed.
+    pub fn bad_request(message: impl Into<String>) -> Self {
+        Self::new(400, "HTTPBadRequest", message)
+    }
+
+    /// 400, for one bad field.
+    pub fn invalid(field: &str, reason: impl Display) -> Self {
+        Self::bad_request(format!("Invalid input for {field}. Reason: {reason}."))
+    }
+
+    /// 403.
+    pub fn forbidden(what: impl Display) -> Self {
+        Self::new(403, "PolicyNotAuthorized", format!("{what} is disallowed by policy."))
+    }
+
+    /// 404, for a path that names nothing.
+    pub fn no_such_path() -> Self {
+        Self::new(404, "HTTPNotFound", "The resource could not be found.")
+    }
+
+    /// 409.
+    pub fn conflict(kind: &'static str, message: impl Into<String>) -> Self {
+        Self::new(409, kind, message)
+    }
+}

@@ -1,0 +1,129 @@
+//! The keys under which each resource can be found.
+
+use std::{
+    hash::{Hash, Hasher},
+    net::IpAddr,
+};
+
+use meshgate_model::{self as model, Id, Mac, Object, Remote};
+use siphasher::sip::SipHasher13;
+use smallvec::{SmallVec, smallvec};
+
+use super::{Kind, Port, Resource};
+
+/// A way to find resources. Those that hold a digest can collide, so check what they find.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    /// Everything of a kind.
+    Kind(Kind),
+    /// Everything of a kind that names this id: a network's subnets, a group's ports, and so on.
+    Names(Id, Kind),
+    /// The rules whose other end is this group.
+    RemoteGroup(Id),
+    /// The port with this address on this subnet.
+    Address(Id, IpAddr),
+    /// The port with this MAC on this network.
+    Mac(Id, Mac),
+    /// The interface of this router that has this address.
+    Interface(Id, IpAddr),
+    /// The router interfaces on this subnet.
+    InterfaceOn(Id),
+    /// The subnet of this network that starts at this address.
+    SubnetAt(Id, IpAddr),
+    /// The ports with this digest of a `device_id`.
+    Device(u64),
+    /// The ports that are bound to, or prepared for, this host.
+    Host(model::HostId),
+    /// The rules with this digest of their meaning.
+    RuleLike(u64),
+    /// The resources with this digest of a name.
+    Named(u64),
+    /// The external networks.
+    External,
+    /// The default security group.
+    DefaultGroup,
+    /// The notes of a topic.
+    Topic(u8),
+    /// The notes of a topic with this digest of a key.
+    Note(u8, u64),
+}
+
+pub(super) type Keys = SmallVec<[Key; 10]>;
+
+impl Key {
+    /// Finds ports by `device_id`.
+    pub fn device(device_id: &str) -> Self {
+        Self::Device(digest(device_id))
+    }
+
+    /// Finds resources by name, and hosts too.
+    pub fn named(name: &str) -> Self {
+        Self::Named(digest(name))
+    }
+
+    /// Finds notes.
+    pub fn note(topic: u8, key: &[u8]) -> Self {
+        Self::Note(topic, digest(key))
+    }
+
+    pub(crate) fn rule_like(r: &model::Rule) -> Self {
+        Self::RuleLike(digest((r.group, r.direction, r.protocol, r.port_min, r.port_max, r.remote)))
+    }
+}
+
+fn digest(value: impl Hash) -> u64 {
+    let mut hasher = SipHasher13::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// Every key that finds `resource`.
+pub(super) fn keys(resource: &Resource) -> Keys {
+    let kind = resource.kind();
+    let names = |id| Key::Names(id, kind);
+    let mut keys: Keys = smallvec![Key::Kind(kind)];
+    keys.extend(resource.common().filter(|c| !c.name.is_empty()).map(|c| Key::named(&c.name)));
+    match resource {
+        Resource::Bare(Object::Host(host)) => keys.push(Key::named(&host.name)),
+        Resource::Network(network) if network.external => keys.push(Key::External),
+        Resource::Subnet(subnet) => {
+            let model::Subnet { network, cidr, .. } = subnet.object;
+            keys.extend([names(network), Key::SubnetAt(network, cidr.network())]);
+        }
+        Resource::Port(port) => port_keys(port, &mut keys),
+        Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),
+        Resource::Rule(rule) => {
+            keys.extend([names(rule.object.group), Key::rule_like(&rule.object)]);
+            if let Remote::Group(group) = rule.object.remote {
+                keys.push(Key::RemoteGroup(group));
+            }
+        }
+        Resource::FloatingIp(floating) => {
+            keys.extend(floating.association.iter().flat_map(|a| [names(a.port), names(a.router)]));
+        }
+        Resource::PortForwarding(f) => {
+            keys.extend([f.floating_ip, f.port, f.forward.via.router].map(names));
+        }
+        Resource::Note(note) => {
+            keys.extend([Key::Topic(note.topic), Key::note(note.topic, &note.key)]);
+        }
+        _ => {}
+    }
+    keys
+}
+
+fn port_keys(port: &Port, keys: &mut Keys) {
+    let object = &port.object;
+    keys.extend([Key::Names(object.network, Kind::Port), Key::Mac(object.network, object.mac)]);
+    keys.extend(object.groups.iter().map(|&group| Key::Names(group, Kind::Port)));
+    keys.extend(object.placed_on().map(Key::Host));
+    if !port.device_id.is_empty() {
+        keys.push(Key::device(&port.device_id));
+    }
+    for ip in &object.fixed_ips {
+        keys.push(Key::Address(ip.subnet, ip.address));
+        if let Some(router) = object.router {
+            keys.extend([Key::Interface(router, ip.address), Key::InterfaceOn(ip.subnet)]);
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Any resource, and its stored form.
+
+use meshgate_model::{DecodeError, Object, Record};
+use serde::{Deserialize, Serialize};
+
+use super::types::*;
+
+/// A type that a tenant holds by id.
+pub trait Stored: Clone + Into<Resource> {
+    /// Its kind.
+    const KIND: Kind;
+
+    /// The resource, if it is of this type.
+    fn of(resource: &Resource) -> Option<&Self>;
+}
+
+macro_rules! resources {
+    ($($variant:ident($type:ty),)*) => {
+        /// Whatever a tenant holds under an id.
+        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[allow(missing_docs, reason = "each variant is its type")]
+        pub enum Resource { $($variant($type),)* }
+
+        /// The variants of [`Resource`].
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[allow(missing_docs, reason = "each variant is its type")]
+        pub enum Kind { $($variant,)* }
+
+        impl Kind {
+            pub(super) const COUNT: usize = [$(Self::$variant,)*].len();
+        }
+
+        impl Resource {
+            /// Which variant it is.
+            pub fn kind(&self) -> Kind {
+                match self { $(Self::$variant(_) => Kind::$variant,)* }
+            }
+        }
+
+        $(
+            impl From<$type> for Resource {
+                fn from(value: $type) -> Self {
+                    Self::$variant(value)
+                }
+            }
+
+            impl Stored for $type {
+                const KIND: Kind = Kind::$variant;
+
+                fn of(resource: &Resource) -> Option<&Self> {
+                    if let Resource::$variant(value) = resource { Some(value) } else { None }
+                }
+            }
+        )*
+    };
+}
+
+// Add variants at the end: the order is the encoding. `Bare` is an object with no `meta`.
+resources! {
+    Bare(Object),
+    Network(Network),
+    Subnet(Subnet),
+    Port(Port),
+    Router(Router),
+    Group(Group),
+    Rule(Rule),
+    FloatingIp(FloatingIp),
+    PortForwarding(PortForwarding),
+    Quota(QuotaOverrides),
+    Note(Note),
+}
+
+macro_rules! common {
+    ($resource:expr, $($borrow:tt)+) => {
+        match $resource {
+            Resource::Network(r) => Some($($borrow)+ r.common),
+            Resource::Subnet(r) => Some($($borrow)+ r.common),
+            Resource::Port(r) => Some($($borrow)+ r.common),
+            Resource::Router(r) => Some($($borrow)+ r.common),
+            Resource::Group(r) => Some($($borrow)+ r.common),
+            Resource::Rule(r) => Some($($borrow)+ r.common),
+            Resource::FloatingIp(r) => Some($($borrow)+ r.common),
+            Resource::PortForwarding(r) => Some($($borrow)+ r.common),
+            _ => None,
+        }
+    };
+}
+
+impl Resource {
+    /// The standard attributes of a resource that clients see.
+    pub fn common(&self) -> Option<&Common> {
+        common!(self, &)
+    }
+
+    pub(crate) fn common_mut(&mut self) -> Option<&mut Common> {
+        common!(self, &mut)
+    }
+
+    /// The stored form.
+    pub fn to_record(&self) -> Record {
+        let object = match self {
+            Self::Bare(object) => return Record { object: Some(object.clone()), meta: Vec::new() },
+            Self::Network(r) => Some(Object::Network(r.object.clone())),
+            Self::Subnet(r) => Some(Object::Subnet(r.object.clone())),
+            Self::Port(r) => Some(Object::Port(r.object.clone())),
+            Self::Router(r) => Some(Object::Router(r.object.clone())),
+            Self::Rule(r) => Some(Object::Rule(r.object.clone())),
+            _ => None,
+        };
+        // Writing these types to a vector has no way to fail.
+        Record { object, meta: postcard::to_stdvec(self).unwrap_or_default() }
+    }
+
+    /// The inverse of [`to_record`](Self::to_record).
+    pub fn from_record(record: &Record) -> Result<Self, DecodeError> {
+        if record.meta.is_empty() {
+            return record.object.clone().map(Self::Bare).ok_or(DecodeError::Damaged);
+        }
+        let mut resource = postcard::from_bytes(&record.meta).map_err(|_| DecodeError::Damaged)?;
+        match (&mut resource, record.object.clone()) {
+            (Self::Network(r), Some(Object::Network(object))) => r.object = object,
+            (Self::Subnet(r), Some(Object::Subnet(object))) => r.object = object,
+            (Self::Port(r), Some(Object::Port(object))) => r.object = object,
+            (Self::Router(r), Some(Object::Router(object))) => r.object = object,
+            (Self::Rule(r), Some(Object::Rule(object))) => r.object = object,
+            (_, None) => {}
+            (_, Some(_)) => return Err(DecodeError::Damaged),
+        }
+        Ok(resource)
+    }
+}

@@ -1,0 +1,175 @@
+//! One tenant at one version.
+
+use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
+
+use imbl::{OrdMap, OrdSet};
+use meshgate_model::{Change, DecodeError, Head, Id, ObjectRef, TenantId};
+use uuid::Uuid;
+
+use super::{
+    Key, Kind, Note, Resource, Stored,
+    index::{self, Keys},
+    runs::Runs,
+};
+
+/// One tenant at one version.
+///
+/// Its maps are persistent: a clone is cheap and is unaffected by later edits. So a reader needs
+/// no lock, and undoing a failed request is dropping a clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tenant {
+    id: TenantId,
+    pub(crate) head: Head,
+    resources: OrdMap<Id, Arc<Resource>>,
+    index: OrdSet<(Key, Id)>,
+    used_addresses: Runs,
+    counts: [u32; Kind::COUNT],
+}
+
+impl Tenant {
+    /// A tenant that was never written.
+    pub fn new(id: TenantId) -> Self {
+        Self {
+            id,
+            head: Head::default(),
+            resources: OrdMap::new(),
+            index: OrdSet::new(),
+            used_addresses: Runs::default(),
+            counts: [0; Kind::COUNT],
+        }
+    }
+
+    /// Applies a stored change. After an error the tenant is as it was.
+    pub fn apply(&mut self, change: &Change) -> Result<(), DecodeError> {
+        let decoded = change
+            .records
+            .iter()
+            .map(|(id, record)| Ok((*id, record.as_ref().map(Resource::from_record).transpose()?)));
+        let decoded = decoded.collect::<Result<Vec<_>, DecodeError>>()?;
+        for (id, resource) in decoded {
+            self.set(id, resource);
+        }
+        self.head = change.head.clone();
+        Ok(())
+    }
+
+    /// Its id.
+    pub fn id(&self) -> TenantId {
+        self.id
+    }
+
+    /// Its counters and project.
+    pub fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// The cloud-wide name of one of its ids.
+    pub fn object_ref(&self, id: Id) -> ObjectRef {
+        ObjectRef { tenant: self.id, id }
+    }
+
+    /// The UUID of one of its ids.
+    pub fn uuid(&self, id: Id) -> Uuid {
+        self.object_ref(id).uuid()
+    }
+
+    /// Whatever it holds under `id`.
+    pub fn resource(&self, id: Id) -> Option<&Resource> {
+        self.resources.get(&id).map(Arc::as_ref)
+    }
+
+    /// What it holds under `id`, if that is a `T`.
+    pub fn get<T: Stored>(&self, id: Id) -> Option<&T> {
+        self.resource(id).and_then(T::of)
+    }
+
+    /// How many it holds of a kind.
+    pub fn count(&self, kind: Kind) -> u32 {
+        self.counts[kind as usize]
+    }
+
+    /// The ids that `key` finds, oldest first.
+    pub fn ids(&self, key: Key) -> impl DoubleEndedIterator<Item = Id> + '_ {
+        self.scan(key..=key).map(|(_, id)| id)
+    }
+
+    /// The index entries in a range of keys, in order.
+    pub fn scan(
+        &self,
+        keys: RangeInclusive<Key>,
+    ) -> impl DoubleEndedIterator<Item = (Key, Id)> + '_ {
+        self.index.range((*keys.start(), Id(0))..=(*keys.end(), Id(u64::MAX))).copied()
+    }
+
+    /// The `T`s that `key` finds, oldest first.
+    pub fn find<'a, T: Stored + 'a>(
+        &'a self,
+        key: Key,
+    ) -> impl DoubleEndedIterator<Item = (Id, &'a T)> {
+        self.ids(key).filter_map(|id| Some((id, self.get(id)?)))
+    }
+
+    /// Every `T`, oldest first.
+    pub fn all<'a, T: Stored + 'a>(&'a self) -> impl DoubleEndedIterator<Item = (Id, &'a T)> {
+        self.find(Key::Kind(T::KIND))
+    }
+
+    /// The `T`s that name `id`, oldest first.
+    pub fn naming<'a, T: Stored + 'a>(&'a self, id: Id) -> impl Iterator<Item = (Id, &'a T)> {
+        self.find(Key::Names(id, T::KIND))
+    }
+
+    /// The note with this topic and key.
+    pub fn note(&self, topic: u8, key: &[u8]) -> Option<(Id, &Note)> {
+        self.find::<Note>(Key::note(topic, key)).find(|(_, note)| note.key == key)
+    }
+
+    /// Whether every tenant may see a part of this one.
+    pub fn has_external_networks(&self) -> bool {
+        self.ids(Key::External).next().is_some()
+    }
+
+    /// The lowest address number, from `from` up, that no port has on `subnet`.
+    pub(crate) fn first_free(&self, subnet: Id, from: u32) -> Option<u32> {
+        self.used_addresses.first_free(subnet, from)
+    }
+
+    /// Replaces what is held under `id`, touching only the index entries that differ.
+    pub(crate) fn set(&mut self, id: Id, new: Option<Resource>) {
+        let new_keys = new.as_ref().map_or_else(Keys::new, index::keys);
+        let old = match new {
+            Some(new) => self.resources.insert(id, Arc::new(new)),
+            None => self.resources.remove(&id),
+        };
+        let old_keys = old.as_deref().map_or_else(Keys::new, index::keys);
+        for &key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
+            self.unlist(key, id);
+        }
+        for &key in new_keys.iter().filter(|key| !old_keys.contains(key)) {
+            self.list(key, id);
+        }
+    }
+
+    fn list(&mut self, key: Key, id: Id) {
+        self.index.insert((key, id));
+        match key {
+            Key::Kind(kind) => self.counts[kind as usize] += 1,
+            Key::Address(subnet, IpAddr::V4(address)) => {
+                self.used_addresses.insert(subnet, address.into());
+            }
+            _ => {}
+        }
+    }
+
+    fn unlist(&mut self, key: Key, id: Id) {
+        self.index.remove(&(key, id));
+        match key {
+            Key::Kind(kind) => self.counts[kind as usize] -= 1,
+            // A stored change may list an address's new owner before its old one.
+            Key::Address(subnet, IpAddr::V4(address)) if self.ids(key).next().is_none() => {
+                self.used_addresses.remove(subnet, address.into());
+            }
+            _ => {}
+        }
+    }
+}

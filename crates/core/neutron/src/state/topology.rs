@@ -1,0 +1,75 @@
+//! Questions about how a tenant's ports, subnets and routers are joined.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use ipnet::IpNet;
+use meshgate_model::Id;
+use smallvec::SmallVec;
+
+use super::{Key, Port, Router, Subnet, Tenant};
+
+const LOWEST: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
+const HIGHEST: IpAddr = IpAddr::V4(Ipv4Addr::BROADCAST);
+
+impl Tenant {
+    /// The routers on which this port needs NAT ranges: none unless it is bound.
+    pub fn snat_routers(&self, port: &Port) -> SmallVec<[Id; 1]> {
+        let ips = port.object.fixed_ips.iter().filter(|_| port.object.binding.is_some());
+        let mut routers: SmallVec<[Id; 1]> = ips
+            .flat_map(|ip| self.routers_on(ip.subnet))
+            .filter(|(_, router)| router.object.external && router.object.snat)
+            .map(|(id, _)| id)
+            .collect();
+        routers.sort_unstable();
+        routers.dedup();
+        routers
+    }
+
+    /// The routers that have an interface on `subnet`.
+    pub fn routers_on(&self, subnet: Id) -> impl Iterator<Item = (Id, &Router)> {
+        let ids = self.find::<Port>(Key::InterfaceOn(subnet)).filter_map(|(_, p)| p.object.router);
+        ids.filter_map(|id| Some((id, self.get(id)?)))
+    }
+
+    /// The ports with an address on `subnet`, once for each such address, lowest first.
+    pub fn ports_on(&self, subnet: Id) -> impl Iterator<Item = Id> + '_ {
+        self.scan(Key::Address(subnet, LOWEST)..=Key::Address(subnet, HIGHEST)).map(|(_, id)| id)
+    }
+
+    /// A router's interfaces, each of which has exactly one address.
+    pub fn interfaces(&self, router: Id) -> impl Iterator<Item = (Id, &Port)> {
+        self.scan(Key::Interface(router, LOWEST)..=Key::Interface(router, HIGHEST))
+            .filter_map(|(_, id)| Some((id, self.get(id)?)))
+    }
+
+    /// A subnet on `router` that shares an address with `range`.
+    pub(crate) fn connected_subnet(&self, router: Id, range: IpNet) -> Option<(Id, &Subnet)> {
+        self.overlapping(
+            range,
+            |address| Key::Interface(router, address),
+            |port| Some(self.get::<Port>(port)?.object.fixed_ips.first()?.subnet),
+        )
+    }
+
+    /// A subnet of `network` that shares an address with `range`.
+    pub(crate) fn subnet_within(&self, network: Id, range: IpNet) -> Option<(Id, &Subnet)> {
+        self.overlapping(range, |address| Key::SubnetAt(network, address), Some)
+    }
+
+    /// The subnets searched are disjoint and each is indexed by an address inside it, so only
+    /// the two entries nearest to `range` can overlap it.
+    fn overlapping(
+        &self,
+        range: IpNet,
+        key: impl Fn(IpAddr) -> Key,
+        subnet_of: impl Fn(Id) -> Option<Id>,
+    ) -> Option<(Id, &Subnet)> {
+        let start = range.network();
+        let below = self.scan(key(LOWEST)..=key(start)).next_back();
+        let above = self.scan(key(start)..=key(HIGHEST)).next();
+        let nearest = below.into_iter().chain(above).filter_map(|(_, id)| subnet_of(id));
+        nearest.filter_map(|id| Some((id, self.get::<Subnet>(id)?))).find(|(_, subnet)| {
+            subnet.object.cidr.contains(&start) || range.contains(&subnet.object.cidr.network())
+        })
+    }
+}

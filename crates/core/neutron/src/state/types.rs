@@ -1,0 +1,203 @@
+//! The resources. A field named `object` is what hosts are sent; the rest is a record's `meta`.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use meshgate_model::{self as model, Id, ObjectRef, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Kind;
+
+/// Neutron's standard attributes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Common {
+    /// Need not be unique.
+    pub name: String,
+    /// Free text.
+    pub description: String,
+    /// Sorted, each once.
+    pub tags: Vec<String>,
+    /// Seconds since 1970.
+    pub created_at: u64,
+    /// Seconds since 1970.
+    pub updated_at: u64,
+    /// Rises with each edit through the API. `If-Match` compares it.
+    pub revision: u64,
+}
+
+/// A network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Network {
+    /// The standard attributes.
+    pub common: Common,
+    /// What hosts are sent.
+    #[serde(skip)]
+    pub object: model::Network,
+    /// Whether it is a pool of public addresses, which every tenant may see.
+    pub external: bool,
+    /// What its new ports start with.
+    pub port_security: bool,
+}
+
+/// A subnet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subnet {
+    /// The standard attributes.
+    pub common: Common,
+    /// What hosts are sent.
+    #[serde(skip)]
+    pub object: model::Subnet,
+    /// The addresses that are handed out unasked. They do not overlap.
+    pub pools: Vec<Pool>,
+}
+
+/// A run of addresses, both ends included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pool {
+    /// The lowest.
+    pub start: Ipv4Addr,
+    /// The highest.
+    pub end: Ipv4Addr,
+}
+
+/// A port.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Port {
+    /// The standard attributes.
+    pub common: Common,
+    /// What hosts are sent.
+    #[serde(skip)]
+    pub object: model::Port,
+    /// The VM or router that uses it.
+    pub device_id: String,
+    /// What kind of thing that is.
+    pub device_owner: String,
+    /// The active binding. Its host is empty while the port is unbound.
+    pub active: HostBinding,
+    /// The bindings that were prepared or left behind, oldest first.
+    pub inactive: Vec<HostBinding>,
+    /// The version that last bound it or brought it up.
+    pub placed_at: Version,
+    /// Its DHCP options as they were given.
+    pub dhcp_options: Vec<DhcpOption>,
+}
+
+impl Port {
+    /// The part that only its own hosts and the gateways are sent.
+    pub fn detail_mut(&mut self) -> &mut model::PortDetail {
+        self.object.detail.get_or_insert_default()
+    }
+}
+
+/// A port's binding to a host, as Nova sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostBinding {
+    /// The host's name.
+    pub host: String,
+    /// Nova's notes: a JSON object, or empty.
+    pub profile: String,
+}
+
+/// An extra DHCP option as it was given.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DhcpOption {
+    /// Its name or number.
+    pub name: String,
+    /// Its value in dnsmasq's notation.
+    pub value: String,
+}
+
+/// A router.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Router {
+    /// The standard attributes.
+    pub common: Common,
+    /// What hosts are sent.
+    #[serde(skip)]
+    pub object: model::Router,
+    /// Its address on an external network.
+    pub gateway: Option<PublicAddress>,
+}
+
+/// A claimed address on an external network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicAddress {
+    /// The external network.
+    pub network: ObjectRef,
+    /// Its subnet.
+    pub subnet: ObjectRef,
+    /// The address.
+    pub address: Ipv4Addr,
+}
+
+/// A security group. Hosts know it only as an id.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// The standard attributes.
+    pub common: Common,
+    /// Whether ports that name no group join it.
+    pub is_default: bool,
+}
+
+/// A security group rule.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rule {
+    /// The standard attributes.
+    pub common: Common,
+    /// What hosts are sent.
+    #[serde(skip)]
+    pub object: model::Rule,
+    /// The protocol as it was given, which clients expect back.
+    pub protocol: Option<String>,
+    /// The prefix as it was given.
+    pub prefix: Option<String>,
+}
+
+/// A floating IP. Hosts learn of it through the port that it leads to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloatingIp {
+    /// The standard attributes.
+    pub common: Common,
+    /// Its address.
+    pub public: PublicAddress,
+    /// Where it leads.
+    pub association: Option<Association>,
+}
+
+/// The private side of a floating IP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Association {
+    /// The port.
+    pub port: Id,
+    /// One of its addresses.
+    pub address: IpAddr,
+    /// The router between them.
+    pub router: Id,
+}
+
+/// Some ports of a floating IP that lead to a VM.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PortForwarding {
+    /// The standard attributes.
+    pub common: Common,
+    /// The floating IP.
+    pub floating_ip: Id,
+    /// The VM's port, which holds a copy of `forward`.
+    pub port: Id,
+    /// The translation.
+    pub forward: model::Forward,
+}
+
+/// The limits that an admin set for this tenant. A negative one is no limit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaOverrides(pub Vec<(Kind, i64)>);
+
+/// A record that the API server keeps for itself, found by topic and key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// What sort of note it is.
+    pub topic: u8,
+    /// Which one of that sort.
+    pub key: Vec<u8>,
+    /// What it says.
+    pub value: Vec<u8>,
+}

@@ -1,0 +1,138 @@
+//! Many writes to one tenant, which become one stored change.
+
+use meshgate_model::{Change, Epoch, Id, Object, Secret, Version};
+
+use crate::{Claims, Cloud, Error, Request, Resource, Response, Tenant};
+
+/// Takes a tenant to its next version. Each write sees those before it, and is all or nothing.
+#[derive(Clone, Debug)]
+pub struct Transaction {
+    before: Tenant,
+    tenant: Tenant,
+    epoch: Epoch,
+    touched: Vec<Id>,
+}
+
+impl Transaction {
+    /// Starts from `tenant`, in the store's present `epoch`.
+    pub fn begin(tenant: Tenant, epoch: Epoch) -> Self {
+        Self { before: tenant.clone(), tenant, epoch, touched: Vec::new() }
+    }
+
+    /// The tenant with the writes so far.
+    pub fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
+    /// The version that this transaction makes.
+    pub fn version(&self) -> Version {
+        self.before.head.version.next(self.epoch)
+    }
+
+    /// The ids written so far, in order. One that was written again is listed again.
+    pub fn touched(&self) -> &[Id] {
+        &self.touched
+    }
+
+    /// Carries out a write whose [`Request::target`] is this tenant.
+    /// Unless the response [is a success](Response::is_success), nothing has changed.
+    pub fn write(
+        &mut self,
+        request: &Request,
+        cloud: &dyn Cloud,
+        claims: &mut dyn Claims,
+    ) -> Response {
+        self.attempt(cloud, claims, |edit| request.write(edit)).unwrap_or_else(Response::from)
+    }
+
+    /// Runs `work`, and undoes its edits if it fails.
+    pub fn attempt<T, E>(
+        &mut self,
+        cloud: &dyn Cloud,
+        claims: &mut dyn Claims,
+        work: impl FnOnce(&mut Edit<'_>) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let saved = (self.tenant.clone(), self.touched.len());
+        let result = work(&mut Edit { transaction: self, cloud, claims });
+        if result.is_err() {
+            self.tenant = saved.0;
+            self.touched.truncate(saved.1);
+        }
+        result
+    }
+
+    /// The tenant as it will be once the change is stored, and that change, if there is any.
+    pub fn finish(mut self) -> (Tenant, Option<Change>) {
+        self.tenant.head.version = self.version();
+        self.touched.sort_unstable();
+        self.touched.dedup();
+        let differs = |id: &Id| self.before.resource(*id) != self.tenant.resource(*id);
+        let records: Vec<_> = (self.touched.iter().copied().filter(differs))
+            .map(|id| (id, self.tenant.resource(id).map(Resource::to_record)))
+            .collect();
+        // An id that was handed out must be saved even if its resource has come and gone.
+        if records.is_empty() && self.tenant.head.last_id == self.before.head.last_id {
+            return (self.before, None);
+        }
+        let change = Change { tenant: self.tenant.id(), head: self.tenant.head.clone(), records };
+        (self.tenant, Some(change))
+    }
+}
+
+/// One write in progress. It dereferences to the tenant as edited so far.
+pub struct Edit<'a> {
+    transaction: &'a mut Transaction,
+    /// The rest of the cloud.
+    pub cloud: &'a dyn Cloud,
+    /// Public addresses.
+    pub claims: &'a mut dyn Claims,
+}
+
+impl std::ops::Deref for Edit<'_> {
+    type Target = Tenant;
+
+    fn deref(&self) -> &Tenant {
+        &self.transaction.tenant
+    }
+}
+
+impl Edit<'_> {
+    /// The version that this write will be part of.
+    pub fn version(&self) -> Version {
+        self.transaction.version()
+    }
+
+    /// An id that the tenant has never used.
+    pub fn take_id(&mut self) -> Id {
+        self.transaction.tenant.head.take_id(self.transaction.epoch)
+    }
+
+    /// Writes a resource, new or not.
+    pub fn put(&mut self, id: Id, resource: impl Into<Resource>) {
+        let resource = resource.into();
+        if self.resource(id) != Some(&resource) {
+            self.transaction.tenant.set(id, Some(resource));
+            self.transaction.touched.push(id);
+        }
+    }
+
+    /// Deletes a resource.
+    pub fn remove(&mut self, id: Id) {
+        self.transaction.tenant.set(id, None);
+        self.transaction.touched.push(id);
+    }
+
+    /// Gives a tenant that was never written its project and its secret; returns whether it did.
+    /// Fails if the tenant belongs to another project.
+    pub fn found(&mut self, project: &str) -> Result<bool, Error> {
+        if self.resource(Id::SECRET).is_some() {
+            return (self.head.project == project).then_some(false).ok_or_else(|| {
+                let message = "This project's id has the same hash as another's. Use another id.";
+                Error::conflict("ProjectIdCollision", message)
+            });
+        }
+        project.clone_into(&mut self.transaction.tenant.head.project);
+        self.put(Id::SECRET, Object::Secret(Secret(self.cloud.random())));
+        Ok(true)
+    }
+}
