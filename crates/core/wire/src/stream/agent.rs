@@ -19,8 +19,8 @@ pub enum FromAgent {
         /// The tenants held.
         held: Vec<(TenantId, Version)>,
     },
-    /// The batch with this revision is logged and in use.
-    Applied(Revision),
+    /// The oldest batch that asked for this is logged and in use.
+    Applied,
     /// Traffic here is waiting for something.
     Want(Want),
     /// For an API server.
@@ -76,6 +76,8 @@ pub struct Batch<'a> {
     pub revision: Revision,
     /// How long ago the store's leader last confirmed that the relay lacked nothing.
     pub stale_ms: u32,
+    /// Whether the relay waits for [`FromAgent::Applied`].
+    pub confirm: bool,
     /// At most one for each tenant.
     #[serde(borrow)]
     pub frames: Vec<Frame<'a>>,

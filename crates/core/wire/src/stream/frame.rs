@@ -63,6 +63,13 @@ pub fn put_entry(out: &mut Vec<u8>, id: Id, object: Option<&Object>) {
 #[derive(Clone, Debug)]
 pub struct Entries<'a>(&'a [u8]);
 
+impl<'a> Entries<'a> {
+    /// Over bytes that [`put_entry`] wrote.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+}
+
 impl<'a> Iterator for Entries<'a> {
     type Item = Entry<'a>;
 

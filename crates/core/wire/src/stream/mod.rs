@@ -4,10 +4,12 @@
 //! client speaks first, and its first message carries [`STREAM_FORMAT`].
 
 mod agent;
+mod beacon;
 mod control;
 mod frame;
 
 pub use agent::{Batch, FromAgent, ToAgent, Want, Wanted};
+pub use beacon::Beacon;
 pub use control::{FromApi, HostLag, Progress, ToApi};
 pub use frame::{Entries, Entry, Frame, FrameKind, put_entry};
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,175 @@
+//! Which agents are served, and which tenants each may have.
+
+use std::time::Duration;
+
+use meshgate_model::{Change, HostRole, Revision, TenantId, Version};
+
+use super::{
+    Fanout, StreamId,
+    catalog::Catalog,
+    lanes::Lane,
+    reader::{Debt, Reader},
+};
+use crate::timing::Now;
+
+/// A host keeps a tenant this long after its last port leaves, to hand over flows and to pass
+/// on packets from stale senders.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// How long an agent may be connected before its host is enrolled.
+const ENROLMENT_GRACE: Duration = Duration::from_secs(10);
+
+impl Fanout {
+    /// An agent said hello. `name` is from its certificate.
+    pub fn open(
+        &mut self,
+        stream: StreamId,
+        name: String,
+        revision: Revision,
+        held: Vec<(TenantId, Version)>,
+        now: Now,
+    ) {
+        self.readers.insert(stream, Reader::new(name, revision, held, now));
+        self.wheel.insert(stream);
+        self.waiting.insert(stream);
+        self.admit(stream, now);
+    }
+
+    /// A stream ended.
+    pub fn close(&mut self, stream: StreamId) {
+        let Some(reader) = self.readers.remove(&stream) else { return };
+        self.wheel.remove(stream);
+        self.waiting.remove(&stream);
+        self.gateways.remove(&stream);
+        if let Some((host, _)) = reader.identity {
+            self.by_host.remove(&host);
+        }
+        for tenant in reader.following {
+            self.followers.entry(tenant).or_default().hosts.remove(&stream);
+        }
+    }
+
+    /// Replaces the whole copy, after the store's history was lost or restored.
+    pub fn reset(&mut self, revision: Revision, tenants: Vec<Change>, now: Now) {
+        if revision < self.catalog.revision {
+            return;
+        }
+        let before =
+            std::mem::replace(&mut self.catalog, Catalog::from_snapshot(revision, tenants))
+                .revision;
+        self.expel_removed();
+        self.followers.clear();
+        for stream in self.by_host.values().copied().collect::<Vec<_>>() {
+            self.subscribe(stream, Debt { after: before, since: now }, now);
+        }
+        self.admit_waiting(now);
+    }
+
+    pub(super) fn admit_waiting(&mut self, now: Now) {
+        for stream in self.waiting.clone() {
+            self.admit(stream, now);
+        }
+    }
+
+    fn admit(&mut self, stream: StreamId, now: Now) {
+        let Some(reader) = self.readers.get_mut(&stream) else { return };
+        let Some((host, role)) = self.catalog.enrolled(&reader.name) else {
+            if self.fresh_at > Some(reader.opened + ENROLMENT_GRACE) {
+                self.refuse(stream, "is not enrolled; run `meshgate enrol` for it");
+            }
+            return;
+        };
+        // A gateway that lost its disk may have confirmed releases that this copy has not seen.
+        let amnesiac = role == HostRole::Gateway && reader.floor == Revision::ZERO;
+        if self.catalog.revision < reader.floor || (amnesiac && self.fresh_at < Some(reader.opened))
+        {
+            return;
+        }
+        reader.identity = Some((host, role));
+        let debt = Debt { after: reader.floor, since: now };
+        if let Some(earlier) = self.stream_of(host) {
+            self.refuse(
+                earlier,
+                "connected again; if that repeats, two agents share one certificate",
+            );
+        }
+        self.waiting.remove(&stream);
+        self.by_host.insert(host, stream);
+        if role == HostRole::Gateway {
+            self.gateways.insert(stream);
+        }
+        self.subscribe(stream, debt, now);
+    }
+
+    /// Works out from scratch what an agent should hold.
+    fn subscribe(&mut self, stream: StreamId, debt: Debt, now: Now) {
+        let Some(reader) = self.readers.get_mut(&stream) else { return };
+        let Some((host, role)) = reader.identity else { return };
+        reader.following = self.catalog.needed_by(host, role);
+        reader.lingering.clear();
+        for id in reader.held.keys().copied().collect::<Vec<_>>() {
+            let lately_here =
+                self.catalog.tenants.get(&id).is_some_and(|tenant| tenant.names(host));
+            if lately_here && reader.following.insert(id) {
+                reader.lingering.insert(id, now + LINGER);
+            }
+            reader.owe(id, debt);
+        }
+        for id in reader.following.clone() {
+            reader.owe(id, debt);
+            if role == HostRole::Host {
+                self.followers.entry(id).or_default().hosts.insert(stream);
+            }
+        }
+        self.enqueue(stream, Lane::Join);
+    }
+
+    /// A change named this host: it may have gained its first port of the tenant, or lost its last.
+    pub(super) fn review_subscription(
+        &mut self,
+        stream: StreamId,
+        id: TenantId,
+        placed: bool,
+        now: Now,
+    ) {
+        let Some(reader) = self.readers.get_mut(&stream) else { return };
+        if placed {
+            reader.lingering.remove(&id);
+            reader.following.insert(id);
+            self.followers.entry(id).or_default().hosts.insert(stream);
+        } else if reader.following.contains(&id) {
+            reader.lingering.entry(id).or_insert(now + LINGER);
+        }
+    }
+
+    pub(super) fn end_lingering(&mut self, stream: StreamId, now: Now) {
+        let Some(reader) = self.readers.get_mut(&stream) else { return };
+        let ended: Vec<_> = reader.lingering.extract_if(.., |_, until| *until <= now).collect();
+        for (id, _) in ended {
+            reader.following.remove(&id);
+            reader.owe(id, Debt { after: self.catalog.revision, since: now });
+            self.followers.entry(id).or_default().hosts.remove(&stream);
+        }
+    }
+
+    pub(super) fn expel_removed(&mut self) {
+        let removed = |reader: &Reader| {
+            reader.identity.is_some() && reader.identity != self.catalog.enrolled(&reader.name)
+        };
+        let streams: Vec<_> =
+            self.readers.iter().filter(|(_, reader)| removed(reader)).map(|(id, _)| *id).collect();
+        for stream in streams {
+            self.refuse(
+                stream,
+                "was removed from the fleet; run `meshgate enrol` to bring it back",
+            );
+        }
+    }
+
+    fn refuse(&mut self, stream: StreamId, why: &str) {
+        if let Some(reader) = self.readers.get(&stream) {
+            self.refused.push((stream, format!("{} {why}", reader.name)));
+        }
+        self.close(stream);
+    }
+}

@@ -1,0 +1,159 @@
+//! Who must hear of a change at once, and who can wait for the slow lane.
+
+use std::time::Duration;
+
+use meshgate_model::{Change, Revision, TenantId};
+use meshgate_wire::stream::{Want, Wanted};
+
+use super::{Fanout, StreamId, lanes::Lane, reader::Debt, tenant::Step};
+use crate::timing::Now;
+
+/// How often one tenant's policy edits go to all its hosts at once, a second and in a burst.
+const TENANT_POLICY_FANOUTS_PER_S: usize = 25;
+
+/// Prompt sends of policy, a second for each agent. One tenant can use half of it at most.
+const POLICY_SENDS_PER_AGENT_PER_S: usize = 2 * TENANT_POLICY_FANOUTS_PER_S;
+
+/// Prompt sends of placement to uninvolved hosts, a second for each agent.
+const PLACEMENT_SENDS_PER_AGENT_PER_S: usize = 2;
+
+/// A tenant with more hosts than this on one relay always merges its placement changes.
+const PLACEMENT_BURST_SENDS: usize = 32;
+
+/// How long a [`Want`] keeps its host in the fast lane.
+const WANT_LIFE: Duration = Duration::from_secs(1);
+
+/// An agent's oldest want is forgotten beyond this many.
+const MAX_WANTS: usize = 64;
+
+/// How a VM's placement reaches the hosts that the change does not name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Placement {
+    /// At once for hosts that ask or while it is cheap, and merged for the rest.
+    #[default]
+    Lanes,
+    /// At once for all.
+    PushAll,
+}
+
+impl Fanout {
+    /// The store's next transaction.
+    pub fn commit(&mut self, revision: Revision, changes: Vec<Change>, now: Now) {
+        if revision <= self.catalog.revision {
+            return;
+        }
+        let debt =
+            Debt { after: std::mem::replace(&mut self.catalog.revision, revision), since: now };
+        for change in changes {
+            let id = change.tenant;
+            self.catalog.advance(change, now);
+            if id == TenantId::FLEET {
+                self.expel_removed();
+            }
+            self.serve_gateways(id, debt);
+            self.serve_own_hosts(id, debt);
+            self.serve_followers(id, debt);
+        }
+        self.admit_waiting(now);
+    }
+
+    fn last_step(&self, id: TenantId) -> Option<&Step> {
+        self.catalog.tenants.get(&id)?.last_step()
+    }
+
+    fn serve_gateways(&mut self, id: TenantId, debt: Debt) {
+        let urgent = self.last_step(id).is_some_and(|step| !step.public.is_empty());
+        for stream in self.gateways.clone() {
+            if let Some(reader) = self.readers.get_mut(&stream) {
+                reader.following.insert(id);
+                reader.owe(id, debt);
+            }
+            if urgent {
+                self.enqueue(stream, Lane::Own);
+            }
+        }
+    }
+
+    fn serve_own_hosts(&mut self, id: TenantId, debt: Debt) {
+        let Some(tenant) = self.catalog.tenants.get(&id).filter(|_| id != TenantId::FLEET) else {
+            return;
+        };
+        let hosts = tenant.last_step().into_iter().flat_map(|step| step.own.keys());
+        let own: Vec<_> = hosts
+            .filter_map(|host| Some((self.stream_of(*host)?, tenant.is_placed_on(*host))))
+            .collect();
+        for (stream, placed) in own {
+            self.review_subscription(stream, id, placed, debt.since);
+            if self.readers.get(&stream).is_some_and(|reader| reader.following.contains(&id)) {
+                self.enqueue(stream, Lane::Own);
+            }
+        }
+    }
+
+    fn serve_followers(&mut self, id: TenantId, debt: Debt) {
+        let now = debt.since;
+        let Some(tenant) = self.catalog.tenants.get(&id) else { return };
+        let (Some(step), Some(followers)) = (tenant.last_step(), self.followers.get_mut(&id))
+        else {
+            return;
+        };
+        let (sends, agents) = (followers.hosts.len(), self.readers.len());
+        let prompt = if step.policy {
+            let per_s = agents * POLICY_SENDS_PER_AGENT_PER_S;
+            followers.policy_budget.spend(
+                1,
+                TENANT_POLICY_FANOUTS_PER_S,
+                TENANT_POLICY_FANOUTS_PER_S,
+                now,
+            ) && self.policy_budget.spend(sends, per_s, per_s, now)
+        } else {
+            let per_s = agents * PLACEMENT_SENDS_PER_AGENT_PER_S;
+            step.concerns_all()
+                && (self.placement == Placement::PushAll
+                    || self.placement_budget.spend(sends, per_s, PLACEMENT_BURST_SENDS, now))
+        };
+        let mut served = Vec::new();
+        for stream in &followers.hosts {
+            let Some(reader) = self.readers.get_mut(stream) else { continue };
+            reader.owe(id, debt);
+            reader.wants.retain(|(_, until)| now < *until);
+            let wants = reader.wants.len();
+            reader.wants.retain(|(want, _)| match want.what {
+                _ if want.tenant != id => true,
+                Wanted::Address(address) => !step.addresses.contains(&address),
+                Wanted::Version(version) => tenant.version < version,
+            });
+            if reader.wants.len() < wants {
+                served.push((*stream, Lane::Own));
+            } else if prompt {
+                served.push((*stream, Lane::Prompt));
+            }
+        }
+        served.into_iter().for_each(|(stream, lane)| self.enqueue(stream, lane));
+    }
+
+    /// An agent's traffic is waiting: serve it now if that would help, or else as soon as it does.
+    pub fn want(&mut self, stream: StreamId, want: Want, now: Now) {
+        let (Some(reader), Some(tenant)) =
+            (self.readers.get_mut(&stream), self.catalog.tenants.get(&want.tenant))
+        else {
+            return;
+        };
+        let Some(held) = reader.held.get(&want.tenant).copied() else { return };
+        let here = match want.what {
+            Wanted::Version(version) if version <= held => return,
+            Wanted::Version(version) => version <= tenant.version,
+            Wanted::Address(address) => tenant
+                .steps_since(held)
+                .is_some_and(|mut steps| steps.any(|step| step.addresses.contains(&address))),
+        };
+        if here {
+            return self.enqueue(stream, Lane::Own);
+        }
+        reader.wants.retain(|(known, _)| *known != want);
+        if reader.wants.len() == MAX_WANTS {
+            reader.wants.pop_front();
+        }
+        reader.wants.push_back((want, now + WANT_LIFE));
+    }
+}

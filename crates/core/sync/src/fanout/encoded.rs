@@ -1,0 +1,95 @@
+//! An object, encoded once for each audience that will be sent it.
+
+use std::net::IpAddr;
+
+use meshgate_model::{HostId, HostRole, Id, Object, Port};
+use meshgate_wire::stream::{Entries, put_entry};
+use smallvec::SmallVec;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(super) struct Encoded {
+    /// The entry for every host of the tenant; empty if they have no use for the object.
+    pub common: Box<[u8]>,
+    /// The entry for its owners and the gateways, where that differs.
+    detailed: Option<Box<[u8]>>,
+    /// The hosts that are sent the detail.
+    pub owners: SmallVec<[HostId; 2]>,
+    /// The hosts that need the whole tenant because of it.
+    pub placed_on: SmallVec<[HostId; 2]>,
+    /// Whether gateways are sent it.
+    pub public: bool,
+}
+
+impl Encoded {
+    pub fn new(id: Id, mut object: Object) -> Self {
+        let mut encoded = Self::default();
+        let whole = entry(id, &object);
+        match &mut object {
+            Object::Port(port) => {
+                encoded.owners = port.own_hosts().collect();
+                encoded.owners.sort_unstable();
+                encoded.owners.dedup();
+                encoded.placed_on = port.placed_on().collect();
+                encoded.public = port.is_public();
+                port.detail = None;
+                encoded.common = entry(id, &object);
+                encoded.detailed = Some(whole);
+            }
+            Object::Host(host) if host.role == HostRole::Host => {
+                encoded.owners.push(id.into());
+                encoded.detailed = Some(whole);
+            }
+            other => {
+                encoded.public = matches!(other, Object::Secret(_));
+                encoded.common = whole;
+            }
+        }
+        encoded
+    }
+
+    pub fn detailed(&self) -> &[u8] {
+        self.detailed.as_deref().unwrap_or(&self.common)
+    }
+
+    /// The port of a VM, as every host sees it.
+    pub fn vm_port(&self) -> Option<Port> {
+        match Entries::new(&self.common).next()?.object()? {
+            Object::Port(port) if port.router.is_none() => Some(port),
+            _ => None,
+        }
+    }
+}
+
+/// What an edit means to the hosts that it does not name.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Reach {
+    /// A VM came, went or moved. It matters only to hosts that talk to it, and they will notice.
+    Placement {
+        /// Where it can now be called.
+        addresses: SmallVec<[IpAddr; 1]>,
+    },
+    /// A rule, route or membership changed. A host cannot notice that it allows too much.
+    Policy,
+}
+
+impl Reach {
+    pub fn of(old: Option<&Encoded>, new: Option<&Encoded>) -> Self {
+        let port = match (old.map(Encoded::vm_port), new.map(Encoded::vm_port)) {
+            (Some(Some(_)), None) => return Self::Placement { addresses: SmallVec::new() },
+            (None, Some(Some(new))) => new,
+            (Some(Some(old)), Some(Some(new)))
+                if Port { binding: new.binding, ..old.clone() } == new =>
+            {
+                new
+            }
+            _ => return Self::Policy,
+        };
+        Self::Placement { addresses: port.fixed_ips.iter().map(|ip| ip.address).collect() }
+    }
+}
+
+fn entry(id: Id, object: &Object) -> Box<[u8]> {
+    let mut bytes = Vec::new();
+    put_entry(&mut bytes, id, Some(object));
+    bytes.into()
+}

@@ -1,0 +1,100 @@
+//! In which order agents are served, and how much may be sent ahead of the slow lane.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use super::StreamId;
+use crate::timing::{MERGE_PERIOD, Now};
+
+/// A queue of agents that are served now. Whoever is in none waits for its turn on the [`Wheel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    /// A change's own hosts, the gateways, and hosts whose traffic waits for it.
+    Own,
+    /// The other hosts of a tenant whose change is within budget.
+    Prompt,
+    /// Heartbeats and merged changes whose turn has come.
+    Turn,
+    /// Agents that just connected. Their batches are large, so they go last.
+    Join,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Lanes([VecDeque<StreamId>; 4]);
+
+impl Lanes {
+    pub fn push(&mut self, lane: Lane, stream: StreamId) {
+        self.0[lane as usize].push_back(stream);
+    }
+
+    /// The next in line, from lanes no worse than `worst`.
+    pub fn pop(&mut self, worst: Lane) -> Option<(Lane, StreamId)> {
+        let lanes = [Lane::Own, Lane::Prompt, Lane::Turn, Lane::Join]
+            .into_iter()
+            .take_while(|lane| *lane <= worst);
+        lanes.zip(&mut self.0).find_map(|(lane, queue)| Some((lane, queue.pop_front()?)))
+    }
+}
+
+const WHEEL_SLOTS: u32 = 40;
+
+/// Gives each agent a fixed turn in every [`MERGE_PERIOD`]. One timer a change would wake the
+/// whole fleet in the same millisecond; turns spread that work evenly.
+#[derive(Debug)]
+pub(super) struct Wheel {
+    slots: Vec<BTreeSet<StreamId>>,
+    pub next_turn: Now,
+}
+
+impl Default for Wheel {
+    fn default() -> Self {
+        Self { slots: vec![BTreeSet::new(); WHEEL_SLOTS as usize], next_turn: Now::ZERO }
+    }
+}
+
+impl Wheel {
+    pub fn insert(&mut self, stream: StreamId) {
+        if let Some(slot) = self.slots.iter_mut().min_by_key(|slot| slot.len()) {
+            slot.insert(stream);
+        }
+    }
+
+    pub fn remove(&mut self, stream: StreamId) {
+        self.slots.iter_mut().any(|slot| slot.remove(&stream));
+    }
+
+    /// The agents whose turn has come since the last call.
+    pub fn advance(&mut self, now: Now) -> Vec<StreamId> {
+        let tick = MERGE_PERIOD / WHEEL_SLOTS;
+        self.next_turn = self.next_turn.max(now.saturating_sub(MERGE_PERIOD));
+        let mut due = Vec::new();
+        while self.next_turn <= now {
+            let slot = self.next_turn.as_micros() / tick.as_micros() % u128::from(WHEEL_SLOTS);
+            due.extend(&self.slots[slot as usize]);
+            self.next_turn += tick;
+        }
+        due
+    }
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Debug, Default)]
+pub(super) struct Budget {
+    full_at: Now,
+}
+
+impl Budget {
+    /// Spends `count` of a budget that holds `burst` and refills at `per_s`, if that much is left.
+    pub fn spend(&mut self, count: usize, per_s: usize, burst: usize, now: Now) -> bool {
+        let time_of =
+            |count: usize| Duration::from_micros((count * 1_000_000 / per_s.max(1)) as u64);
+        let full_at = self.full_at.max(now) + time_of(count);
+        let allowed = full_at <= now + time_of(burst);
+        if allowed {
+            self.full_at = full_at;
+        }
+        allowed
+    }
+}

@@ -1,0 +1,67 @@
+//! Who has applied what. It goes to API servers directly, never through the store.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::{HostId, HostRole, Revision};
+use meshgate_wire::stream::{HostLag, Progress};
+
+use super::{Fanout, reader::Reader};
+use crate::timing::{Now, whole_ms};
+
+/// The hosts that one API server was last told are present.
+#[derive(Clone, Debug, Default)]
+pub struct Presence(BTreeSet<HostId>);
+
+impl Fanout {
+    fn served(&self) -> impl Iterator<Item = (HostId, HostRole, &Reader)> {
+        self.readers
+            .values()
+            .filter_map(|reader| reader.identity.map(|(host, role)| (host, role, reader)))
+    }
+
+    fn applied_by(&self, reader: &Reader) -> Revision {
+        reader.oldest_debt().map_or(self.catalog.revision, |debt| debt.after)
+    }
+
+    /// The next report for an API server that has been told `known` so far.
+    pub fn progress(&self, known: &mut Presence, now: Now) -> Progress {
+        let revision = self.catalog.revision;
+        let mut report = Progress {
+            revision,
+            stale_ms: self.stale_ms(now),
+            applied: revision,
+            ..Progress::default()
+        };
+        let mut present = Vec::with_capacity(self.readers.len());
+        for (host, role, reader) in self.served() {
+            if role == HostRole::Gateway {
+                report.gateways.push((host, self.applied_by(reader)));
+            }
+            if reader.is_present(now) {
+                present.push(host);
+                report.applied = report.applied.min(self.applied_by(reader));
+            }
+        }
+        present.sort_unstable();
+        if !present.iter().eq(&known.0) {
+            let present: BTreeSet<_> = present.into_iter().collect();
+            report.presence = present
+                .symmetric_difference(&known.0)
+                .map(|host| (*host, present.contains(host)))
+                .collect();
+            known.0 = present;
+        }
+        report
+    }
+
+    /// How far each agent has got.
+    pub fn lags(&self, now: Now) -> Vec<HostLag> {
+        let lag = |(host, _, reader): (HostId, HostRole, &Reader)| HostLag {
+            host,
+            applied: self.applied_by(reader),
+            lag_ms: reader.oldest_debt().map_or(0, |debt| whole_ms(now.saturating_sub(debt.since))),
+            tenants: reader.held.len() as u32,
+        };
+        self.served().map(lag).collect()
+    }
+}

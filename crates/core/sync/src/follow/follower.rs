@@ -1,0 +1,112 @@
+//! Keeps a host's versions in order, whatever a relay sends.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{Revision, TenantId, Version};
+use meshgate_wire::stream::{Batch, FrameKind, FromAgent, STREAM_FORMAT};
+
+/// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejected {
+    /// It builds on a version that is not the one held.
+    #[error("a frame for tenant {0} leaves a gap")]
+    Gap(TenantId),
+    /// It would take a version back.
+    #[error("a frame for tenant {0} is older than what is held")]
+    Older(TenantId),
+    /// Its entries are cut short, or its tenants are out of order.
+    #[error("a frame for tenant {0} is malformed")]
+    Malformed(TenantId),
+}
+
+/// The versions that a host holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Follower {
+    revision: Revision,
+    held: BTreeMap<TenantId, Version>,
+}
+
+impl Follower {
+    /// The host has all that it needs up to this.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Each tenant held, with its version.
+    pub fn held(&self) -> &BTreeMap<TenantId, Version> {
+        &self.held
+    }
+
+    /// The message that opens a stream.
+    pub fn hello(&self) -> FromAgent {
+        let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
+        FromAgent::Hello { format: STREAM_FORMAT, revision: self.revision, held }
+    }
+
+    /// Whether the whole batch follows from what is held. Call it before logging or using any of it.
+    pub fn check(&self, batch: &Batch) -> Result<(), Rejected> {
+        let mut previous = None;
+        for frame in &batch.frames {
+            let tenant = frame.tenant;
+            let held = self.held.get(&tenant).copied();
+            if previous.replace(tenant) >= Some(tenant) || frame.check().is_err() {
+                return Err(Rejected::Malformed(tenant));
+            }
+            if batch.revision < self.revision || Some(frame.version) < held {
+                return Err(Rejected::Older(tenant));
+            }
+            if matches!(frame.kind, FrameKind::Delta(from) if held != Some(from)) {
+                return Err(Rejected::Gap(tenant));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes a batch that passed [`check`](Self::check).
+    pub fn advance(&mut self, batch: &Batch) {
+        self.revision = self.revision.max(batch.revision);
+        for frame in &batch.frames {
+            match frame.kind {
+                FrameKind::Leave => self.held.remove(&frame.tenant),
+                FrameKind::Snapshot | FrameKind::Delta(_) => {
+                    self.held.insert(frame.tenant, frame.version)
+                }
+            };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_wire::stream::Frame;
+
+    use super::*;
+
+    const TENANT: TenantId = TenantId(7);
+
+    fn batch(revision: u64, kind: FrameKind, version: u64, entries: &[u8]) -> Batch<'_> {
+        let frames = vec![Frame { tenant: TENANT, kind, version: Version(version), entries }];
+        Batch { revision: Revision(revision), stale_ms: 0, confirm: true, frames }
+    }
+
+    #[test]
+    fn only_the_next_step_is_accepted() {
+        let mut follower = Follower::default();
+        follower.advance(&batch(50, FrameKind::Snapshot, 5, &[]));
+        let delta = |from| FrameKind::Delta(Version(from));
+        assert_eq!(follower.check(&batch(51, delta(5), 8, &[])), Ok(()));
+        assert_eq!(follower.check(&batch(51, delta(6), 8, &[])), Err(Rejected::Gap(TENANT)));
+        assert_eq!(
+            follower.check(&batch(51, FrameKind::Snapshot, 4, &[])),
+            Err(Rejected::Older(TENANT))
+        );
+        assert_eq!(
+            follower.check(&batch(49, FrameKind::Leave, 5, &[])),
+            Err(Rejected::Older(TENANT))
+        );
+        assert_eq!(
+            follower.check(&batch(51, delta(5), 8, &[1, 9, 0])),
+            Err(Rejected::Malformed(TENANT))
+        );
+    }
+}

@@ -1,0 +1,9 @@
+//! An agent's side: [`Follower`] keeps versions in order, [`log`] keeps them across a restart,
+//! and [`Seeker`] picks the relay.
+
+mod follower;
+pub mod log;
+mod seeker;
+
+pub use follower::{Follower, Rejected};
+pub use seeker::{Action, Seeker};

@@ -1,0 +1,255 @@
+//! Chooses an agent's relay, and decides when to leave it.
+//!
+//! An agent leaves a relay only for one that has answered a beacon: at once if its own is silent,
+//! and on a second look if its own is merely stale. So a store election, which makes every relay
+//! stale together, moves nobody.
+
+use std::time::Duration;
+
+use meshgate_model::Revision;
+use meshgate_wire::stream::Beacon;
+
+use crate::timing::{BEACON_WAIT, Now, SEEK_PAUSE, SILENCE, is_stale};
+
+/// How many relays are asked in the first round, and in each later one of a long outage.
+const BEACONS_PER_ROUND: (usize, usize) = (12, 4);
+
+/// A new stream gets this long for its handshake and first batch, since a crowd may be joining.
+const JOIN_PATIENCE: Duration = Duration::from_secs(4);
+
+/// After this many rounds without a reply, the agent connects blindly in case UDP is filtered.
+const ROUNDS_BEFORE_BLIND: u32 = 4;
+
+/// How long, at least, before an agent that had to leave its first choice tries to go back.
+const HOMING_PAUSE: Duration = Duration::from_secs(5);
+
+/// What the shell must do. Relays are numbered as in the agent's list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send this to the relay's UDP port.
+    Ask(usize, Beacon),
+    /// Drop the stream, if there is one, and open one to this relay.
+    Connect(usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Link {
+    relay: usize,
+    /// It counts as silent from here on.
+    silent_at: Now,
+    /// A stream that is still joining is not left before this while its relay answers beacons.
+    patient_until: Now,
+    stale: bool,
+}
+
+#[derive(Debug)]
+struct Round {
+    nonce: u64,
+    ends: Now,
+    replies: Vec<(usize, Beacon)>,
+}
+
+/// An agent's choice of relay.
+#[derive(Debug)]
+pub struct Seeker {
+    /// The relays, most preferred first. Each agent has its own order, which spreads the load.
+    order: Vec<usize>,
+    random: u64,
+    link: Option<Link>,
+    round: Option<Round>,
+    next_round: Now,
+    next_homing: Now,
+    /// Rounds since the link was last healthy.
+    rounds: u32,
+    fresher_seen: bool,
+    actions: Vec<Action>,
+}
+
+impl Seeker {
+    /// For a list of this many relays. The seed should differ between agents.
+    pub fn new(relays: usize, seed: u64) -> Self {
+        let mut seeker = Self {
+            order: (0..relays).collect(),
+            random: seed,
+            link: None,
+            round: None,
+            next_round: Now::ZERO,
+            next_homing: Now::ZERO,
+            rounds: 0,
+            fresher_seen: false,
+            actions: Vec::new(),
+        };
+        for last in (1..relays).rev() {
+            let other = seeker.draw() % (last as u64 + 1);
+            seeker.order.swap(last, other as usize);
+        }
+        seeker
+    }
+
+    /// Bytes came on the stream, be it only part of a large batch.
+    pub fn heard(&mut self, now: Now) {
+        if let Some(link) = &mut self.link {
+            link.silent_at = now + SILENCE;
+        }
+    }
+
+    /// A batch came.
+    pub fn served(&mut self, stale_ms: u32) {
+        let Some(link) = &mut self.link else { return };
+        (link.stale, link.patient_until) = (is_stale(stale_ms), Now::ZERO);
+        if !link.stale {
+            (self.rounds, self.fresher_seen) = (0, false);
+        }
+    }
+
+    /// The stream ended.
+    pub fn lost(&mut self, now: Now) {
+        self.link = None;
+        // A relay's death frees all its agents at once; do not let them arrive elsewhere together.
+        self.next_round = self.next_round.max(now + self.jitter(Duration::ZERO, BEACON_WAIT));
+    }
+
+    /// The relay turned the agent away, so others will too.
+    pub fn refused(&mut self, now: Now) {
+        self.link = None;
+        self.next_round = now + self.jitter(SILENCE, 2 * SILENCE);
+    }
+
+    /// A beacon came back.
+    pub fn reply(&mut self, beacon: Beacon, now: Now) {
+        let Some(round) = &mut self.round else { return };
+        let Some(relay) = usize::try_from(beacon.nonce ^ round.nonce)
+            .ok()
+            .filter(|relay| *relay < self.order.len())
+        else {
+            return;
+        };
+        round.replies.push((relay, beacon));
+        if self.order.first() == Some(&relay) && !is_stale(beacon.stale_ms) {
+            round.ends = now;
+        }
+    }
+
+    /// When [`poll`](Self::poll) next has something to do.
+    pub fn deadline(&self) -> Now {
+        match (&self.round, self.link) {
+            (Some(round), _) => round.ends,
+            (None, Some(link)) if !link.stale && self.is_home(link) => {
+                link.silent_at.max(self.next_round)
+            }
+            (None, Some(link)) if !link.stale => {
+                link.silent_at.min(self.next_homing).max(self.next_round)
+            }
+            (None, _) => self.next_round,
+        }
+    }
+
+    /// The next thing to do, for an agent that holds `revision`. Read the stream first: an agent
+    /// that was itself paused has not been left in silence.
+    pub fn poll(&mut self, revision: Revision, now: Now) -> Option<Action> {
+        if self.actions.is_empty() && self.deadline() <= now {
+            match self.round.take() {
+                Some(round) => self.decide(&round.replies, revision, now),
+                None => self.ask(now),
+            }
+        }
+        self.actions.pop()
+    }
+
+    fn is_home(&self, link: Link) -> bool {
+        self.order.first() == Some(&link.relay)
+    }
+
+    fn is_healthy(&self, now: Now) -> bool {
+        self.link.is_some_and(|link| !link.stale && now < link.silent_at)
+    }
+
+    fn ask(&mut self, now: Now) {
+        let count = if self.rounds == 0 { BEACONS_PER_ROUND.0 } else { BEACONS_PER_ROUND.1 };
+        let skip = self.rounds as usize * BEACONS_PER_ROUND.1 % self.order.len().max(1);
+        let mut asked: Vec<_> =
+            self.order.iter().copied().take(1).chain(self.link.map(|link| link.relay)).collect();
+        if !self.is_healthy(now) {
+            asked.extend(self.order.iter().cycle().skip(skip).take(count));
+            self.rounds += 1;
+        }
+        asked.sort_unstable();
+        asked.dedup();
+        let nonce = self.draw();
+        self.actions = asked
+            .into_iter()
+            .map(|relay| {
+                Action::Ask(relay, Beacon { nonce: nonce ^ relay as u64, ..Beacon::default() })
+            })
+            .collect();
+        self.round = Some(Round { nonce, ends: now + BEACON_WAIT, replies: Vec::new() });
+    }
+
+    fn decide(&mut self, replies: &[(usize, Beacon)], revision: Revision, now: Now) {
+        self.next_round = now + self.jitter(SEEK_PAUSE.0, SEEK_PAUSE.1);
+        self.next_homing = now + self.jitter(HOMING_PAUSE, 2 * HOMING_PAUSE);
+        let answered = |relay: usize| {
+            replies.iter().find(|(from, _)| *from == relay).map(|(_, beacon)| beacon)
+        };
+        let fresh = self
+            .order
+            .iter()
+            .copied()
+            .find(|relay| answered(*relay).is_some_and(|beacon| !is_stale(beacon.stale_ms)));
+        let choice = match self.link {
+            Some(link) if self.is_healthy(now) => {
+                fresh.filter(|relay| self.order.first() == Some(relay) && *relay != link.relay)
+            }
+            Some(link) if now < link.silent_at => {
+                let fresher =
+                    fresh.filter(|_| answered(link.relay).is_none_or(|own| is_stale(own.stale_ms)));
+                let second_look = std::mem::replace(&mut self.fresher_seen, fresher.is_some());
+                fresher.filter(|_| second_look)
+            }
+            Some(link) if now < link.patient_until && answered(link.relay).is_some() => None,
+            _ => fresh.or_else(|| self.fallback(replies, revision)),
+        };
+        if let Some(relay) = choice {
+            self.link = Some(Link {
+                relay,
+                silent_at: now + SEEK_PAUSE.1,
+                patient_until: now + JOIN_PATIENCE,
+                stale: false,
+            });
+            self.fresher_seen = false;
+            self.actions.push(Action::Connect(relay));
+        }
+    }
+
+    /// With no fresh relay: the most advanced one that is not behind this agent.
+    fn fallback(&self, replies: &[(usize, Beacon)], revision: Revision) -> Option<usize> {
+        if replies.is_empty() && self.rounds.is_multiple_of(ROUNDS_BEFORE_BLIND) {
+            return self
+                .order
+                .iter()
+                .copied()
+                .cycle()
+                .nth((self.rounds / ROUNDS_BEFORE_BLIND) as usize % self.order.len().max(1));
+        }
+        let best = replies
+            .iter()
+            .map(|(_, beacon)| beacon.revision)
+            .max()
+            .filter(|best| *best >= revision)?;
+        self.order.iter().copied().find(|relay| {
+            replies.iter().any(|(from, beacon)| from == relay && beacon.revision == best)
+        })
+    }
+
+    fn jitter(&mut self, least: Duration, most: Duration) -> Duration {
+        least + (most - least) * (self.draw() % 1024) as u32 / 1024
+    }
+
+    /// SplitMix64.
+    fn draw(&mut self) -> u64 {
+        self.random = self.random.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let x = (self.random ^ self.random >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        x ^ x >> 31
+    }
+}

@@ -1,0 +1,60 @@
+//! The timers behind "every connected host within 3 s", in one place so that they can be added up.
+
+use std::time::Duration;
+
+/// The time since some fixed moment, on a clock that never goes back.
+pub type Now = Duration;
+
+const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// The longest that a change may take to reach a connected host.
+pub const PROMISE: Duration = ms(3000);
+
+/// The slow lane visits each agent once in this time, and merges what came in between.
+pub const MERGE_PERIOD: Duration = ms(160);
+
+/// A relay that has nothing to say still speaks this often.
+pub const HEARTBEAT: Duration = ms(4 * 160);
+
+/// An agent looks for another relay after hearing nothing for this long.
+pub const SILENCE: Duration = ms(1300);
+
+/// A relay is stale when the store's leader has not confirmed it for this long.
+pub const STALE: Duration = ms(1200);
+
+/// How long an agent collects beacon replies, unless its first choice answers sooner.
+pub const BEACON_WAIT: Duration = ms(60);
+
+/// The least and the most time between an agent's rounds of beacons.
+pub const SEEK_PAUSE: (Duration, Duration) = (ms(200), ms(400));
+
+/// What is left for the handshake and the catching up, even after a second round of beacons.
+const SLACK: Duration = ms(900);
+
+const _: () = {
+    let seek = 2 * BEACON_WAIT.as_millis() + SEEK_PAUSE.1.as_millis() + SLACK.as_millis();
+    assert!(
+        2 * HEARTBEAT.as_millis() < SILENCE.as_millis(),
+        "one late heartbeat must not move an agent"
+    );
+    assert!(
+        MERGE_PERIOD.as_millis() + SILENCE.as_millis() + seek <= PROMISE.as_millis(),
+        "a frozen relay"
+    );
+    assert!(
+        STALE.as_millis() + MERGE_PERIOD.as_millis() + seek <= PROMISE.as_millis(),
+        "a relay without a store"
+    );
+};
+
+/// A duration as the milliseconds that messages carry.
+pub(crate) fn whole_ms(duration: Duration) -> u32 {
+    u32::try_from(duration.as_millis()).unwrap_or(u32::MAX)
+}
+
+/// Whether a relay that reports this age is [`STALE`].
+pub fn is_stale(stale_ms: u32) -> bool {
+    stale_ms > whole_ms(STALE)
+}
