@@ -1,1 +1,19 @@
-//! The system calls that need unsafe code, behind safe types.
+//! The Linux calls that safe Rust lacks. This is the only crate with `unsafe` in it.
+
+#![allow(unsafe_code, reason = "that is this crate's job; each block says why it is sound")]
+#![deny(clippy::undocumented_unsafe_blocks)]
+
+mod mapped;
+mod process;
+pub mod tun;
+pub mod udp;
+
+use std::io;
+
+pub use mapped::{MappedBytes, MappedWords};
+pub use process::{die_with_parent, release_free_memory};
+
+/// Turns C's "negative means see errno" into a result.
+fn check(result: libc::c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}

@@ -1,0 +1,31 @@
+//! The process and its children.
+
+use std::{
+    io,
+    os::unix::process::{CommandExt, parent_id},
+    process::{self, Command},
+};
+
+use crate::check;
+
+/// Makes the kernel kill the child when the *thread* that spawns it ends, however it ends.
+pub fn die_with_parent(command: &mut Command) -> &mut Command {
+    let parent = process::id();
+    let arm = move || {
+        // SAFETY: this option takes one integer and touches no memory.
+        check(unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong) })?;
+        // The parent may have died before the signal was armed.
+        if parent_id() == parent { Ok(()) } else { Err(io::Error::from_raw_os_error(libc::ESRCH)) }
+    };
+    // SAFETY: between fork and exec, `arm` makes two system calls and neither allocates nor locks.
+    unsafe { command.pre_exec(arm) }
+}
+
+/// Gives freed heap pages back to the kernel, which glibc does not do for the middle of its heap.
+pub fn release_free_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and touches only memory that the allocator holds as free.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

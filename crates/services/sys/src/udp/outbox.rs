@@ -1,0 +1,141 @@
+//! Sending with `sendmmsg`.
+
+use std::{
+    io,
+    net::SocketAddr,
+    ops::Range,
+    os::fd::{AsFd, AsRawFd, BorrowedFd},
+};
+
+use super::{Control, Plain, address::RawAddress};
+use crate::check;
+
+/// The kernel's limits on a run: the datagrams, and the bytes of them all.
+const MAX_RUN_DATAGRAMS: usize = 64;
+const MAX_RUN_BYTES: usize = 65_000;
+
+/// Beyond these, waiting for more saves nothing and delays the first.
+const FULL_BYTES: usize = 128 << 10;
+const FULL_MESSAGES: usize = 64;
+
+/// Datagrams that wait to be sent together.
+#[derive(Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    runs: Vec<Run>,
+    parts: Vec<Parts>,
+    headers: Vec<libc::mmsghdr>,
+}
+
+// SAFETY: its pointers lead only into its own allocations, and are made anew for each call.
+unsafe impl Send for Outbox {}
+
+/// Datagrams to one address, all of one size except that the last may be shorter.
+#[derive(Clone)]
+struct Run {
+    to: SocketAddr,
+    bytes: Range<usize>,
+    segment_bytes: usize,
+}
+
+/// What a message's header points at.
+struct Parts {
+    to: RawAddress,
+    buffer: libc::iovec,
+    control: Control<u16>,
+}
+
+impl Outbox {
+    /// Queues one datagram, made of `parts` in order.
+    pub fn push(&mut self, to: SocketAddr, parts: &[&[u8]]) {
+        let start = self.bytes.len();
+        parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
+        let (end, length) = (self.bytes.len(), self.bytes.len() - start);
+        match self.runs.last_mut() {
+            Some(run) if run.takes(to, length) => run.bytes.end = end,
+            _ => self.runs.push(Run { to, bytes: start..end, segment_bytes: length }),
+        }
+    }
+
+    /// Whether nothing waits.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    /// Whether it is time to [`flush`](Self::flush).
+    pub fn is_full(&self) -> bool {
+        self.bytes.len() >= FULL_BYTES || self.runs.len() >= FULL_MESSAGES
+    }
+
+    /// Sends everything, and returns how many datagrams the kernel refused. Those are lost.
+    pub fn flush(&mut self, socket: &impl AsFd) -> usize {
+        let (mut next, mut lost) = (0, 0);
+        while next < self.runs.len() {
+            match self.send(socket.as_fd(), next) {
+                Ok(sent) => next += sent.max(1),
+                // The kernel refuses a run whose datagrams it would have to fragment.
+                Err(_) if self.runs[next].is_many() => self.take_apart(next),
+                Err(_) => (next, lost) = (next + 1, lost + 1),
+            }
+        }
+        self.bytes.clear();
+        self.runs.clear();
+        lost
+    }
+
+    fn take_apart(&mut self, index: usize) {
+        let Run { to, bytes, segment_bytes } = self.runs[index].clone();
+        let single = |at| Run { to, bytes: at..bytes.end.min(at + segment_bytes), segment_bytes };
+        self.runs.splice(index..=index, bytes.clone().step_by(segment_bytes).map(single));
+    }
+
+    /// Sends runs from `first` on. An error is about that first one.
+    fn send(&mut self, socket: BorrowedFd<'_>, first: usize) -> io::Result<usize> {
+        let runs = &self.runs[first..self.runs.len().min(first + FULL_MESSAGES)];
+        self.parts.clear();
+        self.parts.extend(runs.iter().map(|run| run.parts(&self.bytes)));
+        self.headers.clear();
+        self.headers.extend(runs.iter().zip(&mut self.parts).map(|(run, parts)| {
+            let mut header = libc::mmsghdr::zeroed();
+            header.msg_hdr.msg_name = (&raw mut parts.to).cast();
+            header.msg_hdr.msg_namelen = RawAddress::LENGTH;
+            header.msg_hdr.msg_iov = &raw mut parts.buffer;
+            header.msg_hdr.msg_iovlen = 1;
+            if run.is_many() {
+                header.msg_hdr.msg_control = (&raw mut parts.control).cast();
+                header.msg_hdr.msg_controllen = size_of_val(&parts.control) as _;
+            }
+            header
+        }));
+        let (headers, count) = (self.headers.as_mut_ptr(), self.headers.len() as _);
+        // SAFETY: each header points into `parts` and `bytes` with true lengths, and neither has
+        // changed since. The kernel only reads those, and writes only the headers.
+        check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers, count, 0) })
+    }
+}
+
+impl Run {
+    fn is_many(&self) -> bool {
+        self.bytes.len() > self.segment_bytes
+    }
+
+    fn takes(&self, to: SocketAddr, length: usize) -> bool {
+        self.to == to
+            && (1..=self.segment_bytes).contains(&length)
+            && self.bytes.len().is_multiple_of(self.segment_bytes)
+            && self.bytes.len() + length
+                <= MAX_RUN_BYTES.min(MAX_RUN_DATAGRAMS * self.segment_bytes)
+    }
+
+    fn parts(&self, bytes: &[u8]) -> Parts {
+        let bytes = &bytes[self.bytes.clone()];
+        let buffer =
+            libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+        let mut control = Control::<u16>::zeroed();
+        control.header.cmsg_len = (size_of::<libc::cmsghdr>() + size_of::<u16>()) as _;
+        control.header.cmsg_level = libc::SOL_UDP;
+        control.header.cmsg_type = libc::UDP_SEGMENT;
+        control.value = self.segment_bytes as u16;
+        Parts { to: self.to.into(), buffer, control }
+    }
+}
