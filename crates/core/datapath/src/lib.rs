@@ -5,6 +5,7 @@
 mod drops;
 mod host;
 mod io;
+pub mod local;
 
 pub use drops::{DropCounts, DropReason};
 pub use host::{ApplyError, Host, Settings, Stats};
