@@ -5,7 +5,8 @@
 //! they can speak of a VM or a change by its number. Nothing here knows how Meshgate is built.
 
 pub mod plan;
+mod planner;
 pub mod spec;
 
 pub use plan::*;
-pub use spec::Spec;
+pub use spec::{Spec, SpecError};

@@ -9,7 +9,7 @@ mod timeline;
 pub use objects::*;
 pub use timeline::*;
 
-use crate::Spec;
+use crate::{Spec, SpecError};
 
 /// Microseconds since the warm-up began.
 pub type Micros = u64;
@@ -52,7 +52,18 @@ pub struct Plan {
     pub end_at: Micros,
 }
 
+/// A time in seconds, as the plan counts it.
+pub fn micros(seconds: f64) -> Micros {
+    (seconds * SECOND as f64).round() as Micros
+}
+
 impl Plan {
+    /// Works out the plan. The same spec gives the same plan on every machine.
+    pub fn new(spec: Spec) -> Result<Self, SpecError> {
+        spec.check()?;
+        crate::planner::plan(spec)
+    }
+
     /// The tenant with this index.
     pub fn tenant(&self, tenant: TenantIx) -> &Tenant {
         &self.tenants[tenant as usize]
@@ -66,6 +77,18 @@ impl Plan {
     /// The change with this index.
     pub fn change(&self, change: ChangeIx) -> &Change {
         &self.changes[change as usize]
+    }
+
+    /// Where a VM is to be just before `at`, if no write is refused. `None` if it is not to exist.
+    pub fn host_at(&self, vm: VmIx, at: Micros) -> Option<HostIx> {
+        let changes = &self.vm(vm).changes;
+        let past = changes.partition_point(|&change| self.change(change).at < at);
+        match changes[..past].last().map(|&change| self.change(change).action) {
+            Some(Action::Move { to, .. }) => Some(to),
+            Some(Action::Delete { .. }) => None,
+            None if vm >= self.spec.tenants.vms => None,
+            _ => Some(self.vm(vm).host),
+        }
     }
 
     /// How many hosts and gateways there are.

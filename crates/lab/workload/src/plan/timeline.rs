@@ -48,10 +48,10 @@ pub enum Action {
     Release { floating: FloatingIx, vm: VmIx },
     /// The floating IP is made again, for this VM. Probes from outside start to pass.
     Claim { floating: FloatingIx, vm: VmIx },
-    /// The tenant's router, networks, groups and initial rules are made. Its VMs then boot, and
-    /// its routes are added, by changes of their own.
+    /// The tenant's router, networks, groups, initial rules and initial routes are made. Its VMs
+    /// then boot by changes of their own.
     CreateTenant,
-    /// What is left of the tenant is deleted, after its routes and VMs were.
+    /// What is left of the tenant is deleted, after its VMs were.
     DeleteTenant,
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// Something that happens once, `at_s` after the warm-up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Event {
     Evacuate {
         at_s: f64,

@@ -1,9 +1,13 @@
 //! The workload file. `workloads/FORMAT.md` says what each key means.
 #![allow(missing_docs, reason = "each field is the key of that name in workloads/FORMAT.md")]
 
+mod check;
 mod event;
+mod load;
+mod scale;
 
 pub use event::{Disk, Event, Outage, Pick, Target, Whose};
+pub use load::SpecError;
 use serde::{Deserialize, Serialize};
 
 /// A whole workload.

@@ -1,0 +1,132 @@
+//! Rule and route edits. Each flips one rule or route between present and absent.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, seq::IndexedRandom};
+
+use super::script::{DRAWS, Script};
+use crate::{
+    Action, ChangeIx, FIRST_RULE_PORT, PRIVATE_RANGE, Protocol, Remote, Rule, Tenant, TenantIx,
+};
+
+/// The share of rule edits that go to rules that carry traffic.
+const CARRYING_SHARE: f64 = 1.0 / 3.0;
+
+#[derive(Clone, Copy)]
+struct Switch {
+    index: u16,
+    present: bool,
+    latest: Option<ChangeIx>,
+}
+
+/// A tenant's rules and routes. In the queues, the one left alone longest comes first.
+pub(super) struct Switches {
+    carrying: Vec<Switch>,
+    /// The carrying rule that is absent. One at a time is, so that the mix stays as asked.
+    out: Option<usize>,
+    further: VecDeque<Switch>,
+    routes: VecDeque<Switch>,
+}
+
+impl Switches {
+    pub fn of(tenant: &Tenant) -> Self {
+        let present = |index| Switch { index, present: true, latest: None };
+        Self {
+            carrying: (0..tenant.rules.len() as u16).map(present).collect(),
+            out: None,
+            further: VecDeque::new(),
+            routes: (0..tenant.initial_routes).map(present).collect(),
+        }
+    }
+
+    pub fn latest_changes(&self) -> Vec<ChangeIx> {
+        let all = self.carrying.iter().chain(&self.further).chain(&self.routes);
+        all.filter_map(|switch| switch.latest).collect()
+    }
+}
+
+impl Script<'_> {
+    pub fn edit_rule(&mut self) -> Option<()> {
+        let tenant = self.tenant_to_edit()?;
+        if self.random.random_bool(CARRYING_SHARE)
+            && let Some(rule) = self.carrying_rule(tenant)
+        {
+            let switch = self.flip_rule(tenant, self.switches(tenant).carrying[rule]);
+            let switches = &mut self.tenants[tenant as usize].switches;
+            switches.carrying[rule] = switch;
+            switches.out = (!switch.present).then_some(rule);
+            return Some(());
+        }
+        let oldest = self.switches(tenant).further.front();
+        let rested = oldest.is_some_and(|switch| self.has_rested(switch.latest));
+        let fresh = if rested { None } else { self.new_rule(tenant) };
+        let switch =
+            fresh.or_else(|| self.tenants[tenant as usize].switches.further.pop_front())?;
+        let switch = self.flip_rule(tenant, switch);
+        self.tenants[tenant as usize].switches.further.push_back(switch);
+        Some(())
+    }
+
+    pub fn edit_route(&mut self) -> Option<()> {
+        let tenant = self.tenant_to_edit()?;
+        let routes = &self.switches(tenant).routes;
+        let rested = routes.front().is_some_and(|switch| self.has_rested(switch.latest));
+        let Switch { index: route, present, latest } = match u16::try_from(routes.len()) {
+            Ok(index) if !rested => Switch { index, present: false, latest: None },
+            _ => self.tenants[tenant as usize].switches.routes.pop_front()?,
+        };
+        let action =
+            if present { Action::RemoveRoute { route } } else { Action::AddRoute { route } };
+        let latest = Some(self.push(0, tenant, action, latest));
+        let switch = Switch { index: route, present: !present, latest };
+        self.tenants[tenant as usize].switches.routes.push_back(switch);
+        Some(())
+    }
+
+    fn switches(&self, tenant: TenantIx) -> &Switches {
+        &self.tenants[tenant as usize].switches
+    }
+
+    /// It takes two VMs to see what an edit does.
+    fn tenant_to_edit(&self) -> Option<TenantIx> {
+        let candidates = self.candidates();
+        let seen = candidates.iter().find(|&&tenant| self.tenants[tenant as usize].live.len() > 1);
+        seen.or(candidates.first()).copied()
+    }
+
+    fn flip_rule(&mut self, tenant: TenantIx, switch: Switch) -> Switch {
+        let rule = switch.index;
+        let action =
+            if switch.present { Action::RemoveRule { rule } } else { Action::AddRule { rule } };
+        let latest = Some(self.push(0, tenant, action, switch.latest));
+        Switch { index: rule, present: !switch.present, latest }
+    }
+
+    /// The rule that is out, or else one that some pair of VMs can use.
+    fn carrying_rule(&mut self, tenant: TenantIx) -> Option<usize> {
+        let state = &self.tenants[tenant as usize];
+        let rule = state.switches.out.or_else(|| {
+            (0..DRAWS).find_map(|_| {
+                let rule = usize::from(state.switches.carrying.choose(self.random)?.index);
+                let [caller, callee] = state.live.choose_multiple_array(self.random)?;
+                let (caller, callee) = (self.plan.vm(caller), self.plan.vm(callee));
+                self.plan.tenant(tenant).rules[rule].admits(caller, callee).then_some(rule)
+            })
+        })?;
+        self.has_rested(state.switches.carrying[rule].latest).then_some(rule)
+    }
+
+    /// A rule on an unused port, made for a pair of VMs. `None` if the ports have run out.
+    fn new_rule(&mut self, tenant: TenantIx) -> Option<Switch> {
+        let index = u16::try_from(self.plan.tenant(tenant).rules.len()).ok()?;
+        let port = FIRST_RULE_PORT.checked_add(index)?;
+        let live = &self.tenants[tenant as usize].live;
+        let pair = live.choose_multiple_array(self.random).unwrap_or([*live.first()?; 2]);
+        let [from, group] = pair.map(|vm| self.plan.vm(vm).groups[0]);
+        let by_group = self.random.random_bool(self.plan.spec.tenants.remote_group_share);
+        let remote = if by_group { Remote::Group(from) } else { Remote::Cidr(PRIVATE_RANGE) };
+        let rule = Rule { group, protocol: Protocol::Tcp, port, remote, initial: false };
+        self.plan.tenants[tenant as usize].rules.push(rule);
+        Some(Switch { index, present: false, latest: None })
+    }
+}

@@ -1,0 +1,85 @@
+//! Faults and surges.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use rand::seq::SliceRandom;
+
+use super::Random;
+use crate::{
+    Action, Fault, Harm, HostIx, Micros, PREPARE_LEAD, Plan, Surge, Victims, micros,
+    spec::{Event, Outage, Pick, Target},
+};
+
+pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
+    let mut events = plan.spec.events.clone();
+    events.sort_by_key(|event| micros(event.at_s()));
+    for event in events {
+        let at = plan.warm_at + micros(event.at_s());
+        if at >= plan.end_at {
+            break;
+        }
+        // Every fault ends with the run, so that the last checks find a whole cluster.
+        let until = (at + micros(event.length_s())).min(plan.end_at);
+        let (harm, victims) = match event {
+            Event::Kill(outage) => (Harm::Kill(outage.disk), victims(plan, &outage, at, random)),
+            Event::Pause(outage) => (Harm::Pause, victims(plan, &outage, at, random)),
+            Event::Cut(outage) => (Harm::Cut, victims(plan, &outage, at, random)),
+            Event::Lose { share, .. } => {
+                (Harm::Lose(share), Victims::Agents((0..plan.agents()).collect()))
+            }
+            Event::Surge { factor, .. } => {
+                plan.surges.push(Surge { at, until, factor });
+                continue;
+            }
+            _ => continue,
+        };
+        plan.faults.push(Fault { at, until, harm, victims });
+    }
+}
+
+fn victims(plan: &Plan, outage: &Outage, at: Micros, random: &mut Random) -> Victims {
+    let hosts = plan.spec.fleet.hosts;
+    let (among, spared) = match outage.target {
+        Target::Hosts => (0..hosts, 0),
+        Target::Gateways => (hosts..plan.agents(), 1),
+        other => return Victims::Control(other),
+    };
+    let (mut taken, unnamed) = already_hit(plan, &among, at);
+    let free = among.clone().filter(|agent| !taken.contains(agent));
+    let mut free: Vec<_> = free.collect();
+    let count = outage.count.min((free.len() as u32).saturating_sub(unnamed + spared));
+    let first = match outage.pick {
+        Pick::Busiest => return Victims::Busiest { among, count },
+        Pick::Moving => ends_of_moves(plan, at),
+        Pick::Random => Vec::new(),
+    };
+    free.shuffle(random);
+    let in_turn = first.into_iter().filter(|agent| among.contains(agent)).chain(free);
+    Victims::Agents(in_turn.filter(|&agent| taken.insert(agent)).take(count as usize).collect())
+}
+
+/// The agents that earlier faults still hold at `at`, and how many more that only the run names.
+fn already_hit(plan: &Plan, range: &Range<HostIx>, at: Micros) -> (BTreeSet<HostIx>, u32) {
+    let (mut named, mut unnamed) = (BTreeSet::new(), 0);
+    for fault in plan.faults.iter().filter(|fault| fault.until > at) {
+        match (&fault.victims, fault.harm) {
+            (_, Harm::Lose(_)) => {}
+            (Victims::Agents(agents), _) => named.extend(agents),
+            (Victims::Busiest { among, count }, _) if among == range => unnamed += count,
+            _ => {}
+        }
+    }
+    (named, unnamed)
+}
+
+/// Both hosts of each move that is prepared but not yet active, then of earlier ones, latest first.
+fn ends_of_moves(plan: &Plan, at: Micros) -> Vec<HostIx> {
+    let (past, future) =
+        plan.changes.split_at(plan.changes.partition_point(|change| change.at < at));
+    let in_flight = future.iter().take_while(|change| change.at <= at + PREPARE_LEAD);
+    let ends = in_flight.chain(past.iter().rev()).filter_map(|change| match change.action {
+        Action::Move { vm, to } => Some([plan.host_at(vm, change.at)?, to]),
+        _ => None,
+    });
+    ends.flatten().collect()
+}

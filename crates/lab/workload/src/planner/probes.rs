@@ -1,0 +1,157 @@
+//! Chooses who times each change. The whole timeline is known by now, so a prober can be a VM
+//! that is not itself about to be moved or deleted.
+
+use std::net::Ipv4Addr;
+
+use rand::{Rng, seq::IndexedRandom};
+
+use super::Random;
+use crate::{
+    Action, Change, End, FloatingIp, FloatingIx, HostIx, Micros, OPEN_TCP_PORT, OPEN_UDP_PORT,
+    Path, Plan, Probe, Protocol, SECOND, Vm, VmIx, route_destination,
+};
+
+const PROBERS: usize = 8;
+const MAX_PROBED_PER_S: usize = 100;
+/// A prober is needed from when it opens a connection ahead of a move...
+const NEEDED_BEFORE: Micros = 3 * SECOND / 2;
+/// ...until its last check.
+const NEEDED_AFTER: Micros = 4 * SECOND;
+
+pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
+    let mut moved = vec![false; plan.floating_ips.len()];
+    for change in &plan.changes {
+        if let Action::Release { floating, .. } = change.action {
+            moved[floating as usize] = true;
+        }
+    }
+    let steady = plan.floating_ips.iter().zip(moved).filter(|(_, moved)| !moved);
+    let steady: Vec<_> = steady.map(|(&floating, _)| floating).collect();
+    let timed =
+        plan.changes.iter().enumerate().filter(|(_, change)| change.action.kind().is_some());
+    let timed: Vec<_> = timed.map(|(index, change)| (change.at / SECOND, index)).collect();
+    for second in timed.chunk_by(|a, b| a.0 == b.0) {
+        for &(_, index) in second.choose_multiple(random, MAX_PROBED_PER_S) {
+            let change = &plan.changes[index];
+            let probes = Chooser { plan, change, steady: &steady, random }.probes();
+            plan.changes[index].probes = probes;
+        }
+    }
+}
+
+struct Chooser<'a> {
+    plan: &'a Plan,
+    change: &'a Change,
+    /// Floating IPs that never move.
+    steady: &'a [FloatingIp],
+    random: &'a mut Random,
+}
+
+impl Chooser<'_> {
+    fn probes(&mut self) -> Vec<Probe> {
+        match self.change.action {
+            Action::Boot { vm } | Action::Move { vm, .. } => self.towards(vm),
+            Action::AddRule { rule } | Action::RemoveRule { rule } => self.through_rule(rule),
+            Action::AddRoute { route } | Action::RemoveRoute { route } => self.over_route(route),
+            Action::Release { floating, vm } | Action::Claim { floating, vm } => {
+                self.through_gateways(floating, vm)
+            }
+            Action::Delete { .. } | Action::CreateTenant | Action::DeleteTenant => Vec::new(),
+        }
+    }
+
+    fn towards(&mut self, vm: VmIx) -> Vec<Probe> {
+        let peers = self.on_different_hosts(|peer, _| peer != vm);
+        let mut paths: Vec<_> = peers.into_iter().map(|peer| open(End::Vm(peer), vm)).collect();
+        if paths.is_empty() {
+            paths.push(Path { to: End::Outside(0), ..open(End::Vm(vm), vm) });
+        }
+        paths.into_iter().map(|path| Probe { path, control: None }).collect()
+    }
+
+    fn through_rule(&mut self, rule: u16) -> Vec<Probe> {
+        let plan = self.plan;
+        let rule = plan.tenant(self.change.tenant).rules[usize::from(rule)];
+        let callees = self.on_different_hosts(|_, vm| vm.is_in(rule.group));
+        let Some(&any) = callees.first() else { return Vec::new() };
+        let callers = self.on_different_hosts(|_, vm| rule.admits(vm, plan.vm(any)));
+        let open_port = if rule.protocol == Protocol::Tcp { OPEN_TCP_PORT } else { OPEN_UDP_PORT };
+        let probe = |(nth, &callee): (usize, &VmIx)| {
+            let mut turn = callers.iter().cycle().skip(nth).take(callers.len());
+            let caller = *turn.find(|&&caller| caller != callee)?;
+            let path =
+                Path { protocol: rule.protocol, port: rule.port, ..open(End::Vm(caller), callee) };
+            Some(self.paired(path, Some(Path { port: open_port, ..path })))
+        };
+        callees.iter().enumerate().filter_map(probe).collect()
+    }
+
+    fn over_route(&mut self, route: u16) -> Vec<Probe> {
+        let appliance = self.plan.tenant(self.change.tenant).appliance;
+        if !self.lasts(appliance) {
+            return Vec::new();
+        }
+        let via = Some(Ipv4Addr::from(route_destination(route).network().to_bits() + 1));
+        let callers = self.on_different_hosts(|vm, _| vm != appliance);
+        let direct = callers.into_iter().map(|caller| open(End::Vm(caller), appliance));
+        direct.map(|direct| self.paired(Path { via, ..direct }, Some(direct))).collect()
+    }
+
+    fn through_gateways(&mut self, floating: FloatingIx, vm: VmIx) -> Vec<Probe> {
+        let gateways = self.plan.spec.fleet.gateways;
+        let first = self.random.random_range(0..gateways);
+        let others: Vec<_> = self.steady.choose_multiple(self.random, PROBERS).collect();
+        let other = others.into_iter().max_by_key(|other| self.stays_put(other.vm));
+        let address = self.plan.floating_ips[floating as usize].address;
+        let probe = |gateway| {
+            let call = |vm, address| Path { via: Some(address), ..open(End::Outside(gateway), vm) };
+            self.paired(call(vm, address), other.map(|other| call(other.vm, other.address)))
+        };
+        (first..gateways).chain(0..first).take(PROBERS).map(probe).collect()
+    }
+
+    fn paired(&self, path: Path, control: Option<Path>) -> Probe {
+        Probe { path, control: control.filter(|_| !self.change.action.opens()) }
+    }
+
+    /// Up to 8 of the tenant's VMs that suit. Those that move meanwhile serve only if no other can.
+    fn on_different_hosts(&mut self, suits: impl Fn(VmIx, &Vm) -> bool) -> Vec<VmIx> {
+        let vms = &self.plan.tenant(self.change.tenant).vms;
+        let (early, late) = vms.split_at(self.random.random_range(0..vms.len()));
+        let pick = |fit: &dyn Fn(VmIx) -> bool| {
+            let mut hosts: Vec<Option<HostIx>> = Vec::new();
+            let suitable =
+                late.iter().chain(early).copied().filter(|&vm| suits(vm, self.plan.vm(vm)));
+            let apart = suitable.filter(|&vm| fit(vm)).filter(|&vm| {
+                let host = self.plan.host_at(vm, self.change.at);
+                !hosts.contains(&host) && {
+                    hosts.push(host);
+                    true
+                }
+            });
+            apart.take(PROBERS).collect::<Vec<_>>()
+        };
+        let still = pick(&|vm| self.stays_put(vm));
+        if still.is_empty() { pick(&|vm| self.lasts(vm)) } else { still }
+    }
+
+    fn needed(&self) -> (Micros, Micros) {
+        (self.change.at.saturating_sub(NEEDED_BEFORE), self.change.at + NEEDED_AFTER)
+    }
+
+    fn lasts(&self, vm: VmIx) -> bool {
+        let (from, until) = self.needed();
+        self.plan.host_at(vm, from).is_some() && self.plan.host_at(vm, until).is_some()
+    }
+
+    fn stays_put(&self, vm: VmIx) -> bool {
+        let (from, until) = self.needed();
+        let mut times = self.plan.vm(vm).changes.iter().map(|&change| self.plan.change(change).at);
+        self.lasts(vm) && !times.any(|at| (from..=until).contains(&at))
+    }
+}
+
+/// A call to the port that is always open.
+fn open(from: End, to: VmIx) -> Path {
+    Path { from, to: End::Vm(to), via: None, protocol: Protocol::Tcp, port: OPEN_TCP_PORT }
+}
