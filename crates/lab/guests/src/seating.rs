@@ -1,0 +1,128 @@
+//! Who plays which guest. Every machine works this out alike.
+
+use std::{net::Ipv4Addr, ops::Range};
+
+use meshgate_workload::{ChangeIx, End, HostIx, Plan, VmIx};
+
+/// A player: the index of its machine.
+pub type PlayerIx = u32;
+/// One thread of one player, numbered across the whole run.
+pub(crate) type ShardIx = u32;
+
+/// Each of these shards probes every gateway, so their number is bounded.
+const MAX_OUTSIDE_SHARDS: u32 = 64;
+/// Each outside shard is the way to one /16 of 100.64.0.0/10.
+const OUTSIDE_BASE: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
+pub(crate) const OUTSIDE_PREFIX: u8 = 16;
+
+/// A VM or an outside server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Party {
+    Vm(VmIx),
+    Server(u32),
+}
+
+/// The home of every guest. A VM is played for life by the shard of its first host.
+#[derive(Clone, Debug)]
+pub struct Seating {
+    shard_of_host: Vec<ShardIx>,
+    player_of_shard: Vec<PlayerIx>,
+    outside_shards: u32,
+    servers: u32,
+}
+
+impl Seating {
+    /// `player_of_host` has an entry for each host (not the gateways), and `threads` one for each
+    /// player. [`threads_for`](Self::threads_for) suggests a number.
+    pub fn new(plan: &Plan, player_of_host: &[PlayerIx], threads: &[u32]) -> Self {
+        let each = |(player, &count): (PlayerIx, &u32)| (0..count.max(1)).map(move |_| player);
+        let player_of_shard: Vec<_> = (0..).zip(threads).flat_map(each).collect();
+        let servers = plan.spec.traffic.outside_servers.max(1);
+        let outside_shards = (player_of_shard.len() as u32).min(MAX_OUTSIDE_SHARDS).min(servers);
+        let mut seating = Self { shard_of_host: vec![], player_of_shard, outside_shards, servers };
+        let mut seated = vec![0; threads.len()];
+        for &player in player_of_host {
+            let (shards, turn) = (seating.shards_of(player), &mut seated[player as usize]);
+            seating.shard_of_host.push(shards.start + *turn % shards.len() as u32);
+            *turn += 1;
+        }
+        seating
+    }
+
+    /// How many threads suit a machine with this many cores that offers this many connections.
+    pub fn threads_for(cores: usize, connections_per_s: f64) -> u32 {
+        const CONNECTIONS_PER_THREAD_S: f64 = 7000.0;
+        let wanted = (connections_per_s / CONNECTIONS_PER_THREAD_S).ceil() as u32;
+        wanted.clamp(1, (cores as u32 / 2).max(1))
+    }
+
+    /// The player that needs this VM's port id.
+    pub fn player_of_vm(&self, plan: &Plan, vm: VmIx) -> PlayerIx {
+        self.player_of(plan, Party::Vm(vm))
+    }
+
+    /// The players that must hear of this change at once: those of its VM and of its probes.
+    pub fn players_of(&self, plan: &Plan, change: ChangeIx) -> Vec<PlayerIx> {
+        let planned = plan.change(change);
+        let probers = planned.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]);
+        let parties = probers.map(|end| self.party_at(end, change));
+        let parties = parties.chain(planned.action.vm().map(Party::Vm));
+        let mut players: Vec<_> = parties.map(|party| self.player_of(plan, party)).collect();
+        players.sort_unstable();
+        players.dedup();
+        players
+    }
+
+    fn player_of(&self, plan: &Plan, party: Party) -> PlayerIx {
+        self.player_of_shard[self.home(plan, party) as usize]
+    }
+
+    /// Who stands at this end of one of a change's probes.
+    pub(crate) fn party_at(&self, end: End, change: ChangeIx) -> Party {
+        match end {
+            End::Vm(vm) => Party::Vm(vm),
+            End::Outside(gateway) => Party::Server((change + gateway) % self.servers),
+        }
+    }
+
+    pub(crate) fn home(&self, plan: &Plan, party: Party) -> ShardIx {
+        match party {
+            Party::Vm(vm) => self.shard_of_host(plan.vm(vm).host),
+            Party::Server(server) => self.outside_shard(server % self.outside_shards),
+        }
+    }
+
+    pub(crate) fn shard_of_host(&self, host: HostIx) -> ShardIx {
+        self.shard_of_host[host as usize]
+    }
+
+    /// Outside shards are spaced evenly, so that they fall on different machines.
+    fn outside_shard(&self, part: u32) -> ShardIx {
+        part * (self.shards() / self.outside_shards)
+    }
+
+    pub(crate) fn shards(&self) -> u32 {
+        self.player_of_shard.len() as u32
+    }
+
+    pub(crate) fn shards_of(&self, player: PlayerIx) -> Range<ShardIx> {
+        let start = self.player_of_shard.partition_point(|&other| other < player);
+        start as u32..self.player_of_shard.partition_point(|&other| other <= player) as u32
+    }
+
+    pub(crate) fn servers(&self) -> u32 {
+        self.servers
+    }
+
+    pub(crate) fn server_address(&self, server: u32) -> Ipv4Addr {
+        let (part, index) = (server % self.outside_shards, server / self.outside_shards);
+        (OUTSIDE_BASE.to_bits() + (part << (32 - OUTSIDE_PREFIX)) + index + 1).into()
+    }
+
+    pub(crate) fn server_at(&self, address: Ipv4Addr) -> Option<u32> {
+        let offset = address.to_bits().checked_sub(OUTSIDE_BASE.to_bits() + 1)?;
+        let (part, index) = (offset >> (32 - OUTSIDE_PREFIX), offset & 0xffff);
+        let server = index * self.outside_shards + part;
+        (part < self.outside_shards && server < self.servers).then_some(server)
+    }
+}

@@ -1,0 +1,217 @@
+//! What players found. Tallies are small, and merging them in any order gives the same counts.
+
+mod effects;
+mod histogram;
+
+use std::collections::BTreeMap;
+
+pub use effects::{Effect, ProbeResult};
+pub use histogram::Histogram;
+use meshgate_workload::TenantIx;
+use serde::{Deserialize, Serialize};
+
+/// How many examples of each kind are kept.
+const MAX_EXAMPLES: usize = 12;
+
+/// The result of one thread, one player or the whole run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally {
+    /// Connections scheduled after the warm-up.
+    pub connections: Connections,
+    /// The same for each second of the plan, from the start of the warm-up.
+    pub seconds: Vec<Connections>,
+    /// Each tenant's share of `connections`.
+    pub tenants: BTreeMap<TenantIx, FirstTries>,
+    /// Why `connections.excused` were.
+    pub excuses: BTreeMap<Excuse, u64>,
+    /// Unexcused connections that needed a retransmission, the warm-up's too.
+    pub retried: Findings,
+    /// How long standing connections waited for each answer, unless excused.
+    pub standing_gap: Histogram,
+    /// The same for excused waits that ended in an answer.
+    pub excused_gap: BTreeMap<Excuse, Histogram>,
+    /// How long after its scheduled start each connection was opened.
+    pub lag: Histogram,
+    /// One for each prober of each change that was sent. See [`Tally::effects`].
+    pub probes: Vec<ProbeResult>,
+    /// Kinds that never occurred are absent.
+    pub violations: BTreeMap<Violation, Findings>,
+    /// What the generator itself did, over the whole run.
+    pub work: Work,
+}
+
+/// Counts of connections, by when they were scheduled.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Connections {
+    /// All of the mix, denied and hostile ones too.
+    pub offered: u64,
+    /// Those that should work.
+    pub allowed: u64,
+    /// Allowed ones that worked, excused or not.
+    pub completed: u64,
+    /// Allowed ones that are excused, whether or not they worked.
+    pub excused: u64,
+    /// Allowed, unexcused ones that completed with no retransmission.
+    pub first_try: u64,
+    /// From scheduled start to first reply, for the unexcused. One with no reply counts as 10 s.
+    pub setup: Histogram,
+}
+
+impl Connections {
+    /// The share of allowed, unexcused connections that needed no retransmission.
+    pub fn first_try_share(&self) -> f64 {
+        FirstTries { judged: self.allowed - self.excused, first_try: self.first_try }.share()
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.offered += other.offered;
+        self.allowed += other.allowed;
+        self.completed += other.completed;
+        self.excused += other.excused;
+        self.first_try += other.first_try;
+        self.setup.merge(&other.setup);
+    }
+}
+
+/// How a tenant's connections fared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FirstTries {
+    /// Allowed and unexcused.
+    pub judged: u64,
+    /// Of those, completed with no retransmission.
+    pub first_try: u64,
+}
+
+impl FirstTries {
+    /// 1 if there were none.
+    pub fn share(self) -> f64 {
+        if self.judged == 0 { 1.0 } else { self.first_try as f64 / self.judged as f64 }
+    }
+}
+
+/// The generator's own effort and troubles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    /// Frames sent, ARP included.
+    pub frames_sent: u64,
+    /// Frames received, ARP included.
+    pub frames_received: u64,
+    /// Probes sent after the warm-up.
+    pub probes_sent: u64,
+    /// Standing connections that were opened, replacements included.
+    pub standing_opened: u64,
+    /// Frames that arrived with a wrong checksum or length, or with no mark.
+    pub frames_damaged: u64,
+    /// Frames that a host delivered to a VM which had already left it. They are lost.
+    pub frames_stranded: u64,
+    /// Datagrams that the generator's own sockets lost. If not 0, Meshgate is blamed unfairly.
+    pub socket_drops: u64,
+    /// CPU time of the players' threads between the warm-up and the end.
+    pub cpu_us: u64,
+}
+
+impl Work {
+    fn merge(&mut self, other: Self) {
+        self.frames_sent += other.frames_sent;
+        self.frames_received += other.frames_received;
+        self.probes_sent += other.probes_sent;
+        self.standing_opened += other.standing_opened;
+        self.frames_damaged += other.frames_damaged;
+        self.frames_stranded += other.frames_stranded;
+        self.socket_drops += other.socket_drops;
+        self.cpu_us += other.cpu_us;
+    }
+}
+
+/// The violations of `workloads/FORMAT.md` that frames can show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "workloads/FORMAT.md defines each")]
+pub enum Violation {
+    Leaked,
+    WronglyAllowed,
+    Mistranslated,
+    Looped,
+    Duplicated,
+    BrokenConnections,
+    OutOfOrder,
+    AppliedLate,
+    WronglyDropped,
+}
+
+/// The excuses of `workloads/FORMAT.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Excuse {
+    /// An endpoint was deleted.
+    Deleted,
+    /// An endpoint was paused, for a move.
+    Paused,
+    /// One of its own hosts was under a fault.
+    HostFault,
+    /// It needed a gateway in the second after one failed.
+    GatewayFault,
+    /// A `lose` event was on.
+    Loss,
+    /// A recent change flips its verdict.
+    Change,
+}
+
+/// How often something happened, and a few of the cases in words.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    /// All cases.
+    pub count: u64,
+    /// The first few.
+    pub examples: Vec<String>,
+}
+
+impl Findings {
+    /// Counts a case, and describes it only if there is room.
+    pub fn add(&mut self, describe: impl FnOnce() -> String) {
+        self.count += 1;
+        if self.examples.len() < MAX_EXAMPLES {
+            self.examples.push(describe());
+        }
+    }
+
+    /// Counts all of `other`'s cases.
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples);
+        self.examples.truncate(MAX_EXAMPLES);
+    }
+}
+
+impl Tally {
+    /// Adds another thread's or player's results.
+    pub fn merge(&mut self, other: Self) {
+        self.connections.merge(&other.connections);
+        self.seconds.resize(self.seconds.len().max(other.seconds.len()), Connections::default());
+        self.seconds.iter_mut().zip(&other.seconds).for_each(|(mine, theirs)| mine.merge(theirs));
+        for (tenant, theirs) in other.tenants {
+            let mine = self.tenants.entry(tenant).or_default();
+            mine.judged += theirs.judged;
+            mine.first_try += theirs.first_try;
+        }
+        for (excuse, count) in other.excuses {
+            *self.excuses.entry(excuse).or_default() += count;
+        }
+        self.retried.merge(other.retried);
+        self.standing_gap.merge(&other.standing_gap);
+        for (excuse, gaps) in other.excused_gap {
+            self.excused_gap.entry(excuse).or_default().merge(&gaps);
+        }
+        self.lag.merge(&other.lag);
+        self.probes.extend(other.probes);
+        for (violation, findings) in other.violations {
+            self.violations.entry(violation).or_default().merge(findings);
+        }
+        self.work.merge(other.work);
+    }
+
+    /// Counts one violation.
+    pub fn violate(&mut self, violation: Violation, describe: impl FnOnce() -> String) {
+        self.violations.entry(violation).or_default().add(describe);
+    }
+}
