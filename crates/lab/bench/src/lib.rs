@@ -1,1 +1,3 @@
 //! Plays a workload against a cluster and reports on it.
+
+pub mod report;

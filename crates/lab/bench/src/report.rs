@@ -1,0 +1,195 @@
+//! `report.json`. `workloads/FORMAT.md` says what each key means.
+#![allow(missing_docs, reason = "each field is the key of that name in workloads/FORMAT.md")]
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// The time of something that never happened. JSON has no infinity, and `null` might pass for 0.
+pub const NEVER_MS: f64 = 1e12;
+
+/// The result of a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    pub seed: u64,
+    pub scale: f64,
+    pub sets: Vec<String>,
+    pub warmup_s: f64,
+    pub duration_s: f64,
+    /// From the command to the last object being live on every host.
+    pub start_and_load_s: f64,
+    /// How far two machines' clocks may differ after correction.
+    pub clock_error_ms: f64,
+    pub fleet: Fleet,
+    pub effect_ms: Effects,
+    pub apply_ms: Spread,
+    pub writes: Writes,
+    pub connections: Connections,
+    pub cost: Cost,
+    /// Every kind, with 0 for those that never occurred.
+    pub violations: BTreeMap<String, u64>,
+    /// Reasons to doubt the run, such as a generator that lost frames.
+    pub warnings: Vec<String>,
+    pub machines: Vec<Machine>,
+    pub events: Vec<Event>,
+    /// One for each second, from the start of the warm-up.
+    pub series: Vec<Second>,
+    pub details: Details,
+}
+
+impl Report {
+    /// Whether every promise was kept.
+    pub fn passed(&self) -> bool {
+        self.violations.values().all(|&count| count == 0)
+    }
+}
+
+/// What ran.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fleet {
+    pub hosts: u32,
+    pub gateways: u32,
+    pub vms: u32,
+    pub networks: u32,
+    pub tenants: u32,
+    pub processes: u32,
+    pub machines: u32,
+}
+
+/// Some times, in milliseconds. All are 0 if `count` is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spread {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+    pub count: u64,
+}
+
+impl Spread {
+    /// Quantiles by nearest rank, so each is a time that was seen.
+    pub fn of(times_ms: impl IntoIterator<Item = f64>) -> Self {
+        let mut times: Vec<_> = times_ms.into_iter().collect();
+        times.sort_by(f64::total_cmp);
+        let percentile = |percent: usize| {
+            let rank = (times.len() * percent).div_ceil(100);
+            times.get(rank.saturating_sub(1)).copied().unwrap_or_default()
+        };
+        let count = times.len() as u64;
+        Self { p50: percentile(50), p99: percentile(99), max: percentile(100), count }
+    }
+}
+
+/// Time to effect.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Effects {
+    #[serde(flatten)]
+    pub all: Spread,
+    /// `boot`, `move`, `rule`, `route` and `floating_ip`.
+    pub by_kind: BTreeMap<String, Spread>,
+}
+
+/// API calls that write, after the warm-up. Each attempt counts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Writes {
+    pub saved: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+}
+
+/// Connections scheduled after the warm-up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Connections {
+    pub offered_per_s: f64,
+    pub completed_per_s: f64,
+    pub first_try_share: f64,
+    pub excused_share: f64,
+    pub setup_p50_ms: f64,
+    pub setup_p99_ms: f64,
+    pub small_tenants_first_try_share: f64,
+    pub worst_tenant_first_try_share: f64,
+    pub standing_gap_max_ms: f64,
+    pub standing_gap_p99_ms: f64,
+    /// How many were excused, by reason.
+    pub excused: BTreeMap<String, u64>,
+    /// How long standing connections waited while excused, by reason.
+    pub excused_gap_ms: BTreeMap<String, Spread>,
+}
+
+/// What it took, after the warm-up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cost {
+    pub cpu_us_per_connection: f64,
+    pub generator_cores: f64,
+    pub generator_lag_p99_ms: f64,
+    pub probes_per_s: f64,
+    pub agent_pss_mib_p50: f64,
+    pub agent_pss_mib_max: f64,
+    pub store_watches: u64,
+    pub control_bytes_per_change: f64,
+    /// `control_bytes_per_change`, divided among the agents that held each change's tenant.
+    pub control_bytes_per_change_per_host: f64,
+    pub state_messages_per_connection: f64,
+    /// Mean cores used by each role.
+    pub cores_by_role: BTreeMap<String, f64>,
+}
+
+/// One machine of the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Machine {
+    pub address: String,
+    pub cores: u32,
+    pub memory_mib: u64,
+    pub agents: u32,
+    /// Mean cores used by Meshgate and the generator together.
+    pub busy_cores: f64,
+}
+
+/// An event of the workload. `at_s` counts from the end of the warm-up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub at_s: f64,
+    pub for_s: f64,
+    pub label: String,
+    pub is_fault: bool,
+}
+
+/// What was scheduled in one second. `at_s` is negative during the warm-up.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Second {
+    pub at_s: f64,
+    pub offered: u64,
+    pub completed: u64,
+    pub excused: u64,
+    pub first_try_share: f64,
+    pub setup_p50_ms: f64,
+    pub setup_p99_ms: f64,
+    pub effect_ms: Spread,
+    pub apply_ms: Spread,
+    pub writes: Writes,
+    /// Cores used by each role, and by the `generator`.
+    pub cores: BTreeMap<String, f64>,
+}
+
+/// For whoever has to find out why.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Details {
+    /// The first few cases of each violation.
+    pub violations: BTreeMap<String, Vec<String>>,
+    pub slowest_effects: Vec<String>,
+    pub slowest_applies: Vec<String>,
+    /// The first few connections that were not excused and needed a retransmission.
+    pub retried_connections: Vec<String>,
+    /// The first few writes that were not saved.
+    pub unsaved_writes: Vec<String>,
+    /// Seconds spent in each step of starting and loading, in order.
+    pub start_steps_s: Vec<(String, f64)>,
+    /// The agents' counters, summed. An agent that was killed forgot its own.
+    pub agent_counters: BTreeMap<String, u64>,
+    /// The agents' drops by reason, likewise.
+    pub agent_drops: BTreeMap<String, u64>,
+    /// The generator's own counters.
+    pub generator: BTreeMap<String, u64>,
+}
