@@ -1,0 +1,106 @@
+//! From nothing to a cluster that forwards.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use meshgate_client::{Client, Request, Transport};
+use meshgate_pki::{Credentials, client_config_trusting};
+use meshgate_wire::admin::{Answer, Query};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use super::{Cluster, Inner, Member};
+use crate::faults::Network;
+use crate::process::{Group, blocking, in_parallel};
+use crate::setup::{Folders, records, write_credentials};
+use crate::{Launch, Options, Role, User};
+
+const POLL: Duration = Duration::from_millis(25);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Cluster {
+    /// Starts this machine's share, and returns when all its agents are in service.
+    ///
+    /// Machines may start in any order. Each registers its own agents once the API answers, and
+    /// machine 0 creates the public network.
+    pub async fn start(options: Options) -> Result<Self> {
+        let cluster = blocking(|| Self::prepare(options)).await?;
+        let options = cluster.options();
+        if options.control_cuts {
+            cluster.0.network.listen(options, &cluster.0.folders).await?;
+        }
+        // Started together, relays and API servers would find no store, and back off.
+        for roles in [&[Role::Store][..], &[Role::Api, Role::Relay]] {
+            cluster.bring_up(roles).await?;
+        }
+        let agents: Vec<_> = cluster.agents().map(|member| member.place).collect();
+        records::register(cluster.admin(), &agents, options.patience).await?;
+        if options.machine == 0 {
+            let created = records::ensure_public_network(cluster.admin()).await;
+            created.context("cannot create the public network")?;
+        }
+        cluster.bring_up(&[Role::Gateway, Role::Host]).await?;
+        Ok(cluster)
+    }
+
+    fn prepare(options: Options) -> Result<Self> {
+        let (machine, machines) = (options.machine, options.layout.machines().len());
+        ensure!(machine < machines, "there is no machine {machine} in a list of {machines}");
+        raise_open_file_limit();
+        let folders = Folders::create(&options)?;
+        let group = Group::new(&folders.runtime)?;
+        write_credentials(&options, &folders)?;
+        let mut members = BTreeMap::new();
+        for place in options.layout.on_machine(machine) {
+            members.insert(place.id, Member::new(*place, Launch::new(place, &options, &folders)));
+        }
+        let transport = Transport::new(client_config_trusting(&folders.ca_file())?);
+        let admin = Client::new(transport, options.api_urls(), &User::admin(&options.secret).token);
+        let probe =
+            Transport::new(Credentials::load(folders.operator_credentials())?.client_config());
+        let network = Network::default();
+        Ok(Self(Arc::new(Inner { options, folders, members, admin, probe, network, group })))
+    }
+
+    async fn bring_up(&self, roles: &'static [Role]) -> Result<()> {
+        let wanted = move |member: &&Member| roles.contains(&member.place.id.role);
+        let cluster = self.clone();
+        blocking(move || {
+            let members: Vec<_> = cluster.members().filter(wanted).collect();
+            in_parallel(&members, |member| cluster.spawn(member))
+        })
+        .await?;
+        let deadline = Instant::now() + self.options().patience;
+        for member in self.members().filter(wanted) {
+            while let Err(reason) = self.check_ready(member).await {
+                if let Some(crash) = self.crashes().first() {
+                    bail!("{crash}");
+                }
+                let (id, log) = (member.place.id, member.launch.log.display());
+                ensure!(Instant::now() < deadline, "{id} is not ready: {reason:#} (see {log})");
+                tokio::time::sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_ready(&self, member: &Member) -> Result<()> {
+        if !member.place.id.role.is_agent() {
+            let (url, request) =
+                (format!("http://{}", member.place.metrics()), Request::get("/healthz"));
+            self.probe().send(&url, None, &request, HEALTH_TIMEOUT).await.into_result()?;
+            return Ok(());
+        }
+        match member.ask(&Query::Versions).await? {
+            Answer::Versions(agent) if agent.connected && agent.in_service => Ok(()),
+            _ => bail!("it has not caught up with a relay"),
+        }
+    }
+}
+
+/// Children inherit it: a relay holds a connection for each of thousands of agents.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -1,0 +1,62 @@
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use super::*;
+
+fn machines(weights: impl IntoIterator<Item = u32>) -> Vec<Machine> {
+    let address = |nth: u32| Ipv4Addr::from(0x0a00_0001 + nth).into();
+    (0..).zip(weights).map(|(nth, weight)| Machine { address: address(nth), weight }).collect()
+}
+
+fn corvale(machines: &[Machine]) -> Layout {
+    Layout::plan(&Shape::new(4000, 16, 3), machines, PortRange::default()).unwrap()
+}
+
+fn hosts_on(layout: &Layout, machine: usize) -> usize {
+    layout.on_machine(machine).filter(|place| place.id.role == Role::Host).count()
+}
+
+#[test]
+fn every_process_has_ports_of_its_own() {
+    for count in [1, 2, 3, 4, 5, 13, 64, 1000] {
+        let layout = corvale(&machines((0..count).map(|nth| 1 + nth % 3)));
+        assert_eq!(layout.places().len(), 4000 + 16 + 3 + 2 + 8);
+        let mut taken = BTreeSet::new();
+        for place in layout.places() {
+            assert_eq!(layout.place(place.id), Some(place));
+            for address in (0..ports_of(place.id.role)).map(|nth| place.offset(nth)) {
+                assert!((7100 + Layout::LAB_PORTS..16384).contains(&address.port()));
+                assert!(taken.insert(address), "{address} is used twice");
+            }
+        }
+        let stores: BTreeSet<_> = layout.of_role(Role::Store).iter().map(|p| p.machine).collect();
+        assert_eq!(stores.len(), count.min(3) as usize);
+    }
+}
+
+#[test]
+fn hosts_follow_weights_and_avoid_the_control_plane() {
+    let layout = corvale(&machines((0..1000).map(|nth| if nth == 999 { 8 } else { 1 })));
+    assert!((0..13).all(|machine| hosts_on(&layout, machine) == 0));
+    assert!((4..=5).contains(&hosts_on(&layout, 998)));
+    assert!((32..=33).contains(&hosts_on(&layout, 999)));
+}
+
+#[test]
+fn a_growing_cluster_keeps_its_addresses() {
+    let plan = |hosts| Layout::plan(&Shape::new(hosts, 2, 3), &machines([1]), PortRange::default());
+    let (small, large) = (plan(10).unwrap(), plan(2000).unwrap());
+    assert!(small.places().iter().all(|place| large.place(place.id) == Some(place)));
+}
+
+#[test]
+fn too_few_ports_are_an_error() {
+    let error = Layout::plan(&Shape::new(100, 2, 3), &machines([1]), "9000-9100".parse().unwrap());
+    assert!(error.unwrap_err().to_string().contains("too few"));
+}
+
+#[test]
+fn a_loopback_address_has_one_holder() {
+    let held = Loopback::any().unwrap();
+    assert!(Loopback::lock(held.address()).is_err());
+}

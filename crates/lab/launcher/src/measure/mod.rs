@@ -1,0 +1,142 @@
+//! What a machine's processes cost, and what they say about themselves.
+
+mod apply_log;
+pub(crate) mod procfs;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use meshgate_client::Request;
+use meshgate_wire::admin::{Answer, Counters, Query};
+
+pub use apply_log::ApplyRecord;
+
+use crate::process::blocking;
+use crate::{Cluster, ProcessId, Role};
+
+/// A member that takes longer to answer is paused, and leads nobody.
+const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// User and kernel time by role, since the cluster started. The store's includes etcd's.
+pub type CpuTime = BTreeMap<Role, Duration>;
+
+impl Cluster {
+    /// The CPU time of this machine's processes, killed ones included.
+    pub async fn cpu_time(&self) -> Result<CpuTime> {
+        let cluster = self.clone();
+        blocking(move || {
+            let mut by_role = CpuTime::new();
+            for member in cluster.members() {
+                *by_role.entry(member.place.id.role).or_default() +=
+                    member.process.lock().cpu_time();
+            }
+            Ok(by_role)
+        })
+        .await
+    }
+
+    /// The proportional set size of each running process on this machine, in bytes.
+    pub async fn pss_bytes(&self) -> Result<Vec<(ProcessId, u64)>> {
+        let pids: Vec<_> = self.members().map(|member| (member.place.id, member.pid())).collect();
+        let measure = |(id, pid): (_, Option<u32>)| Some((id, procfs::pss_bytes(pid?)?));
+        blocking(move || Ok(pids.into_iter().filter_map(measure).collect())).await
+    }
+
+    /// The figures of each agent on this machine. Totals include the agent's earlier lives, and
+    /// are the last known ones if it is down or paused.
+    pub async fn counters(&self) -> Vec<(ProcessId, Counters)> {
+        self.for_each_agent(async |member| (member.place.id, member.counters().await)).await
+    }
+
+    /// An agent's apply log, across its restarts. This reads a file, and blocks.
+    pub fn apply_log(&self, id: ProcessId) -> Result<Vec<ApplyRecord>> {
+        let path = self.launch(id).and_then(|launch| launch.apply_log.as_ref());
+        let path = path.with_context(|| format!("{id} keeps no apply log on this machine"))?;
+        let log = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(ApplyRecord::parse(&log))
+    }
+
+    /// The store member that leads, on whichever machine.
+    pub async fn store_leader(&self) -> Option<ProcessId> {
+        let members = self.etcd_metric("etcd_server_is_leader").await;
+        members.into_iter().find_map(|(id, leads)| (leads > 0.0).then_some(id))
+    }
+
+    /// The number of watches on the whole store, by etcd's own count.
+    pub async fn store_watches(&self) -> u64 {
+        let members = self.etcd_metric("etcd_debugging_mvcc_watcher_total").await;
+        members.into_iter().map(|(_, watches)| watches as u64).sum()
+    }
+
+    /// A metric of the relays or API servers, summed over its labels and over all that answer.
+    pub async fn control_metric(&self, role: Role, name: &str) -> f64 {
+        let places = self.layout().of_role(role).iter();
+        let scrapes = places.map(|place| self.scrape(format!("http://{}", place.metrics()), name));
+        join_all(scrapes).await.into_iter().flatten().sum()
+    }
+
+    async fn etcd_metric(&self, name: &str) -> Vec<(ProcessId, f64)> {
+        let scrapes = self.layout().of_role(Role::Store).iter().map(async |place| {
+            Some((place.id, self.scrape(format!("https://{}", place.address), name).await?))
+        });
+        join_all(scrapes).await.into_iter().flatten().collect()
+    }
+
+    async fn scrape(&self, url: String, name: &str) -> Option<f64> {
+        let request = Request::get("/metrics");
+        let outcome = self.probe().send(&url, None, &request, SCRAPE_TIMEOUT).await;
+        Some(sum_of(std::str::from_utf8(&outcome.into_result().ok()?.body).ok()?, name))
+    }
+}
+
+fn sum_of(metrics: &str, name: &str) -> f64 {
+    let samples = metrics.lines().filter_map(|line| line.strip_prefix(name));
+    let samples = samples.filter(|rest| rest.starts_with([' ', '{']));
+    samples.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+}
+
+/// An agent's totals, which its process forgets when it is killed.
+#[derive(Debug, Default)]
+pub(crate) struct Totals {
+    earlier_lives: Counters,
+    latest: Counters,
+}
+
+impl Totals {
+    /// The process has ended; the next starts from zero.
+    pub fn close_life(&mut self) {
+        self.earlier_lives = self.sum();
+        self.latest = Counters::default();
+    }
+
+    fn sum(&self) -> Counters {
+        let mut sum = self.latest.clone();
+        let earlier = &self.earlier_lives;
+        for (into, from) in
+            [(&mut sum.counters, &earlier.counters), (&mut sum.drops, &earlier.drops)]
+        {
+            for (name, count) in from {
+                *into.entry(name.clone()).or_default() += count;
+            }
+        }
+        sum
+    }
+}
+
+impl crate::cluster::Member {
+    pub(crate) async fn counters(&self) -> Counters {
+        let conditions = self.conditions.lock().await;
+        if conditions.is_running() {
+            self.read_counters().await;
+        }
+        self.totals.lock().sum()
+    }
+
+    pub(crate) async fn read_counters(&self) {
+        if let Ok(Answer::Counters(latest)) = self.ask(&Query::Counters).await {
+            self.totals.lock().latest = latest;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! What the kernel knows about a process.
+
+use std::fs;
+use std::time::Duration;
+
+use nix::time::ClockId;
+use nix::unistd::Pid;
+
+/// The unit of times in `/proc/PID/stat`, on every architecture.
+const TICK: Duration = Duration::from_millis(10);
+
+/// User and kernel time of all its threads, to the nanosecond. The ticks in `/proc` would
+/// round each of 4,000 nearly idle agents down by 5 ms.
+pub(crate) fn cpu_time(pid: u32) -> Option<Duration> {
+    let clock = ClockId::pid_cpu_clock_id(Pid::from_raw(pid.cast_signed())).ok()?;
+    clock.now().ok().map(Duration::from)
+}
+
+/// User and kernel time of the children that it has waited for.
+pub(crate) fn reaped_cpu_time(pid: u32) -> Option<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let ticks =
+        after_name(&stat)?.split(' ').skip(13).take(2).map(|field| field.parse::<u32>().ok());
+    Some(TICK * ticks.sum::<Option<u32>>()?)
+}
+
+/// Whether any of its threads has yet to exit, and so may hold its files.
+pub(crate) fn is_alive(pid: u32) -> bool {
+    thread_states(pid).any(|state| !"ZX".contains(state))
+}
+
+/// Whether all of its threads have stopped or exited.
+pub(crate) fn is_still(pid: u32) -> bool {
+    thread_states(pid).all(|state| "TZX".contains(state))
+}
+
+/// Its children, whichever thread started them.
+pub(crate) fn children(pid: u32) -> Vec<u32> {
+    let lists: String = of_each_thread(pid, "children").collect();
+    lists.split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+}
+
+/// Its proportional set size, mapped files included.
+pub(crate) fn pss_bytes(pid: u32) -> Option<u64> {
+    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
+    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss:")?.strip_suffix("kB"))?;
+    Some(kib.trim().parse::<u64>().ok()? << 10)
+}
+
+fn thread_states(pid: u32) -> impl Iterator<Item = char> {
+    of_each_thread(pid, "stat").filter_map(|stat| after_name(&stat)?.chars().next())
+}
+
+fn of_each_thread(pid: u32, file: &str) -> impl Iterator<Item = String> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(move |thread| fs::read_to_string(thread.path().join(file)).ok())
+}
+
+/// A `stat` line from its third field on. The second, the name, may hold anything.
+fn after_name(stat: &str) -> Option<&str> {
+    Some(stat.rsplit_once(") ")?.1)
+}

@@ -1,0 +1,104 @@
+//! The choices in starting a cluster.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meshgate_pki::Secret;
+
+use crate::Layout;
+
+/// The programs that a cluster is made of.
+#[derive(Clone, Debug)]
+pub struct Binaries {
+    /// `meshgate`.
+    pub meshgate: PathBuf,
+    /// `meshgate-agent`.
+    pub agent: PathBuf,
+    /// `etcd`.
+    pub etcd: PathBuf,
+}
+
+impl Binaries {
+    /// Finds the programs beside the running one; failing that, in a `bin` folder above it,
+    /// which is where `make build` leaves them.
+    pub fn find() -> Result<Self> {
+        let own = std::env::current_exe().context("cannot tell where this program is")?;
+        let beside = own.ancestors().skip(1).take(2).map(Path::to_owned);
+        let above = own.ancestors().skip(1).map(|folder| folder.join("bin"));
+        let folders: Vec<_> = beside.chain(above).collect();
+        let find = |name| {
+            let mut paths = folders.iter().map(|folder| folder.join(name));
+            let found = paths.find(|path| path.is_file());
+            found.with_context(|| format!("no {name} beside {}; run `make build`", own.display()))
+        };
+        Ok(Self {
+            meshgate: find("meshgate")?,
+            agent: find("meshgate-agent")?,
+            etcd: find("etcd")?,
+        })
+    }
+}
+
+/// How to start one machine's share of a cluster.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The whole cluster.
+    pub layout: Layout,
+    /// Which of its machines this is.
+    pub machine: usize,
+    /// A folder on a real disk, for the store, credentials and logs. It is left behind.
+    pub dir: PathBuf,
+    /// The same on every machine.
+    pub secret: Secret,
+    /// What to run.
+    pub binaries: Binaries,
+    /// How long to wait for the control plane, and again for the agents.
+    pub patience: Duration,
+    /// Whether the API is served over TLS.
+    pub tls: bool,
+    /// Whether hosts also attach VMs by TAP device.
+    pub taps: bool,
+    /// Gateway `i` reaches the outside by the TUN device with this name plus `i`, not by socket.
+    pub outside_tun: Option<String>,
+    /// Whether agents serve `/metrics`. The control plane always does.
+    pub agent_metrics: bool,
+    /// Whether agents write apply logs.
+    pub apply_logs: bool,
+    /// Agents capture one tunnel packet in this many.
+    pub capture_sample: Option<u32>,
+    /// Whether agents can be cut off, and made to lose datagrams.
+    pub agent_faults: bool,
+    /// Whether store members, API servers and relays can be cut off. Their connections to each
+    /// other then run through the launcher, which costs time.
+    pub control_cuts: bool,
+}
+
+impl Options {
+    /// A plain cluster with TLS, as seen from machine 0.
+    pub fn new(layout: Layout, dir: impl Into<PathBuf>, secret: Secret) -> Result<Self> {
+        Ok(Self {
+            layout,
+            machine: 0,
+            dir: std::path::absolute(dir.into())?,
+            secret,
+            binaries: Binaries::find()?,
+            patience: Duration::from_secs(120),
+            tls: true,
+            taps: false,
+            outside_tun: None,
+            agent_metrics: false,
+            apply_logs: false,
+            capture_sample: None,
+            agent_faults: false,
+            control_cuts: false,
+        })
+    }
+
+    /// The URL of each API server.
+    pub fn api_urls(&self) -> Vec<String> {
+        let scheme = if self.tls { "https" } else { "http" };
+        let servers = self.layout.of_role(crate::Role::Api);
+        servers.iter().map(|place| format!("{scheme}://{}", place.address)).collect()
+    }
+}

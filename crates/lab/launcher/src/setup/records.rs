@@ -1,0 +1,62 @@
+//! The first records in a cluster's store: its agents, and the public network.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use meshgate_client::{Client, Request};
+use serde_json::{Value, json};
+
+use crate::Place;
+
+/// The name of the external network.
+pub const PUBLIC_NETWORK: &str = "public";
+/// Its addresses: the range that RFC 2544 sets aside for benchmarks.
+pub const PUBLIC_POOL: &str = "198.18.0.0/15";
+
+const HOSTS_PER_REQUEST: usize = 500;
+
+/// Makes agents known to the control plane. Doing it again changes nothing.
+pub(crate) async fn register(admin: &Client, agents: &[Place], patience: Duration) -> Result<()> {
+    for agents in agents.chunks(HOSTS_PER_REQUEST) {
+        let host = |place: &Place| json!({"name": place.id.to_string(), "tunnel": place.address, "role": place.id.role});
+        let hosts: Vec<_> = agents.iter().map(host).collect();
+        let request = Request::post("/meshgate/v1/hosts", &json!({"hosts": hosts}));
+        let outcome = admin.settle(0, &request, patience).await;
+        outcome.into_result().context("cannot register the hosts")?;
+    }
+    Ok(())
+}
+
+/// Creates the public network and its subnet, unless an earlier run did.
+pub(crate) async fn ensure_public_network(admin: &Client) -> Result<()> {
+    let network = match public_network(admin).await? {
+        Some(id) => id,
+        None => {
+            let body = json!({"network": {"name": PUBLIC_NETWORK, "router:external": true}});
+            let reply: Value = admin.call(Request::post("/v2.0/networks", &body)).await?.json()?;
+            reply["network"]["id"].as_str().context("the new network has no id")?.to_owned()
+        }
+    };
+    if first_id(admin, "subnets", &format!("network_id={network}")).await?.is_none() {
+        let body = json!({"subnet": {
+            "name": PUBLIC_NETWORK,
+            "network_id": network,
+            "cidr": PUBLIC_POOL,
+            "ip_version": 4,
+            "enable_dhcp": false,
+        }});
+        admin.call(Request::post("/v2.0/subnets", &body)).await?;
+    }
+    Ok(())
+}
+
+/// The id of the public network.
+pub(crate) async fn public_network(admin: &Client) -> Result<Option<String>> {
+    first_id(admin, "networks", &format!("name={PUBLIC_NETWORK}&router:external=true")).await
+}
+
+async fn first_id(admin: &Client, collection: &str, filter: &str) -> Result<Option<String>> {
+    let request = Request::get(format!("/v2.0/{collection}?{filter}"));
+    let reply: Value = admin.call(request).await?.json()?;
+    Ok(reply[collection][0]["id"].as_str().map(str::to_owned))
+}

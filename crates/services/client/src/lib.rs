@@ -1,0 +1,14 @@
+//! A client of the API that tells saved, refused and unknown apart.
+//!
+//! [`Client::attempt`] sends a request once. [`Client::settle`] repeats it, under the same
+//! `Idempotency-Key`, until the outcome is known. [`Client::call`] is for those who only want
+//! success or an error.
+
+mod client;
+mod message;
+mod transport;
+
+pub use client::Client;
+pub use hyper::{Method, StatusCode};
+pub use message::{Error, Outcome, Reply, Request, Stamp};
+pub use transport::Transport;

@@ -1,0 +1,142 @@
+//! Requests, replies, and what a reply proves.
+
+use bytes::Bytes;
+use hyper::{HeaderMap, Method, StatusCode};
+use meshgate_model::{Revision, TenantId, Version};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+/// One request. A write gets its own idempotency key, which its clones share.
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// The verb.
+    pub method: Method,
+    /// The path and query, such as `/v2.0/ports?name=web`.
+    pub path: String,
+    /// JSON, or empty.
+    pub body: Bytes,
+    /// Makes every attempt at this request one write.
+    pub idempotency_key: Option<String>,
+}
+
+impl Request {
+    /// A read.
+    pub fn get(path: impl Into<String>) -> Self {
+        Self { method: Method::GET, path: path.into(), body: Bytes::new(), idempotency_key: None }
+    }
+
+    /// A creation.
+    pub fn post(path: impl Into<String>, body: &Value) -> Self {
+        Self::write(Method::POST, path, body.to_string())
+    }
+
+    /// An update.
+    pub fn put(path: impl Into<String>, body: &Value) -> Self {
+        Self::write(Method::PUT, path, body.to_string())
+    }
+
+    /// A deletion.
+    pub fn delete(path: impl Into<String>) -> Self {
+        Self::write(Method::DELETE, path, "")
+    }
+
+    /// Any write, with a body that is already encoded.
+    pub fn write(method: Method, path: impl Into<String>, body: impl Into<Bytes>) -> Self {
+        Self { method, path: path.into(), body: body.into(), idempotency_key: None }.with_new_key()
+    }
+
+    /// The same request as a separate write. A key remembers a 409, so trying again needs this.
+    pub fn with_new_key(self) -> Self {
+        Self { idempotency_key: Some(format!("{:032x}", rand::random::<u128>())), ..self }
+    }
+}
+
+/// What a server answered.
+#[derive(Clone, Debug)]
+pub struct Reply {
+    /// The status.
+    pub status: StatusCode,
+    /// Where a saved write stands in history.
+    pub stamp: Option<Stamp>,
+    /// The body, unparsed.
+    pub body: Bytes,
+}
+
+/// Where a saved write stands in history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The tenant that it changed.
+    pub tenant: TenantId,
+    /// That tenant's version after it.
+    pub version: Version,
+    /// The store's revision after it.
+    pub revision: Revision,
+}
+
+impl Stamp {
+    pub(crate) fn from_headers(headers: &HeaderMap) -> Option<Self> {
+        let number = |name| headers.get(name)?.to_str().ok()?.parse().ok();
+        Some(Self {
+            tenant: TenantId(number("x-meshgate-tenant")?),
+            version: Version(number("x-meshgate-version")?),
+            revision: Revision(number("x-meshgate-revision")?),
+        })
+    }
+}
+
+impl Reply {
+    /// Parses the body.
+    pub fn json<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        serde_json::from_slice(&self.body).map_err(Error::Malformed)
+    }
+
+    /// The explanation in an error's body, Neutron's or Keystone's, or else the whole body.
+    pub fn message(&self) -> String {
+        let body: Value = self.json().unwrap_or_default();
+        let said = body["NeutronError"]["message"].as_str().or(body["error"]["message"].as_str());
+        said.map_or_else(|| String::from_utf8_lossy(&self.body).trim().to_owned(), str::to_owned)
+    }
+}
+
+/// The three things that can become of a write.
+#[derive(Clone, Debug)]
+pub enum Outcome {
+    /// It is on a majority of the store's members. For a read: here is the answer.
+    Saved(Reply),
+    /// It never takes effect. A server that cannot be connected to counts as a 503.
+    Refused(Reply),
+    /// It may or may not take effect, for this reason.
+    Unknown(String),
+}
+
+impl Outcome {
+    /// The reply of a saved write, or an error.
+    pub fn into_result(self) -> Result<Reply, Error> {
+        match self {
+            Self::Saved(reply) => Ok(reply),
+            Self::Refused(reply) => {
+                Err(Error::Refused { status: reply.status, message: reply.message() })
+            }
+            Self::Unknown(reason) => Err(Error::Unknown(reason)),
+        }
+    }
+}
+
+/// A request did not succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// It changed nothing.
+    #[error("{message} ({status})")]
+    Refused {
+        /// The status.
+        status: StatusCode,
+        /// The server's explanation.
+        message: String,
+    },
+    /// It may have changed something.
+    #[error("the outcome is unknown: {0}")]
+    Unknown(String),
+    /// The reply was not what was expected.
+    #[error("the API's reply is not understood: {0}")]
+    Malformed(serde_json::Error),
+}
