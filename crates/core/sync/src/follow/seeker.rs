@@ -115,6 +115,11 @@ impl Seeker {
         self.next_round = now + self.jitter(SILENCE, 2 * SILENCE);
     }
 
+    /// Whether beacons are out.
+    pub fn is_asking(&self) -> bool {
+        self.round.is_some()
+    }
+
     /// A beacon came back.
     pub fn reply(&mut self, beacon: Beacon, now: Now) {
         let Some(round) = &mut self.round else { return };

@@ -19,6 +19,11 @@ pub struct Beacon {
 }
 
 impl Beacon {
+    /// Only a question is answered, so that two relays cannot be set echoing at each other.
+    pub fn is_question(&self) -> bool {
+        self.revision == Revision::ZERO && self.stale_ms == 0
+    }
+
     /// The datagram.
     pub fn encode(&self) -> Vec<u8> {
         [

@@ -1,0 +1,169 @@
+//! The sockets to the relays, driven by the pure [`Seeker`].
+
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use meshgate_channel::{Channel, SCRATCH_BYTES};
+use meshgate_pki::{Credentials, Peer, control_name};
+use meshgate_sync::follow::{Action, Follower, Seeker};
+use meshgate_sync::timing::{Now, SEEK_PAUSE};
+use meshgate_wire::stream::{Beacon, FromAgent, MAX_DOWN_BYTES};
+use mio::net::{TcpStream, UdpSocket};
+use mio::{Interest, Registry, Token};
+use rustls::{ClientConfig, ClientConnection};
+
+use super::ControlOptions;
+
+struct Stream {
+    relay: SocketAddr,
+    channel: Channel,
+    served: bool,
+}
+
+pub(super) struct Link {
+    started: Instant,
+    relays: Vec<SocketAddr>,
+    tls: Arc<ClientConfig>,
+    registry: Registry,
+    token: Token,
+    seeker: Seeker,
+    beacons: UdpSocket,
+    stream: Option<Stream>,
+    scratch: Vec<u8>,
+    cut: bool,
+}
+
+impl Link {
+    pub fn new(options: &ControlOptions, registry: &Registry, token: Token) -> anyhow::Result<Self> {
+        let credentials = Credentials::load(&options.credentials)?;
+        ensure!(
+            credentials.holder() == Some(&Peer::Agent(options.name.clone())),
+            "the certificate in {} is not for the agent {}; check --name, or run `meshgate enrol`",
+            options.credentials.display(),
+            options.name,
+        );
+        let first = options.relays.first().context("no relay to follow; give --relays")?;
+        let any = if first.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let mut beacons = UdpSocket::bind(SocketAddr::new(any, 0))?;
+        registry.register(&mut beacons, token, Interest::READABLE)?;
+        Ok(Self {
+            started: Instant::now(),
+            relays: options.relays.clone(),
+            tls: credentials.client_config(),
+            registry: registry.try_clone()?,
+            token,
+            seeker: Seeker::new(options.relays.len(), RandomState::new().hash_one(&options.name)),
+            beacons,
+            stream: None,
+            scratch: vec![0; SCRATCH_BYTES],
+            cut: false,
+        })
+    }
+
+    fn now(&self) -> Now {
+        self.started.elapsed()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.started + self.seeker.deadline()
+    }
+
+    pub fn serving_relay(&self) -> Option<SocketAddr> {
+        self.stream.as_ref().filter(|stream| stream.served).map(|stream| stream.relay)
+    }
+
+    pub fn set_cut(&mut self, cut: bool) {
+        self.cut = cut;
+    }
+
+    /// Reads both sockets. What came before an error is still in the inbox.
+    pub fn receive(&mut self) -> io::Result<()> {
+        if self.cut {
+            return Ok(());
+        }
+        let now = self.now();
+        while self.seeker.is_asking()
+            && let Ok((length, _)) = self.beacons.recv_from(&mut self.scratch)
+        {
+            if let Some(beacon) = Beacon::decode(&self.scratch[..length]) {
+                self.seeker.reply(beacon, now);
+            }
+        }
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        if stream.channel.receive(&mut self.scratch, MAX_DOWN_BYTES)? {
+            self.seeker.heard(now);
+        }
+        stream.channel.flush()
+    }
+
+    pub fn inbox(&self) -> &[u8] {
+        self.stream.as_ref().map_or(&[], |stream| stream.channel.inbox())
+    }
+
+    /// Done with the start of the inbox. `served` is the age that its last batch reported.
+    pub fn consume(&mut self, bytes: usize, served: Option<u32>, replies: &[FromAgent]) -> io::Result<()> {
+        let now = self.now();
+        let Some(stream) = &mut self.stream else { return Ok(()) };
+        stream.channel.consume(bytes);
+        if let Some(stale_ms) = served {
+            // The time that a large batch took to apply is not the relay's silence.
+            self.seeker.heard(now);
+            self.seeker.served(stale_ms);
+            if !std::mem::replace(&mut stream.served, true) {
+                tracing::info!(relay = %stream.relay, "following a relay");
+            }
+        }
+        replies.iter().try_for_each(|reply| stream.channel.send(reply))
+    }
+
+    /// Sends a message that may be lost.
+    pub fn offer(&mut self, message: &FromAgent) {
+        let Some(stream) = self.stream.as_mut().filter(|stream| stream.served && !stream.channel.is_blocked()) else { return };
+        if !self.cut
+            && let Err(error) = stream.channel.send(message)
+        {
+            self.fail(&error);
+        }
+    }
+
+    pub fn fail(&mut self, error: &io::Error) {
+        let relay = self.stream.take().map(|stream| tracing::field::display(stream.relay));
+        tracing::warn!(relay, %error, "lost the relay; forwarding on the last config");
+        // `Other` is a refusal, by the relay or by TLS, which the next relay would repeat.
+        if error.kind() == ErrorKind::Other {
+            self.seeker.refused(self.now());
+        } else {
+            self.seeker.lost(self.now());
+        }
+    }
+
+    /// Does all that the seeker has to do now.
+    pub fn seek(&mut self, follower: &Follower) {
+        while let Some(action) = self.seeker.poll(follower.revision(), self.now()) {
+            match action {
+                Action::Ask(relay, beacon) if !self.cut => drop(self.beacons.send_to(&beacon.encode(), self.relays[relay])),
+                Action::Connect(relay) if !self.cut => {
+                    if let Err(error) = self.connect(self.relays[relay], follower) {
+                        self.fail(&error);
+                    }
+                }
+                Action::Ask(..) => {}
+                // As in a real partition, the relay never hears that its stream was given up.
+                Action::Connect(_) => self.seeker.lost(self.now() + SEEK_PAUSE.0),
+            }
+        }
+    }
+
+    fn connect(&mut self, relay: SocketAddr, follower: &Follower) -> io::Result<()> {
+        self.stream = None;
+        let tls = ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
+        let mut channel = Channel::open(TcpStream::connect(relay)?, tls.into(), &self.registry, self.token)?;
+        channel.send(&follower.hello())?;
+        self.stream = Some(Stream { relay, channel, served: false });
+        Ok(())
+    }
+}

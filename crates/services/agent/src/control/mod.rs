@@ -1,0 +1,180 @@
+//! The agent's side of the control plane: a stream to one relay, and the log that outlives it.
+//!
+//! Every batch is checked, logged, and only then used. No packet ever waits for anything here.
+
+mod apply_log;
+mod config_log;
+mod link;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use meshgate_model::{RangeAsk, Revision, TenantId, Version};
+use meshgate_sync::follow::Follower;
+use meshgate_wire::stream::{Batch, Frame, FromAgent, MAX_DOWN_BYTES, ToAgent, Want, take_message};
+use mio::{Registry, Token};
+
+use self::{apply_log::ApplyLog, config_log::ConfigLog, link::Link};
+
+/// Where the control plane is, and where its config is kept.
+#[derive(Clone, Debug)]
+pub struct ControlOptions {
+    /// The host's name, which its certificate must carry.
+    pub name: String,
+    /// Every relay.
+    pub relays: Vec<SocketAddr>,
+    /// The credentials folder.
+    pub credentials: PathBuf,
+    /// The data folder.
+    pub dir: PathBuf,
+    /// A folder outside the data, which a reboot may empty.
+    pub witness_dir: PathBuf,
+    /// Where to note when each version came into use.
+    pub apply_log: Option<PathBuf>,
+}
+
+/// The rest of the agent.
+pub trait Listener {
+    /// Puts one frame into use.
+    fn apply(&mut self, frame: &Frame);
+    /// Answers an operator's question. Both are JSON.
+    fn answer(&mut self, query: &str) -> String;
+}
+
+/// How the control side is doing.
+#[derive(Clone, Copy, Debug)]
+pub struct ControlStatus<'a> {
+    /// The host has all that it needs up to this.
+    pub revision: Revision,
+    /// Each tenant held.
+    pub versions: &'a BTreeMap<TenantId, Version>,
+    /// The relay that is serving it.
+    pub relay: Option<SocketAddr>,
+    /// How old that relay last said its copy is.
+    pub stale_ms: u32,
+    /// Whether its config is no older than any that it has confirmed before.
+    pub current: bool,
+    /// Bytes of batches received.
+    pub received_bytes: u64,
+    /// Messages that were malformed or out of order.
+    pub rejected: u64,
+}
+
+/// Follows the store through a relay.
+pub struct Control {
+    link: Link,
+    state: State,
+}
+
+struct State {
+    follower: Follower,
+    log: ConfigLog,
+    apply_log: ApplyLog,
+    stale_ms: u32,
+    received_bytes: u64,
+    rejected: u64,
+}
+
+impl Control {
+    /// Replays the log into `listener`, if it is current. All its sockets use `token`.
+    pub fn open(options: &ControlOptions, registry: &Registry, token: Token, listener: &mut impl Listener) -> anyhow::Result<Self> {
+        let link = Link::new(options, registry, token)?;
+        let (log, follower) = ConfigLog::open(&options.dir, &options.witness_dir, &options.name, |frame| listener.apply(frame))?;
+        let apply_log = ApplyLog::open(options.apply_log.as_deref(), &follower)?;
+        let state = State { follower, log, apply_log, stale_ms: u32::MAX, received_bytes: 0, rejected: 0 };
+        Ok(Self { link, state })
+    }
+
+    /// Call on each event for the token.
+    pub fn ready(&mut self, listener: &mut impl Listener) {
+        let received = self.link.receive();
+        if let Err(error) = self.read_messages(listener).and(received) {
+            self.link.fail(&error);
+        }
+    }
+
+    /// When [`on_timer`](Self::on_timer) is next due.
+    pub fn deadline(&self) -> Instant {
+        self.link.deadline()
+    }
+
+    /// Looks for a relay, if it is time to.
+    pub fn on_timer(&mut self, listener: &mut impl Listener) {
+        if self.deadline() <= Instant::now() {
+            self.ready(listener);
+            self.link.seek(&self.state.follower);
+        }
+    }
+
+    /// Asks for the fast lane. It is dropped if the stream is busy or down.
+    pub fn want(&mut self, want: Want) {
+        self.link.offer(&FromAgent::Want(want));
+    }
+
+    /// Asks about NAT ranges. It is dropped if the stream is busy or down.
+    pub fn ask(&mut self, ask: RangeAsk) {
+        self.link.offer(&FromAgent::Ranges(ask));
+    }
+
+    /// For fault tests: while cut, nothing is read from or written to any relay, and nothing is reset.
+    pub fn set_cut(&mut self, cut: bool) {
+        self.link.set_cut(cut);
+    }
+
+    /// How it is doing.
+    pub fn status(&self) -> ControlStatus<'_> {
+        let State { follower, stale_ms, received_bytes, rejected, .. } = &self.state;
+        ControlStatus {
+            revision: follower.revision(),
+            versions: follower.held(),
+            relay: self.link.serving_relay(),
+            stale_ms: *stale_ms,
+            // A relay sends a gateway without config nothing until the store's leader has vouched.
+            current: follower.revision() > Revision::ZERO,
+            received_bytes: *received_bytes,
+            rejected: *rejected,
+        }
+    }
+
+    fn read_messages(&mut self, listener: &mut impl Listener) -> io::Result<()> {
+        let (mut used, mut served, mut replies) = (0, None, Vec::new());
+        loop {
+            let next = take_message(&self.link.inbox()[used..], MAX_DOWN_BYTES).map_err(|error| self.state.reject(error))?;
+            let Some((message, length)) = next else { break };
+            used += length;
+            match message {
+                ToAgent::Batch(batch) => {
+                    self.state.take(&batch, length, listener)?;
+                    served = Some(batch.stale_ms);
+                    replies.extend(batch.confirm.then_some(FromAgent::Applied));
+                }
+                ToAgent::Query { id, body } => replies.push(FromAgent::Answer { id, body: listener.answer(body) }),
+                ToAgent::Refused(why) => return Err(io::Error::other(format!("the relay refused: {why}"))),
+            }
+        }
+        self.link.consume(used, served, &replies)
+    }
+}
+
+impl State {
+    fn take(&mut self, batch: &Batch, bytes: usize, listener: &mut impl Listener) -> io::Result<()> {
+        self.stale_ms = batch.stale_ms;
+        self.received_bytes += bytes as u64;
+        self.follower.check(batch).map_err(|error| self.reject(error))?;
+        if !batch.frames.is_empty() {
+            self.log.append(batch);
+            batch.frames.iter().for_each(|frame| listener.apply(frame));
+            self.apply_log.note(batch, &self.follower);
+        }
+        self.follower.advance(batch);
+        Ok(())
+    }
+
+    fn reject(&mut self, error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+        self.rejected += 1;
+        io::Error::new(io::ErrorKind::InvalidData, error)
+    }
+}

@@ -1,0 +1,148 @@
+//! A stream of messages over TLS on a non-blocking socket: both ends of a relay's streams.
+//!
+//! Its buffers are given back when they are empty, because thousands of these sit idle.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use meshgate_wire::stream::{PREFIX_BYTES, put_message};
+use mio::{Interest, Registry, Token, net::TcpStream};
+use rustls::{Connection, pki_types::CertificateDer};
+use serde::Serialize;
+
+/// A buffer that grew beyond this is freed once it is empty.
+const IDLE_BUFFER_BYTES: usize = 4096;
+
+/// A good size for the scratch space that [`Channel::receive`] reads into.
+pub const SCRATCH_BYTES: usize = 32 << 10;
+
+/// One end of a stream.
+#[derive(Debug)]
+pub struct Channel {
+    socket: TcpStream,
+    tls: Connection,
+    inbox: Vec<u8>,
+    /// What TLS has not taken yet, from `outbox_sent` on.
+    outbox: Vec<u8>,
+    outbox_sent: usize,
+}
+
+impl Channel {
+    /// Takes over a socket, connected or connecting. On each event for `token`, call
+    /// [`receive`](Self::receive) and [`flush`](Self::flush).
+    pub fn open(mut socket: TcpStream, tls: Connection, registry: &Registry, token: Token) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), outbox_sent: 0 })
+    }
+
+    /// Whether the peer has yet to prove who it is.
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.is_handshaking()
+    }
+
+    /// The peer's verified certificates.
+    pub fn peer_certificates(&self) -> &[CertificateDer<'static>] {
+        self.tls.peer_certificates().unwrap_or_default()
+    }
+
+    /// Encodes and sends one message.
+    pub fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+        put_message(&mut self.outbox, message);
+        self.flush()
+    }
+
+    /// Sends messages that are already encoded. What the socket does not take is kept.
+    pub fn send_encoded(&mut self, messages: &[u8]) -> io::Result<()> {
+        let taken = if self.outbox.is_empty() { write(&mut self.tls, &mut self.socket, messages)? } else { 0 };
+        self.outbox.extend_from_slice(&messages[taken..]);
+        Ok(())
+    }
+
+    /// Sends what was kept, as far as the socket takes it.
+    pub fn flush(&mut self) -> io::Result<()> {
+        self.outbox_sent += write(&mut self.tls, &mut self.socket, &self.outbox[self.outbox_sent..])?;
+        if self.outbox_sent == self.outbox.len() {
+            let sent = std::mem::take(&mut self.outbox_sent);
+            drain(&mut self.outbox, sent);
+        }
+        Ok(())
+    }
+
+    /// Whether anything waits for the socket.
+    pub fn is_blocked(&self) -> bool {
+        !self.outbox.is_empty() || self.tls.wants_write()
+    }
+
+    /// The memory held for what waits.
+    pub fn backlog_bytes(&self) -> usize {
+        self.outbox.len()
+    }
+
+    /// Moves all that has arrived to the inbox, and says whether anything had.
+    ///
+    /// After an error, the end of the stream included, the inbox still holds what came before it.
+    pub fn receive(&mut self, scratch: &mut [u8], max_bytes: usize) -> io::Result<bool> {
+        let mut heard = false;
+        loop {
+            let mut arrived = match self.socket.read(scratch) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(length) => &scratch[..length],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(heard),
+                Err(error) => return Err(error),
+            };
+            heard = true;
+            while !arrived.is_empty() {
+                if self.tls.read_tls(&mut arrived)? == 0 {
+                    return Err(ErrorKind::UnexpectedEof.into());
+                }
+                self.decrypt()?;
+            }
+            if self.inbox.len() > max_bytes + PREFIX_BYTES {
+                return Err(io::Error::other("the peer sent more than a message may hold"));
+            }
+        }
+    }
+
+    fn decrypt(&mut self) -> io::Result<()> {
+        let state = self.tls.process_new_packets().inspect_err(|_| {
+            // The alert tells the peer why, such as an unknown authority.
+            let _ = self.tls.write_tls(&mut self.socket);
+        });
+        let start = self.inbox.len();
+        self.inbox.resize(start + state.map_err(io::Error::other)?.plaintext_bytes_to_read(), 0);
+        self.tls.reader().read_exact(&mut self.inbox[start..])
+    }
+
+    /// What has arrived and is not yet consumed.
+    pub fn inbox(&self) -> &[u8] {
+        &self.inbox
+    }
+
+    /// Forgets the start of the inbox.
+    pub fn consume(&mut self, bytes: usize) {
+        drain(&mut self.inbox, bytes);
+    }
+}
+
+/// Encrypts and writes until the socket is full, and says how much of `plain` was taken.
+fn write(tls: &mut Connection, socket: &mut TcpStream, plain: &[u8]) -> io::Result<usize> {
+    let mut taken = 0;
+    loop {
+        taken += tls.writer().write(&plain[taken..])?;
+        if !tls.wants_write() {
+            return Ok(taken);
+        }
+        match tls.write_tls(socket) {
+            Ok(_) => {}
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => return Ok(taken),
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+fn drain(buffer: &mut Vec<u8>, bytes: usize) {
+    buffer.drain(..bytes.min(buffer.len()));
+    if buffer.is_empty() && buffer.capacity() > IDLE_BUFFER_BYTES {
+        *buffer = Vec::new();
+    }
+}

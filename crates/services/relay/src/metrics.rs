@@ -1,0 +1,60 @@
+//! What a relay tells Prometheus.
+
+use meshgate_model::Revision;
+use meshgate_sync::timing::is_stale;
+use meshgate_telemetry::Health;
+use meshgate_telemetry::prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use meshgate_telemetry::prometheus_client::registry::Registry;
+use meshgate_wire::stream::HostLag;
+
+#[derive(Debug, Default)]
+pub(crate) struct Metrics {
+    pub changes: Counter,
+    pub resets: Counter,
+    pub batches: Counter,
+    pub sent_bytes: Counter,
+    pub wants: Counter,
+    pub bad_streams: Counter,
+    agents: Gauge,
+    lag_ms: Gauge,
+    stale_ms: Gauge,
+    revision: Gauge,
+    health: Health,
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry, health: Health) -> Self {
+        let metrics = Self { health, ..Self::default() };
+        for (name, help, counter) in [
+            ("changes", "Tenant versions received from the store", &metrics.changes),
+            ("resets", "Times that the whole store was loaded", &metrics.resets),
+            ("batches", "Batches sent to agents, heartbeats included", &metrics.batches),
+            ("sent_bytes", "Bytes of those batches, before TLS", &metrics.sent_bytes),
+            ("wants", "Requests from agents for the fast lane", &metrics.wants),
+            ("bad_streams", "Streams closed as malformed, unauthenticated or stuck", &metrics.bad_streams),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        for (name, help, gauge) in [
+            ("agents", "Agents being served", &metrics.agents),
+            ("lag_ms", "Age of the oldest change that an agent has yet to confirm", &metrics.lag_ms),
+            ("stale_ms", "Time since the store's leader confirmed this copy", &metrics.stale_ms),
+            ("revision", "The store revision held, within its epoch", &metrics.revision),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        metrics
+    }
+
+    pub fn observe(&self, revision: Revision, stale_ms: u32, lags: &[HostLag]) {
+        self.agents.set(lags.len() as i64);
+        self.lag_ms.set(lags.iter().map(|lag| lag.lag_ms).max().unwrap_or(0).into());
+        self.stale_ms.set(stale_ms.into());
+        self.revision.set(revision.number() as i64);
+        if is_stale(stale_ms) {
+            self.health.set_waiting("no word from the store's leader; agents keep their last config");
+        } else {
+            self.health.set_ready();
+        }
+    }
+}

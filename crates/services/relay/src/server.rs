@@ -1,0 +1,290 @@
+//! The relay's loop. Each turn takes the store's news first and sends it, and only then does a
+//! little of what can wait: confirmations, handshakes and the large batches of new agents.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use meshgate_channel::{Channel, SCRATCH_BYTES};
+use meshgate_pki::Peer;
+use meshgate_store::Feed;
+use meshgate_sync::fanout::{Fanout, Placement, Send, StreamId};
+use meshgate_sync::timing::Now;
+use meshgate_wire::stream::{Beacon, FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, ToAgent, take_message};
+use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Token, Waker};
+use rustls::ServerConfig;
+use tokio::sync::mpsc::{Receiver, error::TryRecvError};
+
+use crate::{errands::Errands, metrics::Metrics, streams::Streams};
+
+const FEED: Token = Token(0);
+const BEACONS: Token = Token(1);
+const LISTENER: Token = Token(2);
+
+const EVENTS_PER_TURN: usize = 64;
+const SENDS_PER_TURN: usize = 512;
+const HANDSHAKES_PER_TURN: usize = 2;
+const BEACONS_PER_TURN: usize = 256;
+
+/// A long fan-out looks at the store's feed this often, for a change with more urgent readers.
+const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
+
+const REPORT_PERIOD: Duration = Duration::from_millis(25);
+const SWEEP_PERIOD: Duration = Duration::from_millis(200);
+
+pub(crate) struct Server {
+    started: Instant,
+    poll: Poll,
+    feed: Receiver<Feed>,
+    beacons: UdpSocket,
+    streams: Streams,
+    handshakes: VecDeque<StreamId>,
+    fanout: Fanout,
+    errands: Errands,
+    metrics: Metrics,
+    next_report: Now,
+    next_sweep: Now,
+    scratch: Vec<u8>,
+    out: Vec<u8>,
+}
+
+impl Server {
+    /// Wake it after each item put in `feed`.
+    pub fn bind(address: SocketAddr, tls: Arc<ServerConfig>, feed: Receiver<Feed>, metrics: Metrics, placement: Placement) -> io::Result<(Self, Waker)> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), FEED)?;
+        let mut beacons = UdpSocket::bind(address)?;
+        // Room for a beacon from every agent of a fleet that lost a relay; the kernel may cap it.
+        let _ = socket2::SockRef::from(&beacons).set_recv_buffer_size(4 << 20);
+        poll.registry().register(&mut beacons, BEACONS, Interest::READABLE)?;
+        let server = Self {
+            started: Instant::now(),
+            streams: Streams::listen(address, tls, poll.registry(), LISTENER)?,
+            poll,
+            feed,
+            beacons,
+            handshakes: VecDeque::new(),
+            fanout: Fanout::new(placement),
+            errands: Errands::default(),
+            metrics,
+            next_report: Now::ZERO,
+            next_sweep: Now::ZERO,
+            scratch: vec![0; SCRATCH_BYTES],
+            out: Vec::new(),
+        };
+        Ok((server, waker))
+    }
+
+    pub fn run(mut self) -> io::Result<()> {
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
+        let (mut busy, mut beacons_wait) = (false, false);
+        loop {
+            let wait = if busy { Duration::ZERO } else { self.fanout.deadline().saturating_sub(self.now()) };
+            match self.poll.poll(&mut events, Some(wait)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                other => other?,
+            }
+            self.send_urgent()?;
+            for event in &events {
+                match event.token() {
+                    FEED => {}
+                    BEACONS => beacons_wait = true,
+                    LISTENER => self.accept(),
+                    Token(id) => self.on_event(StreamId(id as u64)),
+                }
+            }
+            beacons_wait = beacons_wait && self.answer_beacons();
+            for _ in 0..HANDSHAKES_PER_TURN {
+                if let Some(stream) = self.handshakes.pop_front() {
+                    self.serve(stream);
+                }
+            }
+            self.run_timers();
+            busy = self.send_urgent()? | self.send_one(self.streams.has_room_for_joins());
+            busy |= beacons_wait || !self.handshakes.is_empty();
+            for (stream, bytes) in std::mem::take(&mut self.errands.outbox) {
+                self.write(stream, |channel| channel.send_encoded(&bytes));
+            }
+        }
+    }
+
+    fn now(&self) -> Now {
+        self.started.elapsed()
+    }
+
+    /// Takes all that the store has sent.
+    fn take_feed(&mut self) -> io::Result<()> {
+        loop {
+            let now = self.now();
+            match self.feed.try_recv() {
+                Err(TryRecvError::Empty) => return Ok(()),
+                Err(TryRecvError::Disconnected) => return Err(io::Error::other("the store's feed ended")),
+                Ok(Feed::Reset(snapshot)) => {
+                    tracing::info!(revision = %snapshot.revision, tenants = snapshot.tenants.len(), "loaded the store");
+                    self.metrics.resets.inc();
+                    self.fanout.reset(snapshot.revision, snapshot.tenants, now);
+                }
+                Ok(Feed::Commits(commits)) => {
+                    for commit in commits {
+                        self.metrics.changes.inc_by(commit.changes.len() as u64);
+                        self.fanout.commit(commit.revision, commit.changes, now);
+                    }
+                }
+                Ok(Feed::Fresh { revision, asked_at }) => {
+                    self.fanout.confirm_fresh(revision, asked_at.saturating_duration_since(self.started), now);
+                }
+            }
+        }
+    }
+
+    /// Says whether more is waiting.
+    fn send_urgent(&mut self) -> io::Result<bool> {
+        for sent in 0..SENDS_PER_TURN {
+            if sent % SENDS_BETWEEN_FEED_CHECKS == 0 {
+                self.take_feed()?;
+            }
+            if !self.send_one(false) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn send_one(&mut self, joins: bool) -> bool {
+        let mut out = std::mem::take(&mut self.out);
+        out.clear();
+        let send = self.fanout.poll_send(joins, self.now(), &mut out);
+        if let Some(Send::To(stream) | Send::Last(stream)) = send {
+            self.metrics.batches.inc();
+            self.metrics.sent_bytes.inc_by(out.len() as u64);
+            self.write(stream, |channel| channel.send_encoded(&out));
+        }
+        if let Some(Send::Last(stream)) = send {
+            self.close(stream, &io::Error::other("refused"));
+        }
+        self.out = out;
+        send.is_some()
+    }
+
+    fn write(&mut self, stream: StreamId, write: impl FnOnce(&mut Channel) -> io::Result<()>) {
+        match self.streams.write(stream, self.now(), write) {
+            Ok(blocked) => self.fanout.set_blocked(stream, blocked),
+            Err(error) => self.close(stream, &error),
+        }
+    }
+
+    fn accept(&mut self) {
+        if let Err(error) = self.streams.accept(self.poll.registry(), self.now()) {
+            tracing::warn!(%error, "cannot accept a stream; check the limit on open files");
+        }
+    }
+
+    fn on_event(&mut self, id: StreamId) {
+        match self.streams.get_mut(id) {
+            Some(stream) if stream.channel.is_handshaking() => self.handshakes.push_back(id),
+            _ => self.serve(id),
+        }
+    }
+
+    fn serve(&mut self, id: StreamId) {
+        match self.read(id) {
+            Ok(()) => self.write(id, Channel::flush),
+            Err(error) => self.close(id, &error),
+        }
+    }
+
+    fn read(&mut self, id: StreamId) -> io::Result<()> {
+        let now = self.now();
+        let Some(stream) = self.streams.get_mut(id) else { return Ok(()) };
+        stream.channel.receive(&mut self.scratch, MAX_UP_BYTES)?;
+        if stream.peer.is_none() && !stream.channel.is_handshaking() {
+            let peer = meshgate_pki::peer(stream.channel.peer_certificates());
+            stream.peer = Some(peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?);
+        }
+        let mut used = 0;
+        loop {
+            let unread = &stream.channel.inbox()[used..];
+            used += match &stream.peer {
+                None => break,
+                Some(Peer::Control(_)) => {
+                    let Some((message, length)) = take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)? else { break };
+                    greet(&mut stream.greeted, if let FromApi::Hello { format } = message { Some(format) } else { None })?;
+                    self.errands.on_api(&self.fanout, id, message, now);
+                    length
+                }
+                Some(Peer::Agent(name)) => {
+                    let Some((message, length)) = take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)? else { break };
+                    greet(&mut stream.greeted, if let FromAgent::Hello { format, .. } = message { Some(format) } else { None })?;
+                    if matches!(message, FromAgent::Want(_)) {
+                        self.metrics.wants.inc();
+                    }
+                    match message {
+                        FromAgent::Hello { revision, held, .. } => self.fanout.open(id, name.clone(), revision, held, now),
+                        other => self.errands.on_agent(&mut self.fanout, id, other, now),
+                    }
+                    length
+                }
+            };
+        }
+        stream.channel.consume(used);
+        Ok(())
+    }
+
+    fn close(&mut self, id: StreamId, error: &io::Error) {
+        let Some(mut stream) = self.streams.remove(id) else { return };
+        self.fanout.close(id);
+        self.errands.close(id);
+        let peer = stream.peer.as_ref().map_or("unknown", Peer::name);
+        if error.kind() == ErrorKind::Other {
+            self.metrics.bad_streams.inc();
+            tracing::warn!(peer, %error, "closed a stream");
+            if matches!(stream.peer, Some(Peer::Agent(_))) {
+                let _ = stream.channel.send(&ToAgent::Refused(&error.to_string()));
+            }
+        } else {
+            tracing::debug!(peer, %error, "a stream ended");
+        }
+    }
+
+    /// Says whether more may be waiting.
+    fn answer_beacons(&mut self) -> bool {
+        let (revision, stale_ms) = (self.fanout.revision(), self.fanout.stale_ms(self.now()));
+        for _ in 0..BEACONS_PER_TURN {
+            let Ok((length, from)) = self.beacons.recv_from(&mut self.scratch) else { return false };
+            if let Some(Beacon { nonce, .. }) = Beacon::decode(&self.scratch[..length]).filter(Beacon::is_question) {
+                let _ = self.beacons.send_to(&Beacon { nonce, revision, stale_ms }.encode(), from);
+            }
+        }
+        true
+    }
+
+    fn run_timers(&mut self) {
+        let now = self.now();
+        if self.fanout.deadline() <= now {
+            self.fanout.tick(now);
+        }
+        if self.next_report <= now {
+            self.next_report = now + REPORT_PERIOD;
+            self.errands.report(&self.fanout, now);
+        }
+        if self.next_sweep <= now {
+            self.next_sweep = now + SWEEP_PERIOD;
+            self.metrics.observe(self.fanout.revision(), self.fanout.stale_ms(now), &self.fanout.lags(now));
+            for stream in self.streams.stuck(now) {
+                self.close(stream, &io::Error::other("it neither speaks nor reads"));
+            }
+        }
+    }
+}
+
+/// A stream has one hello, at its start. `format` is the message's, if it is a hello.
+fn greet(greeted: &mut bool, format: Option<u16>) -> io::Result<()> {
+    match (std::mem::replace(greeted, true), format) {
+        (false, Some(STREAM_FORMAT)) | (true, None) => Ok(()),
+        (false, Some(other)) => Err(io::Error::other(format!("stream format {other} is not this relay's {STREAM_FORMAT}; run matching releases"))),
+        _ => Err(io::Error::other("a stream must begin with one hello")),
+    }
+}

@@ -1,0 +1,105 @@
+//! The relay's open streams: accepting them, writing to them, and ending those that are stuck.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use meshgate_channel::Channel;
+use meshgate_pki::Peer;
+use meshgate_sync::{fanout::StreamId, timing::Now};
+use mio::net::TcpListener;
+use mio::{Interest, Registry, Token};
+use rustls::{ServerConfig, ServerConnection};
+use socket2::{Domain, SockRef, Socket, Type};
+
+/// A whole fleet may connect in the same moment.
+const LISTEN_BACKLOG: i32 = 4096;
+
+/// A stream is closed after this long without a hello, or without taking what it was sent.
+const STUCK: Duration = Duration::from_secs(15);
+
+/// While this much waits for slow readers, no new agent is sent its first batch.
+const JOIN_BACKLOG_BYTES: usize = 256 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Stream {
+    pub channel: Channel,
+    /// Known once the handshake is done.
+    pub peer: Option<Peer>,
+    pub greeted: bool,
+    /// Since when the relay has been waiting for it.
+    waiting_since: Option<Now>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Streams {
+    listener: TcpListener,
+    tls: Arc<ServerConfig>,
+    open: HashMap<StreamId, Stream>,
+    next_id: u64,
+    backlog_bytes: usize,
+}
+
+impl Streams {
+    /// Streams get tokens above the listener's.
+    pub fn listen(address: SocketAddr, tls: Arc<ServerConfig>, registry: &Registry, token: Token) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        let mut listener = TcpListener::from_std(socket.into());
+        registry.register(&mut listener, token, Interest::READABLE)?;
+        Ok(Self { listener, tls, open: HashMap::new(), next_id: token.0 as u64 + 1, backlog_bytes: 0 })
+    }
+
+    /// Takes every connection that waits. After an error the rest wait for the next call.
+    pub fn accept(&mut self, registry: &Registry, now: Now) -> io::Result<()> {
+        loop {
+            let socket = match self.listener.accept() {
+                Ok((socket, _)) => socket,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            // Without this, a host that lost power would count as present for a quarter of an hour.
+            SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK))?;
+            let tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
+            let channel = Channel::open(socket, tls.into(), registry, Token(self.next_id as usize))?;
+            let stream = Stream { channel, peer: None, greeted: false, waiting_since: Some(now) };
+            self.open.insert(StreamId(self.next_id), stream);
+            self.next_id += 1;
+        }
+    }
+
+    pub fn get_mut(&mut self, id: StreamId) -> Option<&mut Stream> {
+        self.open.get_mut(&id)
+    }
+
+    /// Runs a write on a stream, and says whether the stream is now blocked.
+    pub fn write(&mut self, id: StreamId, now: Now, write: impl FnOnce(&mut Channel) -> io::Result<()>) -> io::Result<bool> {
+        let stream = self.open.get_mut(&id).ok_or(io::ErrorKind::NotConnected)?;
+        self.backlog_bytes -= stream.channel.backlog_bytes();
+        let result = write(&mut stream.channel);
+        self.backlog_bytes += stream.channel.backlog_bytes();
+        let blocked = stream.channel.is_blocked();
+        stream.waiting_since = (blocked || !stream.greeted).then(|| stream.waiting_since.unwrap_or(now));
+        result.map(|()| blocked)
+    }
+
+    pub fn remove(&mut self, id: StreamId) -> Option<Stream> {
+        let stream = self.open.remove(&id)?;
+        self.backlog_bytes -= stream.channel.backlog_bytes();
+        Some(stream)
+    }
+
+    pub fn has_room_for_joins(&self) -> bool {
+        self.backlog_bytes < JOIN_BACKLOG_BYTES
+    }
+
+    pub fn stuck(&self, now: Now) -> Vec<StreamId> {
+        let stuck = |stream: &Stream| stream.waiting_since.is_some_and(|since| since + STUCK < now);
+        self.open.iter().filter(|(_, stream)| stuck(stream)).map(|(id, _)| *id).collect()
+    }
+}
