@@ -1,1 +1,3 @@
 //! The agent of a host or gateway.
+
+pub mod control;

@@ -29,7 +29,12 @@ pub struct Channel {
 impl Channel {
     /// Takes over a socket, connected or connecting. On each event for `token`, call
     /// [`receive`](Self::receive) and [`flush`](Self::flush).
-    pub fn open(mut socket: TcpStream, tls: Connection, registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn open(
+        mut socket: TcpStream,
+        tls: Connection,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), outbox_sent: 0 })
@@ -53,14 +58,19 @@ impl Channel {
 
     /// Sends messages that are already encoded. What the socket does not take is kept.
     pub fn send_encoded(&mut self, messages: &[u8]) -> io::Result<()> {
-        let taken = if self.outbox.is_empty() { write(&mut self.tls, &mut self.socket, messages)? } else { 0 };
+        let taken = if self.outbox.is_empty() {
+            write(&mut self.tls, &mut self.socket, messages)?
+        } else {
+            0
+        };
         self.outbox.extend_from_slice(&messages[taken..]);
         Ok(())
     }
 
     /// Sends what was kept, as far as the socket takes it.
     pub fn flush(&mut self) -> io::Result<()> {
-        self.outbox_sent += write(&mut self.tls, &mut self.socket, &self.outbox[self.outbox_sent..])?;
+        self.outbox_sent +=
+            write(&mut self.tls, &mut self.socket, &self.outbox[self.outbox_sent..])?;
         if self.outbox_sent == self.outbox.len() {
             let sent = std::mem::take(&mut self.outbox_sent);
             drain(&mut self.outbox, sent);
@@ -134,7 +144,11 @@ fn write(tls: &mut Connection, socket: &mut TcpStream, plain: &[u8]) -> io::Resu
         }
         match tls.write_tls(socket) {
             Ok(_) => {}
-            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => return Ok(taken),
+            Err(error)
+                if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) =>
+            {
+                return Ok(taken);
+            }
             Err(error) => return Err(error),
         }
     }

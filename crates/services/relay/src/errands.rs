@@ -42,7 +42,13 @@ pub(crate) struct Errands {
 }
 
 impl Errands {
-    pub fn on_agent(&mut self, fanout: &mut Fanout, stream: StreamId, message: FromAgent, now: Now) {
+    pub fn on_agent(
+        &mut self,
+        fanout: &mut Fanout,
+        stream: StreamId,
+        message: FromAgent,
+        now: Now,
+    ) {
         match message {
             FromAgent::Hello { .. } => {}
             FromAgent::Applied => fanout.applied(stream),
@@ -56,7 +62,8 @@ impl Errands {
                 }
             }
             FromAgent::Answer { id, body } => {
-                let index = self.queries.iter().position(|query| (query.id, query.agent) == (id, stream));
+                let index =
+                    self.queries.iter().position(|query| (query.id, query.agent) == (id, stream));
                 if let Some(query) = index.and_then(|index| self.queries.remove(index)) {
                     self.tell(query.api, &ToApi::Answer { id: query.api_id, body: Some(body) });
                 }
@@ -90,7 +97,10 @@ impl Errands {
         for (stream, api) in &mut self.apis {
             let progress = fanout.progress(&mut api.presence, now);
             let gist = Progress { stale_ms: 0, presence: Vec::new(), ..progress.clone() };
-            if gist != api.told || !progress.presence.is_empty() || api.told_at + PROGRESS_HEARTBEAT <= now {
+            if gist != api.told
+                || !progress.presence.is_empty()
+                || api.told_at + PROGRESS_HEARTBEAT <= now
+            {
                 (api.told, api.told_at) = (gist, now);
                 due.push((*stream, progress));
             }

@@ -31,13 +31,21 @@ impl Metrics {
             ("batches", "Batches sent to agents, heartbeats included", &metrics.batches),
             ("sent_bytes", "Bytes of those batches, before TLS", &metrics.sent_bytes),
             ("wants", "Requests from agents for the fast lane", &metrics.wants),
-            ("bad_streams", "Streams closed as malformed, unauthenticated or stuck", &metrics.bad_streams),
+            (
+                "bad_streams",
+                "Streams closed as malformed, unauthenticated or stuck",
+                &metrics.bad_streams,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
         for (name, help, gauge) in [
             ("agents", "Agents being served", &metrics.agents),
-            ("lag_ms", "Age of the oldest change that an agent has yet to confirm", &metrics.lag_ms),
+            (
+                "lag_ms",
+                "Age of the oldest change that an agent has yet to confirm",
+                &metrics.lag_ms,
+            ),
             ("stale_ms", "Time since the store's leader confirmed this copy", &metrics.stale_ms),
             ("revision", "The store revision held, within its epoch", &metrics.revision),
         ] {
@@ -52,7 +60,8 @@ impl Metrics {
         self.stale_ms.set(stale_ms.into());
         self.revision.set(revision.number() as i64);
         if is_stale(stale_ms) {
-            self.health.set_waiting("no word from the store's leader; agents keep their last config");
+            self.health
+                .set_waiting("no word from the store's leader; agents keep their last config");
         } else {
             self.health.set_ready();
         }

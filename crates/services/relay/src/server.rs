@@ -12,7 +12,9 @@ use meshgate_pki::Peer;
 use meshgate_store::Feed;
 use meshgate_sync::fanout::{Fanout, Placement, Send, StreamId};
 use meshgate_sync::timing::Now;
-use meshgate_wire::stream::{Beacon, FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, ToAgent, take_message};
+use meshgate_wire::stream::{
+    Beacon, FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, ToAgent, take_message,
+};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::ServerConfig;
@@ -53,7 +55,13 @@ pub(crate) struct Server {
 
 impl Server {
     /// Wake it after each item put in `feed`.
-    pub fn bind(address: SocketAddr, tls: Arc<ServerConfig>, feed: Receiver<Feed>, metrics: Metrics, placement: Placement) -> io::Result<(Self, Waker)> {
+    pub fn bind(
+        address: SocketAddr,
+        tls: Arc<ServerConfig>,
+        feed: Receiver<Feed>,
+        metrics: Metrics,
+        placement: Placement,
+    ) -> io::Result<(Self, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), FEED)?;
         let mut beacons = UdpSocket::bind(address)?;
@@ -82,7 +90,11 @@ impl Server {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let (mut busy, mut beacons_wait) = (false, false);
         loop {
-            let wait = if busy { Duration::ZERO } else { self.fanout.deadline().saturating_sub(self.now()) };
+            let wait = if busy {
+                Duration::ZERO
+            } else {
+                self.fanout.deadline().saturating_sub(self.now())
+            };
             match self.poll.poll(&mut events, Some(wait)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 other => other?,
@@ -121,7 +133,9 @@ impl Server {
             let now = self.now();
             match self.feed.try_recv() {
                 Err(TryRecvError::Empty) => return Ok(()),
-                Err(TryRecvError::Disconnected) => return Err(io::Error::other("the store's feed ended")),
+                Err(TryRecvError::Disconnected) => {
+                    return Err(io::Error::other("the store's feed ended"));
+                }
                 Ok(Feed::Reset(snapshot)) => {
                     tracing::info!(revision = %snapshot.revision, tenants = snapshot.tenants.len(), "loaded the store");
                     self.metrics.resets.inc();
@@ -134,7 +148,11 @@ impl Server {
                     }
                 }
                 Ok(Feed::Fresh { revision, asked_at }) => {
-                    self.fanout.confirm_fresh(revision, asked_at.saturating_duration_since(self.started), now);
+                    self.fanout.confirm_fresh(
+                        revision,
+                        asked_at.saturating_duration_since(self.started),
+                        now,
+                    );
                 }
             }
         }
@@ -202,7 +220,8 @@ impl Server {
         stream.channel.receive(&mut self.scratch, MAX_UP_BYTES)?;
         if stream.peer.is_none() && !stream.channel.is_handshaking() {
             let peer = meshgate_pki::peer(stream.channel.peer_certificates());
-            stream.peer = Some(peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?);
+            stream.peer =
+                Some(peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?);
         }
         let mut used = 0;
         loop {
@@ -210,19 +229,39 @@ impl Server {
             used += match &stream.peer {
                 None => break,
                 Some(Peer::Control(_)) => {
-                    let Some((message, length)) = take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)? else { break };
-                    greet(&mut stream.greeted, if let FromApi::Hello { format } = message { Some(format) } else { None })?;
+                    let Some((message, length)) =
+                        take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)?
+                    else {
+                        break;
+                    };
+                    greet(
+                        &mut stream.greeted,
+                        if let FromApi::Hello { format } = message { Some(format) } else { None },
+                    )?;
                     self.errands.on_api(&self.fanout, id, message, now);
                     length
                 }
                 Some(Peer::Agent(name)) => {
-                    let Some((message, length)) = take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)? else { break };
-                    greet(&mut stream.greeted, if let FromAgent::Hello { format, .. } = message { Some(format) } else { None })?;
+                    let Some((message, length)) =
+                        take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)?
+                    else {
+                        break;
+                    };
+                    greet(
+                        &mut stream.greeted,
+                        if let FromAgent::Hello { format, .. } = message {
+                            Some(format)
+                        } else {
+                            None
+                        },
+                    )?;
                     if matches!(message, FromAgent::Want(_)) {
                         self.metrics.wants.inc();
                     }
                     match message {
-                        FromAgent::Hello { revision, held, .. } => self.fanout.open(id, name.clone(), revision, held, now),
+                        FromAgent::Hello { revision, held, .. } => {
+                            self.fanout.open(id, name.clone(), revision, held, now)
+                        }
                         other => self.errands.on_agent(&mut self.fanout, id, other, now),
                     }
                     length
@@ -253,8 +292,12 @@ impl Server {
     fn answer_beacons(&mut self) -> bool {
         let (revision, stale_ms) = (self.fanout.revision(), self.fanout.stale_ms(self.now()));
         for _ in 0..BEACONS_PER_TURN {
-            let Ok((length, from)) = self.beacons.recv_from(&mut self.scratch) else { return false };
-            if let Some(Beacon { nonce, .. }) = Beacon::decode(&self.scratch[..length]).filter(Beacon::is_question) {
+            let Ok((length, from)) = self.beacons.recv_from(&mut self.scratch) else {
+                return false;
+            };
+            if let Some(Beacon { nonce, .. }) =
+                Beacon::decode(&self.scratch[..length]).filter(Beacon::is_question)
+            {
                 let _ = self.beacons.send_to(&Beacon { nonce, revision, stale_ms }.encode(), from);
             }
         }
@@ -272,7 +315,11 @@ impl Server {
         }
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP_PERIOD;
-            self.metrics.observe(self.fanout.revision(), self.fanout.stale_ms(now), &self.fanout.lags(now));
+            self.metrics.observe(
+                self.fanout.revision(),
+                self.fanout.stale_ms(now),
+                &self.fanout.lags(now),
+            );
             for stream in self.streams.stuck(now) {
                 self.close(stream, &io::Error::other("it neither speaks nor reads"));
             }
@@ -284,7 +331,9 @@ impl Server {
 fn greet(greeted: &mut bool, format: Option<u16>) -> io::Result<()> {
     match (std::mem::replace(greeted, true), format) {
         (false, Some(STREAM_FORMAT)) | (true, None) => Ok(()),
-        (false, Some(other)) => Err(io::Error::other(format!("stream format {other} is not this relay's {STREAM_FORMAT}; run matching releases"))),
+        (false, Some(other)) => Err(io::Error::other(format!(
+            "stream format {other} is not this relay's {STREAM_FORMAT}; run matching releases"
+        ))),
         _ => Err(io::Error::other("a stream must begin with one hello")),
     }
 }

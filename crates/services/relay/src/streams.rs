@@ -44,7 +44,12 @@ pub(crate) struct Streams {
 
 impl Streams {
     /// Streams get tokens above the listener's.
-    pub fn listen(address: SocketAddr, tls: Arc<ServerConfig>, registry: &Registry, token: Token) -> io::Result<Self> {
+    pub fn listen(
+        address: SocketAddr,
+        tls: Arc<ServerConfig>,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
@@ -52,7 +57,13 @@ impl Streams {
         socket.listen(LISTEN_BACKLOG)?;
         let mut listener = TcpListener::from_std(socket.into());
         registry.register(&mut listener, token, Interest::READABLE)?;
-        Ok(Self { listener, tls, open: HashMap::new(), next_id: token.0 as u64 + 1, backlog_bytes: 0 })
+        Ok(Self {
+            listener,
+            tls,
+            open: HashMap::new(),
+            next_id: token.0 as u64 + 1,
+            backlog_bytes: 0,
+        })
     }
 
     /// Takes every connection that waits. After an error the rest wait for the next call.
@@ -66,7 +77,8 @@ impl Streams {
             // Without this, a host that lost power would count as present for a quarter of an hour.
             SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK))?;
             let tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
-            let channel = Channel::open(socket, tls.into(), registry, Token(self.next_id as usize))?;
+            let channel =
+                Channel::open(socket, tls.into(), registry, Token(self.next_id as usize))?;
             let stream = Stream { channel, peer: None, greeted: false, waiting_since: Some(now) };
             self.open.insert(StreamId(self.next_id), stream);
             self.next_id += 1;
@@ -78,13 +90,19 @@ impl Streams {
     }
 
     /// Runs a write on a stream, and says whether the stream is now blocked.
-    pub fn write(&mut self, id: StreamId, now: Now, write: impl FnOnce(&mut Channel) -> io::Result<()>) -> io::Result<bool> {
+    pub fn write(
+        &mut self,
+        id: StreamId,
+        now: Now,
+        write: impl FnOnce(&mut Channel) -> io::Result<()>,
+    ) -> io::Result<bool> {
         let stream = self.open.get_mut(&id).ok_or(io::ErrorKind::NotConnected)?;
         self.backlog_bytes -= stream.channel.backlog_bytes();
         let result = write(&mut stream.channel);
         self.backlog_bytes += stream.channel.backlog_bytes();
         let blocked = stream.channel.is_blocked();
-        stream.waiting_since = (blocked || !stream.greeted).then(|| stream.waiting_since.unwrap_or(now));
+        stream.waiting_since =
+            (blocked || !stream.greeted).then(|| stream.waiting_since.unwrap_or(now));
         result.map(|()| blocked)
     }
 

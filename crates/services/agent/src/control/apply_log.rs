@@ -22,11 +22,17 @@ impl ApplyLog {
     pub fn open(path: Option<&Path>, restored: &Follower) -> anyhow::Result<Self> {
         let open = |path: &Path| {
             let file = OpenOptions::new().create(true).append(true).open(path);
-            file.with_context(|| format!("cannot write to {}; choose another --apply-log", path.display()))
+            file.with_context(|| {
+                format!("cannot write to {}; choose another --apply-log", path.display())
+            })
         };
         let mut log = Self(path.map(open).transpose()?);
         let started = [STARTED, u64::from(restored.revision() > Revision::ZERO), 0];
-        log.write([started].into_iter().chain(restored.held().iter().map(|(tenant, version)| [tenant.0, 0, version.0])));
+        log.write(
+            [started]
+                .into_iter()
+                .chain(restored.held().iter().map(|(tenant, version)| [tenant.0, 0, version.0])),
+        );
         Ok(log)
     }
 
@@ -40,8 +46,12 @@ impl ApplyLog {
 
     fn write(&mut self, records: impl Iterator<Item = [u64; 3]>) {
         let Some(file) = &mut self.0 else { return };
-        let micros = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
-        let bytes: Vec<u8> = records.flat_map(|[tenant, from, to]| [tenant, from, to, micros]).flat_map(u64::to_le_bytes).collect();
+        let micros =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;
+        let bytes: Vec<u8> = records
+            .flat_map(|[tenant, from, to]| [tenant, from, to, micros])
+            .flat_map(u64::to_le_bytes)
+            .collect();
         if let Err(error) = file.write_all(&bytes) {
             tracing::error!(%error, "cannot write the apply log; giving it up");
             self.0 = None;

@@ -30,23 +30,46 @@ pub(super) struct ConfigLog {
 
 impl ConfigLog {
     /// Replays the log if it is current, and otherwise starts a new one.
-    pub fn open(dir: &Path, witness_dir: &Path, name: &str, apply: impl FnMut(&Frame)) -> anyhow::Result<(Self, Follower)> {
-        let cannot_write = |dir: &Path| format!("cannot write to {}; check that it is a folder of this user's", dir.display());
+    pub fn open(
+        dir: &Path,
+        witness_dir: &Path,
+        name: &str,
+        apply: impl FnMut(&Frame),
+    ) -> anyhow::Result<(Self, Follower)> {
+        let cannot_write = |dir: &Path| {
+            format!("cannot write to {}; check that it is a folder of this user's", dir.display())
+        };
         let witness_path = witness_dir.join("config.witness");
         let witness_file = fs::create_dir_all(witness_dir)
             .and_then(|()| private().open(&witness_path))
             .with_context(|| cannot_write(witness_dir))?;
-        let owner = [&fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))?, name.as_bytes()].concat();
+        let owner = [
+            &fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))?,
+            name.as_bytes(),
+        ]
+        .concat();
         let found = read_witness(&fs::read(&witness_path)?, &owner);
         let fresh = Witness { log: RandomState::new().hash_one(name), revision: Revision::ZERO };
-        let mut log = Self { path: dir.join("config.log"), file: None, witness_file, witness: found.unwrap_or(fresh), bytes: 0, live_bytes: 0 };
+        let mut log = Self {
+            path: dir.join("config.log"),
+            file: None,
+            witness_file,
+            witness: found.unwrap_or(fresh),
+            bytes: 0,
+            live_bytes: 0,
+        };
         if let Some(follower) = found.and_then(|_| log.replay(apply)) {
             return Ok((log, follower));
         }
         log.witness = fresh;
         log.witness_file.set_len(0)?;
-        log.witness_file.write_all_at(&[&fresh.revision.0.to_le_bytes()[..], &fresh.log.to_le_bytes(), &owner].concat(), 0)?;
-        fs::create_dir_all(dir).and_then(|()| log.replace(&header(fresh.log))).with_context(|| cannot_write(dir))?;
+        log.witness_file.write_all_at(
+            &[&fresh.revision.0.to_le_bytes()[..], &fresh.log.to_le_bytes(), &owner].concat(),
+            0,
+        )?;
+        fs::create_dir_all(dir)
+            .and_then(|()| log.replace(&header(fresh.log)))
+            .with_context(|| cannot_write(dir))?;
         Ok((log, Follower::default()))
     }
 
@@ -81,11 +104,15 @@ impl ConfigLog {
     fn write_record(&mut self, batch: &Batch) -> io::Result<()> {
         if self.file.is_some() && needs_checkpoint(self.bytes, self.live_bytes) {
             let bytes = fs::read(&self.path)?;
-            let checkpoint = Replay::read(&bytes, self.witness).map_err(io::Error::other)?.checkpoint(self.witness.log);
+            let checkpoint = Replay::read(&bytes, self.witness)
+                .map_err(io::Error::other)?
+                .checkpoint(self.witness.log);
             self.replace(&checkpoint)?;
         }
         let Some(file) = &mut self.file else { return Ok(()) };
-        let mut record = Vec::with_capacity(batch.frames.iter().map(|frame| frame.entries.len() + 40).sum::<usize>() + 40);
+        let mut record = Vec::with_capacity(
+            batch.frames.iter().map(|frame| frame.entries.len() + 40).sum::<usize>() + 40,
+        );
         put_record(&mut record, batch);
         self.bytes += record.len();
         self.live_bytes += snapshot_bytes(batch);
@@ -115,14 +142,22 @@ fn private() -> OpenOptions {
 }
 
 fn snapshot_bytes(batch: &Batch) -> usize {
-    batch.frames.iter().filter(|frame| frame.kind == FrameKind::Snapshot).map(|frame| frame.entries.len()).sum()
+    batch
+        .frames
+        .iter()
+        .filter(|frame| frame.kind == FrameKind::Snapshot)
+        .map(|frame| frame.entries.len())
+        .sum()
 }
 
 /// The revision, the log's id, and then the boot and agent that the witness speaks for.
 fn read_witness(bytes: &[u8], owner: &[u8]) -> Option<Witness> {
     let (revision, rest) = bytes.split_first_chunk()?;
     let (log, rest) = rest.split_first_chunk()?;
-    (rest == owner).then(|| Witness { log: u64::from_le_bytes(*log), revision: Revision(u64::from_le_bytes(*revision)) })
+    (rest == owner).then(|| Witness {
+        log: u64::from_le_bytes(*log),
+        revision: Revision(u64::from_le_bytes(*revision)),
+    })
 }
 
 #[cfg(test)]
@@ -132,7 +167,8 @@ mod tests {
     use super::*;
 
     fn open(root: &Path) -> (ConfigLog, Revision) {
-        let (log, follower) = ConfigLog::open(&root.join("data"), &root.join("witness"), "host-0", |_| {}).unwrap();
+        let (log, follower) =
+            ConfigLog::open(&root.join("data"), &root.join("witness"), "host-0", |_| {}).unwrap();
         (log, follower.revision())
     }
 

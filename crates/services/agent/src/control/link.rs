@@ -38,7 +38,11 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(options: &ControlOptions, registry: &Registry, token: Token) -> anyhow::Result<Self> {
+    pub fn new(
+        options: &ControlOptions,
+        registry: &Registry,
+        token: Token,
+    ) -> anyhow::Result<Self> {
         let credentials = Credentials::load(&options.credentials)?;
         ensure!(
             credentials.holder() == Some(&Peer::Agent(options.name.clone())),
@@ -47,7 +51,11 @@ impl Link {
             options.name,
         );
         let first = options.relays.first().context("no relay to follow; give --relays")?;
-        let any = if first.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        let any = if first.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
         let mut beacons = UdpSocket::bind(SocketAddr::new(any, 0))?;
         registry.register(&mut beacons, token, Interest::READABLE)?;
         Ok(Self {
@@ -105,7 +113,12 @@ impl Link {
     }
 
     /// Done with the start of the inbox. `served` is the age that its last batch reported.
-    pub fn consume(&mut self, bytes: usize, served: Option<u32>, replies: &[FromAgent]) -> io::Result<()> {
+    pub fn consume(
+        &mut self,
+        bytes: usize,
+        served: Option<u32>,
+        replies: &[FromAgent],
+    ) -> io::Result<()> {
         let now = self.now();
         let Some(stream) = &mut self.stream else { return Ok(()) };
         stream.channel.consume(bytes);
@@ -122,7 +135,11 @@ impl Link {
 
     /// Sends a message that may be lost.
     pub fn offer(&mut self, message: &FromAgent) {
-        let Some(stream) = self.stream.as_mut().filter(|stream| stream.served && !stream.channel.is_blocked()) else { return };
+        let Some(stream) =
+            self.stream.as_mut().filter(|stream| stream.served && !stream.channel.is_blocked())
+        else {
+            return;
+        };
         if !self.cut
             && let Err(error) = stream.channel.send(message)
         {
@@ -131,10 +148,11 @@ impl Link {
     }
 
     pub fn fail(&mut self, error: &io::Error) {
+        let served = self.serving_relay().is_some();
         let relay = self.stream.take().map(|stream| tracing::field::display(stream.relay));
         tracing::warn!(relay, %error, "lost the relay; forwarding on the last config");
         // `Other` is a refusal, by the relay or by TLS, which the next relay would repeat.
-        if error.kind() == ErrorKind::Other {
+        if error.kind() == ErrorKind::Other && !served {
             self.seeker.refused(self.now());
         } else {
             self.seeker.lost(self.now());
@@ -145,7 +163,9 @@ impl Link {
     pub fn seek(&mut self, follower: &Follower) {
         while let Some(action) = self.seeker.poll(follower.revision(), self.now()) {
             match action {
-                Action::Ask(relay, beacon) if !self.cut => drop(self.beacons.send_to(&beacon.encode(), self.relays[relay])),
+                Action::Ask(relay, beacon) if !self.cut => {
+                    drop(self.beacons.send_to(&beacon.encode(), self.relays[relay]))
+                }
                 Action::Connect(relay) if !self.cut => {
                     if let Err(error) = self.connect(self.relays[relay], follower) {
                         self.fail(&error);
@@ -160,8 +180,10 @@ impl Link {
 
     fn connect(&mut self, relay: SocketAddr, follower: &Follower) -> io::Result<()> {
         self.stream = None;
-        let tls = ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
-        let mut channel = Channel::open(TcpStream::connect(relay)?, tls.into(), &self.registry, self.token)?;
+        let tls =
+            ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
+        let mut channel =
+            Channel::open(TcpStream::connect(relay)?, tls.into(), &self.registry, self.token)?;
         channel.send(&follower.hello())?;
         self.stream = Some(Stream { relay, channel, served: false });
         Ok(())

@@ -80,11 +80,20 @@ struct State {
 
 impl Control {
     /// Replays the log into `listener`, if it is current. All its sockets use `token`.
-    pub fn open(options: &ControlOptions, registry: &Registry, token: Token, listener: &mut impl Listener) -> anyhow::Result<Self> {
+    pub fn open(
+        options: &ControlOptions,
+        registry: &Registry,
+        token: Token,
+        listener: &mut impl Listener,
+    ) -> anyhow::Result<Self> {
         let link = Link::new(options, registry, token)?;
-        let (log, follower) = ConfigLog::open(&options.dir, &options.witness_dir, &options.name, |frame| listener.apply(frame))?;
+        let (log, follower) =
+            ConfigLog::open(&options.dir, &options.witness_dir, &options.name, |frame| {
+                listener.apply(frame)
+            })?;
         let apply_log = ApplyLog::open(options.apply_log.as_deref(), &follower)?;
-        let state = State { follower, log, apply_log, stale_ms: u32::MAX, received_bytes: 0, rejected: 0 };
+        let state =
+            State { follower, log, apply_log, stale_ms: u32::MAX, received_bytes: 0, rejected: 0 };
         Ok(Self { link, state })
     }
 
@@ -142,7 +151,8 @@ impl Control {
     fn read_messages(&mut self, listener: &mut impl Listener) -> io::Result<()> {
         let (mut used, mut served, mut replies) = (0, None, Vec::new());
         loop {
-            let next = take_message(&self.link.inbox()[used..], MAX_DOWN_BYTES).map_err(|error| self.state.reject(error))?;
+            let next = take_message(&self.link.inbox()[used..], MAX_DOWN_BYTES)
+                .map_err(|error| self.state.reject(error))?;
             let Some((message, length)) = next else { break };
             used += length;
             match message {
@@ -151,8 +161,12 @@ impl Control {
                     served = Some(batch.stale_ms);
                     replies.extend(batch.confirm.then_some(FromAgent::Applied));
                 }
-                ToAgent::Query { id, body } => replies.push(FromAgent::Answer { id, body: listener.answer(body) }),
-                ToAgent::Refused(why) => return Err(io::Error::other(format!("the relay refused: {why}"))),
+                ToAgent::Query { id, body } => {
+                    replies.push(FromAgent::Answer { id, body: listener.answer(body) })
+                }
+                ToAgent::Refused(why) => {
+                    return Err(io::Error::other(format!("the relay refused: {why}")));
+                }
             }
         }
         self.link.consume(used, served, &replies)
@@ -160,7 +174,12 @@ impl Control {
 }
 
 impl State {
-    fn take(&mut self, batch: &Batch, bytes: usize, listener: &mut impl Listener) -> io::Result<()> {
+    fn take(
+        &mut self,
+        batch: &Batch,
+        bytes: usize,
+        listener: &mut impl Listener,
+    ) -> io::Result<()> {
         self.stale_ms = batch.stale_ms;
         self.received_bytes += bytes as u64;
         self.follower.check(batch).map_err(|error| self.reject(error))?;
