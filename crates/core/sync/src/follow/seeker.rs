@@ -11,8 +11,11 @@ use meshgate_wire::stream::Beacon;
 
 use crate::timing::{BEACON_WAIT, Now, SEEK_PAUSE, SILENCE, is_stale};
 
-/// How many relays are asked in the first round, and in each later one of a long outage.
-const BEACONS_PER_ROUND: (usize, usize) = (12, 4);
+/// The first rounds ask more than half of the relays, so that losing half hides no good one.
+const WIDE_ROUNDS: u32 = 2;
+
+/// How many relays each later round asks, which is what a long outage costs.
+const BEACONS_PER_ROUND: usize = 4;
 
 /// A new stream gets this long for its handshake and first batch, since a crowd may be joining.
 const JOIN_PATIENCE: Duration = Duration::from_secs(4);
@@ -61,7 +64,8 @@ pub struct Seeker {
     next_homing: Now,
     /// Rounds since the link was last healthy.
     rounds: u32,
-    fresher_seen: bool,
+    /// A relay that the last round found fresh while this agent's own was stale.
+    fresher: Option<usize>,
     actions: Vec<Action>,
 }
 
@@ -76,7 +80,7 @@ impl Seeker {
             next_round: Now::ZERO,
             next_homing: Now::ZERO,
             rounds: 0,
-            fresher_seen: false,
+            fresher: None,
             actions: Vec::new(),
         };
         for last in (1..relays).rev() {
@@ -98,7 +102,7 @@ impl Seeker {
         let Some(link) = &mut self.link else { return };
         (link.stale, link.patient_until) = (is_stale(stale_ms), Now::ZERO);
         if !link.stale {
-            (self.rounds, self.fresher_seen) = (0, false);
+            (self.rounds, self.fresher) = (0, None);
         }
     }
 
@@ -170,12 +174,14 @@ impl Seeker {
     }
 
     fn ask(&mut self, now: Now) {
-        let count = if self.rounds == 0 { BEACONS_PER_ROUND.0 } else { BEACONS_PER_ROUND.1 };
-        let skip = self.rounds as usize * BEACONS_PER_ROUND.1 % self.order.len().max(1);
+        let count =
+            if self.rounds < WIDE_ROUNDS { self.order.len() / 2 + 1 } else { BEACONS_PER_ROUND };
+        let skip = self.rounds as usize * BEACONS_PER_ROUND % self.order.len().max(1);
         let mut asked: Vec<_> =
             self.order.iter().copied().take(1).chain(self.link.map(|link| link.relay)).collect();
         if !self.is_healthy(now) {
             asked.extend(self.order.iter().cycle().skip(skip).take(count));
+            asked.extend(self.fresher);
             self.rounds += 1;
         }
         asked.sort_unstable();
@@ -208,7 +214,7 @@ impl Seeker {
             Some(link) if now < link.silent_at => {
                 let fresher =
                     fresh.filter(|_| answered(link.relay).is_none_or(|own| is_stale(own.stale_ms)));
-                let second_look = std::mem::replace(&mut self.fresher_seen, fresher.is_some());
+                let second_look = std::mem::replace(&mut self.fresher, fresher).is_some();
                 fresher.filter(|_| second_look)
             }
             Some(link) if now < link.patient_until && answered(link.relay).is_some() => None,
@@ -221,7 +227,7 @@ impl Seeker {
                 patient_until: now + JOIN_PATIENCE,
                 stale: false,
             });
-            self.fresher_seen = false;
+            self.fresher = None;
             self.actions.push(Action::Connect(relay));
         }
     }

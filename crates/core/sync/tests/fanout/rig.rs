@@ -1,0 +1,198 @@
+//! One relay and a few agents, joined in memory, beside a plain map of what the store holds.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
+
+use meshgate_model::*;
+use meshgate_sync::fanout::{Fanout, Send, StreamId};
+use meshgate_sync::follow::Follower;
+use meshgate_sync::follow::log::{Replay, Witness, header, put_record};
+use meshgate_wire::stream::{Batch, FrameKind, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
+
+pub type Objects = BTreeMap<TenantId, BTreeMap<Id, Object>>;
+
+/// Agents are numbered from 1, and this one is the gateway.
+pub const GATEWAY: u64 = 1;
+
+#[derive(Default)]
+pub struct Agent {
+    pub stream: Option<StreamId>,
+    pub follower: Follower,
+    pub objects: Objects,
+    pub batches: usize,
+    pub snapshots: usize,
+    pub refused: bool,
+    /// It applies batches but does not say so.
+    pub mute: bool,
+    log: Vec<u8>,
+}
+
+impl Agent {
+    /// What its log replays to after a checkpoint.
+    pub fn restored(&self) -> Objects {
+        let witness = Witness { log: 1, revision: Revision::ZERO };
+        let log = [&header(1)[..], &self.log].concat();
+        let checkpoint = Replay::read(&log, witness).unwrap().checkpoint(1);
+        let mut objects = Objects::new();
+        Replay::read(&checkpoint, witness)
+            .unwrap()
+            .batches
+            .iter()
+            .for_each(|batch| apply(&mut objects, batch));
+        objects
+    }
+}
+
+fn apply(objects: &mut Objects, batch: &Batch) {
+    for frame in &batch.frames {
+        if !matches!(frame.kind, FrameKind::Delta(_)) {
+            objects.remove(&frame.tenant);
+        }
+        if frame.kind != FrameKind::Leave {
+            let tenant = objects.entry(frame.tenant).or_default();
+            for entry in frame.entries() {
+                tenant.remove(&entry.id);
+                tenant.extend(entry.object().map(|object| (entry.id, object)));
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Rig {
+    pub fanout: Fanout,
+    pub now: Duration,
+    pub revision: Revision,
+    pub store: Objects,
+    pub versions: BTreeMap<TenantId, Version>,
+    pub agents: BTreeMap<u64, Agent>,
+    streams: u64,
+}
+
+impl Rig {
+    pub fn new(agents: u64) -> Self {
+        let mut rig = Self::default();
+        for n in 1..=agents {
+            let role = if n == GATEWAY { HostRole::Gateway } else { HostRole::Host };
+            rig.write(
+                TenantId::FLEET,
+                n,
+                Some(Object::Host(Host { name: n.to_string(), tunnel: host(n).tunnel, role })),
+            );
+            rig.connect(n);
+        }
+        rig.pass(200);
+        rig
+    }
+
+    pub fn write(&mut self, tenant: TenantId, id: u64, object: Option<Object>) {
+        let objects = self.store.entry(tenant).or_default();
+        objects.remove(&Id(id));
+        objects.extend(object.clone().map(|object| (Id(id), object)));
+        let version = self.versions.entry(tenant).or_default();
+        *version = version.next(Epoch(0));
+        self.revision.0 += 1;
+        let change = change(tenant, *version, [(Id(id), object)]);
+        self.fanout.commit(self.revision, vec![change], self.now);
+        self.pump();
+    }
+
+    /// As when the relay's watch was compacted away.
+    pub fn reload(&mut self) {
+        let whole = |(tenant, objects): (&TenantId, &BTreeMap<Id, Object>)| {
+            change(
+                *tenant,
+                self.versions[tenant],
+                objects.iter().map(|(id, object)| (*id, Some(object.clone()))),
+            )
+        };
+        self.fanout.reset(self.revision, self.store.iter().map(whole).collect(), self.now);
+    }
+
+    pub fn connect(&mut self, n: u64) {
+        self.disconnect(n);
+        self.streams += 1;
+        let agent = self.agents.entry(n).or_default();
+        agent.stream = Some(StreamId(self.streams));
+        let FromAgent::Hello { revision, held, .. } = agent.follower.hello() else {
+            unreachable!()
+        };
+        self.fanout.open(StreamId(self.streams), n.to_string(), revision, held, self.now);
+        self.pump();
+    }
+
+    pub fn disconnect(&mut self, n: u64) {
+        if let Some(stream) = self.agents.get_mut(&n).and_then(|agent| agent.stream.take()) {
+            self.fanout.close(stream);
+        }
+    }
+
+    pub fn pass(&mut self, ms: u64) {
+        for _ in 0..ms / 20 {
+            self.now += Duration::from_millis(20);
+            self.fanout.confirm_fresh(self.revision, self.now, self.now);
+            self.fanout.tick(self.now);
+            self.pump();
+        }
+    }
+
+    pub fn pump(&mut self) {
+        let mut out = Vec::new();
+        while let Some(Send::To(stream) | Send::Last(stream)) =
+            self.fanout.poll_send(true, self.now, &mut out)
+        {
+            let agent =
+                self.agents.values_mut().find(|agent| agent.stream == Some(stream)).unwrap();
+            match take_message(&out, MAX_DOWN_BYTES).unwrap().unwrap().0 {
+                ToAgent::Batch(batch) => {
+                    agent.follower.check(&batch).unwrap();
+                    agent.follower.advance(&batch);
+                    put_record(&mut agent.log, &batch);
+                    apply(&mut agent.objects, &batch);
+                    agent.batches += 1;
+                    agent.snapshots += batch
+                        .frames
+                        .iter()
+                        .filter(|frame| frame.kind == FrameKind::Snapshot)
+                        .count();
+                    if batch.confirm && !agent.mute {
+                        self.fanout.applied(stream);
+                    }
+                }
+                _ => agent.refused = true,
+            }
+            out.clear();
+        }
+    }
+
+    /// The agents that hold the tenant's latest version.
+    pub fn current(&self, tenant: TenantId) -> Vec<u64> {
+        let is_current =
+            |agent: &Agent| agent.follower.held().get(&tenant) == self.versions.get(&tenant);
+        self.agents.iter().filter(|(_, agent)| is_current(agent)).map(|(n, _)| *n).collect()
+    }
+}
+
+fn change(
+    tenant: TenantId,
+    version: Version,
+    objects: impl IntoIterator<Item = (Id, Option<Object>)>,
+) -> Change {
+    let record = |object| Record { object: Some(object), meta: Vec::new() };
+    let records = objects.into_iter().map(|(id, object)| (id, object.map(record))).collect();
+    Change { tenant, head: Head { version, ..Head::default() }, records }
+}
+
+pub fn host(n: u64) -> HostRef {
+    HostRef { id: HostId(n), tunnel: SocketAddr::from(([127, 0, 0, 1], n as u16)) }
+}
+
+pub fn address(port: u64) -> IpAddr {
+    IpAddr::from([10, 0, 0, port as u8])
+}
+
+pub fn port(id: u64, on: u64) -> Port {
+    let fixed_ips = [FixedIp { subnet: Id(0), address: address(id) }].into();
+    Port { fixed_ips, binding: Some(Binding { host: host(on), generation: 1 }), ..Port::default() }
+}
