@@ -75,6 +75,10 @@ reasons! {
     NatExhausted = "nat_exhausted",
     /// The port does not own the public address or port.
     NotOwner = "not_owner",
+    /// A gateway will not carry it to or from the underlay, the control plane or a special address.
+    Protected = "protected",
+    /// The gateway is not enrolled, or cannot prove its config current.
+    OutOfService = "out_of_service",
     /// No gateway is known.
     NoGateway = "no_gateway",
     /// It has been passed on once, or would go back to where it came from.

@@ -3,6 +3,7 @@
 //! A [`Host`] takes frames, config and the time, and hands what it decides to a [`Sink`].
 
 mod drops;
+pub mod gateway;
 mod host;
 mod io;
 pub mod local;

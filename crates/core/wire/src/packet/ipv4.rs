@@ -13,6 +13,11 @@ pub const IPV4_BYTES: usize = 20;
 const DONT_FRAGMENT: u16 = 0x4000;
 const MORE_FRAGMENTS: u16 = 0x2000;
 
+const END_OF_OPTIONS: u8 = 0;
+const NO_OPERATION: u8 = 1;
+const LOOSE_SOURCE_ROUTE: u8 = 131;
+const STRICT_SOURCE_ROUTE: u8 = 137;
+
 /// A checked IPv4 packet over `&[u8]`, or over `&mut [u8]` to rewrite it in place.
 #[derive(Clone, Copy, Debug)]
 pub struct Ipv4<B> {
@@ -116,6 +121,22 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
     /// Whether a router must refuse it rather than split it.
     pub fn dont_fragment(&self) -> bool {
         be16(self.bytes(), 6) & DONT_FRAGMENT != 0
+    }
+
+    /// Whether its options choose its path, or cannot be read and so might.
+    pub fn has_source_route(&self) -> bool {
+        let mut options = &self.bytes()[IPV4_BYTES..self.header_len()];
+        loop {
+            options = match *options {
+                [] | [END_OF_OPTIONS, ..] => return false,
+                [NO_OPERATION, ..] => &options[1..],
+                [LOOSE_SOURCE_ROUTE | STRICT_SOURCE_ROUTE, ..] => return true,
+                [_, length @ 2..=u8::MAX, ..] if options.len() >= length.into() => {
+                    &options[length.into()..]
+                }
+                _ => return true,
+            };
+        }
     }
 
     /// Which piece it is, unless it is whole.

@@ -1,0 +1,114 @@
+//! Which VM each public address and port leads to.
+
+use std::{
+    collections::BTreeSet,
+    net::{IpAddr, Ipv4Addr},
+};
+
+use meshgate_model::{Id, ObjectRef, PortDetail, TenantId};
+use meshgate_wire::packet::{Tuple, protocol};
+
+const FIRST_OWNER: ObjectRef = ObjectRef { tenant: TenantId(0), id: Id(0) };
+const LAST_OWNER: ObjectRef = ObjectRef { tenant: TenantId(u64::MAX), id: Id(u64::MAX) };
+
+/// How a VM comes to have some of a public address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Tenure {
+    /// A floating IP: every protocol and port.
+    Floating,
+    /// A port forward, for one protocol.
+    Forward(u8),
+    /// A source NAT range, for TCP, UDP and ICMP.
+    Range,
+}
+
+/// A run of ports on a public address. The order groups an address's claims by tenure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Claim {
+    pub address: IpAddr,
+    pub tenure: Tenure,
+    pub first: u16,
+    pub last: u16,
+}
+
+/// The public end of a packet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Endpoint {
+    pub address: Ipv4Addr,
+    pub protocol: u8,
+    pub port: u16,
+}
+
+impl Endpoint {
+    pub fn source(tuple: Tuple) -> Self {
+        Self { address: tuple.source, protocol: tuple.protocol, port: tuple.source_port }
+    }
+
+    pub fn destination(tuple: Tuple) -> Self {
+        Self::source(tuple.reversed())
+    }
+}
+
+impl Claim {
+    /// All that a port has.
+    pub fn all(detail: &PortDetail) -> impl Iterator<Item = Self> + '_ {
+        let claim = |address, tenure, (first, last)| Self { address, tenure, first, last };
+        let floating =
+            detail.floating.iter().map(move |f| claim(f.public, Tenure::Floating, (0, u16::MAX)));
+        let forwards = (detail.forwards.iter())
+            .map(move |f| claim(f.via.public, Tenure::Forward(f.protocol), f.public_ports));
+        let ranges =
+            detail.ranges.iter().map(move |r| claim(r.address, Tenure::Range, (r.first, r.last)));
+        floating.chain(forwards).chain(ranges)
+    }
+
+    pub fn covers(&self, end: Endpoint) -> bool {
+        let protocol_fits = match self.tenure {
+            Tenure::Floating => true,
+            Tenure::Forward(protocol) => protocol == end.protocol,
+            Tenure::Range => [protocol::TCP, protocol::UDP, protocol::ICMP].contains(&end.protocol),
+        };
+        protocol_fits && self.address == end.address && (self.first..=self.last).contains(&end.port)
+    }
+}
+
+/// Every claim of every tenant.
+///
+/// The owner is part of the key, so a frame that passes a claim from one port to another works
+/// whichever of the two it names first.
+#[derive(Default)]
+pub(super) struct Claims(BTreeSet<(Claim, ObjectRef)>);
+
+impl Claims {
+    pub fn insert(&mut self, claim: Claim, owner: ObjectRef) {
+        self.0.insert((claim, owner));
+    }
+
+    pub fn remove(&mut self, claim: Claim, owner: ObjectRef) {
+        self.0.remove(&(claim, owner));
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The claim that covers `end`, and whose it is.
+    pub fn owner(&self, end: Endpoint) -> Option<(Claim, ObjectRef)> {
+        let below = |tenure| {
+            let probe =
+                Claim { address: end.address.into(), tenure, first: end.port, last: u16::MAX };
+            self.0.range(..=(probe, LAST_OWNER)).next_back().copied()
+        };
+        // An address usually has one kind of claim, and then the first search finds it.
+        [Tenure::Range, Tenure::Forward(end.protocol), Tenure::Floating]
+            .into_iter()
+            .find_map(|tenure| below(tenure).filter(|(claim, _)| claim.covers(end)))
+    }
+
+    /// One of the claims on an address: the floating IP, if it is one.
+    pub fn first_on(&self, address: Ipv4Addr) -> Option<(Claim, ObjectRef)> {
+        let probe = Claim { address: address.into(), tenure: Tenure::Floating, first: 0, last: 0 };
+        let &found = self.0.range((probe, FIRST_OWNER)..).next()?;
+        (found.0.address == address).then_some(found)
+    }
+}

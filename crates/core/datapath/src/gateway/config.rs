@@ -1,0 +1,146 @@
+//! What a gateway holds: each tenant's secret, and the ports that public addresses lead to.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr},
+};
+
+use ipnet::IpNet;
+use meshgate_model::{
+    Binding, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret, TenantId, Version,
+};
+use meshgate_wire::stream::{Frame, FrameKind};
+
+use super::claims::{Claim, Claims};
+use crate::DropReason;
+
+pub(super) struct Config {
+    name: String,
+    id: Option<HostId>,
+    tenants: BTreeMap<TenantId, Tenant>,
+    pub claims: Claims,
+    protected: Vec<IpNet>,
+    /// Every tunnel address seen. One that falls out of use is forgotten at the next start.
+    underlay: BTreeSet<IpAddr>,
+}
+
+#[derive(Default)]
+struct Tenant {
+    version: Version,
+    secret: Option<Secret>,
+    ports: BTreeMap<Id, PublicPort>,
+}
+
+pub(super) struct PublicPort {
+    pub up: bool,
+    pub binding: Option<Binding>,
+    /// The version of the host that showed `binding` before the config did, or zero.
+    learned_at: Version,
+    pub claims: Box<[Claim]>,
+}
+
+impl Config {
+    pub fn new(name: String, protected: Vec<IpNet>) -> Self {
+        let (tenants, claims, underlay) = Default::default();
+        Self { name, id: None, tenants, claims, protected, underlay }
+    }
+
+    pub fn apply(&mut self, frame: &Frame<'_>) {
+        let mut tenant = self.tenants.remove(&frame.tenant).unwrap_or_default();
+        let object_ref = |id| ObjectRef { tenant: frame.tenant, id };
+        if !matches!(frame.kind, FrameKind::Delta(_)) {
+            for (id, port) in std::mem::take(&mut tenant).ports {
+                self.release(object_ref(id), &port);
+            }
+            self.id = self.id.filter(|_| frame.tenant != TenantId::FLEET);
+        }
+        if frame.kind == FrameKind::Leave {
+            return;
+        }
+        tenant.version = frame.version;
+        for entry in frame.entries() {
+            self.write(&mut tenant, object_ref(entry.id), entry.object());
+        }
+        self.tenants.insert(frame.tenant, tenant);
+    }
+
+    fn write(&mut self, tenant: &mut Tenant, at: ObjectRef, object: Option<Object>) {
+        let old = tenant.ports.remove(&at.id).inspect(|port| self.release(at, port));
+        if at.tenant == TenantId::FLEET {
+            self.id = self.id.filter(|&id| id != at.id.into());
+        }
+        match object {
+            Some(Object::Secret(secret)) if at.id == Id::SECRET => tenant.secret = Some(secret),
+            None if at.id == Id::SECRET => tenant.secret = None,
+            Some(Object::Host(host)) if at.tenant == TenantId::FLEET => self.enrol(at.id, &host),
+            Some(Object::Port(port)) => {
+                let mut new = self.claim(at, &port);
+                if let Some(old) = old.filter(|old| old.learned_at > tenant.version) {
+                    (new.binding, new.learned_at) = (old.binding, old.learned_at);
+                }
+                tenant.ports.insert(at.id, new);
+            }
+            _ => {}
+        }
+    }
+
+    fn enrol(&mut self, id: Id, host: &Host) {
+        self.underlay.insert(host.tunnel.ip());
+        if host.name == self.name && host.role == HostRole::Gateway {
+            self.id = Some(id.into());
+        }
+    }
+
+    fn claim(&mut self, owner: ObjectRef, port: &Port) -> PublicPort {
+        let claims: Box<[_]> = port.detail.iter().flat_map(|detail| Claim::all(detail)).collect();
+        claims.iter().for_each(|&claim| self.claims.insert(claim, owner));
+        self.underlay.extend(port.binding.map(|binding| binding.host.tunnel.ip()));
+        PublicPort { up: port.up, binding: port.binding, learned_at: Version::ZERO, claims }
+    }
+
+    fn release(&mut self, owner: ObjectRef, port: &PublicPort) {
+        port.claims.iter().for_each(|&claim| self.claims.remove(claim, owner));
+    }
+
+    /// Follows a VM to the host that has just spoken for it, if this gateway has yet to hear of
+    /// that move. Replies then go straight there, even if the old host is dead.
+    pub fn learn(&mut self, port: ObjectRef, binding: Binding, version: Version) {
+        let behind = self.tenants.get_mut(&port.tenant).filter(|tenant| tenant.version < version);
+        if let Some(port) = behind.and_then(|tenant| tenant.ports.get_mut(&port.id))
+            && port.binding.is_none_or(|known| known.generation < binding.generation)
+        {
+            (port.binding, port.learned_at) = (Some(binding), version);
+        }
+    }
+
+    pub fn id(&self) -> Option<HostId> {
+        self.id
+    }
+
+    /// A tenant's secret, with its version.
+    pub fn secret(&self, tenant: TenantId) -> Result<(Secret, Version), DropReason> {
+        let tenant = self.tenants.get(&tenant).ok_or(DropReason::UnknownTenant)?;
+        Ok((tenant.secret.ok_or(DropReason::UnknownTenant)?, tenant.version))
+    }
+
+    pub fn port(&self, port: ObjectRef) -> Option<&PublicPort> {
+        self.tenants.get(&port.tenant)?.ports.get(&port.id)
+    }
+
+    /// Whether an address is the fleet's own, or is no single machine of the outside.
+    pub fn is_protected(&self, address: Ipv4Addr) -> bool {
+        let is_special = matches!(address.octets(), [0 | 127 | 224.., ..] | [169, 254, ..]);
+        let address = IpAddr::V4(address);
+        is_special
+            || self.underlay.contains(&address)
+            || self.protected.iter().any(|net| net.contains(&address))
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = (TenantId, Version)> + '_ {
+        self.tenants.iter().map(|(&id, tenant)| (id, tenant.version))
+    }
+
+    pub fn port_count(&self) -> usize {
+        self.tenants.values().map(|tenant| tenant.ports.len()).sum()
+    }
+}

@@ -1,0 +1,217 @@
+//! A packet's way through a gateway.
+
+use std::{net::SocketAddr, time::Duration};
+
+use meshgate_model::{Binding, HostRef, Mac, ObjectRef};
+use meshgate_wire::{
+    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, Transport, Tuple},
+    stream::{Want, Wanted},
+    tunnel::{End, Header, MAX_PAYLOAD_BYTES},
+};
+
+use super::{
+    Gateway, GatewaySink,
+    claims::{Claim, Endpoint, Tenure},
+    fragments::Datagram,
+};
+use crate::DropReason;
+
+/// Where a packet from a host came from.
+#[derive(Clone, Copy)]
+pub(super) struct Outbound {
+    pub header: Header,
+    pub from: SocketAddr,
+}
+
+impl Gateway {
+    pub(super) fn data(
+        &mut self,
+        trip: Outbound,
+        frame: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        // Such a packet is for a VM, and so for a host.
+        if trip.header.forwarded || trip.header.destination.port != End::OUTSIDE.port {
+            return Err(DropReason::NotHere);
+        }
+        if Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?.ether_type != EtherType::IPV4
+        {
+            return Err(DropReason::Unsupported);
+        }
+        self.outbound(trip, parse(&frame[ETHERNET_BYTES..])?, now, sink)
+    }
+
+    pub(super) fn outbound(
+        &mut self,
+        trip: Outbound,
+        packet: Ipv4<&[u8]>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let Header { tenant, source, sender, version, .. } = trip.header;
+        let port = ObjectRef { tenant, id: source.port };
+        if let Err(reason) = self.check_sender(port, packet) {
+            // The grant may be on its way here.
+            if self.config.secret(tenant)?.1 >= version {
+                return Err(reason);
+            }
+            if self.early.push(tenant, trip, packet.bytes(), now)? {
+                sink.want(Want { tenant, what: Wanted::Version(version) });
+            }
+            self.stats.held += 1;
+            return Ok(());
+        }
+        let host = HostRef { id: sender, tunnel: trip.from };
+        self.config.learn(port, Binding { host, generation: source.generation }, version);
+
+        if self.config.claims.first_on(packet.destination()).is_some() {
+            self.stats.turned_round += 1;
+            return self.deliver(packet, now, sink);
+        }
+        if self.config.is_protected(packet.destination()) {
+            return Err(DropReason::Protected);
+        }
+        self.stats.outbound += 1;
+        sink.outside(packet);
+        Ok(())
+    }
+
+    fn check_sender(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Result<(), DropReason> {
+        if packet.transport() == Transport::LaterFragment {
+            // It has no port, but a public address is only ever shared within one tenant.
+            return self.claim_of(port, |claim| claim.address == packet.source()).map(drop);
+        }
+        let flow = flow_of(packet);
+        if (flow.source, flow.destination) != (packet.source(), packet.destination()) {
+            return Err(DropReason::Spoofed);
+        }
+        self.claim_of(port, |claim| claim.covers(Endpoint::source(flow))).map(drop)
+    }
+
+    /// The claim that entitles a port to something.
+    pub(super) fn claim_of(
+        &self,
+        port: ObjectRef,
+        entitles: impl Fn(&Claim) -> bool,
+    ) -> Result<Claim, DropReason> {
+        let port = self.config.port(port).ok_or(DropReason::UnknownSource)?;
+        let claim = port.claims.iter().copied().find(entitles).ok_or(DropReason::NotOwner)?;
+        if port.up { Ok(claim) } else { Err(DropReason::AdminDown) }
+    }
+
+    pub(super) fn inbound(
+        &mut self,
+        packet: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let packet = parse(packet)?;
+        // A router on the way out may well report from a private address.
+        let is_error = matches!(packet.transport(), Transport::IcmpError { .. });
+        if !is_error && self.config.is_protected(packet.source()) {
+            return Err(DropReason::Protected);
+        }
+        self.deliver(packet, now, sink)?;
+        self.stats.inbound += 1;
+        Ok(())
+    }
+
+    /// Sends a packet to the VM that its public destination leads to.
+    fn deliver(
+        &mut self,
+        packet: Ipv4<&[u8]>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        if packet.transport() == Transport::LaterFragment {
+            return self.deliver_later_fragment(packet, now, sink);
+        }
+        let end = Endpoint::destination(flow_of(packet));
+        if end.address != packet.destination() {
+            return Err(DropReason::Spoofed);
+        }
+        let (claim, owner) = self.config.claims.owner(end).ok_or(DropReason::NoSuchAddress)?;
+        self.send(owner, packet.bytes(), sink)?;
+        if packet.fragment().is_some() && claim.tenure != Tenure::Floating {
+            let datagram = Datagram::of(packet);
+            self.fragments.remember(datagram, owner, now);
+            for ((), later) in self.fragments.early.take(datagram, |()| true) {
+                let result = self.send(owner, &later, sink);
+                self.count(result);
+            }
+        }
+        Ok(())
+    }
+
+    fn deliver_later_fragment(
+        &mut self,
+        packet: Ipv4<&[u8]>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let (address, datagram) = (packet.destination(), Datagram::of(packet));
+        let (claim, owner) =
+            self.config.claims.first_on(address).ok_or(DropReason::NoSuchAddress)?;
+        if claim.tenure == Tenure::Floating {
+            return self.send(owner, packet.bytes(), sink);
+        }
+        let Some(owner) = self.fragments.owner(datagram, now) else {
+            self.fragments.early.push(datagram, (), packet.bytes(), now)?;
+            self.stats.held += 1;
+            return Ok(());
+        };
+        // The address may have changed hands since the first fragment.
+        self.claim_of(owner, |claim| claim.address == address)?;
+        self.send(owner, packet.bytes(), sink)
+    }
+
+    /// Where a VM that takes packets runs.
+    pub(super) fn binding_of(&self, port: ObjectRef) -> Result<Binding, DropReason> {
+        let port = self.config.port(port).ok_or(DropReason::NoSuchAddress)?;
+        let binding = port.binding.ok_or(DropReason::NoSuchAddress)?;
+        if port.up { Ok(binding) } else { Err(DropReason::AdminDown) }
+    }
+
+    fn send(
+        &mut self,
+        port: ObjectRef,
+        packet: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        if ETHERNET_BYTES + packet.len() > MAX_PAYLOAD_BYTES {
+            return Err(DropReason::TooBig);
+        }
+        let Binding { host, generation } = self.binding_of(port)?;
+        let (secret, version) = self.config.secret(port.tenant)?;
+        let header = Header {
+            tenant: port.tenant,
+            source: End::OUTSIDE,
+            destination: End { port: port.id, generation },
+            sender: self.serving_as()?,
+            version,
+            sequence: self.peers.next_sequence(host.id),
+            ..Header::default()
+        };
+        // The VM's host knows the MAC addresses, and fills them in.
+        self.frame.clear();
+        self.frame.extend(Ethernet::ipv4(Mac::default(), Mac::default()).to_bytes());
+        self.frame.extend(packet);
+        sink.tunnel(host.tunnel, &header.seal(&secret, host.id, &self.frame), &self.frame);
+        Ok(())
+    }
+}
+
+fn parse(bytes: &[u8]) -> Result<Ipv4<&[u8]>, DropReason> {
+    let packet = Ipv4::parse(bytes).map_err(|_| DropReason::Malformed)?;
+    // A source route would take a packet to an address that was never checked.
+    if packet.has_source_route() { Err(DropReason::Unsupported) } else { Ok(packet) }
+}
+
+/// The connection that a packet belongs to, in the direction in which the packet travels.
+fn flow_of(packet: Ipv4<&[u8]>) -> Tuple {
+    match packet.transport() {
+        Transport::IcmpError { quoted, .. } => quoted.reversed(),
+        _ => packet.tuple(),
+    }
+}

@@ -1,0 +1,218 @@
+//! The gateway role: where the fleet meets the outside.
+//!
+//! A gateway translates nothing and remembers no connection. It maps a public address and port to
+//! a VM on the way in, and checks the same map on the way out. So any gateway takes any packet.
+
+mod claims;
+mod config;
+mod forward;
+mod fragments;
+mod hold;
+mod trace;
+
+use std::{net::SocketAddr, time::Duration};
+
+use ipnet::IpNet;
+use meshgate_model::{HostId, TenantId, Version};
+use meshgate_wire::{
+    packet::Ipv4,
+    stream::{Frame, Want},
+    tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
+};
+
+use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold};
+use crate::{DropCounts, DropReason};
+
+/// Takes a gateway's outputs. No call may block.
+pub trait GatewaySink {
+    /// One UDP datagram for a host: `header`, then `payload`.
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]);
+
+    /// An IP packet for the outside.
+    fn outside(&mut self, packet: Ipv4<&[u8]>);
+
+    /// A hint for the relay. It may be lost.
+    fn want(&mut self, want: Want);
+}
+
+/// What a gateway is told when it starts.
+#[derive(Clone, Debug, Default)]
+pub struct GatewaySettings {
+    /// Its name in the fleet.
+    pub name: String,
+    /// Random. It keeps outsiders from choosing where their fragments are filed.
+    pub seed: u64,
+    /// The underlay and the control plane, which tenants must not reach. The tunnel addresses in
+    /// the gateway's config are protected even if they are not listed.
+    pub protected: Vec<IpNet>,
+}
+
+/// Counters since the start, and present sizes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct GatewayStats {
+    pub drops: DropCounts,
+    pub inbound: u64,
+    pub outbound: u64,
+    pub turned_round: u64,
+    pub probes_answered: u64,
+    pub held: u64,
+    pub known_ports: u64,
+    pub claims: u64,
+    pub tenants: u64,
+}
+
+/// One gateway's datapath. Every `now` is the time since some fixed moment.
+pub struct Gateway {
+    config: Config,
+    current: bool,
+    peers: Peers,
+    /// Packets from hosts that had a grant before this gateway did.
+    early: Hold<TenantId, Outbound>,
+    fragments: Fragments,
+    /// Where a packet from the outside is given its Ethernet header.
+    frame: Vec<u8>,
+    stats: GatewayStats,
+}
+
+impl Gateway {
+    /// Starts out of service.
+    pub fn new(settings: GatewaySettings, peers: Peers) -> Self {
+        Self {
+            config: Config::new(settings.name, settings.protected),
+            current: false,
+            peers,
+            early: Hold::default(),
+            fragments: Fragments::new(settings.seed),
+            frame: Vec::new(),
+            stats: GatewayStats::default(),
+        }
+    }
+
+    /// Applies one tenant's step, which must build on the version held.
+    pub fn apply(&mut self, frame: &Frame<'_>, now: Duration, sink: &mut impl GatewaySink) {
+        self.config.apply(frame);
+        self.on_timer(now);
+        let caught_up = |trip: &Outbound| trip.header.version <= frame.version;
+        for (trip, packet) in self.early.take(frame.tenant, caught_up) {
+            let packet = Ipv4::parse(&packet[..]).map_err(|_| DropReason::Malformed);
+            let result = packet.and_then(|packet| self.outbound(trip, packet, now, sink));
+            self.count(result);
+        }
+    }
+
+    /// Says whether the config is proven to hold every release that this gateway has confirmed.
+    /// An older copy could give one tenant's packets to an address's former owner.
+    pub fn set_current(&mut self, current: bool) {
+        self.current = current;
+    }
+
+    /// Whether it forwards, and answers probes.
+    pub fn in_service(&self) -> bool {
+        self.serving_as().is_ok()
+    }
+
+    /// Its id, while it is enrolled.
+    pub fn id(&self) -> Option<HostId> {
+        self.config.id()
+    }
+
+    /// A UDP datagram from a host.
+    pub fn from_tunnel(
+        &mut self,
+        from: SocketAddr,
+        datagram: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) {
+        let result = self.authenticate(datagram).and_then(|header| {
+            let payload = &datagram[HEADER_BYTES..];
+            match header.kind {
+                Kind::Data => self.data(Outbound { header, from }, payload, now, sink),
+                Kind::Probe => self.answer_probe(&header, from, payload, sink),
+                Kind::State | Kind::ProbeReply => Err(DropReason::Unsupported),
+            }
+        });
+        self.count(result);
+    }
+
+    /// An IP packet from the outside.
+    pub fn from_outside(&mut self, packet: &[u8], now: Duration, sink: &mut impl GatewaySink) {
+        let result = self.serving_as().and_then(|_| self.inbound(packet, now, sink));
+        self.count(result);
+    }
+
+    /// Drops what has waited too long.
+    pub fn on_timer(&mut self, now: Duration) {
+        for _ in 0..self.early.expire(now) {
+            self.stats.drops.count(DropReason::NotOwner);
+        }
+        for _ in 0..self.fragments.early.expire(now) {
+            self.stats.drops.count(DropReason::OrphanFragment);
+        }
+    }
+
+    /// When to call [`on_timer`](Self::on_timer). `None` while nothing waits.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.early.deadline().into_iter().chain(self.fragments.early.deadline()).min()
+    }
+
+    /// The tenants held, in order of id.
+    pub fn versions(&self) -> impl Iterator<Item = (TenantId, Version)> + '_ {
+        self.config.versions()
+    }
+
+    /// Counters and sizes.
+    pub fn stats(&self) -> GatewayStats {
+        GatewayStats {
+            known_ports: self.config.port_count() as u64,
+            claims: self.config.claims.len() as u64,
+            tenants: self.versions().count() as u64,
+            ..self.stats.clone()
+        }
+    }
+
+    fn serving_as(&self) -> Result<HostId, DropReason> {
+        self.id().filter(|_| self.current).ok_or(DropReason::OutOfService)
+    }
+
+    fn authenticate(&mut self, datagram: &[u8]) -> Result<Header, DropReason> {
+        let reason = |error| match error {
+            BadTunnel::Malformed | BadTunnel::Format(_) => DropReason::MalformedTunnel,
+            BadTunnel::Tag => DropReason::Forged,
+        };
+        let id = self.serving_as()?;
+        let sealed = Sealed::parse(datagram).map_err(reason)?;
+        let (secret, _) = self.config.secret(sealed.claimed().tenant)?;
+        let header = sealed.verify(&secret, id).map_err(reason)?;
+        let fresh = self.peers.accept(header.sender, header.sequence);
+        if fresh { Ok(header) } else { Err(DropReason::Replayed) }
+    }
+
+    fn answer_probe(
+        &mut self,
+        probe: &Header,
+        from: SocketAddr,
+        payload: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let (secret, version) = self.config.secret(probe.tenant)?;
+        let reply = Header {
+            kind: Kind::ProbeReply,
+            tenant: probe.tenant,
+            sender: self.serving_as()?,
+            version,
+            sequence: self.peers.next_sequence(probe.sender),
+            ..Header::default()
+        };
+        sink.tunnel(from, &reply.seal(&secret, probe.sender, payload), payload);
+        self.stats.probes_answered += 1;
+        Ok(())
+    }
+
+    fn count(&mut self, result: Result<(), DropReason>) {
+        if let Err(reason) = result {
+            self.stats.drops.count(reason);
+        }
+    }
+}

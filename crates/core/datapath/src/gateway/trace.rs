@@ -1,0 +1,78 @@
+//! What a gateway would do with a packet, in words.
+
+use std::net::IpAddr;
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::{
+    admin::{Trace, TraceEntry, TraceOutcome, TraceQuery, TraceStep},
+    packet::{Tuple, protocol},
+};
+
+use super::{
+    Gateway,
+    claims::{Claim, Endpoint, Tenure},
+};
+use crate::DropReason;
+
+impl Gateway {
+    /// Follows an imagined packet, and changes nothing.
+    pub fn trace(&self, query: &TraceQuery) -> Trace {
+        let mut trace = Trace { version: None, steps: Vec::new(), outcome: TraceOutcome::Outside };
+        trace.outcome = self
+            .follow(query, &mut trace)
+            .unwrap_or_else(|reason| TraceOutcome::Dropped { reason: reason.name().into() });
+        trace
+    }
+
+    fn follow(&self, query: &TraceQuery, trace: &mut Trace) -> Result<TraceOutcome, DropReason> {
+        self.serving_as()?;
+        let flow = tuple(query).ok_or(DropReason::Unsupported)?;
+        match query.entry {
+            TraceEntry::Outside if self.config.is_protected(flow.source) => {
+                return Err(DropReason::Protected);
+            }
+            TraceEntry::Outside => {}
+            TraceEntry::Tunnel { source: Some(port), destination: None } => {
+                let port = ObjectRef::from_uuid(port).ok_or(DropReason::UnknownSource)?;
+                trace.version = Some(self.config.secret(port.tenant)?.1);
+                let claim = self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))?;
+                trace.steps.push(step("public source", claim, port));
+                if self.config.claims.first_on(flow.destination).is_none() {
+                    let protected = self.config.is_protected(flow.destination);
+                    return if protected {
+                        Err(DropReason::Protected)
+                    } else {
+                        Ok(TraceOutcome::Outside)
+                    };
+                }
+            }
+            TraceEntry::Tunnel { .. } | TraceEntry::Vm { .. } => return Err(DropReason::NotHere),
+        }
+        let owner = self.config.claims.owner(Endpoint::destination(flow));
+        let (claim, port) = owner.ok_or(DropReason::NoSuchAddress)?;
+        trace.version = Some(self.config.secret(port.tenant)?.1);
+        trace.steps.push(step("public destination", claim, port));
+        let entry = TraceEntry::Tunnel { source: None, destination: Some(port.uuid()) };
+        let host = self.binding_of(port)?.host.id;
+        Ok(TraceOutcome::Tunnelled { host, next: TraceQuery { entry, ..*query } })
+    }
+}
+
+fn tuple(query: &TraceQuery) -> Option<Tuple> {
+    let (IpAddr::V4(source), IpAddr::V4(destination)) = (query.source?, query.destination) else {
+        return None;
+    };
+    let TraceQuery { protocol, source_port, destination_port, .. } = *query;
+    let destination_port = if protocol == protocol::ICMP { 0 } else { destination_port };
+    Some(Tuple { protocol, source, source_port, destination, destination_port })
+}
+
+fn step(stage: &str, claim: Claim, port: ObjectRef) -> TraceStep {
+    let Claim { address, tenure, first, last } = claim;
+    let detail = match tenure {
+        Tenure::Floating => format!("{address} is the port's floating IP"),
+        Tenure::Forward(_) => format!("{address}:{first}-{last} is forwarded to the port"),
+        Tenure::Range => format!("{address}:{first}-{last} is one of the port's NAT ranges"),
+    };
+    TraceStep { stage: stage.into(), detail, object: Some(port.uuid()) }
+}
