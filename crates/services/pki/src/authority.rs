@@ -37,16 +37,16 @@ impl Secret {
     /// Reads the secret in `path`.
     pub fn load(path: &Path) -> Result<Self, Error> {
         match fs::read_to_string(path) {
-            Ok(text) if text.trim().is_empty() => Err(Error::unusable(path, "it is empty")),
+            Ok(text) if text.trim().is_empty() => Err(no_secret(path, "it is empty")),
             Ok(text) => Ok(Self::new(&text)),
-            Err(reason) => Err(Error::unusable(path, reason)),
+            Err(reason) => Err(no_secret(path, reason)),
         }
     }
 
     /// Reads the secret in `path`, after writing a random one there if there is none.
     pub fn load_or_create(path: &Path) -> Result<Self, Error> {
         if !path.exists() {
-            let seed = random_seed().map_err(|reason| Error::unusable(path, reason))?;
+            let seed = random_seed().map_err(|reason| no_secret(path, reason))?;
             write_file(path, &(hex(&seed) + "\n"), 0o600)?;
         }
         Self::load(path)
@@ -201,4 +201,8 @@ fn unwritable(path: &Path, reason: io::Error) -> Error {
 
 fn unsignable(name: &str, reason: impl ToString) -> Error {
     Error::Unsignable { name: name.to_owned(), reason: reason.to_string() }
+}
+
+fn no_secret(path: &Path, reason: impl ToString) -> Error {
+    Error::NoSecret { path: path.to_owned(), reason: reason.to_string() }
 }

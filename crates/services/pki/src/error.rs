@@ -16,6 +16,14 @@ pub enum Error {
         /// What is wrong with it.
         reason: String,
     },
+    /// The cluster's secret is missing.
+    #[error("no secret in {}: {reason}", path.display())]
+    NoSecret {
+        /// The file.
+        path: PathBuf,
+        /// What is wrong with it.
+        reason: String,
+    },
     /// A file could not be written.
     #[error("cannot write {}: {reason}", path.display())]
     Unwritable {

@@ -21,6 +21,11 @@ pub struct User {
 }
 
 impl User {
+    /// All four.
+    pub fn all(secret: &Secret) -> [Self; 4] {
+        [Self::admin, Self::member, Self::reader, Self::other].map(|user| user(secret))
+    }
+
     /// The operator.
     pub fn admin(secret: &Secret) -> Self {
         Self::new(secret, "admin", "admin", "admin")
@@ -59,6 +64,5 @@ pub(super) fn users_file(secret: &Secret) -> Result<String, toml::ser::Error> {
     struct File {
         user: [User; 4],
     }
-    let user = [User::admin, User::member, User::reader, User::other].map(|user| user(secret));
-    toml::to_string(&File { user })
+    toml::to_string(&File { user: User::all(secret) })
 }

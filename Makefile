@@ -1,0 +1,39 @@
+# Needs Rust 1.95 and Go 1.26. `make help` lists the targets.
+
+CARGO ?= cargo
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+
+# Thousands of agents share a machine. Linked statically at a fixed address, each has fewer
+# private pages and starts sooner; see journal/launcher.md. That needs the static C library.
+ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
+AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
+endif
+
+.PHONY: build demo test lint clean help
+
+build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
+	$(CARGO) build --release -p meshgate-cli
+	$(CARGO) rustc --release -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
+	install $(TARGET)/release/meshgate $(TARGET)/release/meshgate-agent bin/
+
+bin/etcd: etcd/go.mod etcd/go.sum
+	cd etcd && CGO_ENABLED=0 go build -o ../bin/etcd go.etcd.io/etcd/server/v3
+	@touch $@
+
+demo: build ## Show a small cluster at work, without root
+	@bin/meshgate demo
+
+lint: ## Check formatting and lints
+	$(CARGO) fmt --all --check
+	$(CARGO) clippy --workspace --all-targets -- -D warnings
+
+test: lint bin/etcd ## Run the lints and all tests
+	$(CARGO) build --workspace --all-targets
+	$(CARGO) test --workspace --no-fail-fast
+
+clean: ## Remove all that was built
+	$(CARGO) clean
+	rm -rf bin
+
+help: ## List the targets
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-12s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)

@@ -1,0 +1,140 @@
+//! `meshgate up`.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use meshgate_launcher::{Cluster, Options, Secret};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::settings::{self, Size};
+use super::{Manifest, SECRET_FILE, lock};
+
+const EXAMPLES: &str = "\
+The folder gets clouds.yaml (clouds meshgate, meshgate-admin, meshgate-reader and
+meshgate-other), logs/, and cluster.json, which lists each process's pid and command line.
+
+Examples:
+  meshgate up --hosts 4 --dir /tmp/cloud --detach
+  sudo meshgate up --dir /tmp/cloud --taps --outside-tun outside";
+
+/// Set for the copy of this command that `--detach` leaves running.
+const DETACHED: &str = "MESHGATE_DETACHED";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct UpArgs {
+    /// The cluster's folder; it is made, or its data is used again
+    #[arg(long, env = "MESHGATE_DIR")]
+    dir: PathBuf,
+    #[command(flatten)]
+    size: Size,
+    /// Return once the cluster is up, and leave it running
+    #[arg(long)]
+    detach: bool,
+    /// Serve the API over plain HTTP
+    #[arg(long)]
+    no_tls: bool,
+    /// Let hosts attach VMs by TAP device too (needs root)
+    #[arg(long)]
+    taps: bool,
+    /// Give the gateways TUN devices NAME0, NAME1, ... as their outside (needs root)
+    #[arg(long, value_name = "NAME")]
+    outside_tun: Option<String>,
+    /// Let the agents' admin sockets take the faults `cut` and `lose`
+    #[arg(long)]
+    allow_faults: bool,
+    /// Make each agent record when it applied each version
+    #[arg(long)]
+    apply_logs: bool,
+    /// Make each agent capture one in N of its tunnel packets
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    capture_sample: Option<u32>,
+}
+
+pub async fn up(args: UpArgs) -> Result<()> {
+    let dir = std::path::absolute(&args.dir).context("--dir is not a path")?;
+    fs::create_dir_all(dir.join("logs"))
+        .with_context(|| format!("cannot make {}", dir.display()))?;
+    if std::env::var_os(DETACHED).is_some() {
+        rustix::process::setsid()?;
+    } else if args.detach {
+        return detach(&dir).await;
+    }
+    // Declared first, the locks are let go last, when every process is gone.
+    let _claim = lock::claim(&dir)?;
+    let (layout, _address) = settings::lay_out(&dir, &args.size)?;
+    let options = Options {
+        tls: !args.no_tls,
+        taps: args.taps,
+        outside_tun: args.outside_tun,
+        agent_metrics: true,
+        agent_faults: args.allow_faults,
+        apply_logs: args.apply_logs,
+        capture_sample: args.capture_sample,
+        ..Options::new(layout, &dir, Secret::load_or_create(&dir.join(SECRET_FILE))?)?
+    };
+    tokio::select! {
+        failed = serve(options) => failed,
+        stopped = stop_signal() => stopped,
+    }
+}
+
+async fn serve(options: Options) -> Result<()> {
+    let mut exits = signal(SignalKind::child())?;
+    let cluster = Cluster::start(options).await?;
+    let manifest = Manifest::publish(&cluster).await?;
+    println!("{}\n\nCtrl-C or `meshgate down` stops it.", manifest.welcome(&cluster.options().dir));
+    while exits.recv().await.is_some() {
+        cluster.crashes().iter().for_each(|crash| tracing::warn!("{crash}"));
+    }
+    Ok(())
+}
+
+async fn stop_signal() -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// Runs this same command in the background, and waits until its cluster is up.
+async fn detach(dir: &Path) -> Result<()> {
+    let log_path = dir.join("logs/launcher.log");
+    let log = File::options().create(true).append(true).open(&log_path)?;
+    let mut launcher = tokio::process::Command::new(std::env::current_exe()?)
+        .args(std::env::args_os().skip(1))
+        .env(DETACHED, "1")
+        .stdin(Stdio::null())
+        .stdout(log.try_clone()?)
+        .stderr(log)
+        .spawn()?;
+    let pid = launcher.id();
+    tokio::select! {
+        manifest = published_by(pid, dir) => {
+            println!("{}\n\n`meshgate down` stops it.", manifest.welcome(dir));
+            Ok(())
+        }
+        _ = launcher.wait() => {
+            let log = fs::read_to_string(&log_path)?;
+            let reason = log.lines().last().and_then(|line| line.strip_prefix("error: "));
+            bail!("{}", reason.map_or_else(|| format!("see {}", log_path.display()), str::to_owned))
+        }
+        _ = stop_signal() => {
+            launcher.kill().await?;
+            bail!("interrupted before the cluster was up")
+        }
+    }
+}
+
+async fn published_by(launcher: Option<u32>, dir: &Path) -> Manifest {
+    loop {
+        match Manifest::load(dir) {
+            Ok(manifest) if Some(manifest.launcher_pid) == launcher => return manifest,
+            _ => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    }
+}

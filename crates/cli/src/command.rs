@@ -1,0 +1,71 @@
+//! The list of commands.
+
+use std::io::Write;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use meshgate_telemetry::LogFormat;
+
+use crate::exit::{self, Exit};
+use crate::{cluster, operator};
+
+/// Isolated virtual networks for every tenant of a cloud, with no central controller.
+#[derive(Parser)]
+#[command(name = "meshgate", version, after_help = exit::HELP)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    /// How log lines look; RUST_LOG sets their level
+    #[arg(long, global = true, env = "MESHGATE_LOG_FORMAT", default_value = "text")]
+    #[arg(value_name = "FORMAT", display_order = 900)]
+    pub log_format: LogFormat,
+}
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Start a whole cluster on this machine
+    Up(cluster::UpArgs),
+    /// Stop a cluster that `up` started, and keep its data
+    Down(cluster::DownArgs),
+
+    /// Make a process's certificates, and register a host or gateway
+    Enrol(operator::enrol::Args),
+
+    /// Run a relay
+    Relay(meshgate_relay::Args),
+
+    /// Print a script that completes commands and flags
+    #[command(after_help = "Example:\n  source <(meshgate completion bash)")]
+    Completion {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+impl Command {
+    pub async fn run(self) -> Result<Exit> {
+        Ok(match self {
+            Self::Up(args) => cluster::up(args).await?.into(),
+            Self::Down(args) => cluster::down(args).await?.into(),
+            Self::Enrol(args) => operator::enrol::run(args).await?.into(),
+            Self::Relay(args) => meshgate_relay::run(args).await?.into(),
+            Self::Completion { shell } => print_completion(shell)?.into(),
+        })
+    }
+}
+
+fn print_completion(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "meshgate", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_do_not_clash() {
+        Cli::command().debug_assert();
+    }
+}

@@ -1,0 +1,64 @@
+//! Exit codes that scripts can act on.
+
+use std::process::ExitCode;
+
+use meshgate_client::StatusCode;
+
+/// The part of `--help` that explains [`Exit`].
+pub const HELP: &str = "\
+Exit codes:
+  0  success
+  1  the answer is no: unhealthy, not yet live, dropped, not all moved, or a promise broken
+  2  bad arguments
+  3  the API cannot be reached, or has no store majority; trying again may help
+  4  any other error";
+
+/// How a command ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Success = 0,
+    No = 1,
+    Unavailable = 3,
+    Error = 4,
+}
+
+impl From<bool> for Exit {
+    fn from(yes: bool) -> Self {
+        if yes { Self::Success } else { Self::No }
+    }
+}
+
+impl From<()> for Exit {
+    fn from((): ()) -> Self {
+        Self::Success
+    }
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        Self::from(exit as u8)
+    }
+}
+
+/// Prints an error, if it is one, as a single line.
+pub fn report(result: anyhow::Result<Exit>) -> Exit {
+    use meshgate_client::Error::{Refused, Unknown};
+    let error = match result {
+        Ok(exit) => return exit,
+        Err(error) => error,
+    };
+    // Whoever read our output, such as `head`, has all that they wanted.
+    if error
+        .downcast_ref::<std::io::Error>()
+        .is_some_and(|e| e.kind() == std::io::ErrorKind::BrokenPipe)
+    {
+        return Exit::Success;
+    }
+    eprintln!("error: {error:#}");
+    match error.downcast_ref() {
+        Some(Unknown(_) | Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {
+            Exit::Unavailable
+        }
+        _ => Exit::Error,
+    }
+}

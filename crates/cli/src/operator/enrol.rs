@@ -1,0 +1,88 @@
+//! `meshgate enrol`.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use meshgate_client::Request;
+use meshgate_pki::{Authority, Secret};
+use serde_json::json;
+
+use super::Connection;
+use crate::cluster::SECRET_FILE;
+
+const EXAMPLES: &str = "\
+It writes OUT/credentials; for an API server or relay also OUT/store-credentials.
+
+Examples:
+  meshgate enrol host-9 --tunnel 10.0.1.9:6081 --secret secret --out host-9
+  meshgate enrol gateway-2 --role gateway --tunnel 10.0.2.2:6081 --secret secret --out gateway-2
+  meshgate enrol api-0 --role api --address 10.0.0.1,net.example.com --secret secret --out api-0";
+
+#[derive(Clone, Copy, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+enum Role {
+    Host,
+    Gateway,
+    Store,
+    Api,
+    Relay,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The process's name; for a host, the one that Nova puts in binding:host_id
+    name: String,
+    /// What it will do
+    #[arg(long, default_value = "host")]
+    role: Role,
+    /// Where a host or gateway receives tunnel packets
+    #[arg(long, value_name = "IP:PORT")]
+    tunnel: Option<SocketAddr>,
+    /// The IP addresses and DNS names of a store member, API server or relay
+    #[arg(long, value_name = "ADDRESS,...", value_delimiter = ',', conflicts_with = "tunnel")]
+    #[arg(required_if_eq_any = [("role", "store"), ("role", "api")])]
+    address: Vec<String>,
+    /// The file with the cluster's secret [default: the one in --dir]
+    #[arg(long, env = "MESHGATE_SECRET", value_name = "FILE")]
+    secret: Option<PathBuf>,
+    /// The folder to write into
+    #[arg(long, value_name = "OUT")]
+    out: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Args { name, address, out, .. } = &args;
+    let secret =
+        args.secret.clone().or_else(|| Some(args.connection.dir.as_ref()?.join(SECRET_FILE)));
+    let secret =
+        Secret::load(&secret.context("give --secret, the file with the cluster's secret")?)?;
+    let (fleet, store) = (Authority::fleet(&secret)?, Authority::store(&secret)?);
+    let credentials = match args.role {
+        Role::Host | Role::Gateway => {
+            let credentials = fleet.issue_agent(name)?;
+            register(&args).await?;
+            credentials
+        }
+        Role::Store => store.issue_control(name, address)?,
+        Role::Api | Role::Relay => {
+            store.issue_control(name, address)?.save(out.join("store-credentials"))?;
+            fleet.issue_control(name, address)?
+        }
+    };
+    credentials.save(out.join("credentials"))?;
+    println!("Enrolled {name}. Copy what is in {} to its machine, and start it.", out.display());
+    Ok(())
+}
+
+async fn register(args: &Args) -> Result<()> {
+    let tunnel = args.tunnel.context("a host or gateway needs --tunnel IP:PORT")?;
+    let body = json!({"hosts": [{"name": args.name, "tunnel": tunnel, "role": args.role}]});
+    let registered =
+        args.connection.client()?.call(Request::post("/meshgate/v1/hosts", &body)).await;
+    registered.with_context(|| format!("cannot register {}", args.name))?;
+    Ok(())
+}
