@@ -1,0 +1,163 @@
+//! `report.html`: one page, with no scripts and nothing to fetch.
+
+mod axis;
+mod plot;
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use self::plot::{Plot, Scale};
+use crate::report::{Report, Second, Spread};
+use crate::summary::{self, millis, number, percent};
+
+/// The whole page.
+pub fn render(report: &Report) -> String {
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { "Meshgate: " (summary::title(report)) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body { (headline(report)) (figures(report)) (over_time(report)) (details(report)) }
+        }
+    }
+    .into_string()
+}
+
+fn headline(report: &Report) -> Markup {
+    let tiles = [
+        ("time to effect, p99", millis(report.effect_ms.all.p99)),
+        ("connections a second", number(report.connections.completed_per_s)),
+        ("first try", percent(report.connections.first_try_share)),
+        ("CPU a connection", format!("{} µs", number(report.cost.cpu_us_per_connection))),
+    ];
+    html! {
+        h1 { "Meshgate: " (summary::title(report)) }
+        p { (summary::fleet(report)) }
+        p.(if report.passed() { "passed" } else { "failed" }) { (summary::verdict(report)) }
+        @for warning in &report.warnings { p.warning { (warning) } }
+        .tiles { @for (label, value) in tiles { .tile { b { (value) } span { (label) } } } }
+    }
+}
+
+fn figures(report: &Report) -> Markup {
+    html! {
+        .sections {
+            @for part in summary::sections(report) { section { h2 { (part.title) } (table(part.rows)) } }
+            section { h2 { "Violations" } (table(&report.violations)) }
+        }
+    }
+}
+
+fn over_time(report: &Report) -> Markup {
+    let plots = [
+        times(report, "Time to effect, ms", |second| second.effect_ms),
+        times(report, "Apply time on the last host, ms", |second| second.apply_ms),
+        Plot::new(report, "Writes a second", Scale::Linear)
+            .line("saved", |second| Some(second.writes.saved as f64))
+            .line("refused", |second| Some(second.writes.refused as f64))
+            .line("unknown", |second| Some(second.writes.unknown as f64)),
+        Plot::new(report, "Write time, ms", Scale::Logarithmic)
+            .line("p50", |second| measured(second.writes.p50_ms))
+            .line("p99", |second| measured(second.writes.p99_ms)),
+        Plot::new(report, "Connections a second", Scale::Linear)
+            .line("offered", |second| Some(second.offered as f64))
+            .line("completed", |second| Some(second.completed as f64))
+            .line("excused", |second| Some(second.excused as f64)),
+        Plot::new(report, "Connections that needed a second try, %", Scale::Linear)
+            .line("not excused", |s| (s.offered > 0).then_some(100.0 * (1.0 - s.first_try_share))),
+        Plot::new(report, "Set-up time, ms", Scale::Logarithmic)
+            .line("p50", |second| measured(second.setup_p50_ms))
+            .line("p99", |second| measured(second.setup_p99_ms)),
+        cores(report),
+    ];
+    html! {
+        h2 { "Over time" }
+        p { "Seconds after the warm-up (grey). Events are blue, faults red. Point at a second for its values." }
+        (plot::timeline(report))
+        @for plot in plots { (plot.render()) }
+    }
+}
+
+/// A second in which nothing was timed reports 0.
+fn measured(time_ms: f64) -> Option<f64> {
+    (time_ms > 0.0).then_some(time_ms)
+}
+
+fn times<'a>(report: &'a Report, title: &'a str, of: fn(&Second) -> Spread) -> Plot<'a> {
+    let sampled = |second: &Second| Some(of(second)).filter(|spread| spread.count > 0);
+    Plot::new(report, title, Scale::Logarithmic)
+        .line("p50", |second| Some(sampled(second)?.p50))
+        .line("max", |second| Some(sampled(second)?.max))
+}
+
+fn cores(report: &Report) -> Plot<'_> {
+    let roles: BTreeSet<_> = report.series.iter().flat_map(|second| second.cores.keys()).collect();
+    roles.into_iter().fold(Plot::new(report, "Cores in use", Scale::Linear), |plot, role| {
+        plot.line(role, |second| second.cores.get(role).copied())
+    })
+}
+
+fn details(Report { details, machines, connections, clock_error_ms, .. }: &Report) -> Markup {
+    let machines = machines.iter().map(|machine| {
+        let (busy, cores, agents) = (machine.busy_cores, machine.cores, machine.agents);
+        let memory = number(machine.memory_mib as f64);
+        (
+            &machine.address,
+            format!("{busy:.1} of {cores} cores busy, {memory} MiB, {agents} agents"),
+        )
+    });
+    let steps = details.start_steps_s.iter().map(|(step, took)| (step, format!("{took:.2} s")));
+    html! {
+        h2 { "Details" }
+        @for (kind, cases) in &details.violations { (list(kind, cases)) }
+        (list("Slowest effects", &details.slowest_effects))
+        (list("Slowest applies", &details.slowest_applies))
+        (list("Connections that were tried again", &details.retried_connections))
+        (list("Writes that were not saved", &details.unsaved_writes))
+        (folded("Excused connections", table(&connections.excused)))
+        (folded("Drops by reason", table(&details.agent_drops)))
+        (folded("The agents' counters", table(&details.agent_counters)))
+        (folded("The generator's counters", table(&details.generator)))
+        (folded("Starting and loading", table(steps)))
+        (folded(&format!("Machines (clocks agree within {})", millis(*clock_error_ms)), table(machines)))
+    }
+}
+
+fn list(title: &str, items: &[String]) -> Markup {
+    html! { @if !items.is_empty() { (folded(title, html! { ul { @for item in items { li { (item) } } } })) } }
+}
+
+fn folded(title: &str, content: Markup) -> Markup {
+    html! { details { summary { (title) } (content) } }
+}
+
+fn table(rows: impl IntoIterator<Item = (impl Display, impl Display)>) -> Markup {
+    html! { table { @for (label, value) in rows { tr { th { (label) } td { (value) } } } } }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::{Event, NEVER_MS};
+
+    #[test]
+    fn odd_reports_make_a_sound_page() {
+        let never = Spread { p50: 3.0, p99: NEVER_MS, max: NEVER_MS, count: 2 };
+        let odd = Report {
+            duration_s: 2.0,
+            series: vec![Second { effect_ms: never, ..Second::default() }, Second::default()],
+            events: vec![Event { label: "<script>".to_owned(), ..Event::default() }],
+            ..Report::default()
+        };
+        for page in [render(&Report::default()), render(&odd)] {
+            assert!(["NaN", "inf", "<script", "http"].iter().all(|bad| !page.contains(bad)));
+        }
+        assert!(render(&odd).contains("max: never"));
+    }
+}

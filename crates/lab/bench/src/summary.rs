@@ -1,0 +1,175 @@
+//! A report's main figures, in words: printed after a run, and at the top of `report.html`.
+
+use std::fmt::Write;
+
+use crate::report::{NEVER_MS, Report, Spread};
+
+/// The most cases of one violation that are printed.
+const CASES_PRINTED: usize = 3;
+
+/// Figures that belong together, each with its label.
+pub(crate) struct Section {
+    pub title: &'static str,
+    pub rows: Vec<(String, String)>,
+}
+
+/// The text that a run ends with.
+pub fn render(report: &Report) -> String {
+    let mut text = format!("{}\n{}\n", title(report), fleet(report));
+    for section in sections(report) {
+        let _ = writeln!(text, "\n{}", section.title);
+        for (label, value) in section.rows {
+            let _ = writeln!(text, "  {label:<22}{value}");
+        }
+    }
+    text.push('\n');
+    for warning in &report.warnings {
+        let _ = writeln!(text, "warning: {warning}");
+    }
+    for (kind, cases) in &report.details.violations {
+        for case in cases.iter().take(CASES_PRINTED) {
+            let _ = writeln!(text, "{kind}: {case}");
+        }
+    }
+    text + &verdict(report) + "\n"
+}
+
+pub(crate) fn title(report: &Report) -> String {
+    let sets: String = report.sets.iter().flat_map(|set| [", ", set]).collect();
+    format!("{} (scale {}, seed {}{sets})", report.name, report.scale, report.seed)
+}
+
+pub(crate) fn fleet(report: &Report) -> String {
+    let fleet = &report.fleet;
+    let counts = [
+        (fleet.hosts, "host"),
+        (fleet.gateways, "gateway"),
+        (fleet.vms, "VM"),
+        (fleet.networks, "network"),
+        (fleet.machines, "machine"),
+    ];
+    let counts = counts.map(|(count, noun)| {
+        format!("{} {noun}{}", number(count.into()), if count == 1 { "" } else { "s" })
+    });
+    let (start, measured) = (number(report.start_and_load_s), report.duration_s);
+    format!("{}; started and loaded in {start} s, measured for {measured} s", counts.join(", "))
+}
+
+pub(crate) fn verdict(report: &Report) -> String {
+    if report.passed() {
+        return format!("PASSED: none of {} kinds of violation occurred", report.violations.len());
+    }
+    let broken = report.violations.iter().filter(|(_, count)| **count > 0);
+    let broken: Vec<_> = broken.map(|(kind, count)| format!("{count} {kind}")).collect();
+    format!("FAILED: {}", broken.join(", "))
+}
+
+pub(crate) fn sections(report: &Report) -> [Section; 3] {
+    [changes(report), connections(report), cost(report)]
+}
+
+fn changes(Report { effect_ms, apply_ms, writes, .. }: &Report) -> Section {
+    let mut rows = vec![row("time to effect", spread(&effect_ms.all))];
+    rows.extend(effect_ms.by_kind.iter().map(|(kind, of)| (format!("  {kind}"), spread(of))));
+    let (saved, refused, unknown) = (writes.saved, writes.refused, writes.unknown);
+    rows.extend([
+        row("apply time", spread(apply_ms)),
+        row("write time", quantiles(writes.p50_ms, writes.p99_ms)),
+        row("writes", format!("{saved} saved, {refused} refused, {unknown} unknown")),
+    ]);
+    Section { title: "Changes", rows }
+}
+
+fn connections(Report { connections: all, .. }: &Report) -> Section {
+    let (offered, completed) = (number(all.offered_per_s), number(all.completed_per_s));
+    let rows = vec![
+        row("a second", format!("{offered} offered, {completed} completed")),
+        row("first try", percent(all.first_try_share)),
+        row("  small tenants", percent(all.small_tenants_first_try_share)),
+        row("  worst tenant", percent(all.worst_tenant_first_try_share)),
+        row("excused", percent(all.excused_share)),
+        row("set-up", quantiles(all.setup_p50_ms, all.setup_p99_ms)),
+        row("longest standing gap", millis(all.standing_gap_max_ms)),
+    ];
+    Section { title: "Connections", rows }
+}
+
+fn cost(Report { cost, .. }: &Report) -> Section {
+    let cores = cost.cores_by_role.iter().map(|(role, cores)| format!("{role} {cores:.2}"));
+    let (median, most) = (number(cost.agent_pss_mib_p50), number(cost.agent_pss_mib_max));
+    let (generator, lag) = (cost.generator_cores, millis(cost.generator_lag_p99_ms));
+    let rows = vec![
+        row("CPU a connection", format!("{} µs", number(cost.cpu_us_per_connection))),
+        row("cores", cores.collect::<Vec<_>>().join(", ")),
+        row("agent memory (PSS)", format!("p50 {median} MiB, max {most} MiB")),
+        row("store watches", cost.store_watches.to_string()),
+        row("control bytes", format!("{} a change", number(cost.control_bytes_per_change))),
+        row(
+            "state messages",
+            format!("{} a connection", number(cost.state_messages_per_connection)),
+        ),
+        row("generator", format!("{generator:.2} cores, lag p99 {lag}")),
+        row("probes", format!("{} a second", number(cost.probes_per_s))),
+    ];
+    Section { title: "Cost", rows }
+}
+
+fn row(label: &str, value: String) -> (String, String) {
+    (label.to_owned(), value)
+}
+
+fn spread(Spread { p50, p99, max, count }: &Spread) -> String {
+    match count {
+        0 => "none".to_owned(),
+        _ => format!("{}, max {} (of {count})", quantiles(*p50, *p99), millis(*max)),
+    }
+}
+
+fn quantiles(p50: f64, p99: f64) -> String {
+    format!("p50 {}, p99 {}", millis(p50), millis(p99))
+}
+
+pub(crate) fn millis(time: f64) -> String {
+    if time >= NEVER_MS { "never".to_owned() } else { format!("{} ms", number(time)) }
+}
+
+/// Rounded down, so that only a perfect run shows 100%.
+pub(crate) fn percent(share: f64) -> String {
+    format!("{}%", (share * 1e6).floor() / 1e4)
+}
+
+/// Three significant digits, or the whole number with its thousands marked.
+pub(crate) fn number(value: f64) -> String {
+    if value > 0.0 && value < 100.0 {
+        let decimals = (2.0 - value.log10().floor()) as usize;
+        return format!("{value:.decimals$}")
+            .trim_end_matches('0')
+            .trim_end_matches('.')
+            .to_owned();
+    }
+    let mut digits = format!("{value:.0}");
+    for at in (1..digits.len().saturating_sub(2)).rev().step_by(3) {
+        digits.insert(at, ',');
+    }
+    digits
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_are_short_and_never_flatter() {
+        let shown = [0.0, 0.001234, 1.5, 10.0, 99.99, 100.0, 4000.0, 1_250_000.0].map(number);
+        assert_eq!(shown, ["0", "0.00123", "1.5", "10", "100", "100", "4,000", "1,250,000"]);
+        assert_eq!([1.0, 0.999_999_9].map(percent), ["100%", "99.9999%"]);
+        assert_eq!(millis(NEVER_MS), "never");
+    }
+
+    #[test]
+    fn the_last_line_names_what_was_broken() {
+        let mut report = Report::default();
+        report.violations.extend([("leaked".to_owned(), 2), ("looped".to_owned(), 0)]);
+        assert_eq!(render(&report).lines().last(), Some("FAILED: 2 leaked"));
+    }
+}
