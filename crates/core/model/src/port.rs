@@ -204,3 +204,9 @@ pub struct DhcpOption {
     /// At most 255 bytes.
     pub value: Vec<u8>,
 }
+
+impl DhcpOption {
+    /// Not an option: its four bytes go in the reply's `siaddr`, the server to boot from.
+    /// dnsmasq gives `server-ip-address` the same number.
+    pub const NEXT_SERVER: u8 = 255;
+}

@@ -32,6 +32,11 @@ pub trait Cloud {
     /// The limits of a tenant that has none of its own.
     fn default_quotas(&self) -> Quotas;
 
+    /// The largest packet that the underlay can tunnel whole: the default and the highest `mtu`.
+    fn tunnel_mtu(&self) -> u16 {
+        1370
+    }
+
     /// Where clients reach this API, without `/v2.0`, for links.
     fn base_url(&self) -> String;
 }

@@ -3,20 +3,24 @@
 //! A [`Request`] is either [`read`] from committed [`Tenant`]s, or written in a [`Transaction`],
 //! which ends in the [`Change`](meshgate_model::Change) to store. What lies outside one tenant
 //! is asked of a [`Cloud`], and public addresses of [`Claims`].
-#![allow(dead_code)]
+//!
+//! ```text
+//! serve       what every collection shares: routing, ownership, bulk, lists, tags, quotas
+//! resources   what each kind of resource means             ranges   NAT port ranges
+//! transaction, cloud
+//! state       a tenant and its indexes                     http     fields, queries, errors
+//! ```
 
 mod cloud;
 mod http;
 pub mod ranges;
+mod resources;
+mod serve;
 pub mod state;
 mod transaction;
 
 pub use cloud::{ClaimError, Claims, Cloud, PublicSubnet};
-pub use http::{Caller, Error, Request, Response, Role, Target};
+pub use http::{Caller, Error, Response, Role};
+pub use serve::{Request, Target, read};
 pub use state::{Note, Quotas, Resource, Tenant};
 pub use transaction::{Edit, Transaction};
-
-/// Answers a request that is not a write.
-pub fn read(_request: &Request, _cloud: &dyn Cloud) -> Response {
-    Error::no_such_path().into()
-}

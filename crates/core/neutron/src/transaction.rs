@@ -1,8 +1,11 @@
 //! Many writes to one tenant, which become one stored change.
 
-use meshgate_model::{Change, Epoch, Id, Object, Secret, Version};
+use meshgate_model::{Change, Epoch, Id, Object, Secret, TenantId, Version};
 
-use crate::{Claims, Cloud, Error, Request, Resource, Response, Tenant};
+use crate::{
+    Claims, Cloud, Error, Request, Resource, Response, Tenant,
+    state::{Stored, founding},
+};
 
 /// Takes a tenant to its next version. Each write sees those before it, and is all or nothing.
 #[derive(Clone, Debug)]
@@ -104,7 +107,9 @@ impl Edit<'_> {
 
     /// An id that the tenant has never used.
     pub fn take_id(&mut self) -> Id {
-        self.transaction.tenant.head.take_id(self.transaction.epoch)
+        let head = &mut self.transaction.tenant.head;
+        head.last_id = head.last_id.max(founding::LAST_ID);
+        head.take_id(self.transaction.epoch)
     }
 
     /// Writes a resource, new or not.
@@ -122,8 +127,23 @@ impl Edit<'_> {
         self.transaction.touched.push(id);
     }
 
-    /// Gives a tenant that was never written its project and its secret; returns whether it did.
-    /// Fails if the tenant belongs to another project.
+    /// Raises a resource's `revision_number`.
+    pub(crate) fn touch(&mut self, id: Id) {
+        let Some(mut resource) = self.resource(id).cloned() else { return };
+        if let Some(common) = resource.common_mut() {
+            common.revision += 1;
+            common.updated_at = self.cloud.now();
+        }
+        self.put(id, resource);
+    }
+
+    /// A copy to edit of something that another resource names, and that therefore exists.
+    pub(crate) fn copy<T: Stored>(&self, id: Id) -> Result<T, Error> {
+        self.get(id).cloned().ok_or_else(Error::no_such_path)
+    }
+
+    /// Gives a tenant that was never written its project, its secret and its default security
+    /// group; returns whether it did. Fails if the tenant belongs to another project.
     pub fn found(&mut self, project: &str) -> Result<bool, Error> {
         if self.resource(Id::SECRET).is_some() {
             return (self.head.project == project).then_some(false).ok_or_else(|| {
@@ -133,6 +153,11 @@ impl Edit<'_> {
         }
         project.clone_into(&mut self.transaction.tenant.head.project);
         self.put(Id::SECRET, Object::Secret(Secret(self.cloud.random())));
+        if self.id() != TenantId::FLEET {
+            for (id, resource) in founding::default_group(founding::IDS, self.cloud.now()) {
+                self.put(id, resource);
+            }
+        }
         Ok(true)
     }
 }

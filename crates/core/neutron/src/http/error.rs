@@ -30,9 +30,20 @@ impl Error {
         Self::bad_request(format!("Invalid input for {field}. Reason: {reason}."))
     }
 
+    /// 400, for a well-formed request that makes no sense for this resource.
+    pub fn senseless(resource: &str, reason: impl Display) -> Self {
+        Self::new(400, "BadRequest", format!("Bad {resource} request: {reason}."))
+    }
+
     /// 403.
-    pub fn forbidden(what: impl Display) -> Self {
-        Self::new(403, "PolicyNotAuthorized", format!("{what} is disallowed by policy."))
+    pub fn forbidden(what: &str, needs: &str) -> Self {
+        let message = format!("{what} is disallowed by policy. It needs {needs}.");
+        Self::new(403, "PolicyNotAuthorized", message)
+    }
+
+    /// 405.
+    pub fn no_such_method() -> Self {
+        Self::new(405, "HTTPMethodNotAllowed", "This resource does not take that method.")
     }
 
     /// 404, for a path that names nothing.

@@ -1,9 +1,15 @@
-//! Requests and responses, apart from any HTTP library.
+//! The parts of requests and responses, apart from any HTTP library.
 
+mod caller;
 mod error;
-mod request;
+mod fields;
+mod query;
 mod response;
 
+pub use caller::{Caller, Role};
 pub use error::Error;
-pub use request::{Caller, Request, Role, Target};
+pub(crate) use fields::{Field, Fields, MAX_TEXT_CHARS, excerpt};
+pub(crate) use query::Query;
 pub use response::Response;
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;

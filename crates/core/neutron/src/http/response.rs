@@ -20,7 +20,30 @@ impl Response {
         Self { status, body: serde_json::to_vec(body).unwrap_or_default() }
     }
 
-    /// An answer without one.
+    /// `{name: inner}`.
+    pub(crate) fn wrapping(status: u16, name: &str, inner: Value) -> Self {
+        Self::json(status, &Value::from_iter([(name, inner)]))
+    }
+
+    /// `{name: [items], name_links: links}`. Each item is written and dropped before the next is
+    /// made, because a list can have 90,000.
+    pub(crate) fn list(
+        status: u16,
+        name: &str,
+        items: impl Iterator<Item = Value>,
+        links: Option<Value>,
+    ) -> Self {
+        let mut body = format!("{{\"{name}\":[").into_bytes();
+        for (index, item) in items.enumerate() {
+            body.extend((index > 0).then_some(b','));
+            serde_json::to_writer(&mut body, &item).unwrap_or_default();
+        }
+        let links = links.map(|links| format!(",\"{name}_links\":{links}")).unwrap_or_default();
+        body.extend(format!("]{links}}}").bytes());
+        Self { status, body }
+    }
+
+    /// An answer without a body.
     pub fn empty(status: u16) -> Self {
         Self { status, body: Vec::new() }
     }

@@ -1,5 +1,6 @@
 //! A tenant as the API sees it: its resources, and the indexes that keep each write cheap.
 
+pub(crate) mod founding;
 mod index;
 mod quotas;
 mod resource;

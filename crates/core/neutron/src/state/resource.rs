@@ -19,6 +19,7 @@ macro_rules! resources {
         /// Whatever a tenant holds under an id.
         #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
         #[allow(missing_docs, reason = "each variant is its type")]
+        #[allow(clippy::large_enum_variant, reason = "most resources are the largest kind, ports")]
         pub enum Resource { $($variant($type),)* }
 
         /// The variants of [`Resource`].

@@ -24,6 +24,13 @@ pub struct Common {
     pub revision: u64,
 }
 
+impl Common {
+    /// Those of a resource made at `now`.
+    pub fn new(now: u64) -> Self {
+        Self { created_at: now, updated_at: now, revision: 1, ..Self::default() }
+    }
+}
+
 /// A network.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Network {
@@ -50,6 +57,14 @@ pub struct Subnet {
     pub pools: Vec<Pool>,
 }
 
+impl Subnet {
+    /// Whether a port can have `address`: it is inside, and is neither the first nor the last.
+    pub fn admits(&self, address: IpAddr) -> bool {
+        let cidr = self.object.cidr;
+        cidr.contains(&address) && address != cidr.network() && address != cidr.broadcast()
+    }
+}
+
 /// A run of addresses, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Pool {
@@ -57,6 +72,13 @@ pub struct Pool {
     pub start: Ipv4Addr,
     /// The highest.
     pub end: Ipv4Addr,
+}
+
+impl Pool {
+    /// Whether `address` is in it.
+    pub fn contains(&self, address: Ipv4Addr) -> bool {
+        (self.start..=self.end).contains(&address)
+    }
 }
 
 /// A port.
@@ -73,10 +95,13 @@ pub struct Port {
     pub device_owner: String,
     /// The active binding. Its host is empty while the port is unbound.
     pub active: HostBinding,
-    /// The bindings that were prepared or left behind, oldest first.
+    /// The bindings that were prepared or left behind, oldest first. While a move is prepared,
+    /// its binding is the last.
     pub inactive: Vec<HostBinding>,
     /// The version that last bound it or brought it up.
     pub placed_at: Version,
+    /// The addresses of its address pairs as they were given, which clients expect back.
+    pub pair_addresses: Vec<String>,
     /// Its DHCP options as they were given.
     pub dhcp_options: Vec<DhcpOption>,
 }

@@ -1,0 +1,39 @@
+//! Who asks.
+
+use meshgate_model::TenantId;
+
+use super::{Error, Result};
+
+/// Who asks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// The project that the token is for.
+    pub project: String,
+    /// The strongest role that it carries.
+    pub role: Role,
+}
+
+/// What a caller may do, weakest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// Look at one project.
+    Reader,
+    /// Change it too.
+    Member,
+    /// Change any project, place ports, and make external networks.
+    Admin,
+}
+
+impl Caller {
+    pub(crate) fn tenant(&self) -> TenantId {
+        TenantId::of_project(&self.project)
+    }
+
+    pub(crate) fn is_admin(&self) -> bool {
+        self.role == Role::Admin
+    }
+
+    pub(crate) fn require_admin(&self, what: &str) -> Result<()> {
+        self.is_admin().then_some(()).ok_or_else(|| Error::forbidden(what, "an admin"))
+    }
+}

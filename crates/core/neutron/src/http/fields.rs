@@ -1,0 +1,232 @@
+//! Reading a JSON body field by field. Every error names its field.
+
+use std::{
+    fmt::Display,
+    net::{IpAddr, Ipv4Addr},
+    ops::RangeInclusive,
+};
+
+use ipnet::{IpNet, Ipv4Net};
+use meshgate_model::Mac;
+use serde_json::{Map, Value};
+
+use super::{Error, Result};
+
+/// The longest name, description or other free text, as in Neutron.
+pub const MAX_TEXT_CHARS: usize = 255;
+
+/// How much of a bad value an error repeats.
+const EXCERPT_CHARS: usize = 80;
+
+const NO_IPV6: &str = "Meshgate does not carry IPv6 yet; use IPv4";
+
+/// The start of some text from a client, to repeat in an error.
+pub fn excerpt(text: &str) -> String {
+    text.chars().take(EXCERPT_CHARS).collect()
+}
+
+/// A JSON object.
+#[derive(Clone, Copy)]
+pub struct Fields<'a> {
+    map: &'a Map<String, Value>,
+    /// The top-level field that this lies in, if it is nested.
+    within: Option<&'a str>,
+}
+
+impl<'a> Fields<'a> {
+    pub fn new(map: &'a Map<String, Value>) -> Self {
+        Self { map, within: None }
+    }
+
+    pub fn names(self) -> impl Iterator<Item = &'a str> {
+        self.map.keys().map(String::as_str)
+    }
+
+    /// Refuses any other field, so that nothing is accepted and then ignored.
+    pub fn only(self, allowed: &[&str]) -> Result<Self> {
+        let Some(name) = self.names().find(|name| !allowed.contains(name)) else { return Ok(self) };
+        let reason = format!("Unrecognized attribute(s) '{}'", excerpt(name));
+        Err(match self.within {
+            Some(outer) => Error::invalid(outer, reason),
+            None => Error::bad_request(reason),
+        })
+    }
+
+    /// A field that is present, even if null.
+    pub fn get(self, name: &str) -> Option<Field<'a>> {
+        let (name, value) = self.map.get_key_value(name)?;
+        Some(Field { name: self.within.unwrap_or(name), value })
+    }
+
+    /// A field that is present and not null.
+    pub fn given(self, name: &str) -> Option<Field<'a>> {
+        self.get(name).filter(|field| !field.value.is_null())
+    }
+
+    pub fn require(self, name: &str) -> Result<Field<'a>> {
+        self.given(name).ok_or_else(|| {
+            let reason = format!("Required attribute '{name}' not specified");
+            match self.within {
+                Some(outer) => Error::invalid(outer, reason),
+                None => Error::bad_request(format!("Failed to parse request. {reason}")),
+            }
+        })
+    }
+
+    /// Reads a field that may be absent or null.
+    pub fn optional<T>(
+        self,
+        name: &str,
+        read: impl FnOnce(Field<'a>) -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.given(name).map(read).transpose()
+    }
+
+    /// Overwrites `place` if the field is present.
+    pub fn assign<T>(
+        self,
+        name: &str,
+        place: &mut T,
+        read: impl FnOnce(Field<'a>) -> Result<T>,
+    ) -> Result<()> {
+        if let Some(field) = self.get(name) {
+            *place = read(field)?;
+        }
+        Ok(())
+    }
+}
+
+/// A JSON value with the name of its field.
+#[derive(Clone, Copy)]
+pub struct Field<'a> {
+    pub name: &'a str,
+    pub value: &'a Value,
+}
+
+impl<'a> Field<'a> {
+    pub fn invalid(self, reason: impl Display) -> Error {
+        Error::invalid(self.name, reason)
+    }
+
+    /// The value as an error shows it.
+    pub fn shown(self) -> String {
+        self.value.as_str().map_or_else(|| excerpt(&self.value.to_string()), excerpt)
+    }
+
+    pub fn is_not(self, what: impl Display) -> Error {
+        self.invalid(format_args!("'{}' is not {what}", self.shown()))
+    }
+
+    pub fn str(self) -> Result<&'a str> {
+        let text = self.value.as_str().ok_or_else(|| self.is_not("a valid string"))?;
+        if text.chars().count() > MAX_TEXT_CHARS {
+            let shown = self.shown();
+            let reason = format!("'{shown}' exceeds maximum length of {MAX_TEXT_CHARS}");
+            return Err(self.invalid(reason));
+        }
+        Ok(text)
+    }
+
+    /// Free text, in which null means none.
+    pub fn text(self) -> Result<String> {
+        if self.value.is_null() { Ok(String::new()) } else { self.str().map(str::to_owned) }
+    }
+
+    /// Neutron also takes a boolean or a number written as text.
+    pub fn boolean(self) -> Result<bool> {
+        match self.shown().to_ascii_lowercase().as_str() {
+            "true" | "1" => Ok(true),
+            "false" | "0" => Ok(false),
+            _ => Err(self.is_not("a boolean")),
+        }
+    }
+
+    pub fn integer(self) -> Result<i64> {
+        let from_text = || self.value.as_str()?.parse().ok();
+        self.value.as_i64().or_else(from_text).ok_or_else(|| self.is_not("an integer"))
+    }
+
+    pub fn integer_in<T>(self, range: RangeInclusive<T>) -> Result<T>
+    where
+        T: TryFrom<i64> + PartialOrd + Display,
+    {
+        let number = T::try_from(self.integer()?).ok().filter(|number| range.contains(number));
+        number.ok_or_else(|| self.is_not(format_args!("from {} to {}", range.start(), range.end())))
+    }
+
+    /// Accepts only the IP version that the datapath carries.
+    pub fn ip_version(self) -> Result<()> {
+        match self.integer()? {
+            4 => Ok(()),
+            6 => Err(self.invalid(NO_IPV6)),
+            _ => Err(self.is_not("4 or 6")),
+        }
+    }
+
+    pub fn ipv4(self) -> Result<Ipv4Addr> {
+        match self.str()?.parse() {
+            Ok(IpAddr::V4(address)) => Ok(address),
+            Ok(IpAddr::V6(_)) => Err(self.invalid(NO_IPV6)),
+            Err(_) => Err(self.is_not("a valid IP address")),
+        }
+    }
+
+    pub fn address(self) -> Result<IpAddr> {
+        self.ipv4().map(IpAddr::V4)
+    }
+
+    /// A range with its prefix length. Host bits are cleared, as Neutron does.
+    pub fn cidr(self) -> Result<Ipv4Net> {
+        match self.str()?.parse() {
+            Ok(IpNet::V4(range)) => Ok(range.trunc()),
+            Ok(IpNet::V6(_)) => Err(self.invalid(NO_IPV6)),
+            Err(_) => Err(self.is_not("a valid CIDR, such as 10.0.0.0/24")),
+        }
+    }
+
+    pub fn cidr_or_address(self) -> Result<IpNet> {
+        if self.str()?.contains('/') {
+            self.cidr().map(IpNet::V4)
+        } else {
+            self.address().map(IpNet::from)
+        }
+    }
+
+    pub fn mac(self) -> Result<Mac> {
+        let mac = self.str()?.parse().ok().filter(|mac: &Mac| mac.is_unicast());
+        mac.ok_or_else(|| self.is_not("a valid unicast MAC address"))
+    }
+
+    pub fn object(self, allowed: &[&str]) -> Result<Fields<'a>> {
+        let map = self.value.as_object().ok_or_else(|| self.is_not("a dictionary"))?;
+        Fields { map, within: Some(self.name) }.only(allowed)
+    }
+
+    /// At most `most` items. Null is an empty list.
+    pub fn list<T>(self, most: usize, read: impl FnMut(Self) -> Result<T>) -> Result<Vec<T>> {
+        let items = match self.value {
+            Value::Null => &[][..],
+            Value::Array(items) => items,
+            _ => return Err(self.is_not("a list")),
+        };
+        if items.len() > most {
+            return Err(self.invalid(format_args!("The list may have at most {most} items")));
+        }
+        items.iter().map(|value| Self { value, ..self }).map(read).collect()
+    }
+
+    /// A list in which no item is repeated.
+    pub fn set<T: Ord>(self, most: usize, read: impl FnMut(Self) -> Result<T>) -> Result<Vec<T>> {
+        let items = self.list(most, read)?;
+        let distinct = items.iter().collect::<std::collections::BTreeSet<_>>().len();
+        if distinct < items.len() {
+            return Err(self.invalid("The list has duplicate items"));
+        }
+        Ok(items)
+    }
+
+    /// For a field that clients send, of which only one value is true of Meshgate.
+    pub fn fixed(self, only: bool, otherwise: &str) -> Result<()> {
+        if self.boolean()? == only { Ok(()) } else { Err(self.invalid(otherwise)) }
+    }
+}

@@ -1,0 +1,52 @@
+//! The query string.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
+/// Each parameter with its values, in the order given.
+#[derive(Clone, Debug, Default)]
+pub struct Query(BTreeMap<String, Vec<String>>);
+
+impl Query {
+    pub fn parse(text: &str) -> Self {
+        let mut query = Self::default();
+        for (name, value) in form_urlencoded::parse(text.as_bytes()) {
+            query.0.entry(name.into_owned()).or_default().push(value.into_owned());
+        }
+        query
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &[String])> {
+        self.0.iter().map(|(name, values)| (name.as_str(), values.as_slice()))
+    }
+
+    pub fn all(&self, name: &str) -> &[String] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn last(&self, name: &str) -> Option<&str> {
+        self.all(name).last().map(String::as_str)
+    }
+
+    /// Cuts a resource down to the attributes that `fields` asks for.
+    pub fn select(&self, mut resource: Value) -> Value {
+        let wanted = self.all("fields");
+        if let Some(map) = resource.as_object_mut().filter(|_| wanted.iter().any(|w| !w.is_empty()))
+        {
+            map.retain(|name, _| wanted.contains(name));
+        }
+        resource
+    }
+
+    /// The same query for the page after `marker`, or the one before it.
+    pub fn for_page(&self, marker: &str, before: bool) -> String {
+        let mut text = form_urlencoded::Serializer::new(String::new());
+        for (name, values) in self.iter().filter(|(n, _)| !["marker", "page_reverse"].contains(n)) {
+            text.extend_pairs(values.iter().map(|value| (name, value)));
+        }
+        text.append_pair("marker", marker);
+        text.extend_pairs(before.then_some(("page_reverse", "True")));
+        text.finish()
+    }
+}

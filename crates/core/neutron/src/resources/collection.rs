@@ -1,0 +1,158 @@
+//! The description of a kind of resource, from which `serve` provides its endpoints.
+
+use meshgate_model::{Id, ObjectRef};
+use serde_json::{Value, json};
+use uuid::Uuid;
+
+use crate::{
+    Caller, Cloud, Edit, Error, Tenant,
+    http::{Field, Fields, Result, excerpt},
+    state::{Common, Kind},
+};
+
+/// Attributes that every resource shows.
+const STANDARD: [&str; 8] = [
+    "id",
+    "project_id",
+    "tenant_id",
+    "description",
+    "tags",
+    "created_at",
+    "updated_at",
+    "revision_number",
+];
+
+pub type Update = fn(&mut Edit<'_>, Id, Call<'_>) -> Result<()>;
+
+/// A kind of resource. `serve` deals with the standard attributes and `name`.
+pub struct Collection {
+    pub kind: Kind,
+    /// What wraps a list of them. With hyphens for underscores, it is the path.
+    pub plural: &'static str,
+    /// What wraps one.
+    pub singular: &'static str,
+    /// What errors call one.
+    pub title: &'static str,
+    /// The type of the error for one that does not exist.
+    pub missing: &'static str,
+    /// Attributes that can be given only at creation.
+    pub fixed: &'static [&'static str],
+    /// Attributes that can be given at any time.
+    pub editable: &'static [&'static str],
+    /// Attributes that are only shown.
+    pub computed: &'static [&'static str],
+    /// The attribute that names a resource of the same tenant, which tells an admin's create
+    /// which tenant it is for.
+    pub parent: Option<&'static str>,
+    pub create: fn(&mut Edit<'_>, Id, Common, Call<'_>) -> Result<()>,
+    pub update: Option<Update>,
+    pub delete: fn(&mut Edit<'_>, Id, &Caller) -> Result<()>,
+    /// All attributes but the standard ones.
+    pub show: fn(View<'_>, Id) -> Option<Value>,
+}
+
+/// One resource's part of a write.
+#[derive(Clone, Copy)]
+pub struct Call<'a> {
+    pub caller: &'a Caller,
+    pub fields: Fields<'a>,
+    /// The resource that the path is nested under.
+    pub under: Option<Id>,
+}
+
+/// A tenant, as one caller sees it.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub tenant: &'a Tenant,
+    pub cloud: &'a dyn Cloud,
+    pub caller: &'a Caller,
+}
+
+impl<'a> View<'a> {
+    pub fn of(edit: &'a Edit<'_>, caller: &'a Caller) -> Self {
+        Self { tenant: edit, cloud: edit.cloud, caller }
+    }
+
+    pub fn uuids(self, ids: impl IntoIterator<Item = Id>) -> Vec<Uuid> {
+        ids.into_iter().map(|id| self.tenant.uuid(id)).collect()
+    }
+}
+
+impl Collection {
+    /// The object that a UUID stands for, whether or not it exists.
+    pub fn parse_id(text: &str) -> Option<ObjectRef> {
+        ObjectRef::from_uuid(text.parse().ok()?)
+    }
+
+    pub fn path(&self) -> String {
+        if self.kind == Kind::PortForwarding {
+            self.plural.into()
+        } else {
+            self.plural.replace('_', "-")
+        }
+    }
+
+    pub fn has_attribute(&self, name: &str) -> bool {
+        [&STANDARD, self.fixed, self.editable, self.computed]
+            .iter()
+            .any(|list| list.contains(&name))
+    }
+
+    pub fn not_found(&self, id: &str) -> Error {
+        let message = format!("{} {} could not be found.", self.title, excerpt(id));
+        Error::new(404, self.missing, message)
+    }
+
+    /// The resource of this kind that `text` names within `tenant`. Another tenant's is missing
+    /// in just the same way as one that never existed.
+    pub fn find(&self, tenant: &Tenant, text: &str) -> Result<Id> {
+        let id = Self::parse_id(text).filter(|r| r.tenant == tenant.id()).map(|r| r.id);
+        id.filter(|&id| tenant.resource(id).is_some_and(|resource| resource.kind() == self.kind))
+            .ok_or_else(|| self.not_found(text))
+    }
+
+    /// [`find`](Self::find) for a field of a body, where a malformed id is a 400.
+    pub fn named_by(&self, tenant: &Tenant, field: Field<'_>) -> Result<Id> {
+        self.find(tenant, Self::uuid_text(field)?)
+    }
+
+    pub fn uuid_text(field: Field<'_>) -> Result<&str> {
+        let text = field.value.as_str().filter(|text| text.parse::<Uuid>().is_ok());
+        text.ok_or_else(|| field.is_not("a valid UUID"))
+    }
+
+    /// A resource as clients see it.
+    pub fn render(&self, view: View<'_>, id: Id) -> Option<Value> {
+        let common = view.tenant.resource(id)?.common()?;
+        let mut shown = (self.show)(view, id)?;
+        let project = &view.tenant.head().project;
+        let standard = [
+            json!(view.tenant.uuid(id)),
+            json!(project),
+            json!(project),
+            json!(common.description),
+            json!(common.tags),
+            json!(timestamp(common.created_at)),
+            json!(timestamp(common.updated_at)),
+            json!(common.revision),
+        ];
+        let map = shown.as_object_mut()?;
+        map.extend(STANDARD.map(String::from).into_iter().zip(standard));
+        if self.editable.contains(&"name") {
+            map.insert("name".into(), json!(common.name));
+        }
+        Some(shown)
+    }
+}
+
+/// In the form `2027-01-01T03:24:48Z`.
+fn timestamp(seconds: u64) -> String {
+    let time = i64::try_from(seconds).ok().and_then(|s| jiff::Timestamp::from_second(s).ok());
+    time.unwrap_or_default().to_string()
+}
+
+impl std::fmt::Debug for Collection {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.plural)
+    }
+}

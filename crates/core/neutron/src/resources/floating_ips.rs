@@ -1,0 +1,203 @@
+//! Floating IPs. Hosts learn of one through the port that it leads to.
+
+use std::net::IpAddr;
+
+use meshgate_model::{FixedIp, Floating, Id};
+use serde_json::{Value, json};
+
+use super::{
+    Call, Collection, View,
+    forwardings::{self, FORWARDINGS},
+    ports::{self, PORTS},
+    public::{External, Wish},
+};
+use crate::{
+    Caller, Edit, Error, Tenant,
+    http::{Field, Fields, Result},
+    state::{Association, Common, FloatingIp, Key, Kind, Port, PortForwarding, PublicAddress},
+};
+
+pub static FLOATING_IPS: Collection = Collection {
+    kind: Kind::FloatingIp,
+    plural: "floatingips",
+    singular: "floatingip",
+    title: "Floating IP",
+    missing: "FloatingIPNotFound",
+    fixed: &["floating_network_id", "floating_ip_address", "subnet_id"],
+    editable: &["port_id", "fixed_ip_address"],
+    computed: &["router_id", "status", "port_details", "port_forwardings"],
+    parent: Some("port_id"),
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    let address = fields.optional("floating_ip_address", Field::ipv4)?;
+    let external = External::named_by(edit, fields.require("floating_network_id")?)?;
+    let wish = Wish { subnet: fields.given("subnet_id"), address };
+    let public = external.claim(edit, call.caller, id, wish)?;
+    edit.put(id, FloatingIp { common, public, association: None });
+    update(edit, id, call)
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    match (
+        fields.given("port_id").filter(|port| port.value != ""),
+        fields.given("fixed_ip_address"),
+    ) {
+        (Some(port), _) => associate(edit, id, PORTS.named_by(edit, port)?, fields),
+        (None, Some(address)) => Err(address.invalid("It cannot be specified without a port_id")),
+        // An empty body disassociates too, as in Neutron.
+        (None, None) if fields.get("port_id").is_some() || fields.names().next().is_none() => {
+            disassociate(edit, id)
+        }
+        (None, None) => Ok(()),
+    }
+}
+
+fn associate(edit: &mut Edit<'_>, id: Id, port: Id, fields: Fields<'_>) -> Result<()> {
+    let floating: FloatingIp = edit.copy(id)?;
+    let kept = floating.association.filter(|old| old.port == port).map(|old| old.address);
+    let address = fields.optional("fixed_ip_address", Field::address)?.or(kept);
+    let association = reach(edit, floating.public, port, address)?;
+    if floating.association == Some(association) {
+        return Ok(());
+    }
+    if edit.naming::<PortForwarding>(id).next().is_some() {
+        let message = format!("Floating IP {} is in use by port forwarding.", edit.uuid(id));
+        return Err(Error::conflict("FipInUseByPortForwarding", message));
+    }
+    disassociate(edit, id)?;
+    let mut target: Port = edit.copy(port)?;
+    let detail = target.detail_mut();
+    let mut vias = detail.floating.iter().chain(detail.forwards.iter().map(|f| &f.via));
+    if let Some(via) = vias.find(|via| via.private == association.address) {
+        let message = format!(
+            "Cannot associate floating IP {} with port {} using fixed IP {}, as that fixed IP \
+             already has floating IP {}.",
+            floating.public.address,
+            edit.uuid(port),
+            via.private,
+            via.public
+        );
+        return Err(Error::conflict("FloatingIPPortAlreadyAssociated", message));
+    }
+    detail.floating.push(translation(floating.public, association));
+    edit.put(port, target);
+    edit.put(id, FloatingIp { association: Some(association), ..floating });
+    Ok(())
+}
+
+fn disassociate(edit: &mut Edit<'_>, id: Id) -> Result<()> {
+    let mut floating: FloatingIp = edit.copy(id)?;
+    let Some(old) = floating.association.take() else { return Ok(()) };
+    let mut port: Port = edit.copy(old.port)?;
+    port.detail_mut().floating.retain(|via| via.public != floating.public.address);
+    edit.put(old.port, port);
+    edit.put(id, floating);
+    Ok(())
+}
+
+pub(super) fn translation(public: PublicAddress, to: Association) -> Floating {
+    Floating { router: to.router, public: public.address.into(), private: to.address }
+}
+
+/// The way from a public address to a port: which of its addresses, and through which router.
+pub(super) fn reach(
+    edit: &Edit<'_>,
+    public: PublicAddress,
+    port: Id,
+    address: Option<IpAddr>,
+) -> Result<Association> {
+    let ip = choose_address(&edit.copy(port)?, address)?;
+    let gateway = edit.copy::<crate::state::Subnet>(ip.subnet)?.object.gateway;
+    let is_default = |id| gateway.is_some_and(|at| edit.ids(Key::Interface(id, at)).count() > 0);
+    let routers = (edit.routers_on(ip.subnet))
+        .filter(|(_, router)| router.gateway.is_some_and(|held| held.network == public.network));
+    // Replies follow the VM's default route, so that router is the best.
+    let router = routers.map(|(id, _)| id).min_by_key(|&id| !is_default(id)).ok_or_else(|| {
+        let message = format!(
+            "External network {} is not reachable from subnet {}. Therefore, cannot associate \
+             Port {} with a Floating IP. Give the subnet a router with that gateway.",
+            public.network.uuid(),
+            edit.uuid(ip.subnet),
+            edit.uuid(port)
+        );
+        Error::new(404, "ExternalGatewayForFloatingIPNotFound", message)
+    })?;
+    Ok(Association { port, address: ip.address, router })
+}
+
+fn choose_address(port: &Port, address: Option<IpAddr>) -> Result<FixedIp> {
+    let ips = port.object.fixed_ips.as_slice();
+    let chosen = match (address, ips) {
+        _ if port.object.router.is_some() => Err("The port belongs to a router".into()),
+        (Some(address), _) => (ips.iter().find(|ip| ip.address == address))
+            .ok_or_else(|| format!("The port does not have fixed ip {address}")),
+        (None, [only]) => Ok(only),
+        (None, []) => Err("The port has no fixed IPv4 address".into()),
+        (None, _) => Err("The port has multiple fixed IPv4 addresses; name one".into()),
+    };
+    chosen.copied().map_err(|reason| Error::senseless("floatingip", reason))
+}
+
+/// Whether a floating IP or a port forwarding relies on this port or router.
+pub fn any_names(tenant: &Tenant, id: Id) -> bool {
+    let kinds = [Kind::FloatingIp, Kind::PortForwarding];
+    kinds.into_iter().any(|kind| tenant.ids(Key::Names(id, kind)).next().is_some())
+}
+
+/// Detaches all that leads to a port that is being deleted.
+pub fn release_port(edit: &mut Edit<'_>, port: Id) -> Result<()> {
+    for id in edit.ids(Key::Names(port, Kind::FloatingIp)).collect::<Vec<_>>() {
+        disassociate(edit, id)?;
+        edit.touch(id);
+    }
+    forwardings::delete_all_naming(edit, port)
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    disassociate(edit, id)?;
+    forwardings::delete_all_naming(edit, id)?;
+    let address = edit.copy::<FloatingIp>(id)?.public.address;
+    edit.claims.release(address);
+    edit.remove(id);
+    Ok(())
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let tenant = view.tenant;
+    let FloatingIp { public, association, .. } = tenant.get(id)?;
+    let forwardings = || tenant.naming::<PortForwarding>(id);
+    let forwarder = forwardings().next().map(|(_, forwarding)| forwarding.forward.via.router);
+    let router = association.map(|to| to.router).or(forwarder);
+    let forwardings = forwardings().filter_map(|(id, _)| FORWARDINGS.render(view, id));
+    Some(json!({
+        "fixed_ip_address": association.map(|to| to.address),
+        "floating_ip_address": public.address,
+        "floating_network_id": public.network.uuid(),
+        "port_details": association.and_then(|to| show_port(view, to.port)),
+        "port_forwardings": forwardings.collect::<Value>(),
+        "port_id": association.map(|to| tenant.uuid(to.port)),
+        "router_id": router.map(|router| tenant.uuid(router)),
+        "status": if router.is_some() { "ACTIVE" } else { "DOWN" },
+        "subnet_id": public.subnet.uuid(),
+    }))
+}
+
+fn show_port(view: View<'_>, id: Id) -> Option<Value> {
+    let port = view.tenant.get::<Port>(id)?;
+    Some(json!({
+        "admin_state_up": port.object.up,
+        "device_id": port.device_id,
+        "device_owner": port.device_owner,
+        "mac_address": port.object.mac.to_string(),
+        "name": port.common.name,
+        "network_id": view.tenant.uuid(port.object.network),
+        "status": ports::status(view, id, port),
+    }))
+}

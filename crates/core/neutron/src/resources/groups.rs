@@ -1,0 +1,101 @@
+//! Security groups.
+
+use meshgate_model::{Direction, Id, Remote};
+use serde_json::{Value, json};
+
+use super::{Call, Collection, View, rules::RULES};
+use crate::{
+    Caller, Edit, Error,
+    http::{Fields, Result},
+    state::{
+        Common, Group, Key, Kind, Rule,
+        founding::{self, DEFAULT_GROUP},
+    },
+};
+
+pub static GROUPS: Collection = Collection {
+    kind: Kind::Group,
+    plural: "security_groups",
+    singular: "security_group",
+    title: "Security group",
+    missing: "SecurityGroupNotFound",
+    fixed: &[],
+    editable: &["name", "stateful"],
+    computed: &["security_group_rules", "shared"],
+    parent: None,
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+/// The group for ports that name none. It is made again if an admin has deleted it.
+pub fn ensure_default(edit: &mut Edit<'_>) -> Id {
+    if let Some(id) = edit.ids(Key::DefaultGroup).next() {
+        return id;
+    }
+    let ids = std::array::from_fn(|_| edit.take_id());
+    for (id, resource) in founding::default_group(ids, edit.cloud.now()) {
+        edit.put(id, resource);
+    }
+    ids[0]
+}
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    check(call.fields, false)?;
+    let egress = founding::open_rule(id, Direction::Egress, Remote::default(), common.created_at);
+    let rule = edit.take_id();
+    edit.put(id, Group { common, is_default: false });
+    edit.put(rule, egress);
+    Ok(())
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    check(call.fields, edit.copy::<Group>(id)?.is_default)
+}
+
+fn check(fields: Fields<'_>, is_default: bool) -> Result<()> {
+    fields.optional("stateful", |f| f.fixed(true, "Meshgate's firewall is always stateful"))?;
+    let name = fields.get("name").map(|name| name.text()).transpose()?;
+    match name {
+        Some(name) if is_default && name != DEFAULT_GROUP => Err(Error::conflict(
+            "SecurityGroupCannotUpdateDefault",
+            "Updating the name of the default security group is not allowed.",
+        )),
+        Some(name) if !is_default && name.eq_ignore_ascii_case(DEFAULT_GROUP) => {
+            Err(Error::conflict(
+                "SecurityGroupDefaultAlreadyExists",
+                "Default security group already exists.",
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
+    if edit.ids(Key::Names(id, Kind::Port)).next().is_some() {
+        let message = format!("Security Group {} in use. Take its ports out first.", edit.uuid(id));
+        return Err(Error::conflict("SecurityGroupInUse", message));
+    }
+    if edit.copy::<Group>(id)?.is_default && !caller.is_admin() {
+        let message = "Insufficient rights for removing default security group.";
+        return Err(Error::conflict("SecurityGroupCannotRemoveDefault", message));
+    }
+    // As in Neutron, other groups lose their rules about this one.
+    let rules = edit.find::<Rule>(Key::RemoteGroup(id)).chain(edit.naming(id));
+    for (rule, group) in rules.map(|(id, rule)| (id, rule.object.group)).collect::<Vec<_>>() {
+        edit.remove(rule);
+        edit.touch(group);
+    }
+    edit.remove(id);
+    Ok(())
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    view.tenant.get::<Group>(id)?;
+    let rules = view.tenant.ids(Key::Names(id, Kind::Rule));
+    let rules: Value = rules.filter_map(|rule| RULES.render(view, rule)).collect();
+    let mut shown = json!({"shared": false, "stateful": true});
+    shown.as_object_mut()?.insert("security_group_rules".into(), rules);
+    Some(shown)
+}

@@ -1,0 +1,25 @@
+//! What each kind of resource means: its checks, its effects on others, and how it is shown.
+
+mod collection;
+pub mod floating_ips;
+pub mod forwardings;
+pub mod groups;
+pub mod networks;
+pub mod ports;
+pub mod public;
+pub mod routers;
+pub mod rules;
+pub mod subnets;
+
+pub use collection::{Call, Collection, View};
+
+/// The collections directly under `/v2.0`.
+pub static COLLECTIONS: [&Collection; 7] = [
+    &networks::NETWORKS,
+    &subnets::SUBNETS,
+    &ports::PORTS,
+    &routers::ROUTERS,
+    &groups::GROUPS,
+    &rules::RULES,
+    &floating_ips::FLOATING_IPS,
+];

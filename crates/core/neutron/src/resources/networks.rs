@@ -1,0 +1,102 @@
+//! Networks. An external one is only a pool of public addresses: it has subnets but no ports.
+
+use meshgate_model::{self as model, Id};
+use serde_json::{Value, json};
+
+use super::{Call, Collection, View, subnets};
+use crate::{
+    Caller, Edit, Error,
+    http::{Field, Result},
+    state::{Common, Key, Kind, Network},
+};
+
+/// The least that IPv4 allows, RFC 791.
+const MIN_MTU: u16 = 68;
+
+pub static NETWORKS: Collection = Collection {
+    kind: Kind::Network,
+    plural: "networks",
+    singular: "network",
+    title: "Network",
+    missing: "NetworkNotFound",
+    fixed: &[],
+    editable: &[
+        "name",
+        "admin_state_up",
+        "mtu",
+        "port_security_enabled",
+        "router:external",
+        "shared",
+    ],
+    computed: &["status", "subnets"],
+    parent: None,
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let object = model::Network { up: true, mtu: edit.cloud.tunnel_mtu() };
+    save(edit, id, Network { common, object, external: false, port_security: true }, call)
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    save(edit, id, edit.copy(id)?, call)
+}
+
+fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    let mtus = MIN_MTU..=edit.cloud.tunnel_mtu();
+    fields.assign("admin_state_up", &mut network.object.up, Field::boolean)?;
+    fields.assign("mtu", &mut network.object.mtu, |mtu| mtu.integer_in(mtus))?;
+    fields.assign("port_security_enabled", &mut network.port_security, Field::boolean)?;
+    fields.optional("shared", |shared| {
+        shared.fixed(false, "Meshgate never lets two projects share a network; use floating IPs")
+    })?;
+    if fields.optional("router:external", Field::boolean)? == Some(!network.external) {
+        call.caller.require_admin("Setting router:external")?;
+        require_unused(edit, id)?;
+        network.external = !network.external;
+    }
+    if network.external && !network.object.up {
+        return Err(Error::invalid("admin_state_up", "An external network cannot be taken down"));
+    }
+    edit.put(id, network);
+    Ok(())
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    require_unused(edit, id)?;
+    for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
+        edit.remove(subnet);
+    }
+    edit.remove(id);
+    Ok(())
+}
+
+fn require_unused(edit: &Edit<'_>, id: Id) -> Result<()> {
+    let has_ports = edit.ids(Key::Names(id, Kind::Port)).next().is_some();
+    if has_ports || edit.ids(Key::Names(id, Kind::Subnet)).any(|s| subnets::is_claimed(edit, s)) {
+        let message = format!(
+            "Unable to complete operation on network {}. There are one or more ports or public \
+             addresses still in use on the network.",
+            edit.uuid(id)
+        );
+        return Err(Error::conflict("NetworkInUse", message));
+    }
+    Ok(())
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let network = view.tenant.get::<Network>(id)?;
+    Some(json!({
+        "admin_state_up": network.object.up,
+        "mtu": network.object.mtu,
+        "port_security_enabled": network.port_security,
+        "router:external": network.external,
+        "shared": false,
+        "status": if network.object.up { "ACTIVE" } else { "DOWN" },
+        "subnets": view.uuids(view.tenant.ids(Key::Names(id, Kind::Subnet))),
+    }))
+}

@@ -1,0 +1,121 @@
+//! `/ports/ID/bindings`: how Nova moves a VM. It prepares a binding on the new host, activates
+//! it when the VM pauses, and then deletes the old one.
+
+use meshgate_model::Id;
+use serde_json::{Value, json};
+
+use super::{owned_by_router, placement, settle};
+use crate::{
+    Edit, Error,
+    http::{Fields, Result, excerpt},
+    state::{HostBinding, Port},
+};
+
+/// Bindings that a client leaves behind are forgotten beyond this, oldest first.
+const MAX_INACTIVE: usize = 4;
+
+/// The first binding of a port is active at once. A further one prepares a move.
+pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> {
+    let fields = fields.only(&["host", "host_id", "vnic_type", "profile", "project_id"])?;
+    fields.optional("vnic_type", placement::check_vnic_type)?;
+    let field = fields.given("host_id").map_or_else(|| fields.require("host"), Ok)?;
+    let (name, host) = (field.text()?, placement::read_host(edit, field)?);
+    let profile = fields.optional("profile", placement::read_profile)?.unwrap_or_default();
+    let mut port: Port = edit.copy(id)?;
+    if port.object.router.is_some() {
+        return Err(owned_by_router(edit, id));
+    }
+    if port.object.placed_on().any(|placed| placed == host.id) || port.active.host == name {
+        let message = format!("Binding for port {} on host {name} already exists.", edit.uuid(id));
+        return Err(Error::conflict("PortBindingAlreadyExists", message));
+    }
+    if port.object.binding.is_none() {
+        port.active.profile = profile;
+        placement::bind(edit, &mut port, name.clone(), host);
+    } else {
+        placement::take_inactive(&mut port, &name);
+        push_inactive(&mut port, HostBinding { host: name.clone(), profile });
+        port.detail_mut().prepared = Some(host);
+    }
+    settle(edit, id, port)?;
+    show_one(edit, id, &name)
+}
+
+pub fn update(edit: &mut Edit<'_>, id: Id, host: &str, fields: Fields<'_>) -> Result<Value> {
+    let fields = fields.only(&["vnic_type", "profile"])?;
+    fields.optional("vnic_type", placement::check_vnic_type)?;
+    let mut port: Port = edit.copy(id)?;
+    let mut bindings = std::iter::once(&mut port.active).chain(&mut port.inactive);
+    let binding = bindings.find(|b| b.host == host).ok_or_else(|| not_found(edit, id, host))?;
+    fields.assign("profile", &mut binding.profile, placement::read_profile)?;
+    edit.put(id, port);
+    show_one(edit, id, host)
+}
+
+pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
+    let mut port: Port = edit.copy(id)?;
+    if port.active.host == name {
+        let message =
+            format!("Binding for port {} on host {name} is already active.", edit.uuid(id));
+        return Err(Error::conflict("PortBindingAlreadyActive", message));
+    }
+    let new = placement::take_inactive(&mut port, name).ok_or_else(|| not_found(edit, id, name))?;
+    let host = edit.cloud.host(name).ok_or_else(|| {
+        Error::conflict("PortBindingError", format!("Host {name} is no longer enrolled."))
+    })?;
+    let old = std::mem::replace(&mut port.active, new);
+    port.detail_mut().prepared = None;
+    if !old.host.is_empty() {
+        push_inactive(&mut port, old);
+    }
+    placement::bind(edit, &mut port, name.to_owned(), host);
+    settle(edit, id, port)?;
+    show_one(edit, id, name)
+}
+
+pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
+    let mut port: Port = edit.copy(id)?;
+    if port.active.host == host {
+        placement::unbind(&mut port);
+        port.active.profile.clear();
+    } else {
+        placement::take_inactive(&mut port, host).ok_or_else(|| not_found(edit, id, host))?;
+    }
+    settle(edit, id, port)
+}
+
+fn push_inactive(port: &mut Port, binding: HostBinding) {
+    if port.inactive.len() >= MAX_INACTIVE {
+        port.inactive.remove(0);
+    }
+    port.inactive.push(binding);
+}
+
+fn not_found(tenant: &crate::Tenant, id: Id, host: &str) -> Error {
+    let (port, host) = (tenant.uuid(id), excerpt(host));
+    let message = format!("Binding for port {port} for host {host} could not be found.");
+    Error::new(404, "PortBindingNotFound", message)
+}
+
+pub fn show_one(tenant: &crate::Tenant, id: Id, host: &str) -> Result<Value> {
+    let found = show_all(tenant, id).into_iter().find(|binding| binding["host"] == host);
+    found.map(|binding| json!({"binding": binding})).ok_or_else(|| not_found(tenant, id, host))
+}
+
+pub fn show_all(tenant: &crate::Tenant, id: Id) -> Vec<Value> {
+    let Some(port) = tenant.get::<Port>(id) else { return Vec::new() };
+    let active = Some((&port.active, "ACTIVE")).filter(|(binding, _)| !binding.host.is_empty());
+    let inactive = port.inactive.iter().map(|binding| (binding, "INACTIVE"));
+    let show = |(binding, status)| {
+        let [host, profile, vif_type, vif_details] = placement::show(binding);
+        json!({
+            "host": host,
+            "profile": profile,
+            "status": status,
+            "vif_details": vif_details,
+            "vif_type": vif_type,
+            "vnic_type": placement::VNIC_TYPE,
+        })
+    };
+    active.into_iter().chain(inactive).map(show).collect()
+}

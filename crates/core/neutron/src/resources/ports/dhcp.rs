@@ -1,0 +1,140 @@
+//! Extra DHCP options. Clients use dnsmasq's names and notation; hosts are sent the bytes.
+
+use std::net::Ipv4Addr;
+
+use meshgate_model as model;
+use serde_json::{Value, json};
+
+use crate::{
+    Error,
+    http::{Field, Fields, Result, excerpt},
+    state::{DhcpOption, Port},
+};
+
+const FIELD: &str = "extra_dhcp_opts";
+const MAX_OPTIONS: usize = 32;
+
+/// With the subnet's own options, a reply then fits in one packet.
+const MAX_OPTION_BYTES: usize = 600;
+
+#[derive(Clone, Copy)]
+enum Format {
+    Text,
+    Addresses,
+    Address,
+    /// A number of this many bytes.
+    Number(usize),
+    /// Names as DNS writes them, RFC 3397.
+    Domains,
+    /// Pairs of a prefix and a next hop, RFC 3442.
+    Routes,
+}
+
+/// The options that a tenant may set, from RFC 2132 and its successors.
+const OPTIONS: [(&str, u8, Format); 26] = [
+    ("router", 3, Format::Addresses),
+    ("dns-server", 6, Format::Addresses),
+    ("log-server", 7, Format::Addresses),
+    ("lpr-server", 9, Format::Addresses),
+    ("hostname", 12, Format::Text),
+    ("domain-name", 15, Format::Text),
+    ("swap-server", 16, Format::Address),
+    ("root-path", 17, Format::Text),
+    ("default-ttl", 23, Format::Number(1)),
+    ("mtu", 26, Format::Number(2)),
+    ("nis-domain", 40, Format::Text),
+    ("nis-server", 41, Format::Addresses),
+    ("ntp-server", 42, Format::Addresses),
+    ("netbios-ns", 44, Format::Addresses),
+    ("vendor-class", 60, Format::Text),
+    ("tftp-server", 66, Format::Text),
+    ("bootfile-name", 67, Format::Text),
+    ("smtp-server", 69, Format::Addresses),
+    ("domain-search", 119, Format::Domains),
+    ("classless-static-route", 121, Format::Routes),
+    ("tftp-server-address", 150, Format::Addresses),
+    ("config-file", 209, Format::Text),
+    ("path-prefix", 210, Format::Text),
+    ("ms-classless-static-route", 249, Format::Routes),
+    ("wpad", 252, Format::Text),
+    ("server-ip-address", model::DhcpOption::NEXT_SERVER, Format::Address),
+];
+
+/// As in Neutron, options that are not named stay, and a null value removes one.
+pub fn assign(port: &mut Port, fields: Fields<'_>) -> Result<()> {
+    let Some(field) = fields.given(FIELD) else { return Ok(()) };
+    for (name, value) in field.list(MAX_OPTIONS, read)? {
+        let (code, _) = lookup(&name)?;
+        port.dhcp_options.retain(|option| lookup(&option.name).is_ok_and(|old| old.0 != code));
+        port.dhcp_options.extend(value.map(|value| DhcpOption { name, value }));
+    }
+    let encoded = port.dhcp_options.iter().map(encode).collect::<Result<Vec<_>>>()?;
+    if encoded.iter().map(|option| 2 + option.value.len()).sum::<usize>() > MAX_OPTION_BYTES {
+        return Err(field.invalid(format_args!("They may take {MAX_OPTION_BYTES} bytes in all")));
+    }
+    port.detail_mut().dhcp_options = encoded;
+    Ok(())
+}
+
+fn read(field: Field<'_>) -> Result<(String, Option<String>)> {
+    let fields = field.object(&["opt_name", "opt_value", "ip_version"])?;
+    fields.optional("ip_version", Field::ip_version)?;
+    Ok((fields.require("opt_name")?.text()?, fields.optional("opt_value", Field::text)?))
+}
+
+fn lookup(name: &str) -> Result<(u8, Format)> {
+    let known = OPTIONS.iter().find(|option| option.0 == name || name.parse() == Ok(option.1));
+    known.map(|&(_, code, format)| (code, format)).ok_or_else(|| {
+        let names = OPTIONS.map(|option| option.0).join(", ");
+        Error::invalid(FIELD, format!("'{}' is none of {names}, or their numbers", excerpt(name)))
+    })
+}
+
+fn encode(option: &DhcpOption) -> Result<model::DhcpOption> {
+    let (code, format) = lookup(&option.name)?;
+    let value = bytes(&option.value, format).filter(|bytes| (1..=255).contains(&bytes.len()));
+    value.map(|value| model::DhcpOption { code, value }).ok_or_else(|| {
+        let shown = excerpt(&option.value);
+        Error::invalid(FIELD, format!("'{shown}' is not a valid value for {}", option.name))
+    })
+}
+
+fn bytes(text: &str, format: Format) -> Option<Vec<u8>> {
+    let address = |text: &str| Some(text.parse::<Ipv4Addr>().ok()?.octets().to_vec());
+    let items: Vec<_> = text.split(',').map(str::trim).collect();
+    let parts: Option<Vec<Vec<u8>>> = match format {
+        Format::Text => return Some(text.as_bytes().to_vec()),
+        Format::Address => return address(text),
+        Format::Number(size) => {
+            let number = text.parse::<u32>().ok().filter(|number| number >> (8 * size) == 0)?;
+            return Some(number.to_be_bytes()[4 - size..].to_vec());
+        }
+        Format::Addresses => items.into_iter().map(address).collect(),
+        Format::Domains => items.into_iter().map(domain).collect(),
+        Format::Routes => (items.chunks(2))
+            .map(|route| Some([prefix(route[0])?, address(route.get(1)?)?].concat()))
+            .collect(),
+    };
+    parts.map(|parts| parts.concat())
+}
+
+fn domain(name: &str) -> Option<Vec<u8>> {
+    let mut bytes = Vec::new();
+    for label in name.trim_end_matches('.').split('.') {
+        bytes.push(u8::try_from(label.len()).ok().filter(|length| (1..64).contains(length))?);
+        bytes.extend(label.bytes());
+    }
+    bytes.push(0);
+    Some(bytes)
+}
+
+fn prefix(text: &str) -> Option<Vec<u8>> {
+    let range: ipnet::Ipv4Net = text.parse().ok()?;
+    let octets = range.network().octets().into_iter().take(range.prefix_len().div_ceil(8).into());
+    Some([range.prefix_len()].into_iter().chain(octets).collect())
+}
+
+pub fn show(port: &Port) -> Value {
+    let show = |o: &DhcpOption| json!({"opt_name": o.name, "opt_value": o.value, "ip_version": 4});
+    port.dhcp_options.iter().map(show).collect()
+}

@@ -1,0 +1,186 @@
+//! Ports.
+
+pub mod addresses;
+pub mod bindings;
+mod dhcp;
+mod placement;
+mod security;
+
+use meshgate_model::{self as model, Id};
+use serde_json::{Value, json};
+
+use super::{Call, Collection, View, floating_ips, networks::NETWORKS, public};
+use crate::{
+    Caller, Edit, Error,
+    http::{Field, Fields, Result},
+    ranges,
+    state::{Common, Kind, Network, Port},
+};
+
+/// The `device_owner` of a router's interface.
+pub const ROUTER_INTERFACE: &str = "network:router_interface";
+
+pub static PORTS: Collection = Collection {
+    kind: Kind::Port,
+    plural: "ports",
+    singular: "port",
+    title: "Port",
+    missing: "PortNotFound",
+    fixed: &["network_id"],
+    editable: &[
+        "name",
+        "admin_state_up",
+        "mac_address",
+        "fixed_ips",
+        "device_id",
+        "device_owner",
+        "security_groups",
+        "port_security_enabled",
+        "allowed_address_pairs",
+        "extra_dhcp_opts",
+        "binding:host_id",
+        "binding:profile",
+        "binding:vnic_type",
+    ],
+    computed: &["status", "binding:vif_type", "binding:vif_details"],
+    parent: Some("network_id"),
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+/// A port with no addresses or groups yet.
+pub fn blank(common: Common, network: Id) -> Port {
+    let object =
+        model::Port { network, up: true, detail: Some(Box::default()), ..Default::default() };
+    Port { common, object, ..Port::default() }
+}
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    let network = read_network(edit, fields.require("network_id")?)?;
+    let mut port = blank(common, network);
+    port.object.port_security = edit.copy::<Network>(network)?.port_security;
+    if fields.given("mac_address").is_none() {
+        port.object.mac = addresses::free_mac(edit, network)?;
+    }
+    if fields.given("fixed_ips").is_none() {
+        port.object.fixed_ips.extend(addresses::any_address(edit, network)?);
+    }
+    security::join_default_group(edit, &mut port, fields)?;
+    save(edit, id, port, call)
+}
+
+fn read_network(edit: &Edit<'_>, field: Field<'_>) -> Result<Id> {
+    let own = NETWORKS.named_by(edit, field);
+    let external = match own {
+        Ok(id) => public::is_visible(edit, id),
+        Err(_) => public::names_visible(edit.cloud, &NETWORKS, Collection::uuid_text(field)?),
+    };
+    if external {
+        return Err(field.invalid("An external network has no ports; use a floating IP"));
+    }
+    own
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let old: Port = edit.copy(id)?;
+    save(edit, id, old.clone(), call)?;
+    if old.object.router.is_some() {
+        let mut new: Port = edit.copy(id)?;
+        new.object.up = old.object.up;
+        new.placed_at = old.placed_at;
+        if new != old {
+            return Err(owned_by_router(edit, id));
+        }
+    }
+    Ok(())
+}
+
+fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    let was_up = port.object.up;
+    fields.assign("admin_state_up", &mut port.object.up, Field::boolean)?;
+    if port.object.up && !was_up {
+        port.placed_at = edit.version();
+    }
+    assign_device(&mut port, fields)?;
+    addresses::assign(edit, id, &mut port, fields)?;
+    security::assign(edit, &mut port, fields)?;
+    dhcp::assign(&mut port, fields)?;
+    placement::assign(edit, &mut port, call)?;
+    settle(edit, id, port)
+}
+
+/// Stores a port, with the NAT ranges that it now needs.
+pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) -> Result<()> {
+    ranges::settle(edit, id, &mut port)?;
+    edit.put(id, port);
+    Ok(())
+}
+
+fn assign_device(port: &mut Port, fields: Fields<'_>) -> Result<()> {
+    fields.assign("device_id", &mut port.device_id, Field::text)?;
+    fields.assign("device_owner", &mut port.device_owner, Field::text)?;
+    if port.object.router.is_none() && port.device_owner.starts_with("network:router") {
+        return Err(Error::invalid("device_owner", "Use add_router_interface to give it a router"));
+    }
+    Ok(())
+}
+
+/// The refusal to treat a router's interface as a VM's port.
+pub fn owned_by_router(edit: &Edit<'_>, id: Id) -> Error {
+    let message = format!(
+        "Port {} cannot be changed in that way via the port API: has device owner \
+         {ROUTER_INTERFACE}. Use remove_router_interface.",
+        edit.uuid(id)
+    );
+    Error::conflict("ServicePortInUse", message)
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    floating_ips::release_port(edit, id)?;
+    let mut port: Port = edit.copy(id)?;
+    if port.object.router.is_some() {
+        return Err(owned_by_router(edit, id));
+    }
+    placement::unbind(&mut port);
+    ranges::settle(edit, id, &mut port)?;
+    edit.remove(id);
+    Ok(())
+}
+
+pub fn status(view: View<'_>, id: Id, port: &Port) -> &'static str {
+    let live =
+        || port.object.binding.is_some() && view.cloud.is_active(view.tenant.object_ref(id), port);
+    if port.object.up && (port.object.router.is_some() || live()) { "ACTIVE" } else { "DOWN" }
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let port = view.tenant.get::<Port>(id)?;
+    let object = &port.object;
+    let fixed_ips = (object.fixed_ips.iter())
+        .map(|ip| json!({"subnet_id": view.tenant.uuid(ip.subnet), "ip_address": ip.address}));
+    let mut shown = json!({
+        "admin_state_up": object.up,
+        "allowed_address_pairs": security::show_pairs(port),
+        "binding:vnic_type": placement::VNIC_TYPE,
+        "device_id": port.device_id,
+        "device_owner": port.device_owner,
+        "extra_dhcp_opts": dhcp::show(port),
+        "fixed_ips": fixed_ips.collect::<Value>(),
+        "mac_address": object.mac.to_string(),
+        "network_id": view.tenant.uuid(object.network),
+        "port_security_enabled": object.port_security,
+        "security_groups": view.uuids(object.groups.iter().copied()),
+        "status": status(view, id, port),
+    });
+    if view.caller.is_admin() {
+        let names =
+            ["binding:host_id", "binding:profile", "binding:vif_type", "binding:vif_details"];
+        let values = placement::show(&port.active);
+        shown.as_object_mut()?.extend(names.map(String::from).into_iter().zip(values));
+    }
+    Some(shown)
+}

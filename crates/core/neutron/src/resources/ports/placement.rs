@@ -1,0 +1,107 @@
+//! Which host a port's VM runs on.
+
+use meshgate_model::{Binding, HostRef, MAX_PREVIOUS_BINDINGS};
+use serde_json::{Value, json};
+
+use crate::{
+    Edit,
+    http::{Field, Result},
+    resources::Call,
+    state::{HostBinding, Port},
+};
+
+/// The only kind of NIC: a TAP device.
+pub const VNIC_TYPE: &str = "normal";
+
+/// As in Neutron.
+const MAX_PROFILE_BYTES: usize = 4095;
+
+/// Applies a port's `binding:*` attributes.
+pub fn assign(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()> {
+    call.fields.optional("binding:vnic_type", check_vnic_type)?;
+    if let Some(field) = call.fields.get("binding:profile") {
+        let profile = read_profile(field)?;
+        // Terraform sends an empty one on a member's behalf.
+        if !(profile.is_empty() && port.active.profile.is_empty()) {
+            call.caller.require_admin("Setting binding:profile")?;
+        }
+        port.active.profile = profile;
+    }
+    if let Some(field) = call.fields.get("binding:host_id") {
+        let name = field.text()?;
+        if !(name.is_empty() && port.active.host.is_empty()) {
+            call.caller.require_admin("Setting binding:host_id")?;
+        }
+        if name.is_empty() {
+            unbind(port);
+        } else {
+            let host = read_host(edit, field)?;
+            bind(edit, port, name, host);
+        }
+    }
+    Ok(())
+}
+
+pub fn check_vnic_type(field: Field<'_>) -> Result<()> {
+    let supported = field.str()? == VNIC_TYPE;
+    supported.then_some(()).ok_or_else(|| field.is_not("'normal', the only type that Meshgate has"))
+}
+
+pub fn read_profile(field: Field<'_>) -> Result<String> {
+    match field.value {
+        Value::Null => Ok(String::new()),
+        Value::Object(map) if map.is_empty() => Ok(String::new()),
+        Value::Object(_) => Some(field.value.to_string())
+            .filter(|text| text.len() <= MAX_PROFILE_BYTES)
+            .ok_or_else(|| field.invalid(format_args!("It may take {MAX_PROFILE_BYTES} bytes"))),
+        _ => Err(field.is_not("a dictionary")),
+    }
+}
+
+/// Neutron would accept an unknown host and cut the VM off. A typing error should change nothing.
+pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
+    edit.cloud.host(field.str()?).ok_or_else(|| field.is_not("an enrolled host; enrol it first"))
+}
+
+/// Makes `host` the place where the VM runs. The caller then settles the port.
+pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
+    take_inactive(port, &name);
+    port.active.host = name;
+    if port.object.binding.is_some_and(|binding| binding.host == host) {
+        return;
+    }
+    let binding = Binding { host, generation: edit.take_id().0 };
+    if let Some(old) = port.object.binding.replace(binding) {
+        let previous = &mut port.detail_mut().previous;
+        previous.insert(0, old);
+        previous.truncate(MAX_PREVIOUS_BINDINGS);
+    }
+    port.placed_at = edit.version();
+}
+
+/// The VM is gone, so a later binding has no connections to fetch from where it ran.
+pub fn unbind(port: &mut Port) {
+    port.active.host.clear();
+    port.object.binding = None;
+    port.detail_mut().previous.clear();
+}
+
+/// Removes the inactive binding on a host, and with it any move that is prepared to there.
+pub fn take_inactive(port: &mut Port, host: &str) -> Option<HostBinding> {
+    let at = port.inactive.iter().position(|binding| binding.host == host)?;
+    if at + 1 == port.inactive.len() {
+        port.detail_mut().prepared = None;
+    }
+    Some(port.inactive.remove(at))
+}
+
+/// The host, the profile, the VIF type and the VIF details.
+pub fn show(binding: &HostBinding) -> [Value; 4] {
+    let profile = serde_json::from_str(&binding.profile).unwrap_or_else(|_| json!({}));
+    let (vif_type, details) = if binding.host.is_empty() {
+        ("unbound", json!({}))
+    } else {
+        ("tap", json!({"connectivity": "l2", "port_filter": true}))
+    };
+    [json!(binding.host), profile, json!(vif_type), details]
+}

@@ -1,0 +1,76 @@
+//! A port's firewall and anti-spoofing: port security, groups and address pairs.
+
+use meshgate_model::{AddressPair, Mac};
+use serde_json::{Value, json};
+
+use crate::{
+    Edit, Error,
+    http::{Field, Fields, Result},
+    resources::groups::{self, GROUPS},
+    state::Port,
+};
+
+/// Every host of the tenant holds these lists.
+const MAX_GROUPS: usize = 64;
+const MAX_PAIRS: usize = 32;
+
+/// For a new port, which is secured and names no groups.
+pub fn join_default_group(edit: &mut Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()> {
+    fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
+    if port.object.port_security && fields.get("security_groups").is_none() {
+        port.object.groups.push(groups::ensure_default(edit));
+    }
+    Ok(())
+}
+
+pub fn assign(edit: &Edit<'_>, port: &mut Port, fields: Fields<'_>) -> Result<()> {
+    fields.assign("port_security_enabled", &mut port.object.port_security, Field::boolean)?;
+    if let Some(field) = fields.get("security_groups") {
+        let mut groups = field.list(MAX_GROUPS, |group| GROUPS.named_by(edit, group))?;
+        groups.sort_unstable();
+        groups.dedup();
+        port.object.groups = groups.into();
+    }
+    if let Some(field) = fields.get("allowed_address_pairs") {
+        let pairs = field.list(MAX_PAIRS, |pair| read_pair(pair, port.object.mac))?;
+        if (1..pairs.len()).any(|at| pairs[..at].contains(&pairs[at])) {
+            return Err(field.invalid("The list has a duplicate address pair"));
+        }
+        (port.object.address_pairs, port.pair_addresses) = pairs.into_iter().unzip();
+    }
+    if port.object.port_security { Ok(()) } else { require_nothing_to_enforce(port, fields) }
+}
+
+fn read_pair(field: Field<'_>, own: Mac) -> Result<(AddressPair, String)> {
+    let fields = field.object(&["ip_address", "mac_address"])?;
+    let address = fields.require("ip_address")?;
+    // Terraform writes a MAC that is left out as empty text.
+    let mac = fields.given("mac_address").filter(|mac| mac.value != "").map(Field::mac);
+    let pair = AddressPair { cidr: address.cidr_or_address()?, mac: mac.unwrap_or(Ok(own))? };
+    Ok((pair, address.text()?))
+}
+
+fn require_nothing_to_enforce(port: &Port, fields: Fields<'_>) -> Result<()> {
+    if !port.object.address_pairs.is_empty() {
+        let message = "port_security_enabled must be true in order to have allowed_address_pairs.";
+        return Err(Error::conflict("AddressPairAndPortSecurityRequired", message));
+    }
+    match (port.object.groups.is_empty(), fields.get("security_groups")) {
+        (true, _) => Ok(()),
+        (false, Some(_)) => Err(Error::new(
+            400,
+            "PortSecurityAndIPRequiredForSecurityGroups",
+            "port_security_enabled must be true in order to use security_groups.",
+        )),
+        (false, None) => Err(Error::conflict(
+            "PortSecurityPortHasSecurityGroup",
+            "Port has security group associated. Cannot disable port security until \
+             security_groups is empty.",
+        )),
+    }
+}
+
+pub fn show_pairs(port: &Port) -> Value {
+    let pairs = port.object.address_pairs.iter().zip(&port.pair_addresses);
+    pairs.map(|(pair, ip)| json!({"ip_address": ip, "mac_address": pair.mac.to_string()})).collect()
+}

@@ -1,0 +1,134 @@
+//! Taking an address on an external network, which another tenant owns.
+
+use std::net::Ipv4Addr;
+
+use ipnet::IpNet;
+use meshgate_model::{Id, ObjectRef};
+
+use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
+use crate::{
+    Caller, ClaimError, Cloud, Edit, Error, PublicSubnet, Tenant,
+    http::{Field, Result},
+    state::{Key, Kind, Network, PublicAddress, Resource, Subnet},
+};
+
+/// Whether every tenant may see this resource.
+pub fn is_visible(owner: &Tenant, id: Id) -> bool {
+    match owner.resource(id) {
+        Some(Resource::Network(network)) => network.external,
+        Some(Resource::Subnet(subnet)) => is_visible(owner, subnet.object.network),
+        _ => false,
+    }
+}
+
+/// Whether `text` names a resource of this collection that every tenant may see.
+pub fn names_visible(cloud: &dyn Cloud, collection: &Collection, text: &str) -> bool {
+    let owner = Collection::parse_id(text).and_then(|object| cloud.tenant(object.tenant));
+    owner.is_some_and(|owner| collection.find(&owner, text).is_ok_and(|id| is_visible(&owner, id)))
+}
+
+/// The subnet `id`, if it is on an external network.
+pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
+    let subnet = owner.get::<Subnet>(id).filter(|_| is_visible(owner, id))?;
+    let IpNet::V4(cidr) = subnet.object.cidr else { return None };
+    Some(PublicSubnet { id: owner.object_ref(id), cidr, pools: subnet.pools.clone() })
+}
+
+/// An external network.
+pub struct External {
+    owner: Tenant,
+    network: Id,
+}
+
+/// What a client asks of an external network. It may leave out either part.
+#[derive(Clone, Copy, Default)]
+pub struct Wish<'a> {
+    pub subnet: Option<Field<'a>>,
+    pub address: Option<Ipv4Addr>,
+}
+
+impl External {
+    /// The external network that a field names.
+    pub fn named_by(edit: &Edit<'_>, field: Field<'_>) -> Result<Self> {
+        let text = Collection::uuid_text(field)?;
+        let other = Collection::parse_id(text).filter(|object| object.tenant != edit.id());
+        let owner = other.and_then(|object| edit.cloud.tenant(object.tenant));
+        let owner = owner.unwrap_or_else(|| Tenant::clone(edit));
+        let network = NETWORKS.find(&owner, text)?;
+        match owner.get::<Network>(network) {
+            Some(Network { external: true, .. }) => Ok(Self { owner, network }),
+            _ if owner.id() == edit.id() => Err(field.is_not("an external network")),
+            _ => Err(NETWORKS.not_found(text)),
+        }
+    }
+
+    pub fn id(&self) -> ObjectRef {
+        self.owner.object_ref(self.network)
+    }
+
+    /// Whether an address that is held already fulfils a wish.
+    pub fn satisfies(&self, held: PublicAddress, wish: Wish<'_>) -> bool {
+        let subnet = |field: Field<'_>| Collection::parse_id(field.value.as_str()?);
+        held.network == self.id()
+            && wish.subnet.is_none_or(|field| subnet(field) == Some(held.subnet))
+            && wish.address.is_none_or(|address| address == held.address)
+    }
+
+    /// Claims an address for the resource `holder`.
+    pub fn claim(
+        &self,
+        edit: &mut Edit<'_>,
+        caller: &Caller,
+        holder: Id,
+        wish: Wish<'_>,
+    ) -> Result<PublicAddress> {
+        let holder = edit.object_ref(holder);
+        for subnet in self.subnets_for(caller, wish)? {
+            match (edit.claims.claim(&subnet, wish.address, holder), wish.address) {
+                (Ok(address), _) => {
+                    return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
+                }
+                (Err(ClaimError::Taken), Some(address)) => {
+                    let message = format!(
+                        "IP address {address} already allocated in subnet {}. One that was just \
+                         released is free once every gateway has confirmed that.",
+                        subnet.id.uuid()
+                    );
+                    return Err(Error::conflict("IpAddressAlreadyAllocated", message));
+                }
+                (Err(_), _) => {}
+            }
+        }
+        let message = format!("No more IP addresses available on network {}.", self.id().uuid());
+        Err(Error::conflict("IpAddressGenerationFailure", message))
+    }
+
+    fn subnets_for(&self, caller: &Caller, wish: Wish<'_>) -> Result<Vec<PublicSubnet>> {
+        let mut ids: Vec<_> = self.owner.ids(Key::Names(self.network, Kind::Subnet)).collect();
+        if ids.is_empty() {
+            let reason = format!("Network {} does not contain any IPv4 subnet", self.id().uuid());
+            return Err(Error::senseless("external network", reason));
+        }
+        if let Some(field) = wish.subnet {
+            let text = Collection::uuid_text(field)?;
+            let id = SUBNETS.find(&self.owner, text).ok().filter(|id| ids.contains(id));
+            ids = vec![id.ok_or_else(|| SUBNETS.not_found(text))?];
+        }
+        if let Some(address) = wish.address {
+            ids.retain(|&id| self.owner.get(id).is_some_and(|s| may_choose(caller, s, address)));
+            if ids.is_empty() {
+                let message = format!(
+                    "IP address {address} is not in an allocation pool of the specified network."
+                );
+                return Err(Error::new(400, "InvalidIpForNetwork", message));
+            }
+        }
+        Ok(ids.into_iter().filter_map(|id| subnet(&self.owner, id)).collect())
+    }
+}
+
+/// What lies outside the pools is the operator's own.
+fn may_choose(caller: &Caller, subnet: &Subnet, address: Ipv4Addr) -> bool {
+    let usable = subnet.admits(address.into()) && subnet.object.gateway != Some(address.into());
+    usable && (caller.is_admin() || subnet.pools.iter().any(|pool| pool.contains(address)))
+}

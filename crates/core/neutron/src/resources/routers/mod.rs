@@ -1,0 +1,77 @@
+//! Routers.
+
+mod gateway;
+pub mod interfaces;
+pub mod routes;
+
+use meshgate_model::{self as model, Id};
+use serde_json::{Value, json};
+
+use super::{Call, Collection, View, ports};
+use crate::{
+    Caller, Edit, Error,
+    http::{Field, Result},
+    state::{Common, Kind, Port, Router},
+};
+
+pub static ROUTERS: Collection = Collection {
+    kind: Kind::Router,
+    plural: "routers",
+    singular: "router",
+    title: "Router",
+    missing: "RouterNotFound",
+    fixed: &[],
+    editable: &["name", "admin_state_up", "external_gateway_info", "routes"],
+    computed: &["status"],
+    parent: None,
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let object = model::Router { up: true, ..Default::default() };
+    edit.put(id, Router { common, object, gateway: None });
+    update(edit, id, call)
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let mut router: Router = edit.copy(id)?;
+    call.fields.assign("admin_state_up", &mut router.object.up, Field::boolean)?;
+    call.fields.assign("routes", &mut router.object.routes, |f| routes::replace(edit, id, f))?;
+    edit.put(id, router);
+    match call.fields.get("external_gateway_info") {
+        Some(field) => gateway::assign(edit, id, call.caller, field),
+        None => Ok(()),
+    }
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    if edit.interfaces(id).next().is_some() {
+        let message = format!("Router {} still has ports. Remove its interfaces.", edit.uuid(id));
+        return Err(Error::conflict("RouterInUse", message));
+    }
+    gateway::clear(edit, id)?;
+    edit.remove(id);
+    Ok(())
+}
+
+/// Grants or takes back NAT ranges on a subnet whose way to the outside has changed.
+fn settle_subnet(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
+    let is_bound = |&id: &Id| edit.get::<Port>(id).is_some_and(|p| p.object.binding.is_some());
+    for id in edit.ports_on(subnet).filter(is_bound).collect::<Vec<_>>() {
+        ports::settle(edit, id, edit.copy(id)?)?;
+    }
+    Ok(())
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let router = view.tenant.get::<Router>(id)?;
+    Some(json!({
+        "admin_state_up": router.object.up,
+        "external_gateway_info": gateway::show(router),
+        "routes": router.object.routes,
+        "status": "ACTIVE",
+    }))
+}

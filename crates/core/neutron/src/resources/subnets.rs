@@ -1,0 +1,209 @@
+//! Subnets and their allocation pools.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use ipnet::Ipv4Net;
+use meshgate_model::{self as model, Id};
+use serde_json::{Value, json};
+
+use super::{Call, Collection, View, networks::NETWORKS, public, routers::routes};
+use crate::{
+    Caller, Edit, Error,
+    http::{Field, Fields, Result},
+    state::{Common, Key, Kind, Network, Pool, Port, Subnet},
+};
+
+/// Neutron's defaults, which keep a DHCP reply within one packet.
+const MAX_NAME_SERVERS: usize = 5;
+const MAX_HOST_ROUTES: usize = 20;
+const MAX_POOLS: usize = 64;
+
+/// The longest prefix that leaves room for a gateway and a VM.
+const MAX_PREFIX: u8 = 30;
+
+/// "This network", loopback, and multicast with all above it: no VM can have such an address.
+const UNUSABLE: [Ipv4Net; 3] = [
+    Ipv4Net::new_assert(Ipv4Addr::UNSPECIFIED, 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(127, 0, 0, 0), 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(224, 0, 0, 0), 3),
+];
+
+pub static SUBNETS: Collection = Collection {
+    kind: Kind::Subnet,
+    plural: "subnets",
+    singular: "subnet",
+    title: "Subnet",
+    missing: "SubnetNotFound",
+    fixed: &["network_id", "cidr", "ip_version"],
+    editable: &[
+        "name",
+        "gateway_ip",
+        "allocation_pools",
+        "enable_dhcp",
+        "dns_nameservers",
+        "host_routes",
+        "service_types",
+    ],
+    computed: &["ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id", "router:external", "shared"],
+    parent: Some("network_id"),
+    create,
+    update: Some(update),
+    delete,
+    show,
+};
+
+fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
+    let fields = call.fields;
+    fields.require("ip_version")?.ip_version()?;
+    let cidr = read_cidr(fields.require("cidr")?)?;
+    let network = NETWORKS.named_by(edit, fields.require("network_id")?)?;
+    if edit.subnet_within(network, cidr.into()).is_some() {
+        let message = format!(
+            "Invalid input for operation: Requested subnet with cidr: {cidr} for network: {} \
+             overlaps with another subnet.",
+            edit.uuid(network)
+        );
+        return Err(Error::new(400, "InvalidInput", message));
+    }
+    let gateway = cidr.hosts().next().map(IpAddr::V4);
+    let object =
+        model::Subnet { network, cidr: cidr.into(), gateway, dhcp: true, ..Default::default() };
+    let mut subnet = Subnet { common, object, pools: Vec::new() };
+    assign(&mut subnet, fields)?;
+    if fields.given("allocation_pools").is_none() {
+        subnet.pools = default_pools(cidr, subnet.object.gateway);
+    }
+    check_pools(&subnet)?;
+    edit.put(id, subnet);
+    Ok(())
+}
+
+fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
+    let mut subnet: Subnet = edit.copy(id)?;
+    let old_gateway = subnet.object.gateway;
+    assign(&mut subnet, call.fields)?;
+    check_pools(&subnet)?;
+    if let Some(address) = old_gateway.filter(|&old| subnet.object.gateway != Some(old))
+        && edit.find::<Port>(Key::Address(id, address)).any(|(_, p)| p.object.router.is_some())
+    {
+        let message = format!("Current gateway ip {address} already in use by a router's port.");
+        return Err(Error::conflict("GatewayIpInUse", message));
+    }
+    edit.put(id, subnet);
+    Ok(())
+}
+
+fn read_cidr(field: Field<'_>) -> Result<Ipv4Net> {
+    let cidr = field.cidr()?;
+    if cidr.prefix_len() > MAX_PREFIX {
+        return Err(field.invalid(format_args!("The prefix may be at most /{MAX_PREFIX}")));
+    }
+    match UNUSABLE.iter().find(|bad| bad.contains(&cidr) || cidr.contains(*bad)) {
+        Some(bad) => Err(field.invalid(format_args!("It overlaps the reserved range {bad}"))),
+        None => Ok(cidr),
+    }
+}
+
+fn assign(subnet: &mut Subnet, fields: Fields<'_>) -> Result<()> {
+    if let Some(field) = fields.get("gateway_ip") {
+        subnet.object.gateway = fields.optional("gateway_ip", Field::address)?;
+        if subnet.object.gateway.is_some_and(|gateway| !subnet.admits(gateway)) {
+            return Err(field.is_not(format_args!("a host address of {}", subnet.object.cidr)));
+        }
+    }
+    let object = &mut subnet.object;
+    fields.assign("enable_dhcp", &mut object.dhcp, Field::boolean)?;
+    fields
+        .assign("dns_nameservers", &mut object.dns, |f| f.set(MAX_NAME_SERVERS, Field::address))?;
+    fields
+        .assign("host_routes", &mut object.host_routes, |f| f.set(MAX_HOST_ROUTES, routes::read))?;
+    fields.optional("service_types", |types| types.list(0, Ok))?;
+    fields.assign("allocation_pools", &mut subnet.pools, |f| f.list(MAX_POOLS, read_pool))?;
+    subnet.pools.sort_unstable();
+    Ok(())
+}
+
+fn read_pool(field: Field<'_>) -> Result<Pool> {
+    let ends = field.object(&["start", "end"])?;
+    let pool = Pool { start: ends.require("start")?.ipv4()?, end: ends.require("end")?.ipv4()? };
+    if pool.start > pool.end {
+        let message = format!("The allocation pool {} is not valid.", field.shown());
+        return Err(Error::new(400, "InvalidAllocationPool", message));
+    }
+    Ok(pool)
+}
+
+/// Every host address but the gateway's.
+fn default_pools(cidr: Ipv4Net, gateway: Option<IpAddr>) -> Vec<Pool> {
+    let (first, last) = (u32::from(cidr.network()) + 1, u32::from(cidr.broadcast()) - 1);
+    let runs = match gateway {
+        Some(IpAddr::V4(gateway)) => {
+            vec![(first, u32::from(gateway) - 1), (u32::from(gateway) + 1, last)]
+        }
+        _ => vec![(first, last)],
+    };
+    let runs = runs.into_iter().filter(|(start, end)| start <= end);
+    runs.map(|(start, end)| Pool { start: start.into(), end: end.into() }).collect()
+}
+
+fn check_pools(subnet: &Subnet) -> Result<()> {
+    let cidr = subnet.object.cidr;
+    let mut previous: Option<&Pool> = None;
+    for pool @ &Pool { start, end } in &subnet.pools {
+        if !(subnet.admits(start.into()) && subnet.admits(end.into())) {
+            let message =
+                format!("The allocation pool {start}-{end} spans beyond the subnet cidr {cidr}.");
+            return Err(Error::new(400, "OutOfBoundsAllocationPool", message));
+        }
+        if previous.replace(pool).is_some_and(|previous| previous.end >= start) {
+            let message = format!("Found overlapping allocation pools at {start} for {cidr}.");
+            return Err(Error::conflict("OverlappingAllocationPools", message));
+        }
+        if let Some(IpAddr::V4(gateway)) = subnet.object.gateway
+            && pool.contains(gateway)
+        {
+            let message =
+                format!("Gateway ip {gateway} conflicts with allocation pool {start}-{end}.");
+            return Err(Error::conflict("GatewayConflictWithAllocationPools", message));
+        }
+    }
+    Ok(())
+}
+
+/// Whether this is an external subnet of which some tenant holds an address.
+pub fn is_claimed(edit: &Edit<'_>, id: Id) -> bool {
+    public::subnet(edit, id).is_some_and(|subnet| edit.claims.in_use(&subnet))
+}
+
+fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
+    if edit.ports_on(id).next().is_some() || is_claimed(edit, id) {
+        let message = format!(
+            "Unable to complete operation on subnet {}: One or more ports have an IP allocation \
+             from this subnet.",
+            edit.uuid(id)
+        );
+        return Err(Error::conflict("SubnetInUse", message));
+    }
+    edit.remove(id);
+    Ok(())
+}
+
+fn show(view: View<'_>, id: Id) -> Option<Value> {
+    let Subnet { object, pools, .. } = view.tenant.get(id)?;
+    Some(json!({
+        "allocation_pools": pools,
+        "cidr": object.cidr,
+        "dns_nameservers": object.dns,
+        "enable_dhcp": object.dhcp,
+        "gateway_ip": object.gateway,
+        "host_routes": object.host_routes,
+        "ip_version": 4,
+        "ipv6_address_mode": null,
+        "ipv6_ra_mode": null,
+        "network_id": view.tenant.uuid(object.network),
+        "router:external": view.tenant.get::<Network>(object.network)?.external,
+        "service_types": [],
+        "shared": false,
+        "subnetpool_id": null,
+    }))
+}

@@ -1,0 +1,14 @@
+//! The endpoints: what is the same for every kind of resource.
+
+mod extensions;
+mod filter;
+mod list;
+mod quotas;
+mod read;
+mod request;
+mod route;
+mod tags;
+mod write;
+
+pub use read::read;
+pub use request::{Request, Target};

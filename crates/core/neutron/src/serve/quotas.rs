@@ -1,0 +1,104 @@
+//! `/quotas`, and their enforcement.
+
+use serde_json::{Map, Value, json};
+
+use super::{
+    Request, list,
+    read::Reader,
+    route::{Method, QuotaRoute},
+};
+use crate::{
+    Edit, Error, Quotas, Response, Tenant,
+    http::{Field, Result},
+    state::{Kind, QuotaOverrides},
+};
+
+/// Refuses a write that added to a kind of which the tenant now has too many.
+pub fn enforce(before: &Tenant, edit: &Edit<'_>) -> Result<()> {
+    let over = |&(kind, _, limit): &(Kind, &str, i64)| {
+        edit.count(kind) > before.count(kind) && (0..edit.count(kind).into()).contains(&limit)
+    };
+    let quotas = edit.cloud.default_quotas().of(edit);
+    let names: Vec<_> =
+        quotas.iter().filter(over).map(|(_, name, _)| format!("'{name}'")).collect();
+    if names.is_empty() {
+        return Ok(());
+    }
+    let message = format!("Quota exceeded for resources: [{}].", names.join(", "));
+    Err(Error::conflict("OverQuota", message))
+}
+
+pub fn read(reader: Reader<'_>, route: &QuotaRoute) -> Result<Response> {
+    let caller = &reader.request.caller;
+    let defaults = reader.cloud.default_quotas();
+    let tenant = |project: &String| {
+        if *project != caller.project {
+            caller.require_admin("Seeing another project's quotas")?;
+        }
+        Ok::<_, Error>(reader.project(project))
+    };
+    let shown = match route {
+        QuotaRoute::All => return read_all(reader),
+        QuotaRoute::Caller => {
+            let project = json!({"project_id": caller.project, "tenant_id": caller.project});
+            return Ok(Response::json(200, &json!({"tenant": project, "project": project})));
+        }
+        QuotaRoute::Limits(project) => limits(defaults.of(&tenant(project)?)),
+        QuotaRoute::Defaults(project) => tenant(project).map(|_| limits(defaults))?,
+        QuotaRoute::Details(project) => details(defaults, &tenant(project)?),
+    };
+    Ok(Response::wrapping(200, "quota", shown.into()))
+}
+
+/// The projects that have limits of their own.
+fn read_all(reader: Reader<'_>) -> Result<Response> {
+    reader.request.caller.require_admin("Listing quotas")?;
+    let mut tenants = reader.cloud.tenants();
+    tenants.retain(|tenant| tenant.count(Kind::Quota) > 0);
+    tenants.sort_unstable_by_key(Tenant::id);
+    let show = |tenant: &Tenant| {
+        let mut shown = limits(reader.cloud.default_quotas().of(tenant));
+        shown.extend(["project_id", "tenant_id"].map(|n| (n.into(), json!(tenant.head().project))));
+        Value::from(shown)
+    };
+    list::plain(&reader.request.query, "quotas", tenants.iter().map(show).collect())
+}
+
+fn limits(quotas: Quotas) -> Map<String, Value> {
+    quotas.iter().map(|(_, name, limit)| (name.into(), limit.into())).collect()
+}
+
+fn details(defaults: Quotas, tenant: &Tenant) -> Map<String, Value> {
+    let show = |kind, limit| json!({"limit": limit, "used": tenant.count(kind), "reserved": 0});
+    defaults.of(tenant).iter().map(|(kind, name, limit)| (name.into(), show(kind, limit))).collect()
+}
+
+/// A PUT sets some limits; a DELETE brings back the defaults.
+pub fn write(request: &Request, edit: &mut Edit<'_>, project: &str) -> Result<Response> {
+    request.caller.require_admin("Setting quotas")?;
+    if edit.head().project != project {
+        return Err(Error::invalid("project_id", "It is too long"));
+    }
+    let old = edit.all::<QuotaOverrides>().next().map(|(id, set)| (id, set.clone()));
+    if request.method == Method::Delete {
+        old.into_iter().for_each(|(id, _)| edit.remove(id));
+        return Ok(Response::empty(204));
+    }
+    let defaults = edit.cloud.default_quotas();
+    let names: Vec<_> = defaults.iter().map(|q| q.1).chain(["force", "check_limit"]).collect();
+    let fields = request.wrapped("quota")?.only(&names)?;
+    let checked = fields.optional("check_limit", Field::boolean)? == Some(true)
+        || fields.optional("force", Field::boolean)? == Some(false);
+    let (id, mut set) = old.unwrap_or_else(|| (edit.take_id(), QuotaOverrides::default()));
+    for (kind, name, _) in defaults.iter() {
+        let Some(field) = fields.given(name) else { continue };
+        let (limit, used) = (field.integer_in(-1..=i32::MAX.into())?, edit.count(kind));
+        if checked && (0..used.into()).contains(&limit) {
+            return Err(field.invalid(format_args!("{used} are in use; pass force to set it")));
+        }
+        set.0.retain(|&(old, _)| old != kind);
+        set.0.push((kind, limit));
+    }
+    edit.put(id, set);
+    Ok(Response::wrapping(200, "quota", limits(defaults.of(edit)).into()))
+}

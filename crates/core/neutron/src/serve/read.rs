@@ -1,0 +1,133 @@
+//! Answers a request that changes nothing.
+
+use meshgate_model::{Id, TenantId};
+use serde_json::json;
+
+use super::{
+    Request, extensions, list, quotas,
+    route::{Item, Part, Route},
+    tags,
+    write::require_under,
+};
+use crate::{
+    Cloud, Error, Response, Tenant,
+    http::Result,
+    resources::{COLLECTIONS, Collection, View, ports::bindings, public},
+    state::founding,
+};
+
+/// Answers a request that is not a write.
+pub fn read(request: &Request, cloud: &dyn Cloud) -> Response {
+    Reader { request, cloud }.answer().unwrap_or_else(Response::from)
+}
+
+/// A read in progress.
+#[derive(Clone, Copy)]
+pub(super) struct Reader<'a> {
+    pub request: &'a Request,
+    pub cloud: &'a dyn Cloud,
+}
+
+impl<'a> Reader<'a> {
+    fn answer(self) -> Result<Response> {
+        match &self.request.route {
+            Route::Index => Ok(self.index()),
+            Route::Extensions(alias) => extensions::read(alias.as_deref()),
+            Route::Quotas(route) => quotas::read(self, route),
+            Route::Collection(collection, under) => {
+                let under = under.as_ref().map(|item| self.find(item)).transpose()?;
+                list::read(self, collection, under)
+            }
+            Route::Item(item, under) => self.show(item, under.as_ref()),
+            Route::Part(item, part) => self.show_part(item, part),
+        }
+    }
+
+    fn index(self) -> Response {
+        let describe = |collection: &Collection| {
+            let href = format!("{}/v2.0/{}", self.cloud.base_url(), collection.path());
+            json!({
+                "collection": collection.plural,
+                "links": [{"rel": "self", "href": href}],
+                "name": collection.singular,
+            })
+        };
+        Response::json(200, &json!({"resources": COLLECTIONS.map(describe)}))
+    }
+
+    fn show(self, item: &Item, under: Option<&Item>) -> Result<Response> {
+        let under = under.map(|parent| self.find(parent)).transpose()?;
+        let (tenant, id) = match under {
+            Some((tenant, parent)) => {
+                let id = item.collection.find(&tenant, &item.id)?;
+                require_under(&tenant, item, id, Some(parent)).map(|id| (tenant, id))?
+            }
+            None => self.find(item)?,
+        };
+        let shown = item.collection.render(self.view(&tenant), id);
+        let shown = shown.ok_or_else(|| item.collection.not_found(&item.id))?;
+        Ok(Response::wrapping(200, item.collection.singular, self.request.query.select(shown)))
+    }
+
+    fn show_part(self, item: &Item, part: &Part) -> Result<Response> {
+        let (tenant, id) = self.find(item)?;
+        let admin = || self.request.caller.require_admin("Seeing where a port is placed");
+        match part {
+            Part::Tags | Part::Tag(_) => {
+                let common = tenant.resource(id).and_then(|resource| resource.common());
+                tags::read(common.map_or(&[], |common| &common.tags), part)
+            }
+            Part::Bindings => {
+                admin()?;
+                list::plain(&self.request.query, "bindings", bindings::show_all(&tenant, id))
+            }
+            Part::Binding(host) => {
+                admin()?;
+                Ok(Response::json(200, &bindings::show_one(&tenant, id, host)?))
+            }
+            _ => Err(Error::no_such_method()),
+        }
+    }
+
+    /// A resource that the caller may see.
+    pub fn find(self, item: &Item) -> Result<(Tenant, Id)> {
+        let missing = || item.collection.not_found(&item.id);
+        let owner = Collection::parse_id(&item.id).ok_or_else(missing)?.tenant;
+        let tenant = self.tenant(owner).ok_or_else(missing)?;
+        let id = item.collection.find(&tenant, &item.id)?;
+        if self.sees_all_of(&tenant) || public::is_visible(&tenant, id) {
+            Ok((tenant, id))
+        } else {
+            Err(missing())
+        }
+    }
+
+    /// The project is compared, not its hash, so that a collision shows nothing.
+    pub fn sees_all_of(self, tenant: &Tenant) -> bool {
+        self.request.caller.is_admin() || tenant.head().project == self.request.caller.project
+    }
+
+    /// Any tenant but the fleet. The caller's own always exists.
+    pub fn tenant(self, id: TenantId) -> Option<Tenant> {
+        let caller = &self.request.caller;
+        if id == caller.tenant() {
+            Some(self.project(&caller.project))
+        } else {
+            self.cloud.tenant(id).filter(|_| id != TenantId::FLEET)
+        }
+    }
+
+    /// A project's tenant. Projects need no creation, so every name has one.
+    pub fn project(self, project: &str) -> Tenant {
+        let stored = self.cloud.tenant(TenantId::of_project(project));
+        let stored = stored.filter(|tenant| tenant.head().project == project);
+        stored.unwrap_or_else(|| founding::unwritten(project, self.cloud.now()))
+    }
+
+    pub fn view<'v>(self, tenant: &'v Tenant) -> View<'v>
+    where
+        'a: 'v,
+    {
+        View { tenant, cloud: self.cloud, caller: &self.request.caller }
+    }
+}

@@ -1,0 +1,160 @@
+//! A request, checked as far as it can be without any state.
+
+use meshgate_model::TenantId;
+use serde_json::{Map, Value};
+
+use super::route::{Method, QuotaRoute, Route};
+use crate::{
+    Caller, Error, Role,
+    http::{Field, Fields, MAX_TEXT_CHARS, Query, Result},
+    resources::Collection,
+};
+
+/// The most resources that one request creates.
+const MAX_BULK: usize = 10_000;
+
+/// The tenant that a write belongs to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// The tenant.
+    pub tenant: TenantId,
+    /// Its project, unless an admin named only one of its objects.
+    pub project: Option<String>,
+}
+
+impl Target {
+    fn of_project(project: &str) -> Self {
+        Self { tenant: TenantId::of_project(project), project: Some(project.to_owned()) }
+    }
+
+    fn of_object(id: &str) -> Option<Self> {
+        let tenant = Collection::parse_id(id)?.tenant;
+        (tenant != TenantId::FLEET).then_some(Self { tenant, project: None })
+    }
+}
+
+/// A request to the Networking API.
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub(super) caller: Caller,
+    pub(super) method: Method,
+    pub(super) route: Route,
+    pub(super) query: Query,
+    body: Map<String, Value>,
+    /// The revisions that `If-Match` accepts.
+    pub(super) if_match: Option<Vec<u64>>,
+}
+
+impl Request {
+    /// Reads a request. `path` starts with `/v2.0`; `query` is what follows the `?`.
+    pub fn parse(
+        caller: Caller,
+        method: &str,
+        path: &str,
+        query: &str,
+        body: &[u8],
+        if_match: Option<&str>,
+    ) -> Result<Self> {
+        let route = Route::parse(path).ok_or_else(Error::no_such_path)?;
+        let method = Method::parse(method)?;
+        if method != Method::Get && caller.role == Role::Reader {
+            return Err(Error::forbidden("Changing a project", "the member role"));
+        }
+        let has_body = matches!(method, Method::Post | Method::Put);
+        let body = if has_body { read_body(body)? } else { Map::new() };
+        let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
+        Ok(Self { caller, method, route, query: Query::parse(query), body, if_match })
+    }
+
+    /// Whether it goes to [`Transaction::write`](crate::Transaction::write), not to
+    /// [`read`](crate::read).
+    pub fn is_write(&self) -> bool {
+        self.method != Method::Get
+    }
+
+    /// The tenant that a write belongs to. It is never the fleet.
+    ///
+    /// Unless the caller is an admin it is always the caller's own, whatever the request names.
+    /// That is what keeps tenants apart: a write can reach no other.
+    pub fn target(&self) -> Target {
+        let own = Target::of_project(&self.caller.project);
+        let named = self.caller.is_admin().then(|| self.named_target()).flatten();
+        named.filter(|named| named.project.is_some() || named.tenant != own.tenant).unwrap_or(own)
+    }
+
+    fn named_target(&self) -> Option<Target> {
+        match (&self.route, self.route.owner()) {
+            (_, Some(owner)) => Target::of_object(&owner.id),
+            (Route::Quotas(QuotaRoute::Limits(project)), _) => {
+                (project.len() <= MAX_TEXT_CHARS).then(|| Target::of_project(project))
+            }
+            (Route::Collection(collection, _), _) => {
+                let first = *self.new_resources(collection).ok()?.0.first()?;
+                let parent = || Target::of_object(first.given(collection.parent?)?.str().ok()?);
+                named_project(first).ok()?.map(Target::of_project).or_else(parent)
+            }
+            _ => None,
+        }
+    }
+
+    /// The whole body.
+    pub(super) fn body(&self) -> Fields<'_> {
+        Fields::new(&self.body)
+    }
+
+    /// The object that the body wraps in `name`.
+    pub(super) fn wrapped(&self, name: &str) -> Result<Fields<'_>> {
+        let inner = self.body.get(name).and_then(Value::as_object).ok_or_else(|| {
+            Error::bad_request(format!("Unable to find '{name}' in request body"))
+        })?;
+        self.body().only(&[name])?;
+        Ok(Fields::new(inner))
+    }
+
+    /// What a POST asks to create, and whether it came as a list.
+    pub(super) fn new_resources(&self, of: &Collection) -> Result<(Vec<Fields<'_>>, bool)> {
+        let Some(list) = self.body().get(of.plural) else {
+            return Ok((vec![self.wrapped(of.singular)?], false));
+        };
+        self.body().only(&[of.plural])?;
+        let items = list.list(MAX_BULK, |item| {
+            let inner = item.value.get(of.singular).unwrap_or(item.value);
+            inner.as_object().map(Fields::new).ok_or_else(|| item.is_not("a dictionary"))
+        })?;
+        if items.is_empty() {
+            return Err(list.invalid("Resources required"));
+        }
+        Ok((items, true))
+    }
+}
+
+/// The project that a new resource is to belong to, under either of its names.
+pub(super) fn named_project(fields: Fields<'_>) -> Result<Option<&str>> {
+    let read = |name| Ok(fields.optional(name, Field::str)?.filter(|text| !text.is_empty()));
+    match (read("project_id")?, read("tenant_id")?) {
+        (Some(project), Some(tenant)) if project != tenant => {
+            Err(Error::bad_request("'project_id' and 'tenant_id' do not match"))
+        }
+        (project, tenant) => Ok(project.or(tenant)),
+    }
+}
+
+fn read_body(bytes: &[u8]) -> Result<Map<String, Value>> {
+    if bytes.trim_ascii().is_empty() {
+        return Ok(Map::new());
+    }
+    let body: Option<_> = serde_json::from_slice(bytes).map_err(|error| {
+        let (line, column) = (error.line(), error.column());
+        let message = format!("The body is not a JSON object; see line {line}, column {column}.");
+        Error::new(400, "MalformedRequestBody", message)
+    })?;
+    Ok(body.unwrap_or_default())
+}
+
+fn read_if_match(header: &str) -> Result<Vec<u64>> {
+    let revision = |part: &str| {
+        part.trim().trim_matches('"').strip_prefix("revision_number=")?.parse::<u64>().ok()
+    };
+    let revisions: Option<_> = header.split(',').map(revision).collect();
+    revisions.ok_or_else(|| Error::invalid("If-Match", "Write it as revision_number=N"))
+}

@@ -1,0 +1,142 @@
+//! What a path names.
+
+use percent_encoding::percent_decode_str;
+
+use crate::{
+    Error,
+    http::Result,
+    resources::{COLLECTIONS, Collection, forwardings::FORWARDINGS},
+    state::Kind,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    Get,
+    Post,
+    Put,
+    Delete,
+}
+
+impl Method {
+    pub fn parse(text: &str) -> Result<Self> {
+        match text {
+            "GET" | "HEAD" => Ok(Self::Get),
+            "POST" => Ok(Self::Post),
+            "PUT" => Ok(Self::Put),
+            "DELETE" => Ok(Self::Delete),
+            _ => Err(Error::no_such_method()),
+        }
+    }
+}
+
+/// One resource, by an id that is not yet known to be good.
+#[derive(Clone, Debug)]
+pub struct Item {
+    pub collection: &'static Collection,
+    pub id: String,
+}
+
+/// What a path under `/v2.0` names.
+#[derive(Clone, Debug)]
+pub enum Route {
+    Index,
+    Extensions(Option<String>),
+    Quotas(QuotaRoute),
+    /// A collection, perhaps nested under another resource.
+    Collection(&'static Collection, Option<Item>),
+    /// One member of it.
+    Item(Item, Option<Item>),
+    /// Something that belongs to a resource.
+    Part(Item, Part),
+}
+
+#[derive(Clone, Debug)]
+pub enum Part {
+    Tags,
+    Tag(String),
+    Bindings,
+    Binding(String),
+    Activate(String),
+    AddInterface,
+    RemoveInterface,
+    AddRoutes,
+    RemoveRoutes,
+}
+
+#[derive(Clone, Debug)]
+pub enum QuotaRoute {
+    All,
+    /// Asks which project the caller is in.
+    Caller,
+    Limits(String),
+    Defaults(String),
+    Details(String),
+}
+
+impl Route {
+    pub fn parse(path: &str) -> Option<Self> {
+        let rest =
+            path.strip_prefix("/v2.0").filter(|rest| rest.is_empty() || rest.starts_with('/'))?;
+        // Older clients add a format to any path. A tag may really end that way.
+        let rest = rest.strip_suffix(".json").filter(|_| !rest.contains("/tags/")).unwrap_or(rest);
+        let decoded = (rest.split('/').filter(|segment| !segment.is_empty()))
+            .map(|segment| percent_decode_str(segment).decode_utf8().ok())
+            .collect::<Option<Vec<_>>>()?;
+        let segments: Vec<&str> = decoded.iter().map(AsRef::as_ref).collect();
+        Some(match segments[..] {
+            [] => Self::Index,
+            ["extensions"] => Self::Extensions(None),
+            ["extensions", alias] => Self::Extensions(Some(alias.into())),
+            ["quotas"] => Self::Quotas(QuotaRoute::All),
+            ["quotas", "tenant" | "project"] => Self::Quotas(QuotaRoute::Caller),
+            ["quotas", project] => Self::Quotas(QuotaRoute::Limits(project.into())),
+            ["quotas", project, "default"] => Self::Quotas(QuotaRoute::Defaults(project.into())),
+            ["quotas", project, "details"] => Self::Quotas(QuotaRoute::Details(project.into())),
+            [name] => Self::Collection(collection(name)?, None),
+            [name, id, ref rest @ ..] => {
+                Self::below(Item { collection: collection(name)?, id: id.into() }, rest)?
+            }
+        })
+    }
+
+    fn below(item: Item, segments: &[&str]) -> Option<Self> {
+        let part = match (item.collection.kind, segments) {
+            (_, []) => return Some(Self::Item(item, None)),
+            (Kind::FloatingIp, ["port_forwardings"]) => {
+                return Some(Self::Collection(&FORWARDINGS, Some(item)));
+            }
+            (Kind::FloatingIp, &["port_forwardings", id]) => {
+                return Some(Self::Item(
+                    Item { collection: &FORWARDINGS, id: id.into() },
+                    Some(item),
+                ));
+            }
+            (_, ["tags"]) => Part::Tags,
+            (_, &["tags", tag]) => Part::Tag(tag.into()),
+            (Kind::Port, ["bindings"]) => Part::Bindings,
+            (Kind::Port, &["bindings", host]) => Part::Binding(host.into()),
+            (Kind::Port, &["bindings", host, "activate"]) => Part::Activate(host.into()),
+            (Kind::Router, ["add_router_interface"]) => Part::AddInterface,
+            (Kind::Router, ["remove_router_interface"]) => Part::RemoveInterface,
+            (Kind::Router, ["add_extraroutes"]) => Part::AddRoutes,
+            (Kind::Router, ["remove_extraroutes"]) => Part::RemoveRoutes,
+            _ => return None,
+        };
+        Some(Self::Part(item, part))
+    }
+
+    /// The outermost resource in the path.
+    pub fn owner(&self) -> Option<&Item> {
+        match self {
+            Self::Collection(_, under) => under.as_ref(),
+            Self::Item(item, under) => under.as_ref().or(Some(item)),
+            Self::Part(item, _) => Some(item),
+            _ => None,
+        }
+    }
+}
+
+fn collection(name: &str) -> Option<&'static Collection> {
+    let name = name.replace('-', "_");
+    COLLECTIONS.into_iter().find(|collection| collection.plural == name)
+}

@@ -1,0 +1,67 @@
+//! `/RESOURCES/ID/tags`.
+
+use serde_json::{Value, json};
+
+use super::{
+    Request,
+    route::{Method, Part},
+};
+use crate::{
+    Error, Response,
+    http::{Field, Result, excerpt},
+};
+
+/// As in Neutron.
+const MAX_TAGS: usize = 50;
+
+pub fn read(tags: &[String], part: &Part) -> Result<Response> {
+    match part {
+        Part::Tag(tag) if tags.contains(tag) => Ok(Response::empty(204)),
+        Part::Tag(tag) => Err(not_found(tag)),
+        _ => Ok(Response::json(200, &json!({"tags": tags}))),
+    }
+}
+
+pub fn write(request: &Request, tags: &mut Vec<String>, part: &Part) -> Result<Response> {
+    let listed = || read_list(request.body().only(&["tags"])?.require("tags")?);
+    match (part, request.method) {
+        (Part::Tags, Method::Put) => *tags = listed()?,
+        (Part::Tags, Method::Post) => add(tags, listed()?)?,
+        (Part::Tags, Method::Delete) => tags.clear(),
+        (Part::Tag(tag), Method::Put) => {
+            add(tags, vec![read_one(Field { name: "tag", value: &Value::from(tag.as_str()) })?])?;
+            return Ok(Response::json(201, &Value::Null));
+        }
+        (Part::Tag(tag), Method::Delete) => {
+            tags.remove(tags.binary_search(tag).map_err(|_| not_found(tag))?);
+        }
+        _ => return Err(Error::no_such_method()),
+    }
+    if request.method == Method::Delete { Ok(Response::empty(204)) } else { read(tags, part) }
+}
+
+pub fn read_list(field: Field<'_>) -> Result<Vec<String>> {
+    let mut tags = field.set(MAX_TAGS, read_one)?;
+    tags.sort_unstable();
+    Ok(tags)
+}
+
+/// Filters separate tags by commas, so a tag with one could never be found.
+fn read_one(field: Field<'_>) -> Result<String> {
+    let tag = Some(field.str()?).filter(|tag| !tag.is_empty() && !tag.contains(','));
+    tag.map(str::to_owned).ok_or_else(|| field.is_not("a tag: some text without a comma"))
+}
+
+fn add(tags: &mut Vec<String>, more: Vec<String>) -> Result<()> {
+    tags.extend(more);
+    tags.sort_unstable();
+    tags.dedup();
+    if tags.len() > MAX_TAGS {
+        return Err(Error::invalid("tags", format!("A resource may have at most {MAX_TAGS}")));
+    }
+    Ok(())
+}
+
+fn not_found(tag: &str) -> Error {
+    Error::new(404, "TagNotFound", format!("Tag {} could not be found.", excerpt(tag)))
+}

@@ -1,0 +1,228 @@
+//! Carries out a write within its tenant.
+
+use meshgate_model::Id;
+use serde_json::Value;
+
+use super::{
+    Request, quotas,
+    request::named_project,
+    route::{Item, Method, Part, QuotaRoute, Route},
+    tags,
+};
+use crate::{
+    Edit, Error, Response, Tenant,
+    http::{Field, Fields, Result, excerpt},
+    resources::{
+        Call, Collection, View,
+        ports::bindings,
+        public,
+        routers::{ROUTERS, interfaces, routes},
+    },
+    state::{Common, PortForwarding},
+};
+
+impl Request {
+    pub(crate) fn write(&self, edit: &mut Edit<'_>) -> Result<Response> {
+        if let Some(project) = self.target().project {
+            edit.found(&project)?;
+        }
+        let before = Tenant::clone(edit);
+        let response = self.dispatch(edit)?;
+        if !self.caller.is_admin() {
+            quotas::enforce(&before, edit)?;
+        }
+        Ok(response)
+    }
+
+    fn dispatch(&self, edit: &mut Edit<'_>) -> Result<Response> {
+        let under = |item: &Option<Item>| item.as_ref().map(|item| own(edit, item)).transpose();
+        match (&self.route, self.method) {
+            (Route::Collection(collection, parent), Method::Post) => {
+                let under = under(parent)?;
+                self.create_all(edit, collection, under)
+            }
+            (Route::Item(item, parent), Method::Put | Method::Delete) => {
+                let id = require_under(edit, item, own(edit, item)?, under(parent)?)?;
+                self.revise(edit, id, |edit| self.change(edit, item.collection, id))?;
+                Ok(self.reply(edit, item.collection, id))
+            }
+            (Route::Part(item, part), _) => {
+                let id = own(edit, item)?;
+                let response = self.revise(edit, id, |edit| self.change_part(edit, id, part))?;
+                let is_routes = matches!(part, Part::AddRoutes | Part::RemoveRoutes);
+                Ok(if is_routes { self.reply(edit, &ROUTERS, id) } else { response })
+            }
+            (Route::Quotas(QuotaRoute::Limits(project)), Method::Put | Method::Delete) => {
+                quotas::write(self, edit, project)
+            }
+            _ => Err(Error::no_such_method()),
+        }
+    }
+
+    fn create_all(
+        &self,
+        edit: &mut Edit<'_>,
+        of: &Collection,
+        under: Option<Id>,
+    ) -> Result<Response> {
+        let (items, bulk) = self.new_resources(of)?;
+        let create = |fields| self.create(edit, of, Call { caller: &self.caller, fields, under });
+        let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
+        let view = View::of(edit, &self.caller);
+        let mut shown =
+            ids.into_iter().filter_map(|id| of.render(view, id)).map(|r| self.query.select(r));
+        Ok(if bulk {
+            Response::list(201, of.plural, shown, None)
+        } else {
+            Response::wrapping(201, of.singular, shown.next().unwrap_or_default())
+        })
+    }
+
+    fn create(&self, edit: &mut Edit<'_>, of: &Collection, call: Call<'_>) -> Result<Id> {
+        let fields = call.fields;
+        check_names(of, fields, &[of.fixed, &["project_id", "tenant_id", "tags"]], |name| {
+            format!("Attribute '{name}' not allowed in POST")
+        })?;
+        let project = named_project(fields)?;
+        // An admin may name an object of a tenant that does not exist; the lookup below says so.
+        let exists = !edit.head().project.is_empty();
+        if exists && project.is_some_and(|project| project != edit.head().project) {
+            return Err(Error::bad_request(if self.caller.is_admin() {
+                "Everything in one request must have the same 'project_id'"
+            } else {
+                "Specifying 'project_id' or 'tenant_id' other than the authenticated project in \
+                 request requires admin privileges"
+            }));
+        }
+        let mut common = Common::new(edit.cloud.now());
+        assign_common(&mut common, fields)?;
+        fields.assign("tags", &mut common.tags, tags::read_list)?;
+        let id = edit.take_id();
+        (of.create)(edit, id, common, call)?;
+        Ok(id)
+    }
+
+    /// A PUT or a DELETE of a resource.
+    fn change(&self, edit: &mut Edit<'_>, of: &Collection, id: Id) -> Result<()> {
+        if self.method == Method::Delete {
+            return (of.delete)(edit, id, &self.caller);
+        }
+        let update = of.update.ok_or_else(Error::no_such_method)?;
+        let fields = self.wrapped(of.singular)?;
+        check_names(of, fields, &[], |name| format!("Cannot update read-only attribute {name}"))?;
+        update(edit, id, Call { caller: &self.caller, fields, under: None })?;
+        edit_common(edit, id, |common| assign_common(common, fields))
+    }
+
+    fn change_part(&self, edit: &mut Edit<'_>, id: Id, part: &Part) -> Result<Response> {
+        if matches!(part, Part::Bindings | Part::Binding(_) | Part::Activate(_)) {
+            self.caller.require_admin("Placing a port")?;
+        }
+        let binding = || self.wrapped("binding");
+        let nothing = |()| Value::Null;
+        let (status, body) = match (part, self.method) {
+            (Part::Tags | Part::Tag(_), _) => {
+                return edit_common(edit, id, |common| tags::write(self, &mut common.tags, part));
+            }
+            (Part::Bindings, Method::Post) => (201, bindings::create(edit, id, binding()?)),
+            (Part::Binding(host), Method::Put) => {
+                (200, bindings::update(edit, id, host, binding()?))
+            }
+            (Part::Activate(host), Method::Put) => (200, bindings::activate(edit, id, host)),
+            (Part::Binding(host), Method::Delete) => {
+                return bindings::delete(edit, id, host).map(|()| Response::empty(204));
+            }
+            (Part::AddInterface, Method::Put) => (200, interfaces::add(edit, id, self.body())),
+            (Part::RemoveInterface, Method::Put) => {
+                (200, interfaces::remove(edit, id, self.body()))
+            }
+            (Part::AddRoutes, Method::Put) => {
+                (200, routes::add(edit, id, self.wrapped("router")?).map(nothing))
+            }
+            (Part::RemoveRoutes, Method::Put) => {
+                (200, routes::remove(edit, id, self.wrapped("router")?).map(nothing))
+            }
+            _ => return Err(Error::no_such_method()),
+        };
+        Ok(Response::json(status, &body?))
+    }
+
+    /// Runs `work` if `If-Match` allows, and raises the resource's revision if that changed it.
+    fn revise<T>(
+        &self,
+        edit: &mut Edit<'_>,
+        id: Id,
+        work: impl FnOnce(&mut Edit<'_>) -> Result<T>,
+    ) -> Result<T> {
+        let before = edit.resource(id).cloned();
+        let revision = before.as_ref().and_then(|r| r.common()).map_or(0, |c| c.revision);
+        if self.if_match.as_ref().is_some_and(|accepted| !accepted.contains(&revision)) {
+            let message = format!("If-Match does not hold: the revision_number is {revision}.");
+            return Err(Error::new(412, "RevisionNumberConstraintFailed", message));
+        }
+        let result = work(edit)?;
+        if edit.resource(id) != before.as_ref() {
+            edit.touch(id);
+        }
+        Ok(result)
+    }
+
+    /// The resource as it now is, if it still exists.
+    fn reply(&self, edit: &Edit<'_>, of: &Collection, id: Id) -> Response {
+        match of.render(View::of(edit, &self.caller), id) {
+            Some(shown) => Response::wrapping(200, of.singular, self.query.select(shown)),
+            None => Response::empty(204),
+        }
+    }
+}
+
+/// A resource of the tenant being written.
+fn own(edit: &Edit<'_>, item: &Item) -> Result<Id> {
+    item.collection.find(edit, &item.id).map_err(|missing| {
+        let elsewhere = Collection::parse_id(&item.id).is_some_and(|id| id.tenant != edit.id());
+        if elsewhere && public::names_visible(edit.cloud, item.collection, &item.id) {
+            Error::forbidden("Changing another project's external network", "an admin")
+        } else {
+            missing
+        }
+    })
+}
+
+/// A nested resource is found only under its own parent.
+pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<Id>) -> Result<Id> {
+    let parent = tenant.get::<PortForwarding>(id).map(|forwarding| forwarding.floating_ip);
+    if parent == under { Ok(id) } else { Err(item.collection.not_found(&item.id)) }
+}
+
+/// Refuses attributes that are neither editable nor in `also`.
+fn check_names(
+    of: &Collection,
+    fields: Fields<'_>,
+    also: &[&[&str]],
+    read_only: impl Fn(&str) -> String,
+) -> Result<()> {
+    let lists = || [of.editable, &["description"]].into_iter().chain(also.iter().copied());
+    match fields.names().find(|name| !lists().any(|list| list.contains(name))) {
+        None => Ok(()),
+        Some(name) if of.has_attribute(name) => Err(Error::bad_request(read_only(name))),
+        Some(name) => {
+            Err(Error::bad_request(format!("Unrecognized attribute(s) '{}'", excerpt(name))))
+        }
+    }
+}
+
+fn assign_common(common: &mut Common, fields: Fields<'_>) -> Result<()> {
+    fields.assign("name", &mut common.name, Field::text)?;
+    fields.assign("description", &mut common.description, Field::text)
+}
+
+fn edit_common<T>(
+    edit: &mut Edit<'_>,
+    id: Id,
+    work: impl FnOnce(&mut Common) -> Result<T>,
+) -> Result<T> {
+    let mut resource = edit.resource(id).cloned().ok_or_else(Error::no_such_path)?;
+    let result = work(resource.common_mut().ok_or_else(Error::no_such_path)?)?;
+    edit.put(id, resource);
+    Ok(result)
+}
