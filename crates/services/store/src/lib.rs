@@ -1,6 +1,8 @@
 //! Meshgate's store: the client that API servers and relays use.
 
 mod client;
+mod etcd;
+pub mod testing;
 
 pub use client::{
     Commit, Feed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MemberStatus, Outcome, Refusal,

@@ -1,12 +1,34 @@
 //! The client of the store.
 
+mod commit;
+mod follow;
+mod history;
+pub(crate) mod keys;
+mod read;
+pub(crate) mod router;
 mod types;
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
+use anyhow::{anyhow, ensure};
 use meshgate_model::Revision;
-use tokio::sync::mpsc;
-pub use types::*;
+use meshgate_pki::Credentials;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use self::keys::Keys;
+use self::router::Router;
+pub use self::types::*;
+
+/// How long a read or a commit may try. It outlasts an election, and leaves an API server time to
+/// answer within 5 s.
+const PATIENCE: Duration = Duration::from_millis(2800);
+/// How many items a feed holds for a slow reader. The rest wait in etcd.
+const FEED_CAPACITY: usize = 256;
+/// The most callers that share one read of the revision.
+const MAX_SHARED_READS: usize = 4096;
 
 /// Where the store is.
 #[derive(Clone, Debug, clap::Args)]
@@ -24,32 +46,81 @@ pub struct StoreArgs {
 
 /// A handle to the store. Clones share their connections.
 #[derive(Clone)]
-pub struct Store {}
+pub struct Store {
+    pub(crate) client: Arc<Client>,
+    revision_asks: mpsc::Sender<RevisionAsk>,
+}
+
+/// What the clones of a [`Store`] and their tasks share.
+pub(crate) struct Client {
+    pub router: Router,
+    pub keys: Keys,
+}
+
+type RevisionAsk = oneshot::Sender<Result<Revision, Unavailable>>;
 
 impl Store {
     /// Succeeds while the store is down. Fails on bad credentials or an etcd with known bugs.
-    pub async fn connect(_args: &StoreArgs) -> anyhow::Result<Self> {
-        Ok(Self {})
+    pub async fn connect(args: &StoreArgs) -> anyhow::Result<Self> {
+        for address in &args.store {
+            let parts = address.rsplit_once(':');
+            ensure!(
+                parts
+                    .is_some_and(|(host, port)| !host.contains('/') && port.parse::<u16>().is_ok()),
+                "--store takes HOST:PORT, such as 10.0.0.1:2379, not {address:?}"
+            );
+        }
+        let credentials = args.store_credentials.as_ref().map(Credentials::load).transpose()?;
+        let router = Router::start(args.store.clone(), credentials.map(|own| own.client_config()));
+        router.check().await.map_err(|reason| anyhow!(reason))?;
+        let client = Arc::new(Client { router, keys: Keys::new(&args.store_prefix) });
+        let (revision_asks, asks) = mpsc::channel(MAX_SHARED_READS);
+        tokio::spawn(answer_revision_asks(client.clone(), asks));
+        Ok(Self { client, revision_asks })
     }
 
     /// Everything in the store, then every change, for as long as the receiver is kept.
     pub fn follow(&self) -> mpsc::Receiver<Feed> {
-        mpsc::channel(1).1
+        let (feed, receiver) = mpsc::channel(FEED_CAPACITY);
+        tokio::spawn(follow::run(self.client.clone(), feed));
+        receiver
     }
 
     /// The revision of the latest transaction, confirmed by a majority during this call.
     /// Every feed reaches it by a commit or a reset.
     pub async fn revision(&self) -> Result<Revision, Unavailable> {
-        Err(Unavailable("not connected".into()))
+        let ask = async {
+            let (reply, answer) = oneshot::channel();
+            self.revision_asks.send(reply).await.ok()?;
+            answer.await.ok()
+        };
+        let answer = timeout(PATIENCE, ask).await.ok().flatten();
+        answer.unwrap_or_else(|| Err(self.client.router.unavailable()))
+    }
+
+    /// Everything in the store, as it was at some moment during this call.
+    pub async fn snapshot(&self) -> anyhow::Result<Snapshot> {
+        self.client.snapshot(self.client.tip().await?).await
     }
 
     /// Saves a transaction, and answers within about 3 s.
-    pub async fn commit(&self, _transaction: &Transaction) -> Outcome {
-        Outcome::Refused(Refusal::NoMajority)
+    pub async fn commit(&self, transaction: &Transaction) -> Outcome {
+        self.client.commit(transaction).await
     }
 
     /// Asks every member about itself.
     pub async fn members(&self) -> Vec<MemberStatus> {
-        Vec::new()
+        self.client.router.members().await
+    }
+}
+
+/// Those who asked before a read starts share it. Those who ask during it get the next.
+async fn answer_revision_asks(client: Arc<Client>, mut asks: mpsc::Receiver<RevisionAsk>) {
+    let mut waiting = Vec::new();
+    while asks.recv_many(&mut waiting, MAX_SHARED_READS).await > 0 {
+        let answer = client.tip().await.map(|read| read.tip.revision);
+        for ask in waiting.drain(..) {
+            let _ = ask.send(answer.clone());
+        }
     }
 }

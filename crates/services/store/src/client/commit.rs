@@ -1,0 +1,130 @@
+//! Saving a transaction, and finding out what became of it when an answer is lost.
+
+use meshgate_model::{Change, Record, Revision};
+use prost::Message;
+use tokio::time::{Instant, timeout_at};
+
+use super::keys::{Keys, Tip, Token, decode_head, encode_head};
+use super::{
+    Client, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, PATIENCE, Refusal, Transaction,
+};
+use crate::etcd::CallError;
+use crate::etcd::kv::{Compare, Op, Range, Txn};
+
+/// What a tenant's history says about the version that a change tried to write.
+enum Fate {
+    Ours(Revision),
+    Anothers,
+    Unwritten,
+}
+
+impl Client {
+    /// A head's guard holds only once, so a change can be sent again without being applied twice.
+    pub async fn commit(&self, transaction: &Transaction) -> Outcome {
+        let deadline = Instant::now() + PATIENCE;
+        let token = rand::random();
+        let txn = match encode(&self.keys, transaction, token) {
+            Ok(txn) => txn,
+            Err(outcome) => return outcome,
+        };
+        let fate = async || self.fate(transaction.changes.first()?, token, deadline).await;
+        // Whether an earlier attempt may have been applied, or may yet be.
+        let mut in_doubt = false;
+        let refusal = loop {
+            let route = timeout_at(deadline, self.router.route()).await;
+            let (Ok(route), true) = (route, Instant::now() < deadline) else {
+                break Refusal::NoMajority;
+            };
+            let attempt = timeout_at(deadline, self.router.attempt(&route, txn.clone()));
+            let Ok(result) = attempt.await else { return Outcome::Unknown };
+            match result {
+                Ok(done) if done.succeeded => {
+                    let epoch = transaction.basis.epoch();
+                    return Outcome::Saved(Revision::new(epoch, done.header.revision));
+                }
+                Ok(_) if in_doubt => return settle(fate().await, Outcome::Unknown),
+                Ok(_) => return Outcome::Conflict,
+                Err(CallError::NoSpace) if in_doubt => {
+                    return settle(fate().await, Outcome::Unknown);
+                }
+                Err(CallError::NoSpace) => {
+                    return settle(fate().await, Outcome::Refused(Refusal::Full));
+                }
+                Err(CallError::TooLarge) => break Refusal::TooLarge,
+                Err(CallError::Rejected(reason)) => break Refusal::Rejected(reason),
+                Err(CallError::NotTaken(_)) => {}
+                Err(_) if transaction.changes.is_empty() => return Outcome::Unknown,
+                Err(CallError::Uncertain(_) | CallError::Compacted) => in_doubt = true,
+            }
+            self.router.pause().await;
+        };
+        if in_doubt { Outcome::Unknown } else { Outcome::Refused(refusal) }
+    }
+
+    /// Walks back through the tenant's heads to the change's version. `None` if it cannot.
+    async fn fate(&self, change: &Change, token: Token, deadline: Instant) -> Option<Fate> {
+        let version = change.head.version;
+        let mut read = Range::key(self.keys.epoch(version.epoch()).head(change.tenant));
+        loop {
+            let found = self.router.retry(read.clone(), deadline).await.ok()?.found;
+            match found.first() {
+                Some(head) if head.puts > version.number() => read.revision = head.mod_revision - 1,
+                Some(head) if head.puts == version.number() => {
+                    let ours = decode_head(&head.value).ok()?.1 == token;
+                    let revision = Revision::new(version.epoch(), head.mod_revision);
+                    return Some(if ours { Fate::Ours(revision) } else { Fate::Anothers });
+                }
+                _ => return Some(Fate::Unwritten),
+            }
+        }
+    }
+}
+
+fn settle(fate: Option<Fate>, if_unwritten: Outcome) -> Outcome {
+    match fate {
+        Some(Fate::Ours(revision)) => Outcome::Saved(revision),
+        Some(Fate::Anothers) => Outcome::Conflict,
+        Some(Fate::Unwritten) => if_unwritten,
+        None => Outcome::Unknown,
+    }
+}
+
+/// etcd counts the puts of each key, and a head's count is its version's number. So the guard
+/// itself keeps a tenant's versions consecutive.
+fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Txn, Outcome> {
+    let basis = transaction.basis;
+    let keys = all_keys.epoch(basis.epoch());
+    let mut guards = vec![
+        Compare::holds(all_keys.tip(), Tip::value(basis.epoch())),
+        Compare::written_after(all_keys.tip(), basis.number().saturating_sub(1)),
+    ];
+    let mut writes = vec![Op::put(all_keys.tip(), Tip::value(basis.epoch()))];
+    for Change { tenant, head, records } in &transaction.changes {
+        let in_epoch = head.version.epoch() == basis.epoch();
+        let before = head.version.number().checked_sub(1).filter(|_| in_epoch);
+        guards.push(Compare::put_times(keys.head(*tenant), before.ok_or(Outcome::Conflict)?));
+        writes.push(Op::put(keys.head(*tenant), encode_head(head, token)));
+        writes.extend(records.iter().map(|(id, record)| {
+            Op::write(keys.record(*tenant, *id), record.as_ref().map(Record::encode))
+        }));
+    }
+    for &(tenant, version) in &transaction.unchanged {
+        if version.number() > 0 && version.epoch() != basis.epoch() {
+            return Err(Outcome::Conflict);
+        }
+        guards.push(Compare::put_times(keys.head(tenant), version.number()));
+    }
+    guards.extend(transaction.side_guards.iter().map(|(name, value)| match value {
+        Some(value) => Compare::holds(keys.side(name), value.clone()),
+        None => Compare::absent(keys.side(name)),
+    }));
+    let side = transaction.side.iter();
+    writes.extend(side.map(|(name, value)| Op::write(keys.side(name), value.clone())));
+
+    let key_count = guards.len().max(writes.len());
+    let txn = Txn { guards, writes };
+    if key_count > MAX_TRANSACTION_KEYS || txn.encoded_len() > MAX_TRANSACTION_BYTES {
+        return Err(Outcome::Refused(Refusal::TooLarge));
+    }
+    Ok(txn)
+}

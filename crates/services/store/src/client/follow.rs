@@ -1,0 +1,192 @@
+//! The task behind a feed: a snapshot, then a watch on the best member, checked against the leader.
+//!
+//! A watch that has stalled looks like a quiet one. So the tip is read every so often. If the
+//! watch has reached it the feed is fresh, and if it does not soon the watch is started again.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{Stream, StreamExt, stream};
+use meshgate_model::Revision;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::history::{Break, History};
+use super::read::TipRead;
+use super::router::Route;
+use super::{Client, Feed};
+use crate::etcd::kv::{Event, Watch};
+
+const FRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a watch that is known to be behind may stay silent. It doubles with each restart in
+/// a row, or a watch with much to catch up on would never get its first answer.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(8);
+const RELOAD_PAUSE: Duration = Duration::from_millis(250);
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) async fn run(client: Arc<Client>, feed: mpsc::Sender<Feed>) {
+    let follow = async {
+        let mut earlier = None;
+        loop {
+            let mut follower = reset(&client, &feed, earlier.as_ref()).await;
+            let reason = follower.follow().await;
+            tracing::warn!("reading the whole store again: {reason}");
+            earlier = Some(follower.history);
+        }
+    };
+    tokio::select! {
+        () = feed.closed() => {}
+        never = follow => never,
+    }
+}
+
+/// Sends a snapshot, once there is one that continues `earlier`.
+async fn reset<'a>(
+    client: &'a Client,
+    feed: &'a mpsc::Sender<Feed>,
+    earlier: Option<&History>,
+) -> Follower<'a> {
+    let load = async || {
+        let read = client.tip().await?;
+        anyhow::ensure!(
+            earlier.is_none_or(|old| old.revision() <= read.tip.revision),
+            Break::WentBack
+        );
+        let snapshot = client.snapshot(read).await?;
+        let history = History::new(&client.keys, read.tip, &snapshot);
+        anyhow::ensure!(earlier.is_none_or(|old| history.continues(old)), Break::WentBack);
+        let _ = feed.send(Feed::Reset(snapshot)).await;
+        let cursor = read.etcd_revision;
+        Ok(Follower { client, feed, history, cursor, stall_timeout: STALL_TIMEOUT })
+    };
+    let mut next_complaint = Instant::now();
+    loop {
+        match load().await {
+            Ok(follower) => return follower,
+            Err(error) if Instant::now() >= next_complaint => {
+                tracing::warn!("cannot read the store: {error}");
+                next_complaint = Instant::now() + COMPLAINT_INTERVAL;
+            }
+            Err(_) => {}
+        }
+        sleep(RELOAD_PAUSE).await;
+    }
+}
+
+/// The leader's word on where the history ended, at some moment after `asked_at`.
+#[derive(Clone, Copy)]
+struct Confirmation {
+    read: TipRead,
+    asked_at: Instant,
+}
+
+struct Follower<'a> {
+    client: &'a Client,
+    feed: &'a mpsc::Sender<Feed>,
+    history: History,
+    /// etcd's revision up to which nothing is left to read.
+    cursor: u64,
+    stall_timeout: Duration,
+}
+
+impl Follower<'_> {
+    async fn follow(&mut self) -> Break {
+        let router = &self.client.router;
+        loop {
+            if let Err(reason) = self.watch(&router.route().await).await {
+                return reason;
+            }
+            router.pause().await;
+        }
+    }
+
+    /// Returns `Ok` when the watch should be started again.
+    async fn watch(&mut self, route: &Route) -> Result<(), Break> {
+        let client = self.client;
+        let (key, end) = client.keys.everything();
+        let opened = route.connection.watch(Watch { key, end, start_revision: self.cursor + 1 });
+        let opened = stream::once(opened).filter_map(|opened| std::future::ready(opened.ok()));
+        let mut answers = pin!(opened.flatten());
+        let mut confirmations = pin!(confirmations(client));
+        let mut superseded = pin!(client.router.superseded(route));
+        // The next confirmation is asked for only once the watch has reached the last.
+        let mut awaited: Option<Confirmation> = None;
+        let mut floor = self.history.revision();
+        let mut heard_at = Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut superseded => return Ok(()),
+                Some(confirmation) = confirmations.next(), if awaited.is_none() => {
+                    check(confirmation.read.tip.revision, floor)?;
+                    awaited = Some(confirmation);
+                }
+                answer = answers.next() => match answer {
+                    Some(Ok(answer)) if answer.compact_revision > 0 => return Err(Break::Compacted),
+                    Some(Ok(answer)) if !answer.canceled => self.deliver(&answer.events).await?,
+                    _ => return Ok(()),
+                },
+                () = sleep_until(heard_at + self.stall_timeout), if awaited.is_some() => {
+                    self.stall_timeout = MAX_STALL_TIMEOUT.min(self.stall_timeout * 2);
+                    return Ok(());
+                }
+            }
+            let revision = self.history.revision();
+            if let Some(reached) = awaited.take_if(|it| it.read.tip.revision <= revision) {
+                self.confirm(reached).await;
+                floor = revision;
+            }
+            heard_at = Instant::now();
+        }
+    }
+
+    async fn deliver(&mut self, events: &[Event]) -> Result<(), Break> {
+        let mut commits = Vec::new();
+        let mut revisions = events.chunk_by(|a, b| a.entry.mod_revision == b.entry.mod_revision);
+        let result = revisions.try_for_each(|events| {
+            commits.extend(self.history.advance(events)?);
+            self.cursor = self.cursor.max(events[0].entry.mod_revision);
+            Ok(())
+        });
+        if !commits.is_empty() {
+            let _ = self.feed.send(Feed::Commits(commits)).await;
+        }
+        result
+    }
+
+    async fn confirm(&mut self, Confirmation { read, asked_at }: Confirmation) {
+        // Moving past other users' revisions keeps their compactions from forcing a reset.
+        self.cursor = self.cursor.max(read.etcd_revision);
+        self.stall_timeout = STALL_TIMEOUT;
+        let fresh = Feed::Fresh { revision: self.history.revision(), asked_at: asked_at.into() };
+        let _ = self.feed.send(fresh).await;
+    }
+}
+
+/// `floor` is a revision that was delivered before the tip was asked for.
+fn check(tip: Revision, floor: Revision) -> Result<(), Break> {
+    if tip < floor {
+        Err(Break::WentBack)
+    } else if tip.epoch() > floor.epoch() {
+        Err(Break::NewEpoch)
+    } else {
+        Ok(())
+    }
+}
+
+fn confirmations(client: &Client) -> impl Stream<Item = Confirmation> {
+    let next = move |mut due: Instant| async move {
+        loop {
+            sleep_until(due).await;
+            let asked_at = Instant::now();
+            due = asked_at + FRESH_INTERVAL;
+            // A read that had to wait for an election proves little; the next is due at once.
+            if let Ok(read) = client.tip().await {
+                return Some((Confirmation { read, asked_at }, due));
+            }
+        }
+    };
+    stream::unfold(Instant::now(), next)
+}

@@ -1,0 +1,165 @@
+//! Where things are kept under the prefix.
+//!
+//! ```text
+//! tip                          the epoch; put by every transaction
+//! restoring                    which restore may write the next epoch
+//! e/EPOCH/t/TENANT             the tenant's head; put once for each version
+//! e/EPOCH/t/TENANT/ID          a record
+//! e/EPOCH/s/NAME               a side key
+//! ```
+//!
+//! The tip's revision is the store's, whatever else shares the etcd, and its count of puts shows
+//! a missed transaction. Each epoch has its own keys, so a restore takes effect in one write.
+
+use bytes::Bytes;
+use meshgate_model::{DecodeError, Epoch, Head, Id, Revision, TenantId};
+
+use crate::etcd::kv::KeyValue;
+
+/// How many ranges the tenants are split into, to be read side by side.
+const SLICES: u64 = 64;
+/// Tenant ids are hashes of this many bits.
+const TENANT_BITS: u32 = 58;
+
+/// From a key up to, and not including, another.
+pub(crate) type Span = (Bytes, Bytes);
+
+#[derive(Clone)]
+pub(crate) struct Keys {
+    prefix: String,
+}
+
+impl Keys {
+    pub fn new(prefix: &str) -> Self {
+        // With the slash, one prefix cannot cover a sibling that it begins.
+        Self { prefix: format!("{}/", prefix.trim_end_matches('/')) }
+    }
+
+    pub fn everything(&self) -> Span {
+        folder(&self.prefix)
+    }
+
+    pub fn tip(&self) -> Bytes {
+        format!("{}tip", self.prefix).into()
+    }
+
+    pub fn restoring(&self) -> Bytes {
+        format!("{}restoring", self.prefix).into()
+    }
+
+    pub fn epoch(&self, epoch: Epoch) -> EpochKeys {
+        EpochKeys { prefix: format!("{}e/{:06x}/", self.prefix, epoch.0) }
+    }
+}
+
+/// The keys of one epoch.
+pub(crate) struct EpochKeys {
+    prefix: String,
+}
+
+/// What a key of an epoch names.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Key<'a> {
+    Head(TenantId),
+    Record(TenantId, Id),
+    Side(&'a str),
+}
+
+impl EpochKeys {
+    pub fn everything(&self) -> Span {
+        folder(&self.prefix)
+    }
+
+    pub fn head(&self, tenant: TenantId) -> Bytes {
+        format!("{}t/{:016x}", self.prefix, tenant.0).into()
+    }
+
+    pub fn record(&self, tenant: TenantId, id: Id) -> Bytes {
+        format!("{}t/{:016x}/{:016x}", self.prefix, tenant.0, id.0).into()
+    }
+
+    pub fn side(&self, name: &str) -> Bytes {
+        format!("{}s/{name}", self.prefix).into()
+    }
+
+    /// Spans that cover the epoch in order, and split no tenant.
+    pub fn slices(&self) -> Vec<Span> {
+        let (start, end) = self.everything();
+        let cuts = (0..SLICES).map(|slice| self.head(TenantId((slice << TENANT_BITS) / SLICES)));
+        let starts: Vec<_> = [start].into_iter().chain(cuts).collect();
+        let ends = starts.iter().skip(1).cloned().chain([end]);
+        starts.iter().cloned().zip(ends).collect()
+    }
+
+    /// `None` for a key outside the epoch, or of a kind that this release does not know.
+    pub fn parse<'a>(&self, key: &'a [u8]) -> Option<Key<'a>> {
+        let hex = |digits| u64::from_str_radix(digits, 16).ok();
+        let rest = str::from_utf8(key.strip_prefix(self.prefix.as_bytes())?).ok()?;
+        match rest.split_once('/')? {
+            ("s", name) => Some(Key::Side(name)),
+            ("t", path) => match path.split_once('/') {
+                None => Some(Key::Head(TenantId(hex(path)?))),
+                Some((tenant, id)) => Some(Key::Record(TenantId(hex(tenant)?), Id(hex(id)?))),
+            },
+            _ => None,
+        }
+    }
+}
+
+/// Every key that starts with `path`, which ends in a slash. `0` is the character after it.
+fn folder(path: &str) -> Span {
+    (path.to_owned().into(), format!("{}0", path.strip_suffix('/').unwrap_or(path)).into())
+}
+
+/// The end of the store's history.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tip {
+    pub revision: Revision,
+    /// How many transactions there have been.
+    pub count: u64,
+}
+
+impl Tip {
+    pub fn value(epoch: Epoch) -> Bytes {
+        epoch.0.to_string().into()
+    }
+
+    pub fn decode(entry: &KeyValue) -> Result<Self, DecodeError> {
+        let epoch = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
+        let epoch = Epoch(epoch.ok_or(DecodeError::Damaged)?);
+        Ok(Self { revision: Revision::new(epoch, entry.mod_revision), count: entry.puts })
+    }
+}
+
+/// A random mark that a writer leaves on a head, to know its own write after a timeout.
+pub(crate) type Token = [u8; 8];
+
+pub(crate) fn encode_head(head: &Head, token: Token) -> Vec<u8> {
+    [head.encode().as_slice(), &token].concat()
+}
+
+pub(crate) fn decode_head(value: &[u8]) -> Result<(Head, Token), DecodeError> {
+    let (head, token) = value.split_last_chunk().ok_or(DecodeError::Damaged)?;
+    Ok((Head::decode(head)?, *token))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_key_parses_back_and_lies_in_one_slice() {
+        let keys = Keys::new("/m").epoch(Epoch(3));
+        let mut cases = vec![(keys.side("a/b"), Key::Side("a/b"))];
+        for tenant in [0, 1 << 52, TenantId::of_project("p").0, u64::MAX].map(TenantId) {
+            cases.push((keys.head(tenant), Key::Head(tenant)));
+            cases.push((keys.record(tenant, Id(u64::MAX)), Key::Record(tenant, Id(u64::MAX))));
+        }
+        for (key, meaning) in cases {
+            assert_eq!(keys.parse(&key), Some(meaning));
+            assert_eq!(Keys::new("/m").epoch(Epoch(4)).parse(&key), None);
+            let slices = keys.slices();
+            assert_eq!(slices.iter().filter(|(start, end)| *start <= key && key < *end).count(), 1);
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! Linearizable reads: of the tip, and of everything.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshgate_model::{Change, DecodeError, Epoch, Record};
+use tokio::time::Instant;
+
+use super::keys::{EpochKeys, Key, Span, Tip, decode_head};
+use super::{Client, PATIENCE, Snapshot, Unavailable};
+use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
+
+const PAGE_KEYS: u64 = 10_000;
+const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// More would take the leader's cores from writes when many readers start at once.
+const PARALLEL_PAGES: usize = 4;
+
+/// The tip, and a revision of etcd at which it was the tip.
+#[derive(Clone, Copy)]
+pub(crate) struct TipRead {
+    pub tip: Tip,
+    pub etcd_revision: u64,
+}
+
+impl Client {
+    /// The first reader of a new store creates its tip.
+    pub async fn tip(&self) -> Result<TipRead, Unavailable> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let read = self.router.retry(Range::key(self.keys.tip()), deadline).await?;
+            if let Some(entry) = read.found.first() {
+                let tip = Tip::decode(entry).map_err(|error| Unavailable(error.to_string()))?;
+                return Ok(TipRead { tip, etcd_revision: read.header.revision });
+            }
+            let guards = vec![Compare::absent(self.keys.tip())];
+            let writes = vec![Op::put(self.keys.tip(), Tip::value(Epoch(0)))];
+            self.router.retry(Txn { guards, writes }, deadline).await?;
+        }
+    }
+
+    pub async fn snapshot(&self, at: TipRead) -> anyhow::Result<Snapshot> {
+        let keys = self.keys.epoch(at.tip.revision.epoch());
+        let mut snapshot = Snapshot { revision: at.tip.revision, ..Snapshot::default() };
+        let mut slices = stream::iter(keys.slices())
+            .map(|slice| self.read_span(slice, at.etcd_revision))
+            .buffered(PARALLEL_PAGES);
+        while let Some(entries) = slices.try_next().await? {
+            entries.iter().try_for_each(|entry| add(&mut snapshot, &keys, entry))?;
+        }
+        Ok(snapshot)
+    }
+
+    async fn read_span(&self, span: Span, revision: u64) -> Result<Vec<KeyValue>, Unavailable> {
+        let mut page = Range { key: span.0, end: span.1, limit: PAGE_KEYS, revision };
+        let mut entries = Vec::new();
+        loop {
+            let read = self.router.retry(page.clone(), Instant::now() + PAGE_TIMEOUT).await?;
+            entries.extend(read.found);
+            match entries.last() {
+                Some(last) if read.more => page.key = [&last.key[..], &[0]].concat().into(),
+                _ => return Ok(entries),
+            }
+        }
+    }
+}
+
+/// Entries come in key order, so a tenant's head comes just before its records.
+fn add(snapshot: &mut Snapshot, keys: &EpochKeys, entry: &KeyValue) -> Result<(), DecodeError> {
+    match keys.parse(&entry.key) {
+        Some(Key::Head(tenant)) => {
+            let (head, _) = decode_head(&entry.value)?;
+            snapshot.tenants.push(Change { tenant, head, records: Vec::new() });
+        }
+        Some(Key::Record(tenant, id)) => {
+            let owner = snapshot.tenants.last_mut().filter(|last| last.tenant == tenant);
+            let record = Record::decode(&entry.value)?;
+            owner.ok_or(DecodeError::Damaged)?.records.push((id, Some(record)));
+        }
+        Some(Key::Side(name)) => snapshot.side.push((name.into(), entry.value.to_vec())),
+        None => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,250 @@
+//! Which member to talk to: the leader, or failing that a member that has one.
+//!
+//! A task for each member keeps a connection and asks for its status, seldom while all is well
+//! and at once when a caller is kept waiting.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::{MemberStatus, Unavailable};
+use crate::etcd::membership::{GetStatus, Status};
+use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
+
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member that takes longer to give its status is left.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+/// A call that takes longer sets off probes.
+const SUSPECT_AFTER: Duration = Duration::from_millis(150);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// What the last probe of a member found.
+#[derive(Clone)]
+enum Probe {
+    Pending,
+    Down(String),
+    /// Waiting will not mend it: a bad release, or bad credentials.
+    Unfit(String),
+    Up(Connection, Status),
+}
+
+/// A member to use, for as long as the term lasts.
+pub(crate) struct Route {
+    pub connection: Connection,
+    choice: Choice,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Choice {
+    term: u64,
+    is_leader: bool,
+    index: usize,
+}
+
+pub(crate) struct Router {
+    addresses: Vec<String>,
+    tls: Tls,
+    probes: watch::Receiver<Vec<Probe>>,
+    /// Wakes its readers only when the choice differs.
+    choice: watch::Receiver<Option<Choice>>,
+    suspicion: watch::Sender<()>,
+    _probers: JoinSet<()>,
+}
+
+impl Router {
+    pub fn start(addresses: Vec<String>, tls: Tls) -> Self {
+        let (all_probes, probes) = watch::channel(vec![Probe::Pending; addresses.len()]);
+        let (chosen, choice) = watch::channel(None);
+        let suspicion = watch::Sender::new(());
+        let record = Arc::new(move |index: usize, probe| {
+            all_probes.send_modify(|probes| {
+                probes[index] = probe;
+                let best = choose(probes);
+                chosen.send_if_modified(|old| std::mem::replace(old, best) != best);
+            });
+        });
+        let mut probers = JoinSet::new();
+        for (index, address) in addresses.iter().cloned().enumerate() {
+            let record = record.clone();
+            let report = move |probe| record(index, probe);
+            probers.spawn(keep_probing(address, tls.clone(), suspicion.subscribe(), report));
+        }
+        Self { addresses, tls, probes, choice, suspicion, _probers: probers }
+    }
+
+    /// Waits for a first look at the members, and fails if it found none usable and one unfit.
+    pub async fn check(&self) -> Result<(), String> {
+        let mut probes = self.probes.clone();
+        let looked = |probes: &Vec<Probe>| {
+            choose(probes).is_some() || !probes.iter().any(|probe| matches!(probe, Probe::Pending))
+        };
+        let Ok(probes) = probes.wait_for(looked).await else { return Ok(()) };
+        let unfit = probes.iter().zip(&self.addresses).find_map(|(probe, address)| match probe {
+            Probe::Unfit(reason) => Some(format!("cannot use the store at {address}: {reason}")),
+            _ => None,
+        });
+        unfit.filter(|_| choose(&probes).is_none()).map_or(Ok(()), Err)
+    }
+
+    /// Waits, without limit, for a member that has a leader.
+    pub async fn route(&self) -> Route {
+        loop {
+            if let Some(route) = self.current() {
+                return route;
+            }
+            self.pause().await;
+        }
+    }
+
+    fn current(&self) -> Option<Route> {
+        let probes = self.probes.borrow();
+        let choice = choose(&probes)?;
+        let Probe::Up(connection, _) = &probes[choice.index] else { return None };
+        Some(Route { connection: connection.clone(), choice })
+    }
+
+    /// Asks for fresh probes and gives them a moment, before a retry.
+    pub async fn pause(&self) {
+        self.suspicion.send_replace(());
+        sleep(RETRY_PAUSE).await;
+    }
+
+    /// Returns when there is a better route than `route`.
+    pub async fn superseded(&self, route: &Route) {
+        let other = |now: &Option<Choice>| now.is_some_and(|now| now != route.choice);
+        if self.choice.clone().wait_for(other).await.is_err() {
+            std::future::pending().await
+        }
+    }
+
+    /// Makes a call once, and gives up on it if another member proves better meanwhile.
+    pub async fn attempt<C: Call>(&self, route: &Route, call: C) -> Result<C::Response, CallError> {
+        let suspect = async {
+            sleep(SUSPECT_AFTER).await;
+            loop {
+                self.pause().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = route.connection.call(call) => result,
+            () = self.superseded(route) => Err(CallError::Uncertain("the leader changed".into())),
+            never = suspect => never,
+        }
+    }
+
+    /// Makes a call that is safe to repeat, until a member answers it or the deadline passes.
+    pub async fn retry<C: Call + Clone>(
+        &self,
+        call: C,
+        deadline: Instant,
+    ) -> Result<C::Response, Unavailable> {
+        let tries = async {
+            loop {
+                match self.attempt(&self.route().await, call.clone()).await {
+                    Err(CallError::NotTaken(_) | CallError::Uncertain(_)) => self.pause().await,
+                    result => return result.map_err(|error| Unavailable(error.to_string())),
+                }
+            }
+        };
+        timeout_at(deadline, tries).await.unwrap_or_else(|_| Err(self.unavailable()))
+    }
+
+    /// Says what is wrong with each member.
+    pub fn unavailable(&self) -> Unavailable {
+        let probes = self.probes.borrow();
+        let members = self.addresses.iter().zip(probes.iter()).map(|(address, probe)| {
+            let problem = describe(address, probe).problem;
+            format!("{address}: {}", problem.as_deref().unwrap_or("no answer in time"))
+        });
+        Unavailable(members.collect::<Vec<_>>().join("; "))
+    }
+
+    pub async fn members(&self) -> Vec<MemberStatus> {
+        let known = self.probes.borrow().clone();
+        let ask = async |(address, last): (&String, Probe)| {
+            describe(address, &probe(address, &self.tls, last).await)
+        };
+        join_all(self.addresses.iter().zip(known).map(ask)).await
+    }
+}
+
+fn choose(probes: &[Probe]) -> Option<Choice> {
+    let choices = probes.iter().enumerate().filter_map(|(index, probe)| match probe {
+        Probe::Up(_, status) if status.is_serving() => {
+            Some(Choice { term: status.term, is_leader: status.is_leader(), index })
+        }
+        _ => None,
+    });
+    choices.max()
+}
+
+async fn keep_probing(
+    address: String,
+    tls: Tls,
+    mut suspicion: watch::Receiver<()>,
+    report: impl Fn(Probe),
+) {
+    let mut last = Probe::Pending;
+    loop {
+        suspicion.mark_unchanged();
+        let was_unfit = matches!(last, Probe::Unfit(_));
+        last = probe(&address, &tls, last).await;
+        if let (Probe::Unfit(reason), false) = (&last, was_unfit) {
+            tracing::debug!(address, "not using this store member: {reason}");
+        }
+        report(last.clone());
+        sleep(MIN_PROBE_INTERVAL).await;
+        let _ = timeout(IDLE_PROBE_INTERVAL, suspicion.changed()).await;
+    }
+}
+
+/// A connection that failed a probe is dropped: after a partition, a new one is quicker than
+/// waiting for TCP to back off.
+async fn probe(address: &str, tls: &Tls, last: Probe) -> Probe {
+    let connection = match last {
+        Probe::Up(connection, _) => connection,
+        _ => match timeout(CONNECT_TIMEOUT, Connection::open(address, tls)).await {
+            Ok(Ok(connection)) => connection,
+            Ok(Err(error @ ConnectError::Tls(_))) => return Probe::Unfit(error.to_string()),
+            Ok(Err(error)) => return Probe::Down(error.to_string()),
+            Err(_) => return Probe::Down("no answer".into()),
+        },
+    };
+    match timeout(STATUS_TIMEOUT, connection.call(GetStatus {})).await {
+        Ok(Ok(status)) => match check_release(&status.version) {
+            Ok(()) => Probe::Up(connection, status),
+            Err(reason) => Probe::Unfit(reason),
+        },
+        Ok(Err(error)) => Probe::Down(error.to_string()),
+        Err(_) => Probe::Down("no answer".into()),
+    }
+}
+
+fn describe(address: &str, probe: &Probe) -> MemberStatus {
+    let unknown = MemberStatus { address: address.into(), ..MemberStatus::default() };
+    match probe {
+        Probe::Pending => MemberStatus { problem: Some("no answer".into()), ..unknown },
+        Probe::Down(reason) | Probe::Unfit(reason) => {
+            MemberStatus { problem: Some(reason.clone()), ..unknown }
+        }
+        Probe::Up(_, status) => MemberStatus {
+            healthy: status.is_serving(),
+            leader: status.is_leader(),
+            version: status.version.clone(),
+            applied_index: status.applied_index,
+            size_bytes: status.size_bytes,
+            problem: match status.is_learner {
+                true => Some("catching up as a learner".into()),
+                false => status.errors.first().cloned(),
+            },
+            ..unknown
+        },
+    }
+}

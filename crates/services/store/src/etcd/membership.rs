@@ -1,0 +1,171 @@
+//! Messages of etcd's Cluster and Maintenance services, with the field numbers of its `rpc.proto`.
+
+use prost::Message;
+
+use super::{Call, Done, Header};
+
+#[derive(Clone, Message)]
+pub(crate) struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "3")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "5")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct ListMembers {
+    #[prost(bool, tag = "1")]
+    pub linearizable: bool,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct MemberList {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(message, repeated, tag = "2")]
+    pub members: Vec<Member>,
+}
+
+impl Call for ListMembers {
+    const PATH: &'static str = "/etcdserverpb.Cluster/MemberList";
+    type Response = MemberList;
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct AddMember {
+    #[prost(string, repeated, tag = "1")]
+    pub peer_urls: Vec<String>,
+    #[prost(bool, tag = "2")]
+    pub is_learner: bool,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct MemberAdded {
+    #[prost(message, repeated, tag = "3")]
+    pub members: Vec<Member>,
+}
+
+impl Call for AddMember {
+    const PATH: &'static str = "/etcdserverpb.Cluster/MemberAdd";
+    type Response = MemberAdded;
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct RemoveMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+impl Call for RemoveMember {
+    const PATH: &'static str = "/etcdserverpb.Cluster/MemberRemove";
+    type Response = Done;
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct PromoteMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+}
+
+impl Call for PromoteMember {
+    const PATH: &'static str = "/etcdserverpb.Cluster/MemberPromote";
+    type Response = Done;
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct GetStatus {}
+
+/// One member's own view, which needs no majority.
+#[derive(Clone, Message)]
+pub(crate) struct Status {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(string, tag = "2")]
+    pub version: String,
+    #[prost(uint64, tag = "3")]
+    pub size_bytes: u64,
+    #[prost(uint64, tag = "4")]
+    pub leader: u64,
+    #[prost(uint64, tag = "6")]
+    pub term: u64,
+    #[prost(uint64, tag = "7")]
+    pub applied_index: u64,
+    #[prost(string, repeated, tag = "8")]
+    pub errors: Vec<String>,
+    #[prost(uint64, tag = "9")]
+    pub used_bytes: u64,
+    #[prost(bool, tag = "10")]
+    pub is_learner: bool,
+}
+
+impl Status {
+    pub fn is_leader(&self) -> bool {
+        self.leader == self.header.member_id
+    }
+
+    /// Whether it votes and has a leader, and so can take requests.
+    pub fn is_serving(&self) -> bool {
+        self.leader != 0 && !self.is_learner
+    }
+
+    /// Whether some member has raised the alarm that stops all writes.
+    pub fn is_out_of_space(&self) -> bool {
+        self.errors.iter().any(|error| error.contains("NOSPACE"))
+    }
+}
+
+impl Call for GetStatus {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/Status";
+    const NEEDS_LEADER: bool = false;
+    type Response = Status;
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Defragment {}
+
+impl Call for Defragment {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/Defragment";
+    type Response = Done;
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Alarm {
+    #[prost(int32, tag = "1")]
+    action: i32,
+    #[prost(uint64, tag = "2")]
+    member_id: u64,
+    #[prost(int32, tag = "3")]
+    kind: i32,
+}
+
+impl Alarm {
+    const DEACTIVATE: i32 = 2;
+    const NO_SPACE: i32 = 1;
+
+    pub fn list_no_space() -> Self {
+        Self { kind: Self::NO_SPACE, ..Self::default() }
+    }
+
+    pub fn clear_no_space(member_id: u64) -> Self {
+        Self { action: Self::DEACTIVATE, member_id, kind: Self::NO_SPACE }
+    }
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Alarms {
+    #[prost(message, repeated, tag = "2")]
+    pub raised: Vec<RaisedAlarm>,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct RaisedAlarm {
+    #[prost(uint64, tag = "1")]
+    pub member_id: u64,
+}
+
+impl Call for Alarm {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/Alarm";
+    type Response = Alarms;
+}

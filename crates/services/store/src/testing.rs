@@ -1,0 +1,71 @@
+//! A real, one-member etcd for the tests of this crate and of those that use it.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tempfile::TempDir;
+use tokio::time::Instant;
+
+use crate::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Store, StoreArgs};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The etcd that `make build` leaves in `bin/`, or the one that `MESHGATE_ETCD` names.
+pub fn etcd_binary() -> anyhow::Result<PathBuf> {
+    let built = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../bin/etcd");
+    let path = std::env::var_os("MESHGATE_ETCD").map_or(built, PathBuf::from);
+    ensure!(path.exists(), "{} is missing; run `make bin/etcd`", path.display());
+    Ok(path)
+}
+
+/// One member on loopback, without TLS. Dropping it ends it and removes its data.
+pub struct Etcd {
+    child: tokio::process::Child,
+    address: String,
+    _data: TempDir,
+}
+
+impl Etcd {
+    /// Starts it, and waits until it serves.
+    pub async fn start() -> anyhow::Result<Self> {
+        let address = TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+        Self::start_at(&address).await
+    }
+
+    /// The same, with an empty disk, at a given address.
+    pub async fn start_at(address: &str) -> anyhow::Result<Self> {
+        let data = tempfile::tempdir()?;
+        let mut command = Command::new(etcd_binary()?);
+        command.arg("--data-dir").arg(data.path()).stderr(Stdio::null()).args([
+            format!("--listen-client-urls=http://{address}"),
+            format!("--advertise-client-urls=http://{address}"),
+            format!("--max-txn-ops={MAX_TRANSACTION_KEYS}"),
+            format!("--max-request-bytes={}", 2 * MAX_TRANSACTION_BYTES),
+            "--listen-peer-urls=http://127.0.0.1:0".into(),
+        ]);
+        meshgate_sys::die_with_parent(&mut command);
+        let child = tokio::process::Command::from(command).kill_on_drop(true).spawn();
+        let child = child.context("cannot start etcd")?;
+        let mut etcd = Self { child, address: address.into(), _data: data };
+        let store = Store::connect(&etcd.args()).await?;
+        let deadline = Instant::now() + START_TIMEOUT;
+        while let Err(error) = store.revision().await {
+            ensure!(etcd.child.try_wait()?.is_none() && Instant::now() < deadline, error);
+        }
+        Ok(etcd)
+    }
+
+    /// How to reach it.
+    pub fn args(&self) -> StoreArgs {
+        let store = vec![self.address.clone()];
+        StoreArgs { store, store_credentials: None, store_prefix: "/meshgate/".into() }
+    }
+
+    /// Its process id, to pause or kill it.
+    pub fn pid(&self) -> Option<u32> {
+        self.child.id()
+    }
+}
