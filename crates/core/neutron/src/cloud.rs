@@ -2,9 +2,12 @@
 
 use std::net::Ipv4Addr;
 
-use meshgate_model::{HostRef, ObjectRef, TenantId};
+use meshgate_model::{HostRef, ObjectRef, TenantId, Version};
 
-use crate::state::{Pool, Port, Quotas, Tenant};
+use crate::{
+    ranges::RangeSizes,
+    state::{Pool, Port, Quotas, Tenant},
+};
 
 /// The committed state of the whole cloud, the clock, and chance.
 pub trait Cloud {
@@ -58,6 +61,22 @@ pub trait Claims {
 
     /// Whether any tenant holds an address of this subnet.
     fn in_use(&self, subnet: &PublicSubnet) -> bool;
+
+    /// Whether ranges may be granted. After a restore, not until every gateway has confirmed it.
+    fn may_grant(&self) -> bool {
+        true
+    }
+
+    /// Whether what this tenant gave up in version `released` may have a new owner: every
+    /// gateway has confirmed the release, and a hold-down has passed.
+    fn is_cleared(&self, _released: Version) -> bool {
+        false
+    }
+
+    /// How many NAT ports a VM gets.
+    fn range_sizes(&self) -> RangeSizes {
+        RangeSizes::default()
+    }
 }
 
 /// A subnet of an external network.

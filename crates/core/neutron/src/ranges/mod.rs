@@ -1,16 +1,81 @@
 //! Source NAT port ranges.
+//!
+//! A bound port behind a router has an active range and a spare on one of that router's public
+//! addresses, and its host asks for more. A range that a port gives up is *retired*: it stays
+//! taken until every gateway has confirmed that, so no gateway can send the next owner's replies
+//! to the last one.
+//!
+//! Nothing here fails a request. A port that gets no range still works inside its tenant, and
+//! its host keeps asking.
 
-use meshgate_model::Id;
+mod addresses;
+mod grant;
 
+use meshgate_model::{HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState};
+
+#[allow(unused_imports)]
+pub(crate) use self::addresses::gateway_cleared;
+use self::grant::Holder;
 use crate::{Edit, Error, state::Port};
+
+/// How many NAT ports a VM gets on each of its routers. All are rounded up to a multiple of 64.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RangeSizes {
+    /// In use from the start. Only 64 once public addresses have run out.
+    pub active: u32,
+    /// Kept for after a loss of connection state.
+    pub spare: u32,
+    /// The most active ports that it can grow to.
+    pub most: u32,
+}
+
+impl Default for RangeSizes {
+    fn default() -> Self {
+        // A host asks for double at half full, so 55,000 connections come to `most`.
+        Self { active: 512, spare: 128, most: 131_072 }
+    }
+}
 
 /// Brings a port's ranges in line with [`Tenant::snat_routers`](crate::Tenant::snat_routers).
 ///
 /// Called before the port is put, whenever its binding, its addresses or its routers changed,
 /// and with no binding before it is removed.
-pub(crate) fn settle(_edit: &mut Edit<'_>, _id: Id, _port: &mut Port) -> Result<(), Error> {
+pub(crate) fn settle(edit: &mut Edit<'_>, _id: Id, port: &mut Port) -> Result<(), Error> {
+    let routers = edit.snat_routers(port);
+    let is_void = |edit: &Edit<'_>, range: &NatRange| {
+        !routers.contains(&range.router) || !addresses::belongs(edit, range)
+    };
+    let mut holder = Holder::new(edit, port);
+    holder.retire(is_void);
+    routers.iter().for_each(|&router| holder.provide(router));
     Ok(())
 }
 
-/// Releases the further addresses that a router took. Its ports have been settled.
-pub(crate) fn gateway_cleared(_edit: &mut Edit<'_>, _router: Id) {}
+/// Carries out a host's request, unless the port has left that host or it is done already.
+pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) -> Result<(), Error> {
+    let is_askers = |port: &&Port| {
+        port.object.binding.is_some_and(|b| b.host.id == host && b.generation == ask.generation)
+    };
+    let Some(mut port) = edit.get(ask.port.id).filter(is_askers).cloned() else { return Ok(()) };
+    let routers = edit.snat_routers(&port);
+    let mut holder = Holder::new(edit, &mut port);
+    match ask.need {
+        RangeNeed::Grow { .. } => {}
+        RangeNeed::Rotate { spare } => holder.rotate(spare),
+        RangeNeed::Release { range } => holder.retire(|_, held| held.id == range),
+    }
+    for router in routers {
+        holder.provide(router);
+        if let RangeNeed::Grow { ports } = ask.need {
+            holder.grow(router, ports);
+        }
+    }
+    edit.put(ask.port.id, port);
+    Ok(())
+}
+
+/// How many ports `ranges` have in one state on one router.
+fn ports_in(ranges: &[NatRange], router: Id, state: RangeState) -> u32 {
+    let chosen = ranges.iter().filter(|range| range.router == router && range.state == state);
+    chosen.map(|range| u32::from(range.last) + 1 - u32::from(range.first)).sum()
+}

@@ -46,6 +46,8 @@ pub enum Key {
     Topic(u8),
     /// The notes of a topic with this digest of a key.
     Note(u8, u64),
+    /// Finds nothing, but marks these ports of this public address as taken.
+    NatPorts(IpAddr, u16, u16),
 }
 
 pub(super) type Keys = SmallVec<[Key; 10]>;
@@ -104,6 +106,8 @@ pub(super) fn keys(resource: &Resource) -> Keys {
         Resource::PortForwarding(f) => {
             keys.extend([f.floating_ip, f.port, f.forward.via.router].map(names));
         }
+        Resource::NatAddress(address) => keys.push(names(address.router)),
+        Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Note(note) => {
             keys.extend([Key::Topic(note.topic), Key::note(note.topic, &note.key)]);
         }
@@ -112,11 +116,16 @@ pub(super) fn keys(resource: &Resource) -> Keys {
     keys
 }
 
+fn nat_ports(range: &model::NatRange) -> Key {
+    Key::NatPorts(range.address, range.first, range.last)
+}
+
 fn port_keys(port: &Port, keys: &mut Keys) {
     let object = &port.object;
     keys.extend([Key::Names(object.network, Kind::Port), Key::Mac(object.network, object.mac)]);
     keys.extend(object.groups.iter().map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
+    keys.extend(object.detail.iter().flat_map(|detail| &detail.ranges).map(nat_ports));
     if !port.device_id.is_empty() {
         keys.push(Key::device(&port.device_id));
     }

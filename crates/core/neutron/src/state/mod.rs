@@ -2,6 +2,7 @@
 
 pub(crate) mod founding;
 mod index;
+mod nat_space;
 mod quotas;
 mod resource;
 mod runs;
@@ -10,10 +11,11 @@ mod topology;
 mod types;
 
 pub use index::Key;
+pub(crate) use nat_space::{BLOCK_PORTS, Blocks};
 pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use tenant::Tenant;
 pub use types::{
-    Association, Common, DhcpOption, FloatingIp, Group, HostBinding, Network, Note, Pool, Port,
-    PortForwarding, PublicAddress, QuotaOverrides, Router, Rule, Subnet,
+    Association, Common, DhcpOption, FloatingIp, Group, HostBinding, NatAddress, Network, Note,
+    Pool, Port, PortForwarding, PublicAddress, QuotaOverrides, RetiredRanges, Router, Rule, Subnet,
 };

@@ -69,6 +69,8 @@ resources! {
     PortForwarding(PortForwarding),
     Quota(QuotaOverrides),
     Note(Note),
+    NatAddress(NatAddress),
+    RetiredRanges(RetiredRanges),
 }
 
 macro_rules! common {

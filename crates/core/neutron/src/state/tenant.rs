@@ -9,6 +9,7 @@ use uuid::Uuid;
 use super::{
     Key, Kind, Note, Resource, Stored,
     index::{self, Keys},
+    nat_space::NatSpace,
     runs::Runs,
 };
 
@@ -23,6 +24,7 @@ pub struct Tenant {
     resources: OrdMap<Id, Arc<Resource>>,
     index: OrdSet<(Key, Id)>,
     used_addresses: Runs,
+    pub(crate) nat_space: NatSpace,
     counts: [u32; Kind::COUNT],
 }
 
@@ -35,6 +37,7 @@ impl Tenant {
             resources: OrdMap::new(),
             index: OrdSet::new(),
             used_addresses: Runs::default(),
+            nat_space: NatSpace::default(),
             counts: [0; Kind::COUNT],
         }
     }
@@ -151,6 +154,9 @@ impl Tenant {
     }
 
     fn list(&mut self, key: Key, id: Id) {
+        if let Key::NatPorts(address, first, last) = key {
+            return self.nat_space.count(address, first..=last, 1);
+        }
         self.index.insert((key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] += 1,
@@ -162,6 +168,9 @@ impl Tenant {
     }
 
     fn unlist(&mut self, key: Key, id: Id) {
+        if let Key::NatPorts(address, first, last) = key {
+            return self.nat_space.count(address, first..=last, -1);
+        }
         self.index.remove(&(key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] -= 1,

@@ -212,6 +212,24 @@ pub struct PortForwarding {
     pub forward: model::Forward,
 }
 
+/// A further public address that a router took because its VMs needed more NAT ports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NatAddress {
+    /// The router.
+    pub router: Id,
+    /// The address.
+    pub public: PublicAddress,
+}
+
+/// NAT ranges that a port gave up, and that a gateway may still send to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RetiredRanges {
+    /// The version that took them from the port.
+    pub released: Version,
+    /// The ranges.
+    pub ranges: Vec<model::NatRange>,
+}
+
 /// The limits that an admin set for this tenant. A negative one is no limit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaOverrides(pub Vec<(Kind, i64)>);

@@ -1,0 +1,60 @@
+//! Hosts report progress in store revisions, and objects are dated in tenant versions. A frontier
+//! translates the one into the other.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use meshgate_model::{Revision, TenantId, Version};
+
+use crate::view::Reached;
+
+/// Past this many changes (a gateway has been down for long) they are merged to one a tenant.
+const MAX_WAITING_CHANGES: usize = 1 << 19;
+
+/// The changes that have yet to be reached, oldest first.
+#[derive(Debug, Default)]
+pub(super) struct Frontier {
+    waiting: VecDeque<(Revision, TenantId, Version)>,
+    after_last_merge: usize,
+}
+
+impl Frontier {
+    pub fn expect(&mut self, revision: Revision, tenant: TenantId, version: Version) {
+        self.waiting.push_back((revision, tenant, version));
+        if self.waiting.len() > self.after_last_merge + MAX_WAITING_CHANGES {
+            // Dating a change later than it was can only delay what waits for it.
+            let latest: BTreeMap<_, _> = self.waiting.drain(..).map(|(_, t, v)| (t, v)).collect();
+            self.waiting.extend(latest.into_iter().map(|(t, v)| (revision, t, v)));
+            self.after_last_merge = self.waiting.len();
+        }
+    }
+
+    pub fn advance(&mut self, reached: &mut Reached, to: Revision) {
+        reached.revision = reached.revision.max(to);
+        while let Some((_, tenant, version)) = self.waiting.pop_front_if(|change| change.0 <= to) {
+            reached.versions.insert(tenant, version);
+        }
+    }
+}
+
+/// Delays each confirmed revision, so that packets in flight to a former owner have ended.
+#[derive(Debug)]
+pub(super) struct HoldDown {
+    time: Duration,
+    held: VecDeque<(Duration, Revision)>,
+}
+
+impl HoldDown {
+    pub fn new(time: Duration) -> Self {
+        Self { time, held: VecDeque::new() }
+    }
+
+    /// Takes what is confirmed now, and gives the newest revision whose hold-down has just ended.
+    pub fn pass(&mut self, confirmed: Revision, now: Duration) -> Option<Revision> {
+        self.held.push_back((now + self.time, confirmed));
+        let ended = std::iter::from_fn(|| self.held.pop_front_if(|(until, _)| *until <= now));
+        ended.map(|(_, revision)| revision).max()
+    }
+}

@@ -1,0 +1,27 @@
+//! How an API server decides writes, with no I/O.
+//!
+//! ```text
+//!  store's feed, relays' progress --> Ledger --> View --> Lane (one a tenant) --> Step --> store
+//!                                                  |        ^ Write   | Answer
+//!                                                reads      '- client -'
+//! ```
+//!
+//! The [`Ledger`] follows the store and publishes immutable [`View`]s. A [`Lane`] decides one
+//! tenant's writes against the latest view, which may be stale, and relies on the store's guards
+//! to catch that. So a write costs one transaction and no read. Only an answer that writes
+//! nothing has no guard to vouch for it, and waits until the view is confirmed current.
+//!
+//! Every `now` is the time since any fixed moment, from a clock that never goes back.
+
+mod chance;
+mod follow;
+mod settings;
+mod side;
+mod view;
+mod write;
+
+pub use chance::Chance;
+pub use follow::{Ledger, RelayState};
+pub use settings::Settings;
+pub use view::{Scene, View};
+pub use write::{ANSWER_TIME, Answer, IdempotencyKey, Lane, Position, Step, Work, Write};

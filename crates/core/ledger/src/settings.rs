@@ -1,0 +1,35 @@
+//! What an operator may choose.
+
+use std::time::Duration;
+
+use meshgate_neutron::{Quotas, ranges::RangeSizes};
+
+/// One API server's settings.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Tells this process from the other API servers. Draw it at random.
+    pub server: u32,
+    /// How many writes a second one tenant may make here, and in one burst. Admins are exempt.
+    pub writes_per_second: u32,
+    /// How long a released address or range rests after the last gateway has confirmed it.
+    pub hold_down: Duration,
+    /// How long an `Idempotency-Key` is remembered. Time without a store majority does not count.
+    pub receipt_time: Duration,
+    /// The limits of a tenant that has none of its own.
+    pub quotas: Quotas,
+    /// How many NAT ports a VM gets.
+    pub ranges: RangeSizes,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            server: 0,
+            writes_per_second: 20_000,
+            hold_down: Duration::from_secs(1),
+            receipt_time: Duration::from_secs(300),
+            quotas: Quotas::default(),
+            ranges: RangeSizes::default(),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The side keys: what API servers keep in the store outside any tenant.
+
+use std::{fmt, net::Ipv4Addr};
+
+use meshgate_model::{DecodeError, ObjectRef, SideWrite, TenantId, Version};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The name of a side key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SideKey {
+    /// A [`Claim`]. An address without one is free.
+    Address(Ipv4Addr),
+    /// The [`Receipt`]s of the writes in one change.
+    Receipts(TenantId, Version),
+    /// The latest [`Ticket`]. Every server sees each one go by, so none needs to stay.
+    Ticket,
+    /// The latest epoch that every gateway has confirmed.
+    ConfirmedEpoch,
+    /// The writer of the latest claim. Whoever relies on a subnet being unused guards it.
+    LastClaim,
+    /// The writer of the latest edit to an external network. Whoever claims an address guards it.
+    LastPoolEdit,
+}
+
+impl SideKey {
+    /// `None` for a key that is not an API server's.
+    pub fn parse(name: &str) -> Option<Self> {
+        let number = |hex| u64::from_str_radix(hex, 16).ok();
+        match name.split_once('/') {
+            Some(("address", address)) => address.parse().ok().map(Self::Address),
+            Some(("receipts", rest)) => {
+                let (tenant, version) = rest.split_once('/')?;
+                Some(Self::Receipts(TenantId(number(tenant)?), Version(number(version)?)))
+            }
+            _ => [Self::Ticket, Self::ConfirmedEpoch, Self::LastClaim, Self::LastPoolEdit]
+                .into_iter()
+                .find(|key| key.to_string() == name),
+        }
+    }
+
+    /// A write of `value`, or a guard that it is there.
+    pub fn holding<T: Serialize>(self, value: Option<&T>) -> SideWrite {
+        // Writing these types to a vector has no way to fail.
+        (self.to_string(), value.map(|value| postcard::to_stdvec(value).unwrap_or_default()))
+    }
+
+    pub fn deleted(self) -> SideWrite {
+        (self.to_string(), None)
+    }
+}
+
+impl fmt::Display for SideKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Address(address) => write!(f, "address/{address}"),
+            Self::Receipts(tenant, version) => write!(f, "receipts/{tenant}/{:x}", version.0),
+            Self::Ticket => f.write_str("ticket"),
+            Self::ConfirmedEpoch => f.write_str("confirmed-epoch"),
+            Self::LastClaim => f.write_str("last-claim"),
+            Self::LastPoolEdit => f.write_str("last-pool-edit"),
+        }
+    }
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option<T>, DecodeError> {
+    value.map(postcard::from_bytes).transpose().map_err(|_| DecodeError::Damaged)
+}
+
+/// Why a public address is not free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    /// This router or floating IP has it.
+    Held(ObjectRef),
+    /// This change gave it up, and a gateway may not know yet.
+    Released(TenantId, Version),
+}
+
+/// A server's request for the next turn at a tenant that others are writing too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub tenant: TenantId,
+    pub server: u32,
+    /// Any later change by that server uses the ticket up.
+    pub since: Version,
+}
+
+/// The server that made the attempt named in [`Head::writer`](meshgate_model::Head::writer).
+pub(crate) fn server_of(writer: u64) -> u32 {
+    (writer >> 32) as u32
+}
+
+/// The answer that a request with an `Idempotency-Key` got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub key: [u8; 16],
+    /// A digest of the request, to catch a key that is used for another.
+    pub request: [u8; 8],
+    pub status: u16,
+    pub body: KeptBody,
+}
+
+/// A resource's JSON is up to 50 times the size of its id, so a long body is kept as ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum KeptBody {
+    Whole(Vec<u8>),
+    /// The body's one member, and the resource in it.
+    One(String, uuid::Uuid),
+    /// The body's one member, and the resources in it.
+    Many(String, Vec<uuid::Uuid>),
+}

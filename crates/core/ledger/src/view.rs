@@ -1,0 +1,185 @@
+//! Everything that an API server knows at one moment.
+
+use std::{net::Ipv4Addr, sync::Arc};
+
+use imbl::{OrdMap, OrdSet};
+use meshgate_model::{
+    Epoch, Host, HostId, HostRef, HostRole, Id, Object, ObjectRef, Revision, TenantId, Version,
+};
+use meshgate_neutron::{
+    Cloud, Quotas, Tenant,
+    state::{Key, Port},
+};
+
+use crate::{
+    Chance, Position, Settings,
+    side::{Claim, Receipt, Ticket},
+};
+
+/// The store at one revision, and how far the fleet has got. A clone is cheap and never changes.
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    pub(crate) revision: Revision,
+    pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
+    pub(crate) external_tenants: OrdSet<TenantId>,
+    pub(crate) claims: OrdMap<Ipv4Addr, Claim>,
+    pub(crate) last_claim: Option<u64>,
+    pub(crate) last_pool_edit: Option<u64>,
+    pub(crate) confirmed_epoch: Epoch,
+    pub(crate) receipts: OrdMap<(TenantId, [u8; 16]), Arc<(Position, Receipt)>>,
+    /// The servers that wait for a turn at a tenant, first to last.
+    pub(crate) lines: OrdMap<TenantId, Vec<Ticket>>,
+    /// How many relays have each connected agent.
+    pub(crate) present: OrdMap<HostId, u32>,
+    /// What every connected host has applied.
+    pub(crate) live: Reached,
+    /// What every gateway has confirmed, a hold-down ago.
+    pub(crate) cleared: Reached,
+}
+
+/// A revision, with each tenant's version at it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reached {
+    pub revision: Revision,
+    pub versions: OrdMap<TenantId, Version>,
+}
+
+impl Reached {
+    pub fn covers(&self, tenant: TenantId, version: Version) -> bool {
+        self.versions.get(&tenant).is_some_and(|&reached| version <= reached)
+    }
+}
+
+impl View {
+    /// The last transaction in it.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Every connected host has applied all that it needs up to this.
+    pub fn live_revision(&self) -> Revision {
+        self.live.revision
+    }
+
+    /// What was released up to this may have a new owner.
+    pub fn cleared_revision(&self) -> Revision {
+        self.cleared.revision
+    }
+
+    /// One tenant, if it was ever written.
+    pub fn tenant(&self, id: TenantId) -> Option<&Tenant> {
+        self.tenants.get(&id).map(Arc::as_ref)
+    }
+
+    /// Every tenant but the fleet.
+    pub fn tenants(&self) -> impl Iterator<Item = &Tenant> {
+        self.tenants.values().map(Arc::as_ref).filter(|tenant| tenant.id() != TenantId::FLEET)
+    }
+
+    /// A tenant's version; zero if it was never written.
+    pub fn version(&self, id: TenantId) -> Version {
+        self.tenant(id).map_or(Version::ZERO, |tenant| tenant.head().version)
+    }
+
+    /// Every enrolled host and gateway, oldest first.
+    pub fn hosts(&self) -> impl Iterator<Item = (HostId, &Host)> {
+        self.tenant(TenantId::FLEET).into_iter().flat_map(Tenant::all).filter_map(as_host)
+    }
+
+    /// The host or gateway of this name.
+    pub fn host(&self, name: &str) -> Option<(HostId, &Host)> {
+        host_named(self.tenant(TenantId::FLEET)?, name)
+    }
+
+    /// Whether a relay has this agent.
+    pub fn is_present(&self, host: HostId) -> bool {
+        self.present.contains_key(&host)
+    }
+
+    /// Whether `host` is connected, and every connected host has this version if it needs it.
+    pub fn is_live(&self, host: HostId, tenant: TenantId, version: Version) -> bool {
+        self.is_present(host) && self.live.covers(tenant, version)
+    }
+
+    /// How many public addresses are held, or released and not yet free.
+    pub fn public_addresses(&self) -> usize {
+        self.claims.len()
+    }
+
+    /// Whether nobody holds a public address, and no gateway can believe that anybody does.
+    pub(crate) fn is_free(&self, address: Ipv4Addr) -> bool {
+        match self.claims.get(&address) {
+            None => true,
+            Some(Claim::Held(_)) => false,
+            Some(&Claim::Released(tenant, version)) => self.cleared.covers(tenant, version),
+        }
+    }
+
+    /// After a restore, gateways may still act on grants that the store has forgotten.
+    pub fn may_grant(&self) -> bool {
+        self.confirmed_epoch.max(self.cleared.revision.epoch()) >= self.revision.epoch()
+    }
+}
+
+fn as_host((id, object): (Id, &Object)) -> Option<(HostId, &Host)> {
+    if let Object::Host(host) = object { Some((id.into(), host)) } else { None }
+}
+
+pub(crate) fn host_named<'a>(fleet: &'a Tenant, name: &str) -> Option<(HostId, &'a Host)> {
+    fleet.find(Key::named(name)).filter_map(as_host).find(|(_, host)| host.name == name)
+}
+
+/// A view, with the rest of what a request may ask about.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    /// The state.
+    pub view: &'a View,
+    /// The server's settings.
+    pub settings: &'a Settings,
+    /// Where secrets, MACs and the choice of public addresses come from.
+    pub chance: &'a Chance,
+    /// The wall clock, for timestamps only.
+    pub unix_seconds: u64,
+    /// Where the client reaches the API, for links.
+    pub base_url: &'a str,
+}
+
+impl Cloud for Scene<'_> {
+    fn now(&self) -> u64 {
+        self.unix_seconds
+    }
+
+    fn random(&self) -> [u8; 16] {
+        self.chance.draw().to_le_bytes()
+    }
+
+    fn tenant(&self, id: TenantId) -> Option<Tenant> {
+        self.view.tenant(id).filter(|_| id != TenantId::FLEET).cloned()
+    }
+
+    fn tenants(&self) -> Vec<Tenant> {
+        self.view.tenants().cloned().collect()
+    }
+
+    fn external_tenants(&self) -> Vec<Tenant> {
+        self.view.external_tenants.iter().filter_map(|&id| self.tenant(id)).collect()
+    }
+
+    fn host(&self, name: &str) -> Option<HostRef> {
+        let (id, host) = self.view.host(name)?;
+        (host.role == HostRole::Host).then_some(HostRef { id, tunnel: host.tunnel })
+    }
+
+    fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
+        let binding = port.object.binding;
+        binding.is_some_and(|binding| self.view.is_live(binding.host.id, id.tenant, port.placed_at))
+    }
+
+    fn default_quotas(&self) -> Quotas {
+        self.settings.quotas
+    }
+
+    fn base_url(&self) -> String {
+        self.base_url.to_owned()
+    }
+}

@@ -1,0 +1,119 @@
+//! Many writes to one tenant, decided in a row, which share one transaction.
+
+use meshgate_model::{Change, Head, TenantId, Transaction};
+use meshgate_neutron::{self as neutron, Resource, Response, Tenant, ranges};
+
+use super::{Work, Write, addresses::Addresses, hosts};
+use crate::{
+    Scene,
+    side::{Receipt, SideKey},
+};
+
+/// A batch takes no further write once it has this many records, so that it stays quick to save.
+const FULL_RECORDS: usize = 2048;
+
+pub(super) struct Batch<'a> {
+    scene: Scene<'a>,
+    base: Tenant,
+    edits: neutron::Transaction,
+    addresses: Addresses<'a>,
+    receipts: Vec<Receipt>,
+}
+
+/// What a batch comes to.
+pub(super) struct Sealed {
+    pub transaction: Transaction,
+    /// The tenant once that is saved.
+    pub tenant: Tenant,
+    pub receipts: Vec<Receipt>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(scene: Scene<'a>, base: Tenant) -> Self {
+        let edits = neutron::Transaction::begin(base.clone(), scene.view.revision.epoch());
+        let addresses = Addresses::new(scene, base.id(), edits.version());
+        Self { scene, base, edits, addresses, receipts: Vec::new() }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.edits.touched().len() + self.receipts.len() >= FULL_RECORDS
+    }
+
+    /// Whether there is anything to save.
+    pub fn is_dirty(&self) -> bool {
+        !self.edits.touched().is_empty() || !self.receipts.is_empty()
+    }
+
+    pub fn has_key_of(&self, write: &Write) -> bool {
+        write.key.as_ref().is_some_and(|key| self.receipts.iter().any(|r| r.key == key.digest))
+    }
+
+    /// Adds a write. Returns `None`, having added nothing, if it would change nothing and the
+    /// view is not `confirmed` to be as new as the write: a stale view refuses wrongly.
+    pub fn decide(&mut self, write: &Write, confirmed: bool) -> Option<Response> {
+        let (touched, addresses) = (self.edits.touched().len(), self.addresses.clone());
+        let response = self.carry_out(&write.work);
+        if self.edits.touched().len() == touched {
+            self.addresses = addresses;
+            if !confirmed {
+                return None;
+            }
+        }
+        self.receipts.extend(write.key.as_ref().map(|key| key.receipt(&response)));
+        Some(response)
+    }
+
+    fn carry_out(&mut self, work: &Work) -> Response {
+        let Self { scene, edits, addresses, .. } = self;
+        let done = match work {
+            Work::Request(request) => Ok(edits.write(request, scene, addresses)),
+            Work::Ranges(host, ask) => edits.attempt(scene, addresses, |edit| {
+                ranges::answer(edit, *host, ask).map(|()| Response::empty(204))
+            }),
+            Work::Enrol(all) => edits.attempt(scene, addresses, |edit| hosts::enrol(edit, all)),
+            Work::Remove { name, force } => edits
+                .attempt(scene, addresses, |edit| hosts::remove(edit, scene.view, name, *force)),
+        };
+        done.unwrap_or_else(Response::from)
+    }
+
+    /// Makes the transaction. It raises the version even if only receipts are written, because
+    /// that is what stops a stale server from deciding the same key again.
+    pub fn seal(self) -> Sealed {
+        let Self { scene, base, edits, addresses, receipts } = self;
+        let (id, version) = (base.id(), edits.version());
+        let writer = u64::from(scene.settings.server) << 32 | u64::from(scene.chance.draw() as u32);
+        let (mut tenant, change) = edits.finish();
+        let records = change.map(|change| change.records).unwrap_or_default();
+        let head = Head { version, writer, ..tenant.head().clone() };
+        // A change without records has nothing to fail on.
+        let _ = tenant.apply(&Change { tenant: id, head: head.clone(), records: Vec::new() });
+        let change = Change { tenant: id, head, records };
+
+        let mut transaction = Transaction { basis: scene.view.revision, ..Transaction::default() };
+        addresses.finish(writer, &mut transaction);
+        if edits_a_pool(&base, &change) {
+            transaction.side.push(SideKey::LastPoolEdit.holding(Some(&writer)));
+        }
+        if !receipts.is_empty() {
+            transaction.side.push(SideKey::Receipts(id, version).holding(Some(&receipts)));
+        }
+        if places_a_port(&tenant, &change) {
+            // The host may have been removed since the view was taken.
+            transaction.unchanged.push((TenantId::FLEET, scene.view.version(TenantId::FLEET)));
+        }
+        transaction.changes.push(change);
+        Sealed { transaction, tenant, receipts }
+    }
+}
+
+fn edits_a_pool(before: &Tenant, change: &Change) -> bool {
+    let mut edited = change.records.iter().filter_map(|(id, _)| before.resource(*id));
+    before.has_external_networks()
+        && edited.any(|resource| matches!(resource, Resource::Network(_) | Resource::Subnet(_)))
+}
+
+fn places_a_port(after: &Tenant, change: &Change) -> bool {
+    let mut ports = change.records.iter().filter_map(|(id, _)| after.get(*id));
+    ports.any(|port: &neutron::state::Port| port.object.placed_on().next().is_some())
+}

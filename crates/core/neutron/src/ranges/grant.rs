@@ -1,0 +1,133 @@
+//! Gives ranges to one port, and takes them back.
+
+use std::net::IpAddr;
+
+use meshgate_model::{Id, NatRange, RangeState};
+
+use super::{addresses, ports_in};
+use crate::{
+    Edit,
+    state::{BLOCK_PORTS, Port, RetiredRanges},
+};
+
+/// The free blocks that a router keeps back, so that late VMs get at least the least grant.
+const RESERVE_BLOCKS: u32 = 128;
+/// Growth comes in pieces of at most this size, which fit into addresses that are partly used.
+const MAX_PIECE_BLOCKS: u32 = 256;
+/// A port with this many ranges grows no further.
+const MAX_RANGES: usize = 64;
+
+/// A port whose ranges are being edited. The caller puts it afterwards.
+pub(super) struct Holder<'a, 'e> {
+    edit: &'a mut Edit<'e>,
+    port: &'a mut Port,
+    /// Ranges with higher ids were granted here.
+    last_id_before: Id,
+}
+
+impl<'a, 'e> Holder<'a, 'e> {
+    pub fn new(edit: &'a mut Edit<'e>, port: &'a mut Port) -> Self {
+        Self { last_id_before: edit.head().last_id, edit, port }
+    }
+
+    fn ranges(&self) -> &[NatRange] {
+        self.port.object.detail.as_ref().map_or(&[], |detail| &detail.ranges)
+    }
+
+    pub fn retire(&mut self, is_void: impl Fn(&Edit<'_>, &NatRange) -> bool) {
+        let Some(detail) = &mut self.port.object.detail else { return };
+        let mut ranges: Vec<_> = detail.ranges.extract_if(.., |r| is_void(self.edit, r)).collect();
+        // An address that the router has lost waits for the gateways as a whole.
+        ranges.retain(|range| addresses::belongs(self.edit, range));
+        if !ranges.is_empty() {
+            let (id, released) = (self.edit.take_id(), self.edit.version());
+            self.edit.put(id, RetiredRanges { released, ranges });
+        }
+    }
+
+    /// Rests the active ranges of the router that `spare` is on, and makes `spare` active.
+    pub fn rotate(&mut self, spare: Id) {
+        let is_named = |range: &NatRange| range.id == spare && range.state == RangeState::Spare;
+        let Some(router) = self.ranges().iter().find(|r| is_named(r)).map(|r| r.router) else {
+            return;
+        };
+        for range in &mut self.port.detail_mut().ranges {
+            if is_named(range) {
+                range.state = RangeState::Active;
+            } else if range.router == router && range.state == RangeState::Active {
+                range.state = RangeState::Resting;
+            }
+        }
+    }
+
+    /// Grants an active range and a spare, whichever it lacks.
+    pub fn provide(&mut self, router: Id) {
+        let sizes = self.edit.claims.range_sizes();
+        for (state, ports) in [(RangeState::Active, sizes.active), (RangeState::Spare, sizes.spare)]
+        {
+            let blocks = ports.div_ceil(BLOCK_PORTS).clamp(1, MAX_PIECE_BLOCKS);
+            if ports_in(self.ranges(), router, state) == 0
+                && !self.grant(router, state, blocks, RESERVE_BLOCKS)
+            {
+                self.grant(router, state, 1, 0);
+            }
+        }
+    }
+
+    /// Brings the active ranges up to `ports`, or as near as there is room for.
+    pub fn grow(&mut self, router: Id, ports: u32) {
+        let wanted = ports.min(self.edit.claims.range_sizes().most);
+        let mut most = MAX_PIECE_BLOCKS;
+        while self.ranges().len() < MAX_RANGES {
+            let missing =
+                wanted.saturating_sub(ports_in(self.ranges(), router, RangeState::Active));
+            let blocks = missing.div_ceil(BLOCK_PORTS).min(most);
+            if blocks == 0 {
+                break;
+            }
+            if !self.grant(router, RangeState::Active, blocks, RESERVE_BLOCKS) {
+                most = blocks / 2;
+            }
+        }
+    }
+
+    /// Adds a range of `blocks`, if that leaves the router `reserve` more. Returns whether it did.
+    fn grant(&mut self, router: Id, state: RangeState, blocks: u32, reserve: u32) -> bool {
+        if !self.edit.claims.may_grant() {
+            return false;
+        }
+        // Only before the first grant: an address that holds none but unsaved ranges looks empty.
+        if self.ranges().iter().all(|range| range.id <= self.last_id_before) {
+            addresses::reclaim(self.edit);
+        }
+        let place = self.place(router, blocks, reserve).or_else(|| {
+            addresses::take_another(self.edit, router)?;
+            self.place(router, blocks, reserve)
+        });
+        let Some((address, (first, last))) = place else { return false };
+        let id = self.edit.take_id();
+        self.port.detail_mut().ranges.push(NatRange { id, router, address, first, last, state });
+        true
+    }
+
+    /// The lowest fit on the oldest address, so that newer addresses empty and can be given back.
+    fn place(&self, router: Id, blocks: u32, reserve: u32) -> Option<(IpAddr, (u16, u16))> {
+        // The port is not put yet, so the tenant does not know of its newest ranges.
+        let mut space = self.edit.nat_space.clone();
+        for range in self.ranges().iter().filter(|range| range.id > self.last_id_before) {
+            space.count(range.address, range.first..=range.last, 1);
+        }
+        let (mut free, mut found) = (0, None);
+        for address in addresses::of(self.edit, router) {
+            let here = space.of(address);
+            free += here.free;
+            if found.is_none() && here.longest >= blocks {
+                found = here.first_fit(blocks).map(|ports| (address, ports));
+            }
+            if found.is_some() && free >= blocks + reserve {
+                return found;
+            }
+        }
+        None
+    }
+}

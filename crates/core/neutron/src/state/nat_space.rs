@@ -1,0 +1,70 @@
+//! Which NAT ports of each public address are taken.
+
+use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
+
+use imbl::OrdMap;
+
+/// Ranges are whole, aligned blocks of this many ports.
+pub(crate) const BLOCK_PORTS: u32 = 64;
+
+/// Ports below this are never used: servers treat them as privileged.
+const FIRST_PORT: u32 = 1024;
+const BLOCKS: usize = ((65536 - FIRST_PORT) / BLOCK_PORTS) as usize;
+
+/// The addresses that have any port taken.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct NatSpace(OrdMap<IpAddr, Arc<Blocks>>);
+
+/// One address. Its two sums let a search pass over it without looking at its blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Blocks {
+    /// A count, because a stored change may list a block's new owner before its old one.
+    owners: [u8; BLOCKS],
+    /// How many blocks are free.
+    pub free: u32,
+    /// The most free blocks in a row.
+    pub longest: u32,
+}
+
+static UNUSED: Blocks = Blocks { owners: [0; BLOCKS], free: Blocks::ALL, longest: Blocks::ALL };
+
+impl NatSpace {
+    pub fn of(&self, address: IpAddr) -> &Blocks {
+        self.0.get(&address).map_or(&UNUSED, Arc::as_ref)
+    }
+
+    /// Adds `owners`, which may be negative, to each block of `ports`.
+    pub fn count(&mut self, address: IpAddr, ports: RangeInclusive<u16>, owners: i8) {
+        let block = |port: u16| (u32::from(port).saturating_sub(FIRST_PORT) / BLOCK_PORTS) as usize;
+        let blocks = Arc::make_mut(self.0.entry(address).or_insert_with(|| UNUSED.clone().into()));
+        let counts = blocks.owners.get_mut(block(*ports.start())..=block(*ports.end()));
+        counts.into_iter().flatten().for_each(|count| *count = count.saturating_add_signed(owners));
+        (blocks.free, blocks.longest) =
+            blocks.gaps().fold((0, 0), |(sum, most), (_, size)| (sum + size, size.max(most)));
+        if blocks.free == Blocks::ALL {
+            self.0.remove(&address);
+        }
+    }
+}
+
+impl Blocks {
+    pub const ALL: u32 = BLOCKS as u32;
+
+    /// The first and last port of the lowest `count` free blocks in a row.
+    pub fn first_fit(&self, count: u32) -> Option<(u16, u16)> {
+        let (start, _) = self.gaps().find(|&(_, size)| size >= count)?;
+        let first = FIRST_PORT + start * BLOCK_PORTS;
+        Some((first.try_into().ok()?, (first + count * BLOCK_PORTS - 1).try_into().ok()?))
+    }
+
+    /// Where each run of free blocks starts, and its size.
+    fn gaps(&self) -> impl Iterator<Item = (u32, u32)> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let start = next + self.owners[next..].iter().position(|&count| count == 0)?;
+            let size = self.owners[start..].iter().take_while(|&&count| count == 0).count();
+            next = start + size;
+            Some((start as u32, size as u32))
+        })
+    }
+}
