@@ -4,6 +4,7 @@
 #![deny(clippy::undocumented_unsafe_blocks)]
 
 mod mapped;
+mod options;
 mod process;
 pub mod tun;
 pub mod udp;

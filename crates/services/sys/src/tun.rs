@@ -1,21 +1,32 @@
-//! TAP and TUN devices.
+//! Network devices as files that do not block.
 //!
-//! Every read and write of a device starts with a [`VIRTIO_HEADER_BYTES`] `virtio_net_hdr`, which
-//! lets the kernel hand over TCP in pieces of up to 64 KiB with their checksums left undone.
+//! Every read and write starts with a `virtio_net_hdr`, which lets the kernel hand over TCP in
+//! pieces of up to 64 KiB with their checksums left undone.
 
 use std::{
     ffi::CString,
     fs::{File, OpenOptions},
     io, mem,
-    os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
+    os::{
+        fd::{AsRawFd, OwnedFd},
+        unix::fs::OpenOptionsExt,
+    },
+    ptr,
 };
 
 use socket2::{Domain, Protocol, Socket, Type};
 
-use crate::check;
+use crate::{
+    check,
+    options::{set_buffers, set_option},
+};
 
-/// The bytes in front of each packet.
-pub const VIRTIO_HEADER_BYTES: usize = 10;
+/// From `linux/if_packet.h`.
+const PACKET_VNET_HDR: i32 = 15;
+const PACKET_IGNORE_OUTGOING: i32 = 23;
+
+/// About what a TAP's own queue holds.
+const LINK_BUFFER_BYTES: usize = 4 << 20;
 
 /// What a device carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +38,7 @@ pub enum Kind {
 }
 
 /// Attaches to a device, making it if there is none. The device outlives the process, with its
-/// addresses and routes, and the file does not block.
+/// addresses and routes.
 pub fn attach(name: &str, kind: Kind) -> io::Result<File> {
     let device = open(name, kind)?;
     set(&device, libc::TUNSETPERSIST, 1)?;
@@ -42,15 +53,22 @@ pub fn attach_existing(name: &str, kind: Kind) -> io::Result<Option<File>> {
     Ok((index(name) == Some(before)).then_some(device))
 }
 
-/// Says whether the reader can finish checksums and split large TCP segments.
-pub fn set_offloads(device: &File, on: bool) -> io::Result<()> {
-    let offloads = if on { libc::TUN_F_CSUM | libc::TUN_F_TSO4 } else { 0 };
-    set(device, libc::TUNSETOFFLOAD, offloads.into())
-}
-
-/// Deletes the device when the file is closed.
-pub fn remove(device: &File) -> io::Result<()> {
-    set(device, libc::TUNSETPERSIST, 0)
+/// Attaches to the kernel's side of any Ethernet device: a TAP whose file a hypervisor holds, or
+/// one end of a veth pair. Reads give what arrives on it. `None` if there is no such device.
+pub fn attach_link(name: &str) -> io::Result<Option<File>> {
+    let Some(index) = index(name) else { return Ok(None) };
+    // With no protocol yet, it queues nothing from other devices before it is bound.
+    let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
+    set_option(&socket, libc::SOL_PACKET, PACKET_VNET_HDR, 1)?;
+    set_option(&socket, libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)?;
+    set_buffers(&socket, LINK_BUFFER_BYTES)?;
+    // SAFETY: `sockaddr_ll` is plain C data, for which zeros are valid.
+    let mut address: libc::sockaddr_ll = unsafe { mem::zeroed() };
+    address.sll_family = libc::AF_PACKET as libc::sa_family_t;
+    address.sll_protocol = (libc::ETH_P_ALL as u16).to_be();
+    address.sll_ifindex = index as libc::c_int;
+    bind(&socket, &address)?;
+    Ok(Some(OwnedFd::from(socket).into()))
 }
 
 fn open(name: &str, kind: Kind) -> io::Result<File> {
@@ -69,6 +87,7 @@ fn open(name: &str, kind: Kind) -> io::Result<File> {
     request.ifr_ifru.ifru_flags = (kind | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;
     // SAFETY: this request reads and writes one `ifreq`, whose name ends in a zero.
     check(unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
+    set(&device, libc::TUNSETOFFLOAD, (libc::TUN_F_CSUM | libc::TUN_F_TSO4).into())?;
     Ok(device)
 }
 
@@ -92,8 +111,12 @@ pub fn link_events() -> io::Result<Socket> {
     let mut address: libc::sockaddr_nl = unsafe { mem::zeroed() };
     address.nl_family = libc::AF_NETLINK as libc::sa_family_t;
     address.nl_groups = libc::RTMGRP_LINK as u32;
-    let length = size_of_val(&address) as libc::socklen_t;
-    // SAFETY: the pointer and the length describe `address`, which outlives the call.
-    check(unsafe { libc::bind(socket.as_raw_fd(), (&raw const address).cast(), length) })?;
+    bind(&socket, &address)?;
     Ok(socket)
+}
+
+fn bind<A>(socket: &Socket, address: &A) -> io::Result<()> {
+    let (pointer, length) = (ptr::from_ref(address).cast(), size_of::<A>() as libc::socklen_t);
+    // SAFETY: the pointer and the length describe `address`, which the kernel only reads.
+    check(unsafe { libc::bind(socket.as_raw_fd(), pointer, length) }).map(drop)
 }

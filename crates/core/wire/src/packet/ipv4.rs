@@ -191,7 +191,7 @@ impl Ipv4Header {
 }
 
 /// Sets the checksum of exactly one IP header.
-pub(super) fn fill_checksum(header: &mut [u8]) {
+pub(crate) fn fill_checksum(header: &mut [u8]) {
     put16(header, 10, 0);
     put16(header, 10, Sum::of(header).checksum());
 }

@@ -12,6 +12,7 @@ mod transport;
 
 pub use arp::{Arp, ArpOperation};
 pub use ethernet::{ETHERNET_BYTES, EtherType, Ethernet};
+pub(crate) use ipv4::fill_checksum;
 pub use ipv4::{Fragment, IPV4_BYTES, Ipv4, Ipv4Header};
 pub use transport::{Tcp, TcpFlags, Transport, Tuple};
 
@@ -73,6 +74,6 @@ fn be32(bytes: &[u8], at: usize) -> u32 {
     u32::from_be_bytes(array(bytes, at))
 }
 
-fn put16(bytes: &mut [u8], at: usize, value: u16) {
+pub(crate) fn put16(bytes: &mut [u8], at: usize, value: u16) {
     bytes[at..at + 2].copy_from_slice(&value.to_be_bytes());
 }

@@ -8,26 +8,19 @@ mod outbox;
 use std::{
     io,
     net::{SocketAddr, UdpSocket},
-    os::fd::{AsFd, AsRawFd},
+    os::fd::AsFd,
 };
 
 pub use inbox::Inbox;
 pub use outbox::Outbox;
 use socket2::{Domain, Socket, Type};
 
-use crate::check;
+use crate::options::{set_buffers, set_option};
 
 /// A socket that does not block, and queues about `buffer_bytes` each way if the system allows.
 pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-    let bytes = libc::c_int::try_from(buffer_bytes).unwrap_or(libc::c_int::MAX);
-    // Root may pass the system's cap; anyone else gets as much as it allows.
-    if set_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, bytes).is_err() {
-        socket.set_recv_buffer_size(buffer_bytes)?;
-    }
-    if set_option(&socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, bytes).is_err() {
-        socket.set_send_buffer_size(buffer_bytes)?;
-    }
+    set_buffers(&socket, buffer_bytes)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
 }
@@ -35,12 +28,6 @@ pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
 /// Lets the kernel deliver a run of datagrams as one. Only an [`Inbox`] may read the socket then.
 pub fn enable_gro(socket: &impl AsFd) -> io::Result<()> {
     set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 1)
-}
-
-fn set_option(socket: &impl AsFd, level: i32, name: i32, value: libc::c_int) -> io::Result<()> {
-    let (fd, length) = (socket.as_fd().as_raw_fd(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the pointer and the length describe `value`, which outlives the call.
-    check(unsafe { libc::setsockopt(fd, level, name, (&raw const value).cast(), length) }).map(drop)
 }
 
 /// Room for one control message that holds a `T`.

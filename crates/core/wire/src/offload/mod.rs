@@ -1,0 +1,79 @@
+//! Checksum and segmentation offloads, as virtio describes them.
+//!
+//! A guest's kernel hands over up to 64 KiB of TCP at once, and takes as much back. [`expand`] and
+//! [`Coalescer`] convert at the edge, so the datapath and the tunnel see only ordinary packets,
+//! while one system call and one trip through the guest's stack serve some fifty of them.
+
+mod coalesce;
+mod expand;
+
+pub use coalesce::Coalescer;
+pub use expand::expand;
+
+use crate::packet::ETHERNET_BYTES;
+
+/// The bytes of a `virtio_net_hdr`, which come before each packet of a device.
+pub const VIRTIO_BYTES: usize = 10;
+
+/// The most that a device hands over at once.
+pub const MAX_DEVICE_BYTES: usize = VIRTIO_BYTES + ETHERNET_BYTES + u16::MAX as usize;
+
+const NEEDS_CHECKSUM: u8 = 1;
+const GSO_NONE: u8 = 0;
+const GSO_TCP: u8 = 1;
+const GSO_UDP: u8 = 5;
+const GSO_ECN: u8 = 0x80;
+
+/// Where the checksum is, in a transport header.
+const TCP_CHECKSUM_AT: usize = 16;
+const UDP_CHECKSUM_AT: usize = 6;
+
+/// What a device's packets start with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// An Ethernet header, as on a TAP.
+    Ethernet,
+    /// The IP header, as on a TUN.
+    Ip,
+}
+
+impl Framing {
+    fn ip_at(self) -> usize {
+        match self {
+            Self::Ethernet => ETHERNET_BYTES,
+            Self::Ip => 0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct VirtioHeader {
+    flags: u8,
+    gso: u8,
+    headers_len: u16,
+    segment_len: u16,
+    checksum_from: u16,
+    /// Counted from `checksum_from`.
+    checksum_at: u16,
+}
+
+impl VirtioHeader {
+    fn parse(bytes: &[u8; VIRTIO_BYTES]) -> Self {
+        let word = |at: usize| u16::from_ne_bytes([bytes[at], bytes[at + 1]]);
+        Self {
+            flags: bytes[0],
+            gso: bytes[1] & !GSO_ECN,
+            headers_len: word(2),
+            segment_len: word(4),
+            checksum_from: word(6),
+            checksum_at: word(8),
+        }
+    }
+
+    fn to_bytes(self) -> [u8; VIRTIO_BYTES] {
+        let words = [self.headers_len, self.segment_len, self.checksum_from, self.checksum_at];
+        let mut bytes = [self.flags, self.gso, 0, 0, 0, 0, 0, 0, 0, 0];
+        bytes[2..].copy_from_slice(words.map(u16::to_ne_bytes).as_flattened());
+        bytes
+    }
+}
