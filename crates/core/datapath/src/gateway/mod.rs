@@ -15,6 +15,7 @@ use std::{net::SocketAddr, time::Duration};
 use ipnet::IpNet;
 use meshgate_model::{HostId, TenantId, Version};
 use meshgate_wire::{
+    admin::Counters,
     packet::Ipv4,
     stream::{Frame, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
@@ -47,19 +48,15 @@ pub struct GatewaySettings {
     pub protected: Vec<IpNet>,
 }
 
-/// Counters since the start, and present sizes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the names say it")]
-pub struct GatewayStats {
-    pub drops: DropCounts,
-    pub inbound: u64,
-    pub outbound: u64,
-    pub turned_round: u64,
-    pub probes_answered: u64,
-    pub held: u64,
-    pub known_ports: u64,
-    pub claims: u64,
-    pub tenants: u64,
+/// Counts since the start.
+#[derive(Default)]
+struct Stats {
+    drops: DropCounts,
+    inbound: u64,
+    outbound: u64,
+    turned_round: u64,
+    probes_answered: u64,
+    held: u64,
 }
 
 /// One gateway's datapath. Every `now` is the time since some fixed moment.
@@ -72,7 +69,7 @@ pub struct Gateway {
     fragments: Fragments,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
-    stats: GatewayStats,
+    stats: Stats,
 }
 
 impl Gateway {
@@ -85,7 +82,7 @@ impl Gateway {
             early: Hold::default(),
             fragments: Fragments::new(settings.seed),
             frame: Vec::new(),
-            stats: GatewayStats::default(),
+            stats: Stats::default(),
         }
     }
 
@@ -163,12 +160,25 @@ impl Gateway {
     }
 
     /// Counters and sizes.
-    pub fn stats(&self) -> GatewayStats {
-        GatewayStats {
-            known_ports: self.config.port_count() as u64,
-            claims: self.config.claims.len() as u64,
-            tenants: self.versions().count() as u64,
-            ..self.stats.clone()
+    pub fn counters(&self) -> Counters {
+        let Stats { ref drops, inbound, outbound, turned_round, probes_answered, held } =
+            self.stats;
+        let totals = [
+            ("inbound", inbound),
+            ("outbound", outbound),
+            ("turned_round", turned_round),
+            ("probes_answered", probes_answered),
+            ("held", held),
+        ];
+        let levels = [
+            ("known_ports", self.config.port_count()),
+            ("public_claims", self.config.claims.len()),
+            ("tenants", self.versions().count()),
+        ];
+        Counters {
+            counters: totals.map(|(name, count)| (name.into(), count)).into(),
+            gauges: levels.map(|(name, level)| (name.into(), level as u64)).into(),
+            drops: drops.iter().map(|(reason, count)| (reason.name().into(), count)).collect(),
         }
     }
 

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ObjectRef, TenantId, Version};
-use meshgate_wire::stream::Frame;
+use meshgate_model::{HostId, ObjectRef, TenantId, Version};
+use meshgate_wire::{
+    admin::{Counters, Flows, Trace, TraceOutcome, TraceQuery},
+    stream::Frame,
+    tunnel::Peers,
+};
 
 use crate::{DropCounts, FlowMemory, Sink};
 
@@ -14,8 +18,6 @@ pub struct Settings {
     pub name: String,
     /// Random, and different at each start.
     pub seed: u64,
-    /// The wall clock at the start, in microseconds since 1970.
-    pub unix_micros: u64,
 }
 
 /// A frame was refused, and changed nothing.
@@ -65,7 +67,7 @@ pub struct Host {
 #[allow(unused_variables)]
 impl Host {
     /// Starts on whatever `memory` holds. Apply the logged frames next, then pass packets.
-    pub fn new(settings: Settings, memory: FlowMemory, now: Duration) -> Self {
+    pub fn new(settings: Settings, memory: FlowMemory, peers: Peers, now: Duration) -> Self {
         Self { stats: Stats::default() }
     }
 
@@ -110,6 +112,26 @@ impl Host {
     /// The tenants held, in order of id.
     pub fn versions(&self) -> impl Iterator<Item = (TenantId, Version)> + '_ {
         std::iter::empty()
+    }
+
+    /// Its id, once it has been told.
+    pub fn id(&self) -> Option<HostId> {
+        None
+    }
+
+    /// Follows an imagined packet.
+    pub fn trace(&self, query: &TraceQuery, now: Duration) -> Trace {
+        Trace { version: None, steps: Vec::new(), outcome: TraceOutcome::Answered }
+    }
+
+    /// A port's connections.
+    pub fn flows(&self, port: ObjectRef, limit: usize, now: Duration) -> Flows {
+        Flows::default()
+    }
+
+    /// The figures for operators.
+    pub fn counters(&self, now: Duration) -> Counters {
+        Counters::default()
     }
 
     /// Counters and sizes.

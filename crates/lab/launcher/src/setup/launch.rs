@@ -167,7 +167,11 @@ impl Launch {
             (_, Some(name)) => self.flag("--outside-tun", format!("{name}{}", id.index)),
             (_, None) => self.address("outside", "--outside-listen", place.edge()),
         }
-        self.switch("--taps", options.taps && id.role == Role::Host);
+        if options.taps && id.role == Role::Host {
+            self.switch("--taps", true);
+            // Guests on one machine are namespaces, whose devices a restarted agent must find.
+            self.flag("--tap-namespaces", "/run/netns");
+        }
         self.switch("--allow-faults", options.agent_faults);
         self.admin_socket = self.path("--admin-socket", home.join("admin.sock"));
         if options.apply_logs {

@@ -1,0 +1,183 @@
+//! The command line.
+
+use std::{io, net::SocketAddr, num::NonZeroU16, path::PathBuf};
+
+use anyhow::ensure;
+use clap::{Parser, ValueEnum, builder::TypedValueParser};
+use ipnet::IpNet;
+use meshgate_datapath::FlowMemory;
+use meshgate_model::HostRole;
+use tracing::level_filters::LevelFilter;
+
+use crate::control::ControlOptions;
+
+const EXAMPLES: &str = "\
+Examples:
+  meshgate-agent --name host-7 --role host --tunnel 10.0.0.7:6081 --taps=link \\
+      --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/host-7 \\
+      --dir /var/lib/meshgate --witness-dir /run/meshgate
+  meshgate-agent --name gateway-0 --role gateway --tunnel 10.0.8.1:6081 --outside-tun meshgate0 \\
+      --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/gateway-0 \\
+      --dir /var/lib/meshgate --witness-dir /run/meshgate --protect 10.0.0.0/16";
+
+/// Forwards the packets of one Meshgate host or gateway.
+#[derive(Clone, Debug, Parser)]
+#[command(name = "meshgate-agent", version, after_help = EXAMPLES)]
+pub struct Args {
+    /// The name that it was enrolled under
+    #[arg(long)]
+    pub name: String,
+
+    /// A host runs VMs; a gateway joins the fleet to the outside
+    #[arg(long, value_parser = role_parser())]
+    pub role: HostRole,
+
+    /// Where to keep config and connections across restarts
+    #[arg(long)]
+    pub dir: PathBuf,
+
+    /// A folder outside --dir that is never restored from a copy, such as one under /run
+    #[arg(long, value_name = "DIR")]
+    pub witness_dir: PathBuf,
+
+    /// The UDP address that it was enrolled with, where other agents reach it
+    #[arg(long, value_name = "ADDR")]
+    pub tunnel: SocketAddr,
+
+    /// Every relay
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
+    pub relays: Vec<SocketAddr>,
+
+    /// A folder with ca.pem, cert.pem and key.pem
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+
+    /// Attach to the device of each port placed here, named tap + the first 11 characters of its id
+    #[arg(long, help_heading = "Host", value_name = "SIDE")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "file")]
+    pub taps: Option<TapSide>,
+
+    /// Also look for those devices in the network namespaces mounted here, such as /run/netns.
+    /// Whoever is root in one of them can then pose as any port
+    #[arg(long, help_heading = "Host", value_name = "DIR", requires = "taps")]
+    pub tap_namespaces: Option<PathBuf>,
+
+    /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
+    #[arg(long, help_heading = "Host", value_name = "ADDR")]
+    pub vm_listen: Option<SocketAddr>,
+
+    /// The size of the connection table. Only the part in use takes memory
+    #[arg(long, help_heading = "Host", value_name = "MIB")]
+    #[arg(default_value_t = FlowMemory::TABLE_BYTES as u64 >> 20)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=16_384))]
+    pub flow_table_mib: u64,
+
+    /// Reach the outside through this TUN device, which is made if it is missing
+    #[arg(long, help_heading = "Gateway", value_name = "NAME")]
+    pub outside_tun: Option<String>,
+
+    /// Serve an emulated outside on this UDP address
+    #[arg(long, help_heading = "Gateway", value_name = "ADDR", conflicts_with = "outside_tun")]
+    pub outside_listen: Option<SocketAddr>,
+
+    /// The underlay and the control plane, which tenants must not reach
+    /// [default: each private range that holds --tunnel or a relay]
+    #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
+    pub protect: Vec<IpNet>,
+
+    /// Serve /metrics and /healthz on this address
+    #[arg(long, help_heading = "Watching", value_name = "ADDR")]
+    pub metrics_listen: Option<SocketAddr>,
+
+    /// Answer JSON queries on this Unix socket
+    #[arg(long, help_heading = "Watching", value_name = "PATH")]
+    pub admin_socket: Option<PathBuf>,
+
+    /// The least serious messages to log
+    #[arg(long, help_heading = "Watching", value_name = "LEVEL", default_value = "info")]
+    pub log_level: LevelFilter,
+
+    /// How log lines look
+    #[arg(long, help_heading = "Watching", value_name = "FORMAT", default_value = "text")]
+    pub log_format: LogFormat,
+
+    /// Note here when each version came into use
+    #[arg(long, help_heading = "Testing", value_name = "FILE")]
+    pub apply_log: Option<PathBuf>,
+
+    /// Append the headers of the tunnel packets that it sends to this pcap file
+    #[arg(long, help_heading = "Testing", value_name = "FILE")]
+    pub tunnel_capture: Option<PathBuf>,
+
+    /// Capture only packets whose inner IPv4 identification is a multiple of N
+    #[arg(long, help_heading = "Testing", value_name = "N", default_value = "1")]
+    pub capture_sample: NonZeroU16,
+
+    /// Let the admin socket cut the control link and lose datagrams
+    #[arg(long, help_heading = "Testing")]
+    pub allow_faults: bool,
+}
+
+/// Which side of a TAP the agent takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum TapSide {
+    /// Its file, when the guest is a network namespace. Other devices, such as veth, as for `link`
+    File,
+    /// Its interface, when a hypervisor holds the file
+    Link,
+}
+
+/// How log lines look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum LogFormat {
+    /// A line with key=value fields
+    Text,
+    /// A JSON object on each line
+    Json,
+}
+
+fn role_parser() -> impl TypedValueParser<Value = HostRole> {
+    clap::builder::PossibleValuesParser::new(["host", "gateway"])
+        .map(|role| if role == "host" { HostRole::Host } else { HostRole::Gateway })
+}
+
+impl Args {
+    /// Refuses flags that the role would ignore, and a role with nothing to serve.
+    pub(crate) fn check(&self) -> anyhow::Result<()> {
+        let has_vms = self.taps.is_some() || self.vm_listen.is_some();
+        let has_outside = self.outside_tun.is_some() || self.outside_listen.is_some();
+        if self.role == HostRole::Host {
+            ensure!(has_vms, "a host needs --taps or --vm-listen");
+            let for_gateway = has_outside || !self.protect.is_empty();
+            ensure!(
+                !for_gateway,
+                "--outside-tun, --outside-listen and --protect need --role gateway"
+            );
+        } else {
+            ensure!(has_outside, "a gateway needs --outside-tun or --outside-listen");
+            ensure!(!has_vms, "--taps and --vm-listen need --role host");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn start_logging(&self) {
+        let logs = tracing_subscriber::fmt().with_max_level(self.log_level).with_ansi(false);
+        let logs = logs.with_target(false).with_writer(io::stderr);
+        // It fails only if a program that embeds the agent has set up its own logging.
+        let _ = match self.log_format {
+            LogFormat::Text => logs.try_init(),
+            LogFormat::Json => logs.json().flatten_event(true).try_init(),
+        };
+    }
+
+    pub(crate) fn control(&self) -> ControlOptions {
+        ControlOptions {
+            name: self.name.clone(),
+            relays: self.relays.clone(),
+            credentials: self.credentials.clone(),
+            dir: self.dir.clone(),
+            witness_dir: self.witness_dir.clone(),
+            apply_log: self.apply_log.clone(),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The agent's one thread.
+
+use std::{
+    convert::Infallible,
+    io::ErrorKind,
+    mem,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use meshgate_sys::udp::Inbox;
+use meshgate_wire::stream::Frame;
+use mio::{Events, Poll, Token};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{
+    Args,
+    control::{Control, Listener},
+    net::{Source, Tunnel},
+    operator::{Caller, ControlView, Desk, Server},
+    role::{Role, Uplink},
+};
+
+const MAX_EVENTS: usize = 64;
+
+/// After this much config has been decoded and freed, it is worth giving pages back.
+const TRIM_AFTER_BYTES: usize = 256 << 10;
+
+/// The time since the machine booted, which runs on across a restart.
+pub fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
+}
+
+pub struct EventLoop<R> {
+    poll: Poll,
+    control: Control,
+    server: Server,
+    inbox: Inbox,
+    agent: Agent<R>,
+    /// What may have more to read. Sources signal only when they become readable.
+    ready: Ready,
+}
+
+/// All that the control link and operators act on.
+struct Agent<R> {
+    role: R,
+    uplink: Uplink,
+    desk: Desk,
+    untrimmed_bytes: usize,
+}
+
+#[derive(Default)]
+struct Ready {
+    edge: Vec<Source>,
+    control: bool,
+    tunnel: bool,
+    operators: Vec<Source>,
+}
+
+impl<R: Role> EventLoop<R> {
+    /// Binds every socket before it replays the config, so packets queue meanwhile.
+    pub fn open(args: &Args, poll: Poll, role: R) -> anyhow::Result<Self> {
+        let registry = poll.registry();
+        let uplink = Uplink::new(Tunnel::open(args, registry)?);
+        let server = Server::open(args, registry)?;
+        let mut agent = Agent { role, uplink, desk: Desk::new(args), untrimmed_bytes: 0 };
+        let control = Control::open(&args.control(), registry, Source::Control.into(), &mut agent)?;
+        tracing::info!(name = args.name, role = ?args.role, tunnel = %args.tunnel, "started");
+        Ok(Self { poll, control, server, inbox: Inbox::default(), agent, ready: Ready::default() })
+    }
+
+    pub fn run(mut self) -> anyhow::Result<Infallible> {
+        let mut events = Events::with_capacity(MAX_EVENTS);
+        self.follow_control();
+        loop {
+            self.turn();
+            match self.poll.poll(&mut events, Some(self.patience())) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                waited => waited.context("cannot wait for packets")?,
+            }
+            events.iter().for_each(|event| self.ready.mark(event.token()));
+        }
+    }
+
+    /// One bounded batch from each source, so that none starves another.
+    ///
+    /// The VMs come first, so that a VM's last frames leave before the news of its move freezes
+    /// its port. Config comes before the tunnel, whose senders may have that config already.
+    fn turn(&mut self) {
+        let Agent { role, uplink, .. } = &mut self.agent;
+        let (inbox, start) = (&mut self.inbox, now());
+        self.ready.edge.retain(|&source| role.read_edge(source, inbox, start, uplink));
+
+        if mem::take(&mut self.ready.control) {
+            self.agent.flush();
+            self.control.ready(&mut self.agent);
+            self.follow_control();
+        }
+        if self.control.deadline() <= Instant::now() {
+            self.control.on_timer(&mut self.agent);
+            self.follow_control();
+        }
+
+        let Agent { role, uplink, .. } = &mut self.agent;
+        let now = now();
+        if self.ready.tunnel {
+            self.ready.tunnel = self.inbox.receive(&uplink.tunnel.socket(), |from, datagram| {
+                uplink.tunnel.count_received();
+                role.read_tunnel(from, datagram, now, uplink);
+            });
+        }
+        if role.next_deadline().is_some_and(|deadline| deadline <= now) {
+            role.on_timer(now, uplink);
+        }
+        self.agent.flush();
+        self.agent.uplink.send_requests(&mut self.control);
+        self.serve_operators();
+    }
+
+    fn follow_control(&mut self) {
+        let status = self.control.status();
+        self.agent.role.set_current(status.current);
+        self.agent.desk.control = ControlView::from(status);
+        if self.agent.untrimmed_bytes >= TRIM_AFTER_BYTES {
+            self.agent.untrimmed_bytes = 0;
+            meshgate_sys::release_free_memory();
+        }
+    }
+
+    fn serve_operators(&mut self) {
+        let Agent { role, uplink, desk, .. } = &mut self.agent;
+        for source in self.ready.operators.drain(..) {
+            self.server.ready(source, self.poll.registry(), |protocol, request| {
+                let caller = Caller::Local(&mut self.control);
+                desk.serve(protocol, request, caller, role, &mut uplink.tunnel)
+            });
+        }
+    }
+
+    /// How long it may sleep.
+    fn patience(&self) -> Duration {
+        if self.ready.tunnel || !self.ready.edge.is_empty() {
+            return Duration::ZERO;
+        }
+        let control = self.control.deadline().saturating_duration_since(Instant::now());
+        let role = self.agent.role.next_deadline();
+        role.map_or(control, |deadline| control.min(deadline.saturating_sub(now())))
+    }
+}
+
+impl Ready {
+    fn mark(&mut self, token: Token) {
+        match Source::from(token) {
+            Source::Control => self.control = true,
+            Source::Tunnel => self.tunnel = true,
+            source @ Source::Operator(_) => self.operators.push(source),
+            source if self.edge.contains(&source) => {}
+            source => self.edge.push(source),
+        }
+    }
+}
+
+impl<R: Role> Agent<R> {
+    fn flush(&mut self) {
+        self.uplink.tunnel.flush();
+        self.role.flush();
+    }
+}
+
+impl<R: Role> Listener for Agent<R> {
+    fn apply(&mut self, frame: &Frame) {
+        self.untrimmed_bytes += frame.entries.len();
+        self.role.apply(frame, now(), &mut self.uplink);
+    }
+
+    fn answer(&mut self, query: &str) -> String {
+        self.desk.answer(query, Caller::Relay, &mut self.role, &mut self.uplink.tunnel)
+    }
+}

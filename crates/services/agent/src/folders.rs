@@ -1,0 +1,107 @@
+//! The agent's two folders, and the tables that it maps from them.
+//!
+//! The data folder may come back old, empty or another host's. The witness folder is what tells:
+//! it is never copied, and what it says holds for one boot of the machine.
+
+use std::{
+    fs::{self, DirBuilder, File, OpenOptions},
+    io,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::{Context, ensure};
+use meshgate_datapath::FlowMemory;
+use meshgate_sys::{MappedBytes, MappedWords};
+use meshgate_wire::tunnel::Peers;
+
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+/// Four times Corvale's fleet, so that hosts seldom share a slot.
+const PEER_SLOTS: usize = 16_384;
+
+pub struct Folders {
+    data: PathBuf,
+    witness: PathBuf,
+    _locks: [File; 2],
+}
+
+impl Folders {
+    /// Makes the folders if they are missing, and keeps other agents out of them.
+    pub fn claim(data: &Path, witness: &Path) -> anyhow::Result<Self> {
+        let (data, witness) = (make(data, "--dir")?, make(witness, "--witness-dir")?);
+        ensure!(
+            !witness.starts_with(&data),
+            "--witness-dir is inside --dir, so it cannot expose an old copy; put it under /run"
+        );
+        let _locks = [lock(&data, "--dir")?, lock(&witness, "--witness-dir")?];
+        Ok(Self { data, witness, _locks })
+    }
+
+    /// A file in the witness folder.
+    pub fn runtime_file(&self, name: &str) -> PathBuf {
+        self.witness.join(name)
+    }
+
+    /// The connection table with its witness. The datapath judges whether the two agree.
+    pub fn flow_memory(&self, table_bytes: u64) -> anyhow::Result<FlowMemory> {
+        let witness = self.runtime_file("flows.witness");
+        self.forget_after_reboot(&witness)?;
+        let words = |path: &Path, bytes| map(path, bytes, |file| MappedWords::new(&file));
+        Ok(FlowMemory {
+            table: Box::new(words(&self.data.join("flows.table"), table_bytes)?),
+            witness: Box::new(words(&witness, FlowMemory::WITNESS_BYTES as u64)?),
+        })
+    }
+
+    /// Sequence numbers and replay windows.
+    pub fn peers(&self) -> anyhow::Result<Peers> {
+        let bytes = (PEER_SLOTS * Peers::SLOT_BYTES) as u64;
+        let memory = map(&self.runtime_file("peers.table"), bytes, MappedBytes::new)?;
+        let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Ok(Peers::new(memory, clock.as_nanos() as u64))
+    }
+
+    /// A witness folder on a real disk survives a power loss, but its word does not.
+    fn forget_after_reboot(&self, witness: &Path) -> anyhow::Result<()> {
+        let boot =
+            fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))?;
+        let noted = self.runtime_file("flows.boot");
+        if fs::read(&noted).ok().as_ref() != Some(&boot) {
+            let forgotten = open(witness).and_then(|file| file.set_len(0));
+            forgotten
+                .and_then(|()| fs::write(&noted, boot))
+                .with_context(|| cannot_write(witness))?;
+        }
+        Ok(())
+    }
+}
+
+fn make(folder: &Path, flag: &str) -> anyhow::Result<PathBuf> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    made.and_then(|()| folder.canonicalize())
+        .with_context(|| format!("cannot make {}; choose another {flag}", folder.display()))
+}
+
+fn lock(folder: &Path, flag: &str) -> anyhow::Result<File> {
+    let file = File::open(folder).with_context(|| cannot_write(folder))?;
+    let taken =
+        || format!("another agent uses {}; stop it or choose another {flag}", folder.display());
+    file.try_lock().ok().with_context(taken)?;
+    Ok(file)
+}
+
+/// Maps a sparse file of exactly this size.
+fn map<M>(path: &Path, bytes: u64, new: impl FnOnce(File) -> io::Result<M>) -> anyhow::Result<M> {
+    let sized = open(path).and_then(|file| file.set_len(bytes).map(|()| file));
+    sized.and_then(new).with_context(|| cannot_write(path))
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write to {}; check its owner and the free space", path.display())
+}

@@ -1,0 +1,99 @@
+//! The sockets and devices that packets pass through.
+
+mod address_book;
+mod device;
+mod outside;
+mod pcap;
+mod socket;
+mod taps;
+mod tunnel;
+mod vm_socket;
+
+use std::{io, os::fd::AsRawFd};
+
+use meshgate_wire::admin::Counters;
+use mio::{Interest, Registry, Token, unix::SourceFd};
+
+pub use device::DeviceReader;
+pub use outside::Outside;
+pub use taps::Taps;
+pub use tunnel::Tunnel;
+pub use vm_socket::VmSocket;
+
+/// Something that the event loop waits on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The link to the relays.
+    Control,
+    /// The socket for other agents.
+    Tunnel,
+    /// The socket for emulated VMs, or for an emulated outside.
+    EdgeSocket,
+    /// The kernel's news of devices.
+    Links,
+    /// A TAP or the TUN, by its number here.
+    Device(usize),
+    /// An operator's listener or connection, by its number here.
+    Operator(usize),
+}
+
+const KINDS: usize = 8;
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        Self(match source {
+            Source::Control => 0,
+            Source::Tunnel => 1,
+            Source::EdgeSocket => 2,
+            Source::Links => 3,
+            Source::Device(number) => 4 + KINDS * number,
+            Source::Operator(number) => 5 + KINDS * number,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        match token % KINDS {
+            0 => Self::Control,
+            1 => Self::Tunnel,
+            2 => Self::EdgeSocket,
+            3 => Self::Links,
+            4 => Self::Device(token / KINDS),
+            _ => Self::Operator(token / KINDS),
+        }
+    }
+}
+
+impl Source {
+    /// Wakes the event loop when `file` becomes readable.
+    fn watch(self, file: &impl AsRawFd, registry: &Registry) -> io::Result<()> {
+        let fd = file.as_raw_fd();
+        registry.register(&mut SourceFd(&fd), self.into(), Interest::READABLE)
+    }
+}
+
+/// Packets that the shell lost, as opposed to those that the datapath refused.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Losses {
+    /// The kernel would not take it.
+    pub send_failed: u64,
+    /// No VM is attached to the port, or the outside has no way to the address.
+    pub not_attached: u64,
+    /// A datagram without a port's id, or an impossible offload request.
+    pub malformed: u64,
+}
+
+impl Losses {
+    pub fn report(self, counters: &mut Counters) {
+        let Self { send_failed, not_attached, malformed } = self;
+        let all = [
+            ("send_failed", send_failed),
+            ("not_attached", not_attached),
+            ("malformed", malformed),
+        ];
+        for (reason, count) in all {
+            *counters.drops.entry(reason.into()).or_default() += count;
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! A UDP socket that sends in batches.
+
+use std::{
+    net::{SocketAddr, UdpSocket},
+    rc::Rc,
+};
+
+use anyhow::Context;
+use meshgate_sys::udp::{self, Outbox};
+use mio::Registry;
+
+use super::{Losses, Source};
+
+/// Enough for the busiest agent to be off the CPU for tens of milliseconds. Only what is queued
+/// takes memory.
+const BUFFER_BYTES: usize = 8 << 20;
+
+pub struct Socket {
+    /// Shared, so that one datagram can be sent while another is being read.
+    socket: Rc<UdpSocket>,
+    outbox: Outbox,
+    pub losses: Losses,
+}
+
+impl Socket {
+    pub fn open(
+        address: SocketAddr,
+        flag: &str,
+        source: Source,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
+        let socket = udp::bind(address, BUFFER_BYTES)
+            .with_context(|| format!("cannot listen on {address}; choose another {flag}"))?;
+        if let Err(error) = udp::enable_gro(&socket) {
+            tracing::debug!(%error, "this kernel has no UDP GRO");
+        }
+        source.watch(&socket, registry)?;
+        Ok(Self { socket: Rc::new(socket), outbox: Outbox::default(), losses: Losses::default() })
+    }
+
+    /// For reading.
+    pub fn handle(&self) -> Rc<UdpSocket> {
+        Rc::clone(&self.socket)
+    }
+
+    /// Queues a datagram until the next [`flush`](Self::flush), or until the batch is full.
+    pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) {
+        self.outbox.push(to, parts);
+        if self.outbox.is_full() {
+            self.flush();
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.losses.send_failed += self.outbox.flush(&self.socket) as u64;
+    }
+}

@@ -1,0 +1,77 @@
+//! The socket for other agents.
+
+use std::{
+    net::{SocketAddr, UdpSocket},
+    rc::Rc,
+};
+
+use meshgate_wire::admin::Counters;
+use mio::Registry;
+
+use super::{Source, pcap::TunnelCapture, socket::Socket};
+use crate::Args;
+
+pub struct Tunnel {
+    socket: Socket,
+    capture: Option<TunnelCapture>,
+    /// A fault: the chance that a datagram is lost on its way out.
+    loss_share: f64,
+    lost: u64,
+    sent: u64,
+    sent_bytes: u64,
+    received: u64,
+}
+
+impl Tunnel {
+    pub fn open(args: &Args, registry: &Registry) -> anyhow::Result<Self> {
+        let socket = Socket::open(args.tunnel, "--tunnel", Source::Tunnel, registry)?;
+        let open = |path| TunnelCapture::open(path, args.tunnel, args.capture_sample);
+        let capture = args.tunnel_capture.as_deref().map(open).transpose()?;
+        Ok(Self { socket, capture, loss_share: 0.0, lost: 0, sent: 0, sent_bytes: 0, received: 0 })
+    }
+
+    /// For reading.
+    pub fn socket(&self) -> Rc<UdpSocket> {
+        self.socket.handle()
+    }
+
+    pub fn count_received(&mut self) {
+        self.received += 1;
+    }
+
+    pub fn send(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        if self.loss_share > 0.0 && rand::random::<f64>() < self.loss_share {
+            self.lost += 1;
+            return;
+        }
+        self.sent += 1;
+        self.sent_bytes += (header.len() + payload.len()) as u64;
+        if let Some(capture) = &mut self.capture {
+            capture.offer(to, header, payload);
+        }
+        self.socket.send(to, &[header, payload]);
+    }
+
+    pub fn flush(&mut self) {
+        self.socket.flush();
+        if let Some(Err(error)) = self.capture.as_mut().map(TunnelCapture::flush) {
+            tracing::error!(%error, "cannot write the tunnel capture; giving it up");
+            self.capture = None;
+        }
+    }
+
+    pub fn set_loss(&mut self, share: f64) {
+        self.loss_share = share;
+    }
+
+    pub fn report(&self, counters: &mut Counters) {
+        let totals = [
+            ("tunnel_sent", self.sent),
+            ("tunnel_sent_bytes", self.sent_bytes),
+            ("tunnel_received", self.received),
+        ];
+        counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
+        counters.drops.insert("injected_loss".into(), self.lost);
+        self.socket.losses.report(counters);
+    }
+}

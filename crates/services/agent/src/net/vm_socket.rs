@@ -1,0 +1,66 @@
+//! The socket that a host's emulated VMs share.
+
+use std::{
+    net::{SocketAddr, UdpSocket},
+    rc::Rc,
+};
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::vm::VmDatagram;
+use mio::Registry;
+use uuid::Uuid;
+
+use super::{Losses, Source, address_book::AddressBook, socket::Socket};
+use crate::folders::Folders;
+
+pub struct VmSocket {
+    socket: Socket,
+    /// A port stays in it after it leaves: its VM may be back before the config says so.
+    attached: AddressBook<Uuid>,
+}
+
+impl VmSocket {
+    pub fn open(
+        address: SocketAddr,
+        folders: &Folders,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            socket: Socket::open(address, "--vm-listen", Source::EdgeSocket, registry)?,
+            attached: AddressBook::open(folders.runtime_file("vms.addresses"))?,
+        })
+    }
+
+    /// For reading.
+    pub fn handle(&self) -> Rc<UdpSocket> {
+        self.socket.handle()
+    }
+
+    /// Notes where a VM is, and gives its port if the datagram has a frame after the tag.
+    pub fn accept(&mut self, from: SocketAddr, datagram: &[u8]) -> Option<ObjectRef> {
+        let Some(VmDatagram { port, frame }) = VmDatagram::parse(datagram) else {
+            self.socket.losses.malformed += 1;
+            return None;
+        };
+        self.attached.set(port.uuid(), from);
+        if frame.is_empty() {
+            self.socket.send(from, &[datagram]);
+            return None;
+        }
+        Some(port)
+    }
+
+    /// Returns `false` if no VM has attached to the port.
+    pub fn send(&mut self, port: ObjectRef, frame: &[u8]) -> bool {
+        let tag = port.uuid();
+        self.attached.get(tag).map(|to| self.socket.send(to, &[tag.as_bytes(), frame])).is_some()
+    }
+
+    pub fn flush(&mut self) {
+        self.socket.flush();
+    }
+
+    pub fn losses(&self) -> Losses {
+        self.socket.losses
+    }
+}

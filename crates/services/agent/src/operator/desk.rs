@@ -1,0 +1,163 @@
+//! Answers operators' questions.
+
+use meshgate_model::{HostRole, ObjectRef, Revision};
+use meshgate_wire::admin::{Answer, Counters, Query, Versions};
+use uuid::Uuid;
+
+use super::{metrics, server::Protocol};
+use crate::{
+    Args,
+    control::{Control, ControlStatus},
+    event_loop::now,
+    net::Tunnel,
+    role::Inspect,
+};
+
+/// This many still fit in one message to a relay.
+const MAX_FLOWS_LISTED: usize = 10_000;
+
+const NO_VMS: &str = "a gateway has no VMs; ask the port's host";
+
+/// Who is asking.
+pub enum Caller<'a> {
+    /// Someone on this machine, who may be allowed to inject faults.
+    Local(&'a mut Control),
+    /// An operator, through the API.
+    Relay,
+}
+
+/// The control link as it last was. A copy, because the link itself may be what is asking.
+#[derive(Clone, Copy, Default)]
+pub struct ControlView {
+    revision: Revision,
+    connected: bool,
+    stale_ms: u32,
+    received_bytes: u64,
+    rejected: u64,
+}
+
+impl From<ControlStatus<'_>> for ControlView {
+    fn from(status: ControlStatus<'_>) -> Self {
+        let ControlStatus { revision, relay, stale_ms, received_bytes, rejected, .. } = status;
+        Self { revision, connected: relay.is_some(), stale_ms, received_bytes, rejected }
+    }
+}
+
+pub struct Desk {
+    name: String,
+    role: HostRole,
+    allow_faults: bool,
+    pub control: ControlView,
+}
+
+impl Desk {
+    pub fn new(args: &Args) -> Self {
+        let (name, control) = (args.name.clone(), ControlView::default());
+        Self { name, role: args.role, allow_faults: args.allow_faults, control }
+    }
+
+    /// The bytes that answer one request on an operator's connection.
+    pub fn serve(
+        &self,
+        protocol: Protocol,
+        request: &str,
+        caller: Caller<'_>,
+        role: &mut impl Inspect,
+        tunnel: &mut Tunnel,
+    ) -> String {
+        match protocol {
+            Protocol::Admin => self.answer(request, caller, role, tunnel) + "\n",
+            Protocol::Http => {
+                metrics::serve(request, role.trouble(), || self.counters(role, tunnel))
+            }
+        }
+    }
+
+    /// JSON in, JSON out.
+    pub fn answer(
+        &self,
+        query: &str,
+        caller: Caller<'_>,
+        role: &mut impl Inspect,
+        tunnel: &mut Tunnel,
+    ) -> String {
+        let answer = serde_json::from_str(query)
+            .map_err(|error| format!(r#"bad query: {error}; try {{"query":"counters"}}"#))
+            .and_then(|query| self.decide(query, caller, role, tunnel))
+            .unwrap_or_else(|message| Answer::Error { message });
+        // These types have only string keys, so they have no way to fail.
+        serde_json::to_string(&answer).unwrap_or_default()
+    }
+
+    fn decide(
+        &self,
+        query: Query,
+        caller: Caller<'_>,
+        role: &mut impl Inspect,
+        tunnel: &mut Tunnel,
+    ) -> Result<Answer, String> {
+        Ok(match query {
+            Query::Counters => Answer::Counters(self.counters(role, tunnel)),
+            Query::Versions => Answer::Versions(self.versions(role)),
+            Query::Trace(query) => Answer::Trace(role.trace(&query, now())),
+            Query::Flows { port, limit } => {
+                let flows = role.flows(port_of(port)?, limit.min(MAX_FLOWS_LISTED), now());
+                Answer::Flows(flows.ok_or(NO_VMS)?)
+            }
+            Query::Capture { port, from } => {
+                Answer::Capture(role.capture(port_of(port)?, from, now()).ok_or(NO_VMS)?)
+            }
+            Query::Cut { on } => {
+                self.permit_fault(caller)?.set_cut(on);
+                tracing::warn!(on, "fault: the control link is cut");
+                Answer::Done
+            }
+            Query::Lose { share } if (0.0..=1.0).contains(&share) => {
+                self.permit_fault(caller)?;
+                tunnel.set_loss(share);
+                tracing::warn!(share, "fault: datagrams are lost");
+                Answer::Done
+            }
+            Query::Lose { .. } => return Err("share must be from 0 to 1".into()),
+        })
+    }
+
+    fn permit_fault<'a>(&self, caller: Caller<'a>) -> Result<&'a mut Control, &'static str> {
+        match caller {
+            Caller::Local(control) if self.allow_faults => Ok(control),
+            _ => Err("faults need the admin socket of an agent started with --allow-faults"),
+        }
+    }
+
+    fn versions(&self, role: &impl Inspect) -> Versions {
+        Versions {
+            name: self.name.clone(),
+            role: self.role,
+            host: role.id(),
+            connected: self.control.connected,
+            in_service: role.trouble().is_none(),
+            revision: self.control.revision,
+            tenants: role.versions(),
+        }
+    }
+
+    fn counters(&self, role: &mut impl Inspect, tunnel: &Tunnel) -> Counters {
+        let ControlView { revision, connected, stale_ms, received_bytes, rejected } = self.control;
+        let totals = [("control_received_bytes", received_bytes), ("control_rejected", rejected)];
+        let levels = [
+            ("healthy", role.trouble().is_none().into()),
+            ("connected", connected.into()),
+            ("revision", revision.number()),
+            ("relay_stale_ms", stale_ms.into()),
+        ];
+        let mut counters = role.counters(now());
+        counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
+        counters.gauges.extend(levels.map(|(name, level)| (name.into(), level)));
+        tunnel.report(&mut counters);
+        counters
+    }
+}
+
+fn port_of(uuid: Uuid) -> Result<ObjectRef, String> {
+    ObjectRef::from_uuid(uuid).ok_or_else(|| format!("{uuid} is not the id of a Meshgate port"))
+}

@@ -1,0 +1,181 @@
+//! A gateway: the datapath between the outside and the tunnel.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
+
+use ipnet::{IpNet, Ipv4Net};
+use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink};
+use meshgate_model::{HostId, TenantId, Version};
+use meshgate_sys::udp::Inbox;
+use meshgate_wire::{
+    admin::{Counters, Trace, TraceQuery},
+    offload::Framing,
+    packet::Ipv4,
+    stream::{Frame, Want},
+};
+use mio::Registry;
+
+use super::{Inspect, Role, Uplink};
+use crate::{
+    Args,
+    folders::Folders,
+    net::{DeviceReader, Losses, Outside, Source},
+};
+
+/// RFC 1918 and RFC 6598.
+const PRIVATE_RANGES: [Ipv4Net; 4] = [
+    Ipv4Net::new_assert(Ipv4Addr::new(10, 0, 0, 0), 8),
+    Ipv4Net::new_assert(Ipv4Addr::new(172, 16, 0, 0), 12),
+    Ipv4Net::new_assert(Ipv4Addr::new(192, 168, 0, 0), 16),
+    Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
+];
+
+pub struct GatewayShell {
+    gateway: Gateway,
+    outside: Outside,
+    reader: DeviceReader,
+    current: bool,
+    tun_gone: bool,
+}
+
+struct Outputs<'a> {
+    outside: &'a mut Outside,
+    uplink: &'a mut Uplink,
+}
+
+impl GatewayShell {
+    pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
+        let protected = protected(args);
+        tracing::info!(?protected, "tenants cannot reach these; --protect sets them");
+        let settings = GatewaySettings { name: args.name.clone(), seed: rand::random(), protected };
+        Ok(Self {
+            gateway: Gateway::new(settings, folders.peers()?),
+            outside: Outside::open(args, folders, registry)?,
+            reader: DeviceReader::default(),
+            current: false,
+            tun_gone: false,
+        })
+    }
+}
+
+/// A gateway is not told where the store, the API servers or every host are. Unless the operator
+/// says, it takes them to be in the same private range as itself and its relays.
+fn protected(args: &Args) -> Vec<IpNet> {
+    let known: Vec<_> = args.relays.iter().chain([&args.tunnel]).map(SocketAddr::ip).collect();
+    let mut protected = args.protect.clone();
+    if protected.is_empty() {
+        let ranges = PRIVATE_RANGES.into_iter().map(IpNet::V4);
+        protected.extend(ranges.filter(|range| known.iter().any(|ip| range.contains(ip))));
+    }
+    protected.extend(known.into_iter().map(IpNet::from));
+    IpNet::aggregate(&protected)
+}
+
+impl Role for GatewayShell {
+    fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink) {
+        self.gateway.apply(frame, now, &mut Outputs { outside: &mut self.outside, uplink });
+    }
+
+    fn set_current(&mut self, current: bool) {
+        self.current = current;
+        self.gateway.set_current(current && !self.tun_gone);
+    }
+
+    fn read_edge(
+        &mut self,
+        _: Source,
+        inbox: &mut Inbox,
+        now: Duration,
+        uplink: &mut Uplink,
+    ) -> bool {
+        let (gateway, mut out) =
+            (&mut self.gateway, Outputs { outside: &mut self.outside, uplink });
+        let read = match out.outside {
+            Outside::Socket(socket) => Ok(inbox.receive(&socket.handle(), |from, datagram| {
+                if out.outside.accept(from, datagram, gateway.in_service()) {
+                    gateway.from_outside(datagram, now, &mut out);
+                }
+            })),
+            Outside::Tun(tun) => self.reader.read(&tun.handle(), Framing::Ip, |packet| {
+                gateway.from_outside(packet, now, &mut out);
+            }),
+        };
+        read.unwrap_or_else(|error| {
+            // Hosts stop choosing a gateway that does not answer their probes.
+            tracing::error!(%error, "the TUN device is gone; out of service until restarted");
+            self.tun_gone = true;
+            self.set_current(self.current);
+            false
+        })
+    }
+
+    fn read_tunnel(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        now: Duration,
+        uplink: &mut Uplink,
+    ) {
+        let mut out = Outputs { outside: &mut self.outside, uplink };
+        self.gateway.from_tunnel(from, datagram, now, &mut out);
+    }
+
+    fn next_deadline(&self) -> Option<Duration> {
+        self.gateway.next_deadline()
+    }
+
+    fn on_timer(&mut self, now: Duration, _: &mut Uplink) {
+        self.gateway.on_timer(now);
+    }
+
+    fn flush(&mut self) {
+        self.outside.flush();
+    }
+}
+
+impl Inspect for GatewayShell {
+    fn id(&self) -> Option<HostId> {
+        self.gateway.id()
+    }
+
+    fn trouble(&self) -> Option<&'static str> {
+        if self.tun_gone {
+            Some("the TUN device was deleted; restart the agent")
+        } else if !self.current {
+            Some("waiting for a relay, because the config on disk is not proven current")
+        } else {
+            self.id().is_none().then_some("no gateway is enrolled under this name")
+        }
+    }
+
+    fn versions(&self) -> Vec<(TenantId, Version)> {
+        self.gateway.versions().collect()
+    }
+
+    fn counters(&mut self, _: Duration) -> Counters {
+        let mut counters = self.gateway.counters();
+        self.outside.losses().report(&mut counters);
+        Losses { malformed: self.reader.malformed, ..Losses::default() }.report(&mut counters);
+        counters
+    }
+
+    fn trace(&mut self, query: &TraceQuery, _: Duration) -> Trace {
+        self.gateway.trace(query)
+    }
+}
+
+impl GatewaySink for Outputs<'_> {
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.uplink.tunnel.send(to, header, payload);
+    }
+
+    fn outside(&mut self, packet: Ipv4<&[u8]>) {
+        self.outside.send(packet);
+    }
+
+    fn want(&mut self, want: Want) {
+        self.uplink.wants.push(want);
+    }
+}

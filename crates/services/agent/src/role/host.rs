@@ -1,0 +1,209 @@
+//! A host: the datapath between its VMs and the tunnel.
+
+use std::{net::SocketAddr, time::Duration};
+
+use meshgate_datapath::{Host, Settings, Sink};
+use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_sys::udp::Inbox;
+use meshgate_wire::{
+    admin::{Capture, Counters, Flows, Trace, TraceQuery},
+    offload::Framing,
+    stream::{Frame, Want},
+    vm::TAG_BYTES,
+};
+use mio::Registry;
+
+use super::{Inspect, Role, Uplink};
+use crate::{
+    Args, event_loop,
+    folders::Folders,
+    net::{DeviceReader, Losses, Source, Taps, VmSocket},
+    operator::Captures,
+};
+
+pub struct HostShell {
+    host: Host,
+    vms: Vms,
+    reader: DeviceReader,
+}
+
+/// A port's frames go to its device if it has one, and otherwise to the socket.
+struct Vms {
+    taps: Option<Taps>,
+    socket: Option<VmSocket>,
+    captures: Captures,
+    not_attached: u64,
+}
+
+struct Outputs<'a> {
+    vms: &'a mut Vms,
+    uplink: &'a mut Uplink,
+    now: Duration,
+}
+
+impl HostShell {
+    pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
+        let vms = Vms {
+            taps: args.taps.map(|side| Taps::open(args, side, registry)).transpose()?,
+            socket: args.vm_listen.map(|at| VmSocket::open(at, folders, registry)).transpose()?,
+            captures: Captures::default(),
+            not_attached: 0,
+        };
+        let settings = Settings { name: args.name.clone(), seed: rand::random() };
+        let memory = folders.flow_memory(args.flow_table_mib << 20)?;
+        let host = Host::new(settings, memory, folders.peers()?, event_loop::now());
+        Ok(Self { host, vms, reader: DeviceReader::default() })
+    }
+
+    fn read_socket(&mut self, inbox: &mut Inbox, now: Duration, uplink: &mut Uplink) -> bool {
+        let Some(socket) = self.vms.socket.as_ref().map(VmSocket::handle) else { return false };
+        let mut out = Outputs { vms: &mut self.vms, uplink, now };
+        inbox.receive(&socket, |from, datagram| {
+            if let Some(port) = out.vms.socket.as_mut().and_then(|vms| vms.accept(from, datagram)) {
+                out.forward(&mut self.host, port, &mut datagram[TAG_BYTES..]);
+            }
+        })
+    }
+
+    fn read_device(&mut self, number: usize, now: Duration, uplink: &mut Uplink) -> bool {
+        let Some((port, file)) = self.vms.taps.as_ref().and_then(|taps| taps.device(number)) else {
+            return false;
+        };
+        let mut out = Outputs { vms: &mut self.vms, uplink, now };
+        let forward = |frame: &mut [u8]| out.forward(&mut self.host, port, frame);
+        self.reader.read(&file, Framing::Ethernet, forward).unwrap_or_else(|error| {
+            self.vms.taps.iter_mut().for_each(|taps| taps.on_failure(port, &error, now));
+            false
+        })
+    }
+}
+
+impl Role for HostShell {
+    fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink) {
+        let mut out = Outputs { vms: &mut self.vms, uplink, now };
+        // The control link has checked the same thing, so this would be a bug.
+        if let Err(error) = self.host.apply(frame, now, &mut out) {
+            tracing::error!(%error, "the datapath refused a frame");
+        }
+    }
+
+    fn read_edge(
+        &mut self,
+        source: Source,
+        inbox: &mut Inbox,
+        now: Duration,
+        uplink: &mut Uplink,
+    ) -> bool {
+        match source {
+            Source::EdgeSocket => self.read_socket(inbox, now, uplink),
+            Source::Device(number) => self.read_device(number, now, uplink),
+            _ => {
+                self.vms.taps.iter_mut().for_each(|taps| taps.on_link_event(now));
+                false
+            }
+        }
+    }
+
+    fn read_tunnel(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        now: Duration,
+        uplink: &mut Uplink,
+    ) {
+        let mut out = Outputs { vms: &mut self.vms, uplink, now };
+        self.host.from_tunnel(from, datagram, now, &mut out);
+    }
+
+    fn next_deadline(&self) -> Option<Duration> {
+        let taps = self.vms.taps.as_ref().and_then(Taps::next_deadline);
+        self.host.next_deadline().into_iter().chain(taps).min()
+    }
+
+    fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
+        self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
+        self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
+    }
+
+    fn flush(&mut self) {
+        self.vms.taps.iter_mut().for_each(Taps::flush);
+        self.vms.socket.iter_mut().for_each(VmSocket::flush);
+    }
+}
+
+impl Inspect for HostShell {
+    fn id(&self) -> Option<HostId> {
+        self.host.id()
+    }
+
+    fn trouble(&self) -> Option<&'static str> {
+        self.id().is_none().then_some("waiting for a relay to say that this host is enrolled")
+    }
+
+    fn versions(&self) -> Vec<(TenantId, Version)> {
+        self.host.versions().collect()
+    }
+
+    fn counters(&mut self, now: Duration) -> Counters {
+        let mut counters = self.host.counters(now);
+        let (not_attached, malformed) = (self.vms.not_attached, self.reader.malformed);
+        Losses { not_attached, malformed, send_failed: 0 }.report(&mut counters);
+        if let Some(socket) = &self.vms.socket {
+            socket.losses().report(&mut counters);
+        }
+        if let Some(taps) = &self.vms.taps {
+            let (attached, missing) = taps.census();
+            counters.gauges.insert("devices_attached".into(), attached as u64);
+            counters.gauges.insert("devices_missing".into(), missing as u64);
+            taps.losses.report(&mut counters);
+        }
+        counters
+    }
+
+    fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace {
+        self.host.trace(query, now)
+    }
+
+    fn flows(&mut self, port: ObjectRef, limit: usize, now: Duration) -> Option<Flows> {
+        Some(self.host.flows(port, limit, now))
+    }
+
+    fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {
+        Some(self.vms.captures.collect(port, from, now))
+    }
+}
+
+impl Outputs<'_> {
+    fn forward(&mut self, host: &mut Host, port: ObjectRef, frame: &mut [u8]) {
+        self.vms.captures.offer(port, frame, self.now);
+        host.from_vm(port, frame, self.now, self);
+    }
+}
+
+impl Sink for Outputs<'_> {
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
+        let Vms { taps, socket, captures, not_attached } = self.vms;
+        captures.offer(port, frame, self.now);
+        let sent = taps.as_mut().is_some_and(|taps| taps.send(port, frame))
+            || socket.as_mut().is_some_and(|socket| socket.send(port, frame));
+        *not_attached += u64::from(!sent);
+    }
+
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.uplink.tunnel.send(to, header, payload);
+    }
+
+    fn want(&mut self, want: Want) {
+        self.uplink.wants.push(want);
+    }
+
+    fn ask_ranges(&mut self, ask: RangeAsk) {
+        self.uplink.asks.push(ask);
+    }
+
+    fn port_present(&mut self, port: ObjectRef, present: bool) {
+        if let Some(taps) = &mut self.vms.taps {
+            taps.set_present(port, present, self.now);
+        }
+    }
+}
