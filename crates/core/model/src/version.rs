@@ -67,6 +67,13 @@ position! {
     Revision
 }
 
+impl Revision {
+    /// How many revisions of this one's epoch come after `earlier`.
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.max(Self::new(self.epoch(), 0)).0)
+    }
+}
+
 impl Version {
     /// The version that a change made in `epoch` takes a tenant to.
     pub fn next(self, epoch: Epoch) -> Self {

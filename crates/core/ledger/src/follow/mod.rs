@@ -176,7 +176,7 @@ impl Ledger {
         self.relays.tick(&mut self.view, now);
         self.advance_live(now);
         // The list of gateways is known to be whole only up to the view's own revision.
-        let confirmed = self.gateways.iter().map(|&gateway| self.relays.confirmed(gateway));
+        let confirmed = self.gateways().map(|(_, revision)| revision);
         let confirmed = confirmed.fold(self.view.revision, Revision::min);
         if let Some(revision) = self.hold_down.pass(confirmed, now) {
             self.cleared.advance(&mut self.view.cleared, revision);
@@ -189,14 +189,14 @@ impl Ledger {
         }
     }
 
-    /// What a relay last reported, if it did so lately.
-    pub fn relay(&self, relay: usize, now: Duration) -> Option<RelayState> {
-        self.relays.state(relay, now)
+    /// What each linked relay last reported.
+    pub fn relays(&self, now: Duration) -> impl Iterator<Item = (usize, RelayState)> {
+        self.relays.states(now)
     }
 
-    /// The highest revision that a gateway has confirmed since this server started.
-    pub fn confirmed(&self, gateway: HostId) -> Revision {
-        self.relays.confirmed(gateway)
+    /// Each enrolled gateway, and the highest revision that it is known to have confirmed.
+    pub fn gateways(&self) -> impl Iterator<Item = (HostId, Revision)> {
+        self.gateways.iter().map(|&gateway| (gateway, self.relays.confirmed(gateway)))
     }
 
     /// Deletes side keys that have done their job, and notes an epoch that all gateways have

@@ -131,12 +131,11 @@ impl Relays {
         self.confirmed.get(&gateway).copied().unwrap_or_default()
     }
 
-    pub fn state(&self, index: usize, now: Duration) -> Option<RelayState> {
-        self.relays.get(&index).filter(|relay| relay.linked).map(|relay| RelayState {
-            revision: relay.revision,
-            applied: relay.applied,
-            stale: relay.stale(now),
-            agents: relay.agents.len() + relay.arriving.len(),
+    pub fn states(&self, now: Duration) -> impl Iterator<Item = (usize, RelayState)> {
+        self.relays.iter().filter(|(_, relay)| relay.linked).map(move |(&index, relay)| {
+            let Relay { revision, applied, .. } = *relay;
+            let agents = relay.agents.len() + relay.arriving.len();
+            (index, RelayState { revision, applied, stale: relay.stale(now), agents })
         })
     }
 }

@@ -1,0 +1,97 @@
+//! The flags of `meshgate api`.
+
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+
+use meshgate_ledger::Settings;
+use meshgate_neutron::{Quotas, ranges::RangeSizes};
+use meshgate_store::StoreArgs;
+use meshgate_telemetry::MetricsArgs;
+
+/// Serve the OpenStack Networking API
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// Serve the API on this address
+    #[arg(long, value_name = "ADDR")]
+    pub listen: SocketAddr,
+    /// Where the store is.
+    #[command(flatten)]
+    pub store: StoreArgs,
+    /// Addresses of all the relays
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub relays: Vec<String>,
+    /// Folder with ca.pem, cert.pem and key.pem for the fleet
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Folder with the certificate to show to API clients, instead of the fleet's
+    #[arg(long, value_name = "DIR", conflicts_with = "no_tls")]
+    pub public_credentials: Option<PathBuf>,
+    /// Serve plain HTTP, as behind a proxy that ends TLS
+    #[arg(long)]
+    pub no_tls: bool,
+    /// The URL that clients use, if not the one in their Host header
+    #[arg(long, value_name = "URL")]
+    pub public_url: Option<String>,
+    /// TOML file of users, their projects and roles; the same on every API server
+    #[arg(long, value_name = "FILE")]
+    pub users: PathBuf,
+    /// Check tokens that the users file does not explain at this Keystone
+    #[arg(long, value_name = "URL")]
+    pub keystone_url: Option<reqwest::Url>,
+    /// Send network-vif-plugged events to this Nova, such as https://nova:8774/v2.1
+    #[arg(long, value_name = "URL", requires = "nova_auth")]
+    pub nova_url: Option<reqwest::Url>,
+    /// TOML file with a `token` for Nova, or `auth_url`, `name`, `password` and `project`
+    #[arg(long, value_name = "FILE", requires = "nova_url")]
+    pub nova_auth: Option<PathBuf>,
+    /// What tenants may use.
+    #[command(flatten)]
+    pub limits: Limits,
+    /// Where metrics are served.
+    #[command(flatten)]
+    pub metrics: MetricsArgs,
+}
+
+/// What tenants may use. Give every API server the same.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Limits")]
+pub struct Limits {
+    /// Writes a second that one project may make on this server; admins are exempt
+    #[arg(long, value_name = "N", default_value_t = Settings::default().writes_per_second,
+          value_parser = clap::value_parser!(u32).range(1..))]
+    pub writes_per_second: u32,
+    /// Default quotas, such as port=500,floatingip=50; -1 is no limit
+    #[arg(long, value_name = "KIND=N,...")]
+    pub quotas: Option<Quotas>,
+    /// NAT ports that a VM starts with
+    #[arg(long, value_name = "N", default_value_t = RangeSizes::default().active)]
+    pub nat_ports: u32,
+    /// NAT ports that a VM keeps for after a loss of connection state
+    #[arg(long, value_name = "N", default_value_t = RangeSizes::default().spare)]
+    pub nat_spare_ports: u32,
+    /// NAT ports that a VM may grow to
+    #[arg(long, value_name = "N", default_value_t = RangeSizes::default().most)]
+    pub nat_max_ports: u32,
+    /// How long a released public address or range rests after every gateway has confirmed that
+    #[arg(long, value_name = "MS", default_value_t = Settings::default().hold_down.as_millis() as u32)]
+    pub hold_down_ms: u32,
+    /// How long an Idempotency-Key is remembered, not counting outages of the store
+    #[arg(long, value_name = "S", default_value_t = Settings::default().receipt_time.as_secs() as u32)]
+    pub idempotency_s: u32,
+}
+
+impl Limits {
+    pub(crate) fn settings(&self) -> Settings {
+        Settings {
+            server: rand::random(),
+            writes_per_second: self.writes_per_second,
+            hold_down: Duration::from_millis(self.hold_down_ms.into()),
+            receipt_time: Duration::from_secs(self.idempotency_s.into()),
+            quotas: self.quotas.unwrap_or_default(),
+            ranges: RangeSizes {
+                active: self.nat_ports,
+                spare: self.nat_spare_ports,
+                most: self.nat_max_ports,
+            },
+        }
+    }
+}

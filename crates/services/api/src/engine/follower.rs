@@ -1,0 +1,183 @@
+//! The task that owns the ledger: it takes in the store and the relays, and publishes views.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use meshgate_ledger::{Ledger, RelayState};
+use meshgate_model::{Change, Commit, HostId, HostRole, Revision};
+use meshgate_store::Feed;
+use meshgate_telemetry::Health;
+use meshgate_wire::stream::Progress;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::JoinSet,
+    time::{Interval, MissedTickBehavior, interval},
+};
+
+use super::{Effort, Engine, Published, lanes::commit, with_effort};
+
+const TICK: Duration = Duration::from_millis(50);
+const UPKEEP_TIME: Duration = Duration::from_secs(1);
+/// A server whose copy has not been confirmed for this long calls itself unhealthy.
+const MAX_STALE: Duration = Duration::from_secs(3);
+/// Applying more records than this at once is heavy work.
+const MAX_LIGHT_RECORDS: usize = 256;
+
+pub enum Event {
+    /// From the relay at this place in `--relays`.
+    Progress(usize, Progress),
+    LinkLost(usize),
+    Report(oneshot::Sender<FleetReport>),
+    /// Asks for every change from now on. The receiver must keep up.
+    Subscribe(mpsc::UnboundedSender<Change>),
+}
+
+/// What the ledger knows beyond its view.
+#[derive(Default)]
+pub struct FleetReport {
+    pub store_stale: Option<Duration>,
+    pub relays: BTreeMap<usize, RelayState>,
+    pub confirmed: BTreeMap<HostId, Revision>,
+}
+
+struct Follower {
+    engine: Arc<Engine>,
+    ledger: Ledger,
+    loaded: bool,
+    fresh_at: Option<Instant>,
+    health: Health,
+    upkeep: JoinSet<()>,
+    subscribers: Vec<mpsc::UnboundedSender<Change>>,
+}
+
+pub async fn run(
+    engine: Arc<Engine>,
+    mut events: mpsc::Receiver<Event>,
+    publisher: watch::Sender<Published>,
+    health: Health,
+) -> anyhow::Result<()> {
+    let mut feed = engine.store.follow();
+    let (mut ticks, mut rounds) = (every(TICK), every(UPKEEP_TIME));
+    let mut follower = Follower {
+        ledger: Ledger::new(&engine.settings),
+        engine,
+        loaded: false,
+        fresh_at: None,
+        health,
+        upkeep: JoinSet::new(),
+        subscribers: Vec::new(),
+    };
+    loop {
+        tokio::select! {
+            item = feed.recv() => follower.on_feed(item.context("the store's feed has ended")?)?,
+            Some(event) = events.recv() => follower.on_event(event),
+            _ = ticks.tick() => follower.tick(),
+            _ = rounds.tick() => follower.keep_up(),
+        }
+        if follower.loaded {
+            publisher.send_replace(Some(Arc::new(follower.ledger.view().clone())));
+        }
+    }
+}
+
+fn every(period: Duration) -> Interval {
+    let mut ticks = interval(period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}
+
+impl Follower {
+    fn on_feed(&mut self, item: Feed) -> anyhow::Result<()> {
+        let now = self.engine.now();
+        match item {
+            Feed::Reset(snapshot) => {
+                with_effort(Effort::Heavy, || self.ledger.reset(&snapshot, now))?;
+                let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
+                tracing::info!(%revision, tenants, "loaded the store");
+                self.loaded = true;
+            }
+            Feed::Commits(commits) => {
+                with_effort(effort(&commits), || {
+                    commits.iter().try_for_each(|commit| self.ledger.apply(commit, now))
+                })?;
+                for change in commits.iter().flat_map(|commit| &commit.changes) {
+                    self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
+                }
+            }
+            Feed::Fresh { asked_at, .. } => {
+                self.ledger.on_fresh(now);
+                self.fresh_at = Some(asked_at);
+            }
+        }
+        Ok(())
+    }
+
+    fn on_event(&mut self, event: Event) {
+        let now = self.engine.now();
+        match event {
+            Event::Progress(relay, progress) => self.ledger.on_progress(relay, &progress, now),
+            Event::LinkLost(relay) => self.ledger.on_link_lost(relay),
+            Event::Report(asker) => drop(asker.send(self.report())),
+            Event::Subscribe(subscriber) => self.subscribers.push(subscriber),
+        }
+    }
+
+    fn report(&self) -> FleetReport {
+        FleetReport {
+            store_stale: self.fresh_at.map(|at| at.elapsed()),
+            relays: self.ledger.relays(self.engine.now()).collect(),
+            confirmed: self.ledger.gateways().collect(),
+        }
+    }
+
+    fn tick(&mut self) {
+        self.ledger.tick(self.engine.now());
+        match self.fresh_at.map(|at| at.elapsed()) {
+            Some(stale) if stale < MAX_STALE => self.health.set_ready(),
+            Some(_) => self.health.set_waiting("the store has no majority or cannot be reached"),
+            None => self.health.set_waiting("waiting to read the store"),
+        }
+    }
+
+    fn keep_up(&mut self) {
+        while self.upkeep.try_join_next().is_some() {}
+        if self.loaded && self.upkeep.is_empty() {
+            for transaction in self.ledger.upkeep() {
+                let saving = commit(self.engine.clone(), transaction);
+                self.upkeep.spawn(async { drop(saving.await) });
+            }
+        }
+        self.measure();
+    }
+
+    fn measure(&self) {
+        let (metrics, view, report) = (&self.engine.metrics, self.ledger.view(), self.report());
+        let stale = report.store_stale.unwrap_or(self.engine.now());
+        metrics.store_stale_milliseconds.set(stale.as_millis() as i64);
+        metrics.relays_linked.set(report.relays.len() as i64);
+        metrics.public_addresses.set(view.public_addresses() as i64);
+        let behind = |reached| view.revision().since(reached) as i64;
+        metrics.revisions_not_live.set(behind(view.live_revision()));
+        metrics.revisions_not_cleared.set(behind(view.cleared_revision()));
+        for (role, name) in [(HostRole::Host, "host"), (HostRole::Gateway, "gateway")] {
+            let (mut enrolled, mut connected) = (0, 0);
+            for (id, _) in view.hosts().filter(|(_, host)| host.role == role) {
+                enrolled += 1;
+                connected += i64::from(view.is_present(id));
+            }
+            metrics.agents_enrolled.get_or_create(&[("role", name)]).set(enrolled);
+            metrics.agents_connected.get_or_create(&[("role", name)]).set(connected);
+        }
+    }
+}
+
+fn effort(commits: &[Commit]) -> Effort {
+    let changes = commits.iter().flat_map(|commit| &commit.changes);
+    let records: usize = changes.map(|change| change.records.len()).sum();
+    let side: usize = commits.iter().map(|commit| commit.side.len()).sum();
+    if records + side > MAX_LIGHT_RECORDS { Effort::Heavy } else { Effort::Light }
+}

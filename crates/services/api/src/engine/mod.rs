@@ -1,0 +1,159 @@
+//! Runs the ledger: one task follows the store, and one more for each tenant that is being written.
+//!
+//! Readers and lanes work on immutable views, so no lock is held across any real work.
+
+mod follower;
+mod lanes;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+pub use follower::{Event, FleetReport};
+use meshgate_ledger::{Answer, Chance, Scene, Settings, View, Write};
+use meshgate_model::Revision;
+use meshgate_neutron::{Error, Request, Response};
+use meshgate_store::Store;
+use meshgate_telemetry::Health;
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::JoinSet,
+    time::timeout,
+};
+
+use self::lanes::{Lanes, Submission};
+use crate::metrics::Metrics;
+
+const READ_TIME: Duration = Duration::from_millis(4500);
+/// How long a write waits for a server that has just started to load the store.
+const LOAD_TIME: Duration = Duration::from_secs(2);
+const MAX_QUEUED_EVENTS: usize = 1024;
+
+/// The latest view, once the store has been read.
+type Published = Option<Arc<View>>;
+
+pub struct Engine {
+    pub store: Store,
+    pub metrics: Metrics,
+    /// For the follower.
+    pub events: mpsc::Sender<Event>,
+    settings: Settings,
+    views: watch::Receiver<Published>,
+    lanes: Lanes,
+    started: Instant,
+}
+
+/// Whether a piece of work may take milliseconds.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Effort {
+    Light,
+    Heavy,
+}
+
+/// Runs `work`. For heavy work the thread first hands its other tasks, and its turn at polling
+/// sockets, to another; otherwise one bulk request would stall every tenant.
+pub fn with_effort<T>(effort: Effort, work: impl FnOnce() -> T) -> T {
+    match effort {
+        Effort::Light => work(),
+        Effort::Heavy => tokio::task::block_in_place(work),
+    }
+}
+
+impl Engine {
+    pub fn start(
+        store: Store,
+        settings: Settings,
+        metrics: Metrics,
+        health: Health,
+        tasks: &mut JoinSet<anyhow::Result<()>>,
+    ) -> Arc<Self> {
+        let (publisher, views) = watch::channel(None);
+        let (events, inbox) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let (lanes, started) = (Lanes::default(), Instant::now());
+        let engine = Arc::new(Self { store, metrics, events, settings, views, lanes, started });
+        tasks.spawn(follower::run(engine.clone(), inbox, publisher, health));
+        engine
+    }
+
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn scene<'a>(&'a self, view: &'a View, chance: &'a Chance, base_url: &'a str) -> Scene<'a> {
+        let unix_seconds = jiff::Timestamp::now().as_second().try_into().unwrap_or_default();
+        Scene { view, settings: &self.settings, chance, unix_seconds, base_url }
+    }
+
+    /// The latest view, which may be stale.
+    pub fn latest(&self) -> Published {
+        self.views.borrow().clone()
+    }
+
+    /// The first view from now on that meets `condition`, which must be quick.
+    pub async fn view_when(&self, condition: impl Fn(&View) -> bool) -> Arc<View> {
+        let mut views = self.views.clone();
+        let met = views.wait_for(|view| view.as_deref().is_some_and(&condition)).await;
+        match met.ok().and_then(|view| view.clone()) {
+            Some(view) => view,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// A view with every write that was acknowledged, by any server, before this call.
+    pub async fn current(&self) -> Result<Arc<View>, Error> {
+        let confirmed = async {
+            let revision: Revision = self.store.revision().await.ok()?;
+            Some(self.view_when(|view| view.revision() >= revision).await)
+        };
+        timeout(READ_TIME, confirmed).await.ok().flatten().ok_or_else(|| {
+            let message = "The store has no majority or cannot be reached. Try again later.";
+            Error::new(503, "ServiceUnavailable", message)
+        })
+    }
+
+    pub async fn read(
+        &self,
+        request: &Request,
+        base_url: &str,
+        effort: Effort,
+    ) -> Result<Response, Error> {
+        let view = self.current().await?;
+        let chance = Chance::new(rand::random());
+        let scene = self.scene(&view, &chance, base_url);
+        Ok(with_effort(effort, || meshgate_neutron::read(request, &scene)))
+    }
+
+    pub async fn write(self: &Arc<Self>, write: Write, effort: Effort) -> Answer {
+        let came = self.now();
+        let answer = if timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok() {
+            let (client, answer) = oneshot::channel();
+            self.lanes.submit(self, Submission { write, effort, came, client: Some(client) });
+            answer.await.unwrap_or_else(|_| Answer::unknown())
+        } else {
+            Answer::unavailable("This server has not been able to read the store yet. Try again.")
+        };
+        let outcome = match answer.response.status {
+            _ if answer.replayed => "replayed",
+            ..300 => "saved",
+            504 => "unknown",
+            _ => "refused",
+        };
+        self.metrics.writes.get_or_create(&[("outcome", outcome)]).inc();
+        self.metrics.write_seconds.observe((self.now() - came).as_secs_f64());
+        answer
+    }
+
+    /// A write whose answer nobody waits for.
+    pub fn write_unattended(self: &Arc<Self>, write: Write) {
+        if self.latest().is_some() {
+            let (effort, came) = (Effort::Light, self.now());
+            self.lanes.submit(self, Submission { write, effort, came, client: None });
+        }
+    }
+
+    /// Refuses further writes, and waits for those under way, so that none ends as unknown.
+    pub async fn drain(&self) {
+        self.lanes.close().await;
+    }
+}

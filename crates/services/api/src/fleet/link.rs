@@ -1,0 +1,184 @@
+//! A link to each relay: its reports and its agents' requests come in, operators' questions go out.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use meshgate_ledger::{Work, Write};
+use meshgate_model::HostId;
+use meshgate_pki::{Credentials, control_name};
+use meshgate_wire::stream::{
+    FromApi, HostLag, MAX_DOWN_BYTES, STREAM_FORMAT, ToApi, put_message, take_message,
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    sync::{mpsc, oneshot},
+    task::JoinSet,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+
+use crate::engine::{Engine, Event};
+
+/// A relay reports at least twice a second.
+const SILENCE_TIME: Duration = Duration::from_secs(2);
+const RETRY_TIME: Duration = Duration::from_millis(200);
+const LAGS_TIME: Duration = Duration::from_secs(1);
+/// Long enough for an agent to capture packets for a while.
+const QUERY_TIME: Duration = Duration::from_secs(30);
+const MAX_QUEUED_QUESTIONS: usize = 256;
+const READ_BYTES: usize = 16 << 10;
+
+/// A message, the id in it, and who waits for the reply.
+type Question = (FromApi, u64, oneshot::Sender<ToApi>);
+
+/// The links, in the order of `--relays`.
+pub struct Links(Vec<mpsc::Sender<Question>>);
+
+impl Links {
+    pub fn start(
+        addresses: &[String],
+        credentials: &Credentials,
+        engine: &Arc<Engine>,
+        tasks: &mut JoinSet<anyhow::Result<()>>,
+    ) -> Self {
+        let start = |(index, address): (usize, &String)| {
+            let (sender, questions) = mpsc::channel(MAX_QUEUED_QUESTIONS);
+            let link = Link { index, address: address.clone(), engine: engine.clone(), questions };
+            tasks.spawn(link.run(credentials.client_config().into()));
+            sender
+        };
+        Self(addresses.iter().enumerate().map(start).collect())
+    }
+
+    /// The agents of each relay that answers.
+    pub async fn lags(&self) -> Vec<(usize, Vec<HostLag>)> {
+        let replies = self.ask_all(LAGS_TIME, |id| FromApi::Lags { id }).join_all().await;
+        let lags = |reply| match reply {
+            (relay, Some(ToApi::Lags { hosts, .. })) => Some((relay, hosts)),
+            _ => None,
+        };
+        replies.into_iter().filter_map(lags).collect()
+    }
+
+    /// An agent's answer, from whichever relay has it.
+    pub async fn query(&self, host: HostId, body: &str) -> Option<String> {
+        let question = |id| FromApi::Query { id, host, body: body.to_owned() };
+        let mut replies = self.ask_all(QUERY_TIME, question);
+        loop {
+            if let Ok((_, Some(ToApi::Answer { body: Some(body), .. }))) =
+                replies.join_next().await?
+            {
+                return Some(body);
+            }
+        }
+    }
+
+    fn ask_all(
+        &self,
+        patience: Duration,
+        question: impl Fn(u64) -> FromApi,
+    ) -> JoinSet<(usize, Option<ToApi>)> {
+        let ask = |(relay, link): (usize, &mpsc::Sender<Question>)| {
+            let (id, (asker, reply)) = (rand::random(), oneshot::channel());
+            // If it cannot be sent, the asker is dropped, which ends the wait.
+            let _ = link.try_send((question(id), id, asker));
+            async move { (relay, timeout(patience, reply).await.ok().and_then(Result::ok)) }
+        };
+        self.0.iter().enumerate().map(ask).collect()
+    }
+}
+
+struct Link {
+    index: usize,
+    address: String,
+    engine: Arc<Engine>,
+    questions: mpsc::Receiver<Question>,
+}
+
+impl Link {
+    async fn run(mut self, tls: TlsConnector) -> anyhow::Result<()> {
+        let mut complained = false;
+        loop {
+            match timeout(SILENCE_TIME, self.connect(&tls)).await.context("no answer").flatten() {
+                Ok(stream) => {
+                    tracing::info!(relay = self.address, "linked to a relay");
+                    let Err(error) = self.converse(stream).await;
+                    tracing::warn!(relay = self.address, "lost a relay: {error:#}");
+                    self.engine.events.send(Event::LinkLost(self.index)).await?;
+                }
+                Err(error) if !complained => {
+                    tracing::warn!(relay = self.address, "cannot reach a relay: {error:#}");
+                }
+                Err(_) => {}
+            }
+            complained = true;
+            while self.questions.try_recv().is_ok() {}
+            sleep(RETRY_TIME).await;
+        }
+    }
+
+    async fn connect(&self, tls: &TlsConnector) -> anyhow::Result<TlsStream<TcpStream>> {
+        let stream = TcpStream::connect(&self.address).await?;
+        stream.set_nodelay(true)?;
+        let mut stream = tls.connect(control_name(), stream).await?;
+        send(&mut stream, &FromApi::Hello { format: STREAM_FORMAT }).await?;
+        Ok(stream)
+    }
+
+    async fn converse(
+        &mut self,
+        mut stream: TlsStream<TcpStream>,
+    ) -> anyhow::Result<std::convert::Infallible> {
+        let mut askers: HashMap<u64, oneshot::Sender<ToApi>> = HashMap::new();
+        let (mut input, mut heard) = (Vec::new(), Instant::now());
+        loop {
+            input.reserve(READ_BYTES);
+            tokio::select! {
+                read = timeout_at(heard + SILENCE_TIME, stream.read_buf(&mut input)) => {
+                    ensure!(read.context("it fell silent")?? > 0, "it closed the link");
+                    let mut used = 0;
+                    while let Some((message, size)) = take_message(&input[used..], MAX_DOWN_BYTES)? {
+                        used += size;
+                        self.on_message(message, &mut askers).await?;
+                    }
+                    input.drain(..used);
+                    heard = Instant::now();
+                }
+                Some((question, id, asker)) = self.questions.recv() => {
+                    askers.retain(|_, asker| !asker.is_closed());
+                    askers.insert(id, asker);
+                    timeout(SILENCE_TIME, send(&mut stream, &question)).await??;
+                }
+            }
+        }
+    }
+
+    async fn on_message(
+        &self,
+        message: ToApi,
+        askers: &mut HashMap<u64, oneshot::Sender<ToApi>>,
+    ) -> anyhow::Result<()> {
+        match message {
+            ToApi::Progress(progress) => {
+                self.engine.events.send(Event::Progress(self.index, progress)).await?;
+            }
+            ToApi::Ranges(host, ask) => {
+                self.engine.metrics.range_asks.inc();
+                let write = Write { work: Work::Ranges(host, ask), key: None, limited: true };
+                self.engine.write_unattended(write);
+            }
+            ToApi::Lags { id, .. } | ToApi::Answer { id, .. } => {
+                let _ = askers.remove(&id).map(|asker| asker.send(message));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn send(stream: &mut TlsStream<TcpStream>, message: &FromApi) -> std::io::Result<()> {
+    let mut bytes = Vec::new();
+    put_message(&mut bytes, message);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}

@@ -1,0 +1,58 @@
+//! Accepts connections, with or without TLS, and speaks HTTP/1.1 or HTTP/2 on them.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::Router;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+    service::TowerToHyperService,
+};
+use rustls::ServerConfig;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
+/// Longer than common clients keep an idle connection, so that it is never closed under a request.
+const IDLE_TIME: Duration = Duration::from_secs(600);
+const MAX_STREAMS: u32 = 4096;
+
+/// Serves `routes` for ever.
+pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) {
+    let tls = tls.map(|config| {
+        let mut config = ServerConfig::clone(&config);
+        config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+        TlsAcceptor::from(Arc::new(config))
+    });
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(tokio::spawn(greet(stream, tls.clone(), routes.clone()))),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; is the file limit too low?");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router) {
+    let _ = stream.set_nodelay(true);
+    let Some(tls) = tls else { return converse(stream, routes).await };
+    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+        converse(stream, routes).await;
+    }
+}
+
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, routes: Router) {
+    let mut http = auto::Builder::new(TokioExecutor::new());
+    http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).title_case_headers(true);
+    http.http2().max_concurrent_streams(MAX_STREAMS);
+    let service = TowerToHyperService::new(routes);
+    if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        tracing::debug!(%error, "a client's connection ended badly");
+    }
+}

@@ -1,0 +1,127 @@
+//! The users file.
+
+use std::{collections::HashMap, path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use ring::digest::{SHA256, digest};
+use serde::Deserialize;
+
+use super::{Caller, RoleName};
+
+/// One `[[user]]` table.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct User {
+    pub name: String,
+    /// A user without one can only use its fixed token.
+    pub password: Option<String>,
+    pub project: String,
+    /// The project's name, if left out.
+    project_id: Option<String>,
+    pub roles: Vec<RoleName>,
+    /// Usable as `X-Auth-Token` without logging in.
+    token: Option<String>,
+}
+
+impl User {
+    pub fn project_id(&self) -> &str {
+        self.project_id.as_deref().unwrap_or(&self.project)
+    }
+
+    pub fn caller(&self) -> Option<Caller> {
+        let role = self.roles.iter().map(|name| name.role()).max()?;
+        Some(Caller { project: self.project_id().to_owned(), role })
+    }
+
+    pub fn has_password(&self, password: &str) -> bool {
+        self.password.as_deref().is_some_and(|own| fingerprint(own) == fingerprint(password))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    token_secret: String,
+    #[serde(default)]
+    user: Vec<User>,
+}
+
+/// Everyone who may call the API. A name may appear once for each of its projects.
+#[derive(Debug, Default)]
+pub struct Users {
+    /// Mixed into the key of every issued token, so that a token is no help in guessing a password.
+    pub token_secret: String,
+    by_name: HashMap<String, Vec<Arc<User>>>,
+    by_token: HashMap<Vec<u8>, Arc<User>>,
+}
+
+impl Users {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
+        text.and_then(|text| Self::parse(&text))
+            .with_context(|| format!("cannot use the users file {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        // toml's own message quotes the line, which may hold a password.
+        let file: File = toml::from_str(text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = before.filter(|&byte| byte == b'\n').count() + 1;
+            anyhow::anyhow!("line {line}: {}", error.message())
+        })?;
+        let mut users = Self { token_secret: file.token_secret, ..Self::default() };
+        file.user.into_iter().try_for_each(|user| users.add(Arc::new(user)))?;
+        Ok(users)
+    }
+
+    fn add(&mut self, user: Arc<User>) -> anyhow::Result<()> {
+        let name = &user.name;
+        ensure!(!user.roles.is_empty(), "user {name} needs a role: admin, member or reader");
+        ensure!(!user.project_id().is_empty(), "user {name} needs a project");
+        ensure!(self.find(name, user.project_id()).is_none(), "user {name} appears twice");
+        if let Some(token) = &user.token {
+            ensure!(!token.is_empty(), "user {name} has an empty token; leave it out");
+            let other = self.by_token.insert(fingerprint(token), user.clone());
+            ensure!(other.is_none(), "user {name} has the same token as another user");
+        }
+        self.by_name.entry(name.clone()).or_default().push(user);
+        Ok(())
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<User>> {
+        self.by_name.values().flatten()
+    }
+
+    pub fn named(&self, name: &str) -> &[Arc<User>] {
+        self.by_name.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn find(&self, name: &str, project_id: &str) -> Option<&Arc<User>> {
+        self.named(name).iter().find(|user| user.project_id() == project_id)
+    }
+
+    pub fn with_fixed_token(&self, token: &str) -> Option<&Arc<User>> {
+        self.by_token.get(&fingerprint(token))
+    }
+}
+
+/// Secrets are compared by their hashes, so that the time taken says nothing about them.
+pub fn fingerprint(secret: &str) -> Vec<u8> {
+    digest(&SHA256, secret.as_bytes()).as_ref().to_vec()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mistakes_are_named_without_showing_secrets() {
+        let user = "[[user]]\nname='a'\nproject='p'\ntoken='hush'\n";
+        let error = |text: String| Users::parse(&text).unwrap_err().to_string();
+        assert!(error(format!("{user}roles=[]")).contains("needs a role"));
+        assert!(error(format!("{user}roles=['root']")).starts_with("line 5"));
+        assert!(error(format!("{user}roles=['admin']\n").repeat(2)).contains("twice"));
+        assert!(!error(format!("{user}password=hush")).contains("=hush"));
+    }
+}

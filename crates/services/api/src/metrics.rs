@@ -1,0 +1,74 @@
+//! What an API server reports to Prometheus.
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::{Metric, Registry},
+};
+
+type Label<T> = [(&'static str, T); 1];
+
+/// Every label has a small, fixed set of values.
+pub struct Metrics {
+    pub responses: Family<Label<u16>, Counter>,
+    pub writes: Family<Label<&'static str>, Counter>,
+    pub write_seconds: Histogram,
+    pub transactions: Family<Label<&'static str>, Counter>,
+    pub transaction_seconds: Histogram,
+    pub turns_asked: Counter,
+    pub range_asks: Counter,
+    pub nova_events: Family<Label<&'static str>, Counter>,
+    pub store_stale_milliseconds: Gauge,
+    pub relays_linked: Gauge,
+    pub agents_enrolled: Family<Label<&'static str>, Gauge>,
+    pub agents_connected: Family<Label<&'static str>, Gauge>,
+    pub revisions_not_live: Gauge,
+    pub revisions_not_cleared: Gauge,
+    pub public_addresses: Gauge,
+}
+
+impl Metrics {
+    pub fn new(r: &mut Registry) -> Self {
+        Self {
+            responses: add(r, "responses", "HTTP responses, by status"),
+            writes: add(r, "writes", "Clients' writes: saved, replayed, refused or unknown"),
+            write_seconds: timer(r, "write_seconds", "From a write's arrival to its answer"),
+            transactions: add(r, "transactions", "Transactions sent to the store, by outcome"),
+            transaction_seconds: timer(r, "transaction_seconds", "How long the store took"),
+            turns_asked: add(r, "turns_asked", "Tickets taken for a tenant that others write too"),
+            range_asks: add(r, "range_asks", "Hosts' requests about NAT ranges"),
+            nova_events: add(r, "nova_events", "network-vif-plugged events: sent or failed"),
+            store_stale_milliseconds: add(
+                r,
+                "store_stale_milliseconds",
+                "Since the store's leader last confirmed this server's copy",
+            ),
+            relays_linked: add(r, "relays_linked", "Relays that report to this server"),
+            agents_enrolled: add(r, "agents_enrolled", "Enrolled hosts and gateways"),
+            agents_connected: add(r, "agents_connected", "Those of them that a relay has"),
+            revisions_not_live: add(r, "revisions_not_live", "Not yet on every connected host"),
+            revisions_not_cleared: add(
+                r,
+                "revisions_not_cleared",
+                "Not yet confirmed by every gateway; what they release cannot be reused",
+            ),
+            public_addresses: add(r, "public_addresses", "Held, or released and not yet free"),
+        }
+    }
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+fn timer(registry: &mut Registry, name: &str, help: &str) -> Histogram {
+    let metric = Histogram::new(exponential_buckets(0.000_5, 2.0, 15));
+    registry.register(name, help, metric.clone());
+    metric
+}

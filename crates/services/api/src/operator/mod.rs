@@ -1,0 +1,92 @@
+//! `/meshgate/v1`: what operators need and Neutron has no words for.
+
+mod hosts;
+pub mod report;
+mod status;
+mod wait;
+
+use std::{collections::HashMap, sync::Arc};
+
+use axum::{
+    Router,
+    extract::{FromRequestParts, RawPathParams},
+    http::request::Parts,
+    routing::{delete, get, post},
+};
+use meshgate_ledger::View;
+use meshgate_model::HostId;
+use meshgate_neutron::{Error, Role};
+use meshgate_wire::stream::HostLag;
+
+use crate::{Server, http::Reply};
+
+pub fn routes() -> Router<Arc<Server>> {
+    Router::new()
+        .route("/meshgate/v1/hosts", get(hosts::list).post(hosts::enrol))
+        .route("/meshgate/v1/hosts/{name}", delete(hosts::remove))
+        .route("/meshgate/v1/hosts/{name}/query", post(hosts::query))
+        .route("/meshgate/v1/status", get(status::status))
+        .route("/meshgate/v1/wait", get(wait::wait))
+}
+
+/// A request by an admin.
+struct Admin {
+    server: Arc<Server>,
+    /// The host named in the path, if any.
+    host: String,
+    query: HashMap<String, String>,
+}
+
+impl FromRequestParts<Arc<Server>> for Admin {
+    type Rejection = Reply;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Reply> {
+        if server.identity.authenticate(&parts.headers).await?.role != Role::Admin {
+            return Err(Error::forbidden("Use of /meshgate without the admin role").into());
+        }
+        let path = RawPathParams::from_request_parts(parts, server).await;
+        let path = path.map_err(|_| Error::no_such_path())?;
+        let host = path.iter().map(|(_, value)| value).collect();
+        let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
+        Ok(Self { server: server.clone(), host, query: query.into_owned().collect() })
+    }
+}
+
+impl Admin {
+    fn parameter<T: std::str::FromStr>(&self, name: &str) -> Result<Option<T>, Error> {
+        let parse = |text: &String| {
+            text.parse().map_err(|_| Error::invalid(name, format_args!("'{text}' is not valid")))
+        };
+        self.query.get(name).map(parse).transpose()
+    }
+}
+
+impl Server {
+    /// Every enrolled agent, with what its relay says of it now.
+    async fn agents(&self, view: &View) -> Vec<report::Agent> {
+        let mut lags: HashMap<HostId, (usize, HostLag)> = HashMap::new();
+        for (relay, hosts) in self.links.lags().await {
+            for lag in hosts {
+                // A relay may not have noticed yet that an agent has left it for another.
+                if lags.get(&lag.host).is_none_or(|(_, other)| other.applied < lag.applied) {
+                    lags.insert(lag.host, (relay, lag));
+                }
+            }
+        }
+        let describe = |(id, host): (HostId, &meshgate_model::Host)| {
+            let (relay, lag) = lags.get(&id).copied().unzip();
+            report::Agent {
+                id,
+                name: host.name.clone(),
+                tunnel: host.tunnel,
+                role: host.role,
+                connected: lag.is_some(),
+                relay: relay.and_then(|relay| self.args.relays.get(relay).cloned()),
+                applied: lag.map(|lag| lag.applied).unwrap_or_default(),
+                lag_ms: lag.map_or(0, |lag| lag.lag_ms),
+                tenants: lag.map_or(0, |lag| lag.tenants),
+            }
+        };
+        view.hosts().map(describe).collect()
+    }
+}

@@ -1,0 +1,94 @@
+//! The JSON of the replies under `/meshgate/v1`.
+
+use std::net::SocketAddr;
+
+use meshgate_model::{HostId, HostRole, Revision};
+use meshgate_store::MemberStatus;
+use serde::{Deserialize, Serialize};
+
+/// `GET /status`. It is answered during an outage too, from what this server last knew.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The last transaction that this server has seen.
+    pub revision: Revision,
+    /// Every connected host has applied this.
+    pub live_revision: Revision,
+    /// Public addresses and ranges released up to this may have new owners.
+    pub cleared_revision: Revision,
+    /// How long ago the store's leader last confirmed `revision`, if it ever did.
+    pub stale_ms: Option<u64>,
+    /// How many tenants were ever written.
+    pub tenants: usize,
+    /// How many public addresses are not free.
+    pub public_addresses: usize,
+    /// The store's members.
+    pub store: Vec<MemberStatus>,
+    /// The relays.
+    pub relays: Vec<Relay>,
+    /// Every enrolled gateway.
+    pub gateways: Vec<Agent>,
+    /// Every enrolled host.
+    pub hosts: Vec<Agent>,
+    /// What is wrong, and what to do about it. Empty when all is well.
+    pub problems: Vec<String>,
+}
+
+/// One relay.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Relay {
+    /// As given in `--relays`.
+    pub address: String,
+    /// Whether it reports to this server. If not, the rest is zero.
+    pub connected: bool,
+    /// What it holds.
+    pub revision: Revision,
+    /// What all of its agents have applied, the silent ones apart.
+    pub applied: Revision,
+    /// How long ago it was last known to lack nothing.
+    pub stale_ms: u64,
+    /// How many agents it has.
+    pub agents: usize,
+}
+
+/// One enrolled host or gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Agent {
+    /// Never reused.
+    pub id: HostId,
+    /// As in its certificate.
+    pub name: String,
+    /// Where it receives tunnel packets.
+    pub tunnel: SocketAddr,
+    /// What it does.
+    pub role: HostRole,
+    /// Whether a relay has it.
+    pub connected: bool,
+    /// That relay's address.
+    pub relay: Option<String>,
+    /// It has all that it needs up to this; zero if unknown.
+    pub applied: Revision,
+    /// The age of the oldest change that it has yet to confirm.
+    pub lag_ms: u32,
+    /// How many tenants it holds.
+    pub tenants: u32,
+}
+
+/// `GET /hosts`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hosts {
+    /// Hosts and gateways, oldest first.
+    pub hosts: Vec<Agent>,
+}
+
+/// `GET /wait`. The status is 200 whether or not the wait succeeded.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wait {
+    /// What was waited for.
+    pub revision: Revision,
+    /// Whether every connected agent has applied it.
+    pub done: bool,
+    /// The connected agents that have not.
+    pub stragglers: Vec<Agent>,
+    /// The names of the enrolled agents that no relay has. They are not waited for.
+    pub absent: Vec<String>,
+}

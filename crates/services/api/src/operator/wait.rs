@@ -1,0 +1,38 @@
+//! Waiting until a change is live everywhere.
+
+use std::time::Duration;
+
+use axum::Json;
+use meshgate_model::Revision;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Admin, report::Wait};
+use crate::http::Reply;
+
+const DEFAULT_TIMEOUT_MS: u32 = 10_000;
+/// How often the relays are asked again about agents that their reports leave out as silent.
+const RECHECK_TIME: Duration = Duration::from_millis(100);
+
+/// Without `revision`, it waits for every write so far.
+pub(super) async fn wait(admin: Admin) -> Result<Json<Wait>, Reply> {
+    let (server, engine) = (&admin.server, &admin.server.engine);
+    let patience = admin.parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
+    let deadline = Instant::now() + Duration::from_millis(patience.into());
+    let revision = match admin.parameter("revision")? {
+        Some(number) => Revision(number),
+        None => engine.current().await?.revision(),
+    };
+    loop {
+        let live = engine.view_when(|view| view.live_revision() >= revision);
+        let live = timeout_at(deadline, live).await.is_ok();
+        let agents = server.agents(&engine.latest().unwrap_or_default()).await;
+        let (connected, absent): (Vec<_>, _) = agents.into_iter().partition(|a| a.connected);
+        let stragglers: Vec<_> = connected.into_iter().filter(|a| a.applied < revision).collect();
+        let done = live && stragglers.is_empty();
+        if done || Instant::now() >= deadline {
+            let absent = absent.into_iter().map(|agent| agent.name).collect();
+            return Ok(Json(Wait { revision, done, stragglers, absent }));
+        }
+        sleep(RECHECK_TIME).await;
+    }
+}
