@@ -31,6 +31,8 @@ pub enum Command {
     /// Make a process's certificates, and register a host or gateway
     Enrol(operator::enrol::Args),
 
+    /// Run an API server
+    Api(Box<meshgate_api::Args>),
     /// Run a relay
     Relay(meshgate_relay::Args),
 
@@ -48,6 +50,7 @@ impl Command {
             Self::Up(args) => cluster::up(args).await?.into(),
             Self::Down(args) => cluster::down(args).await?.into(),
             Self::Enrol(args) => operator::enrol::run(args).await?.into(),
+            Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
             Self::Completion { shell } => print_completion(shell)?.into(),
         })

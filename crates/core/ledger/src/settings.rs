@@ -17,6 +17,8 @@ pub struct Settings {
     pub receipt_time: Duration,
     /// The limits of a tenant that has none of its own.
     pub quotas: Quotas,
+    /// The largest IP packet that the network between hosts carries.
+    pub underlay_mtu: u16,
     /// How many NAT ports a VM gets.
     pub ranges: RangeSizes,
 }
@@ -29,6 +31,7 @@ impl Default for Settings {
             hold_down: Duration::from_secs(1),
             receipt_time: Duration::from_secs(300),
             quotas: Quotas::default(),
+            underlay_mtu: 1500,
             ranges: RangeSizes::default(),
         }
     }

@@ -5,6 +5,8 @@ use std::{fmt, net::Ipv4Addr};
 use meshgate_model::{DecodeError, ObjectRef, SideWrite, TenantId, Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::Position;
+
 /// The name of a side key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SideKey {
@@ -89,10 +91,16 @@ pub(crate) fn server_of(writer: u64) -> u32 {
     (writer >> 32) as u32
 }
 
+/// Stands for an `Idempotency-Key` and the project that sent it.
+pub(crate) type KeyDigest = [u8; 16];
+
+/// A receipt, and the change that it was saved with.
+pub(crate) type SavedReceipt = (Position, Receipt);
+
 /// The answer that a request with an `Idempotency-Key` got.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Receipt {
-    pub key: [u8; 16],
+    pub key: KeyDigest,
     /// A digest of the request, to catch a key that is used for another.
     pub request: [u8; 8],
     pub status: u16,

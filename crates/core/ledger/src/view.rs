@@ -10,10 +10,11 @@ use meshgate_neutron::{
     Cloud, Quotas, Tenant,
     state::{Key, Port},
 };
+use meshgate_wire::tunnel::OVERHEAD_BYTES;
 
 use crate::{
-    Chance, Position, Settings,
-    side::{Claim, Receipt, Ticket},
+    Chance, Settings,
+    side::{Claim, KeyDigest, SavedReceipt, Ticket},
 };
 
 /// The store at one revision, and how far the fleet has got. A clone is cheap and never changes.
@@ -26,7 +27,7 @@ pub struct View {
     pub(crate) last_claim: Option<u64>,
     pub(crate) last_pool_edit: Option<u64>,
     pub(crate) confirmed_epoch: Epoch,
-    pub(crate) receipts: OrdMap<(TenantId, [u8; 16]), Arc<(Position, Receipt)>>,
+    pub(crate) receipts: OrdMap<(TenantId, KeyDigest), Arc<SavedReceipt>>,
     /// The servers that wait for a turn at a tenant, first to last.
     pub(crate) lines: OrdMap<TenantId, Vec<Ticket>>,
     /// How many relays have each connected agent.
@@ -177,6 +178,10 @@ impl Cloud for Scene<'_> {
 
     fn default_quotas(&self) -> Quotas {
         self.settings.quotas
+    }
+
+    fn tunnel_mtu(&self) -> u16 {
+        self.settings.underlay_mtu.saturating_sub(OVERHEAD_BYTES as u16)
     }
 
     fn base_url(&self) -> String {

@@ -4,6 +4,7 @@
 
 pub mod admin;
 pub mod offload;
+pub mod operator;
 pub mod packet;
 pub mod stream;
 pub mod tunnel;

@@ -61,7 +61,11 @@ pub struct Limits {
     pub writes_per_second: u32,
     /// Default quotas, such as port=500,floatingip=50; -1 is no limit
     #[arg(long, value_name = "KIND=N,...")]
-    pub quotas: Option<Quotas>,
+    pub default_quotas: Option<Quotas>,
+    /// The MTU between hosts; tenants' networks get 130 bytes less
+    #[arg(long, value_name = "BYTES", default_value_t = Settings::default().underlay_mtu,
+          value_parser = clap::value_parser!(u16).range(706..))]
+    pub underlay_mtu: u16,
     /// NAT ports that a VM starts with
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().active)]
     pub nat_ports: u32,
@@ -86,7 +90,8 @@ impl Limits {
             writes_per_second: self.writes_per_second,
             hold_down: Duration::from_millis(self.hold_down_ms.into()),
             receipt_time: Duration::from_secs(self.idempotency_s.into()),
-            quotas: self.quotas.unwrap_or_default(),
+            quotas: self.default_quotas.unwrap_or_default(),
+            underlay_mtu: self.underlay_mtu,
             ranges: RangeSizes {
                 active: self.nat_ports,
                 spare: self.nat_spare_ports,

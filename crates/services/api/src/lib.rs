@@ -24,7 +24,6 @@ pub use args::{Args, Limits};
 use meshgate_pki::Credentials;
 use meshgate_store::Store;
 use meshgate_telemetry::{Health, registry};
-pub use operator::report;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},

@@ -18,6 +18,7 @@ use axum::{
 };
 pub use listener::serve;
 use meshgate_neutron::Error;
+pub use networking::idempotency_key;
 pub use reply::Reply;
 
 use crate::{Server, operator};

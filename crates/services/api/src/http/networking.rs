@@ -58,7 +58,7 @@ fn contains(bytes: &[u8], part: &[u8]) -> bool {
     bytes.windows(part.len()).any(|window| window == part)
 }
 
-fn idempotency_key(
+pub fn idempotency_key(
     parts: &Parts,
     caller: &Caller,
     body: &[u8],

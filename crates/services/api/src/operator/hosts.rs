@@ -1,12 +1,13 @@
 //! Enrolling, listing, removing and questioning hosts.
 
 use axum::{Json, body::Body};
-use meshgate_ledger::{Work, Write};
+use meshgate_ledger::{IdempotencyKey, Work, Write};
 use meshgate_model::Host;
 use meshgate_neutron::{Error, Response};
+use meshgate_wire::operator::Hosts;
 use serde::Deserialize;
 
-use super::{Admin, report};
+use super::Admin;
 use crate::{
     engine::Effort,
     http::{MAX_BODY_BYTES, Reply, read_body},
@@ -14,9 +15,9 @@ use crate::{
 
 const MAX_QUERY_BYTES: usize = 64 << 10;
 
-pub(super) async fn list(Admin { server, .. }: Admin) -> Result<Json<report::Hosts>, Reply> {
+pub(super) async fn list(Admin { server, .. }: Admin) -> Result<Json<Hosts>, Reply> {
     let view = server.engine.current().await?;
-    Ok(Json(report::Hosts { hosts: server.agents(&view).await }))
+    Ok(Json(Hosts { hosts: server.agents(&view).await }))
 }
 
 pub(super) async fn enrol(admin: Admin, body: Body) -> Result<Reply, Reply> {
@@ -28,18 +29,19 @@ pub(super) async fn enrol(admin: Admin, body: Body) -> Result<Reply, Reply> {
     let body = read_body(body, MAX_BODY_BYTES).await?;
     let Enrolment { hosts } =
         serde_json::from_slice(&body).map_err(|e| Error::invalid("hosts", e))?;
-    Ok(write(&admin, Work::Enrol(hosts)).await)
+    // Enrolling twice is enrolling once, so it needs no key.
+    Ok(write(&admin, Work::Enrol(hosts), None).await)
 }
 
 pub(super) async fn remove(admin: Admin) -> Result<Reply, Reply> {
     let force = admin.parameter("force")?.unwrap_or(false);
     // Whether it has ports is a question about other tenants, which no guard vouches for.
     admin.server.engine.current().await?;
-    Ok(write(&admin, Work::Remove { name: admin.host.clone(), force }).await)
+    Ok(write(&admin, Work::Remove { name: admin.host.clone(), force }, admin.key.clone()).await)
 }
 
-async fn write(admin: &Admin, work: Work) -> Reply {
-    Reply(admin.server.engine.write(Write { work, key: None, limited: false }, Effort::Heavy).await)
+async fn write(admin: &Admin, work: Work, key: Option<IdempotencyKey>) -> Reply {
+    Reply(admin.server.engine.write(Write { work, key, limited: false }, Effort::Heavy).await)
 }
 
 /// It needs no store majority: an outage is when it is wanted most.

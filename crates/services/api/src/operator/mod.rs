@@ -1,7 +1,6 @@
 //! `/meshgate/v1`: what operators need and Neutron has no words for.
 
 mod hosts;
-pub mod report;
 mod status;
 mod wait;
 
@@ -13,12 +12,15 @@ use axum::{
     http::request::Parts,
     routing::{delete, get, post},
 };
-use meshgate_ledger::View;
+use meshgate_ledger::{IdempotencyKey, View};
 use meshgate_model::HostId;
 use meshgate_neutron::{Error, Role};
-use meshgate_wire::stream::HostLag;
+use meshgate_wire::{operator::Agent, stream::HostLag};
 
-use crate::{Server, http::Reply};
+use crate::{
+    Server,
+    http::{Reply, idempotency_key},
+};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
@@ -35,20 +37,24 @@ struct Admin {
     /// The host named in the path, if any.
     host: String,
     query: HashMap<String, String>,
+    /// For a request without a body.
+    key: Option<IdempotencyKey>,
 }
 
 impl FromRequestParts<Arc<Server>> for Admin {
     type Rejection = Reply;
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Reply> {
-        if server.identity.authenticate(&parts.headers).await?.role != Role::Admin {
-            return Err(Error::forbidden("Use of /meshgate without the admin role").into());
+        let caller = server.identity.authenticate(&parts.headers).await?;
+        if caller.role != Role::Admin {
+            return Err(Error::forbidden("Use of /meshgate", "the admin role").into());
         }
         let path = RawPathParams::from_request_parts(parts, server).await;
         let path = path.map_err(|_| Error::no_such_path())?;
         let host = path.iter().map(|(_, value)| value).collect();
         let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
-        Ok(Self { server: server.clone(), host, query: query.into_owned().collect() })
+        let key = idempotency_key(parts, &caller, &[])?;
+        Ok(Self { server: server.clone(), key, host, query: query.into_owned().collect() })
     }
 }
 
@@ -63,7 +69,7 @@ impl Admin {
 
 impl Server {
     /// Every enrolled agent, with what its relay says of it now.
-    async fn agents(&self, view: &View) -> Vec<report::Agent> {
+    async fn agents(&self, view: &View) -> Vec<Agent> {
         let mut lags: HashMap<HostId, (usize, HostLag)> = HashMap::new();
         for (relay, hosts) in self.links.lags().await {
             for lag in hosts {
@@ -75,7 +81,7 @@ impl Server {
         }
         let describe = |(id, host): (HostId, &meshgate_model::Host)| {
             let (relay, lag) = lags.get(&id).copied().unzip();
-            report::Agent {
+            Agent {
                 id,
                 name: host.name.clone(),
                 tunnel: host.tunnel,

@@ -2,12 +2,10 @@
 
 use axum::Json;
 use meshgate_model::HostRole;
+use meshgate_wire::operator::{Agent, Relay, Status};
 use tokio::sync::oneshot;
 
-use super::{
-    Admin,
-    report::{Agent, Relay, Status},
-};
+use super::Admin;
 use crate::engine::{Event, FleetReport};
 
 /// The promise: a connected host applies a change within this.

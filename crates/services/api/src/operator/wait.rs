@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use axum::Json;
 use meshgate_model::Revision;
+use meshgate_wire::operator::Wait;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Admin, report::Wait};
+use super::Admin;
 use crate::http::Reply;
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;

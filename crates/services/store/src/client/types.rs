@@ -7,7 +7,7 @@ pub use meshgate_model::{
     Commit, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, SideGuard, SideWrite,
     Snapshot, Transaction,
 };
-use serde::{Deserialize, Serialize};
+pub use meshgate_wire::operator::MemberStatus;
 
 /// A read failed, as it does rather than give a stale answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,23 +28,4 @@ pub enum Feed {
         /// When the leader was asked.
         asked_at: Instant,
     },
-}
-
-/// What one member says about itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MemberStatus {
-    /// Its client address.
-    pub address: String,
-    /// Whether it answered, votes and has a leader.
-    pub healthy: bool,
-    /// Whether it is the leader.
-    pub leader: bool,
-    /// etcd's version.
-    pub version: String,
-    /// The last entry of the log that it applied.
-    pub applied_index: u64,
-    /// The size of its database file.
-    pub size_bytes: u64,
-    /// Why it is not healthy, and any alarm.
-    pub problem: Option<String>,
 }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use meshgate_model::{HostId, HostRole, Revision};
-use meshgate_store::MemberStatus;
 use serde::{Deserialize, Serialize};
 
 /// `GET /status`. It is answered during an outage too, from what this server last knew.
@@ -31,6 +30,25 @@ pub struct Status {
     pub hosts: Vec<Agent>,
     /// What is wrong, and what to do about it. Empty when all is well.
     pub problems: Vec<String>,
+}
+
+/// What one store member says about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    /// Its client address.
+    pub address: String,
+    /// Whether it answered, votes and has a leader.
+    pub healthy: bool,
+    /// Whether it is the leader.
+    pub leader: bool,
+    /// etcd's version.
+    pub version: String,
+    /// The last entry of the log that it applied.
+    pub applied_index: u64,
+    /// The size of its database file.
+    pub size_bytes: u64,
+    /// Why it is not healthy, and any alarm.
+    pub problem: Option<String>,
 }
 
 /// One relay.
