@@ -39,10 +39,15 @@ impl Client {
     }
 
     pub async fn snapshot(&self, at: TipRead) -> anyhow::Result<Snapshot> {
-        let keys = self.keys.epoch(at.tip.revision.epoch());
-        let mut snapshot = Snapshot { revision: at.tip.revision, ..Snapshot::default() };
+        let contents = self.read_epoch(at.tip.revision.epoch(), at.etcd_revision).await?;
+        Ok(Snapshot { revision: at.tip.revision, ..contents })
+    }
+
+    pub async fn read_epoch(&self, epoch: Epoch, etcd_revision: u64) -> anyhow::Result<Snapshot> {
+        let keys = self.keys.epoch(epoch);
+        let mut snapshot = Snapshot::default();
         let mut slices = stream::iter(keys.slices())
-            .map(|slice| self.read_span(slice, at.etcd_revision))
+            .map(|slice| self.read_span(slice, etcd_revision))
             .buffered(PARALLEL_PAGES);
         while let Some(entries) = slices.try_next().await? {
             entries.iter().try_for_each(|entry| add(&mut snapshot, &keys, entry))?;

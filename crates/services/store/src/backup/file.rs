@@ -1,0 +1,60 @@
+//! A backup file: a line that names it, the store's format, a snapshot, and a CRC-32C of all that.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use meshgate_model::{DecodeError, STORE_FORMAT};
+use tempfile::NamedTempFile;
+
+use crate::Snapshot;
+
+const MAGIC: &[u8] = b"meshgate backup 1\n";
+
+/// Replaces the file in one step, so a failure leaves the last backup whole.
+pub(super) fn write(path: &Path, snapshot: &Snapshot) -> anyhow::Result<()> {
+    let mut bytes = postcard::to_extend(snapshot, [MAGIC, &[STORE_FORMAT]].concat())?;
+    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
+    let mut draft = NamedTempFile::new_in(dir)?;
+    draft.write_all(&bytes)?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    Ok(File::open(dir)?.sync_all()?)
+}
+
+pub(super) fn read(path: &Path) -> anyhow::Result<Snapshot> {
+    const DAMAGED: &str = "it is damaged or cut short; use another backup";
+    let bytes = fs::read(path)?;
+    ensure!(bytes.starts_with(MAGIC), "it is not a file that `meshgate backup` wrote");
+    let (checked, crc) = bytes.split_last_chunk().context(DAMAGED)?;
+    ensure!(crc32c::crc32c(checked) == u32::from_le_bytes(*crc), DAMAGED);
+    let rest = checked.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
+    let (&format, body) = rest.context(DAMAGED)?;
+    ensure!(format == STORE_FORMAT, DecodeError::Format(format));
+    postcard::from_bytes(body).context(DAMAGED)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_or_missing_end_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("backup");
+        let snapshot = Snapshot { side: vec![("a".into(), vec![1, 2])], ..Snapshot::default() };
+        write(&path, &snapshot).unwrap();
+        assert_eq!(read(&path).unwrap(), snapshot);
+        let whole = fs::read(&path).unwrap();
+        for at in 0..whole.len() {
+            let mut flipped = whole.clone();
+            flipped[at] ^= 1;
+            for bad in [&flipped, &whole[..at]] {
+                fs::write(&path, bad).unwrap();
+                assert!(read(&path).is_err());
+            }
+        }
+    }
+}

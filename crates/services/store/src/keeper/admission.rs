@@ -1,0 +1,111 @@
+//! Holds back a member in doubt: gathers what [`decide`] needs, until it allows a start.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::config::Config;
+use super::decision::{Decision, Disk, Situation, Stage, Wait, decide};
+use super::peers::gather;
+use super::process::Launch;
+use super::rejoin::{find_majority, rejoin};
+use super::state::{Keeper, Vouch};
+
+/// Polls start quick, so that all founders start before two of them elect a leader.
+const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// In election timeouts.
+const STALLED_AFTER: u32 = 10;
+/// How long a disk on which etcd keeps exiting is left alone. It may only have been full.
+const FAILING_REST: Duration = Duration::from_secs(10);
+
+pub(super) async fn admit(keeper: &Keeper, failing: bool) -> Launch {
+    let election = Duration::from_millis(keeper.config.args.election_timeout_ms);
+    let began = Instant::now();
+    let mut all_reported_at = None;
+    loop {
+        let resting = failing && began.elapsed() < FAILING_REST;
+        keeper.set_stage(if resting { Stage::Failing } else { Stage::Waiting });
+        let vouched = *keeper.vouched.borrow();
+        let reports = gather(keeper).await;
+        let majority = find_majority(keeper, &reports).await;
+        all_reported_at = reports
+            .iter()
+            .all(|report| report.is_some_and(|report| report.stage != Stage::Led))
+            .then(|| all_reported_at.unwrap_or_else(Instant::now));
+        let situation = Situation {
+            me: keeper.config.me,
+            reports,
+            others_have_majority: majority.is_some(),
+            vouched: vouched.is_some(),
+            stalled: all_reported_at.is_some_and(|at| at.elapsed() > election * STALLED_AFTER),
+        };
+        let launch = match (decide(&situation), majority) {
+            (Decision::Wait(wait), _) => Err(explain(&keeper.config, &wait, &situation)),
+            (_, Some(majority)) => {
+                rejoin(keeper, majority).await.map_err(|error| format!("cannot rejoin: {error:#}"))
+            }
+            (_, None) if vouched == Some(Vouch::Alone) => Ok(Launch::Alone),
+            (decision, None) => claim(keeper, situation, decision).await,
+        };
+        match launch {
+            Ok(launch) => return launch,
+            Err(reason) => keeper.say(Some(reason)),
+        }
+        let interval = (began.elapsed() / 20).clamp(FIRST_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        sleep(interval.mul_f32(rand::random_range(0.5..1.5))).await;
+    }
+}
+
+/// Announces the start and then looks again. Of two keepers that decided at once on reports that
+/// were out of date, at least one sees the other.
+async fn claim(keeper: &Keeper, before: Situation, decision: Decision) -> Result<Launch, String> {
+    keeper.set_stage(Stage::Started);
+    if decide(&Situation { reports: gather(keeper).await, ..before }) != decision {
+        return Err("waiting for the members' reports to settle".into());
+    }
+    if decision == Decision::Start {
+        return Ok(Launch::Resume);
+    }
+    let cleared = keeper.data.lock().set_aside();
+    cleared.map(|()| Launch::Found).map_err(|error| format!("cannot clear --dir: {error}"))
+}
+
+fn explain(config: &Config, wait: &Wait, situation: &Situation) -> String {
+    let members = &config.args.members;
+    let vouch = |member: usize| {
+        let credentials = config.args.credentials.display();
+        format!("meshgate vouch --member {} --credentials {credentials}", members[member].address)
+    };
+    let last = |member: usize| match situation.reports[member]?.disk {
+        Disk::Voter(log) => Some(log.last),
+        _ => None,
+    };
+    let override_hint = match last(config.me) {
+        Some(_) => format!("; if you know that this disk is current, run `{}`", vouch(config.me)),
+        None => String::new(),
+    };
+    match wait {
+        Wait::Reports(silent) => {
+            let names: Vec<_> = silent.iter().map(|&member| &members[member].name[..]).collect();
+            format!(
+                "this disk may be old or empty and there is no majority; \
+                 waiting for {} to start and report{override_hint}",
+                names.join(" and ")
+            )
+        }
+        Wait::Majority => {
+            format!("waiting for the other members to form a majority{override_hint}")
+        }
+        Wait::Operator => {
+            let best =
+                (0..members.len()).filter(|&it| last(it).is_some()).max_by_key(|&it| last(it));
+            let rebuild = best.map(|best| format!("`{} --alone`, or ", vouch(best)));
+            format!(
+                "most disks are empty or damaged, so saved writes may be lost; bring the disks back, \
+                 or run {}empty every member and `meshgate restore` a backup",
+                rebuild.unwrap_or_default()
+            )
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Watches the running etcd: its stage and health, and its promotion if it is a learner.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+
+use super::decision::Stage;
+use super::rejoin::{end_turn, promote};
+use super::state::Keeper;
+use crate::etcd::Connection;
+use crate::etcd::membership::{GetStatus, Status};
+
+const SERVING_INTERVAL: Duration = Duration::from_millis(250);
+const UNSETTLED_INTERVAL: Duration = Duration::from_millis(25);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+const NO_LEADER: &str = "waiting for a majority to elect a leader; each other member's log or \
+                         /healthz says what it waits for";
+
+pub(super) async fn monitor(keeper: &Keeper) -> Infallible {
+    keeper.say(Some(NO_LEADER.into()));
+    let mut turn_ended = false;
+    loop {
+        // etcd accepts no client until it has had a leader once.
+        if let Ok(own) = keeper.connect(keeper.config.local()).await {
+            while let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, own.call(GetStatus {})).await {
+                keeper.metrics.observe(Some(&status));
+                keeper.set_stage(if status.leader == 0 { Stage::Started } else { Stage::Led });
+                keeper.say(tend(keeper, &own, &status).await);
+                if status.is_serving() && !turn_ended {
+                    turn_ended = end_turn(keeper, &own).await.is_ok();
+                }
+                sleep(if status.is_serving() { SERVING_INTERVAL } else { UNSETTLED_INTERVAL })
+                    .await;
+            }
+            // It may be paused in the middle of an election.
+            keeper.set_stage(Stage::Led);
+            keeper.metrics.observe(None);
+            keeper.say(Some("etcd does not answer".into()));
+        }
+        sleep(UNSETTLED_INTERVAL).await;
+    }
+}
+
+/// Returns what the member waits for.
+async fn tend(keeper: &Keeper, own: &Connection, status: &Status) -> Option<String> {
+    if status.leader == 0 {
+        return Some(NO_LEADER.into());
+    }
+    // A vouch that was not used must not wait for some later, different emergency.
+    keeper.vouched.send_replace(None);
+    if status.is_learner {
+        if let Err(error) = promote(keeper, own).await {
+            tracing::debug!("not promoted yet: {error:#}");
+        }
+        return Some("catching up as a learner".into());
+    }
+    status.is_out_of_space().then(|| {
+        "the store is full and refuses writes; it is compacting, and if that does not help, \
+         restart each member with a higher --quota-mib"
+            .into()
+    })
+}

@@ -1,0 +1,229 @@
+//! Follows etcd's write-ahead log on disk, to learn where a member's log ends without running it.
+//!
+//! A segment is a run of frames: eight bytes of length and padding, then a protobuf record whose
+//! CRC-32C continues the one before. The first frame that does not check out is the end.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use super::decision::{Log, Position};
+
+/// The newest segment may be too new to hold an entry.
+const SEGMENTS_READ_AT_START: usize = 2;
+/// Above any record that etcd's request limit allows.
+const MAX_RECORD_BYTES: u64 = 256 << 20;
+
+const METADATA: u64 = 1;
+const ENTRY: u64 = 2;
+const HARD_STATE: u64 = 3;
+const CRC: u64 = 4;
+const SNAPSHOT: u64 = 5;
+
+#[derive(Message)]
+struct Record {
+    #[prost(uint64, tag = "1")]
+    kind: u64,
+    #[prost(uint32, tag = "2")]
+    crc: u32,
+    #[prost(bytes = "bytes", tag = "3")]
+    data: Bytes,
+}
+
+#[derive(Message)]
+struct Metadata {
+    #[prost(uint64, tag = "2")]
+    cluster_id: u64,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = "2")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    index: u64,
+}
+
+#[derive(Message)]
+struct HardState {
+    #[prost(uint64, tag = "1")]
+    term: u64,
+    #[prost(uint64, tag = "3")]
+    commit: u64,
+}
+
+#[derive(Message)]
+struct Snapshot {
+    #[prost(uint64, tag = "1")]
+    index: u64,
+    #[prost(uint64, tag = "2")]
+    term: u64,
+}
+
+/// How far the log has been written. Unlike a Raft position, it only ever rises.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Mark {
+    pub segment: String,
+    pub offset: u64,
+}
+
+pub(super) struct Wal {
+    dir: PathBuf,
+    mark: Mark,
+    crc: u32,
+    log: Log,
+    /// etcd ignores a snapshot until a commit index that covers it follows.
+    snapshot: Option<Position>,
+}
+
+impl Wal {
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir, mark: Mark::default(), crc: 0, log: Log::default(), snapshot: None }
+    }
+
+    pub fn mark(&self) -> &Mark {
+        &self.mark
+    }
+
+    pub fn path(&self, mark: &Mark) -> PathBuf {
+        self.dir.join(&mark.segment)
+    }
+
+    /// Reads what was written since the last call. `None` if there is no log at all.
+    pub fn catch_up(&mut self) -> io::Result<Option<Log>> {
+        // Listing first means that a segment with a successor is complete when it is read.
+        let mut segments = self.segments()?;
+        if self.mark.segment.is_empty() {
+            segments.drain(..segments.len().saturating_sub(SEGMENTS_READ_AT_START));
+        }
+        segments.retain(|name| *name >= self.mark.segment);
+        let exists = !segments.is_empty();
+        for segment in segments {
+            if segment != self.mark.segment {
+                self.mark = Mark { segment, offset: 0 };
+            }
+            let mut file = File::open(self.path(&self.mark))?;
+            file.seek(SeekFrom::Start(self.mark.offset))?;
+            let mut frames = BufReader::new(file);
+            while let Some(length) = self.read_frame(&mut frames) {
+                self.mark.offset += length;
+            }
+        }
+        Ok(exists.then_some(self.log))
+    }
+
+    fn segments(&self) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(&self.dir) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+        let mut segments: Vec<_> = names.filter(|name| name.ends_with(".wal")).collect();
+        segments.sort();
+        Ok(segments)
+    }
+
+    /// Returns the frame's length.
+    fn read_frame(&mut self, frames: &mut impl Read) -> Option<u64> {
+        let mut header = [0; 8];
+        frames.read_exact(&mut header).ok()?;
+        let length = u64::from_le_bytes(header) & (u64::MAX >> 8);
+        let padding = if header[7] & 0x80 == 0 { 0 } else { u64::from(header[7] & 7) };
+        if length == 0 || length > MAX_RECORD_BYTES {
+            return None;
+        }
+        let mut body = vec![0; (length + padding) as usize];
+        frames.read_exact(&mut body).ok()?;
+        let record = Record::decode(Bytes::from(body).slice(..length as usize)).ok()?;
+        let whole = match record.kind {
+            CRC => self.mark.offset == 0,
+            _ => record.crc == crc32c::crc32c_append(self.crc, &record.data),
+        };
+        whole.then(|| self.apply(&record).ok())??;
+        self.crc = record.crc;
+        Some(8 + length + padding)
+    }
+
+    fn apply(&mut self, record: &Record) -> Result<(), prost::DecodeError> {
+        let data = &record.data[..];
+        match record.kind {
+            METADATA => self.log.cluster_id = Metadata::decode(data)?.cluster_id,
+            ENTRY => {
+                let Entry { term, index } = Entry::decode(data)?;
+                self.log.last = Position { term, index };
+            }
+            SNAPSHOT => {
+                let Snapshot { term, index } = Snapshot::decode(data)?;
+                self.snapshot = Some(Position { term, index });
+            }
+            HARD_STATE => {
+                let HardState { term, commit } = HardState::decode(data)?;
+                self.log.term = term;
+                let last = self.log.last;
+                // A member's own snapshots lie within its log. One from the leader replaces it.
+                let snapshot = self.snapshot.take_if(|snapshot| snapshot.index <= commit);
+                let newer = snapshot.filter(|it| it.index > last.index || it.term > last.term);
+                self.log.last = newer.unwrap_or(last);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// A segment with these entries, as etcd would write it.
+    pub fn segment(indexes: impl IntoIterator<Item = u64>) -> Vec<u8> {
+        let entries = indexes.into_iter().map(|index| Entry { term: 2, index }.encode_to_vec());
+        frames(entries.map(|entry| (ENTRY, entry)))
+    }
+
+    fn frames(records: impl IntoIterator<Item = (u64, Vec<u8>)>) -> Vec<u8> {
+        let (mut bytes, mut crc) = (Vec::new(), 0);
+        for (kind, data) in records {
+            crc = crc32c::crc32c_append(crc, &data);
+            let record = Record { kind, crc, data: data.into() }.encode_to_vec();
+            let padding = record.len().next_multiple_of(8) - record.len();
+            bytes.extend((record.len() as u64 | (0x80 | padding as u64) << 56).to_le_bytes());
+            bytes.extend(record.into_iter().chain(vec![0; padding]));
+        }
+        bytes
+    }
+
+    fn last_index(wal: &mut Wal, bytes: &[u8]) -> u64 {
+        fs::write(wal.dir.join("0.wal"), [bytes, &[0; 64]].concat()).unwrap();
+        wal.catch_up().unwrap().unwrap().last.index
+    }
+
+    #[test]
+    fn a_half_written_entry_counts_only_once_it_is_whole() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut wal = Wal::new(dir.path().into());
+        assert_eq!(wal.catch_up().unwrap(), None);
+        let whole = segment([1, 2, 3]);
+        for cut in segment([1, 2]).len()..=whole.iter().rposition(|&byte| byte != 0).unwrap() {
+            assert_eq!(last_index(&mut wal, &whole[..cut]), 2);
+        }
+        assert_eq!(last_index(&mut wal, &whole), 3);
+    }
+
+    #[test]
+    fn a_snapshot_moves_the_end_only_forwards_and_once_committed() {
+        for (index, commit, end) in [(90, 90, 90), (90, 9, 9), (5, 9, 9)] {
+            let dir = tempfile::tempdir().unwrap();
+            let bytes = frames([
+                (ENTRY, Entry { term: 2, index: 9 }.encode_to_vec()),
+                (SNAPSHOT, Snapshot { term: 2, index }.encode_to_vec()),
+                (HARD_STATE, HardState { term: 2, commit }.encode_to_vec()),
+            ]);
+            assert_eq!(last_index(&mut Wal::new(dir.path().into()), &bytes), end);
+        }
+    }
+}
