@@ -31,6 +31,17 @@ pub enum Command {
     /// Make a process's certificates, and register a host or gateway
     Enrol(operator::enrol::Args),
 
+    /// Save the whole store to a file
+    #[command(after_help = "Example:\n  meshgate backup today.backup --store 10.0.0.1:2379 \
+                            --store-credentials DIR")]
+    Backup(meshgate_store::BackupArgs),
+    /// Put a backup into a running store, as a new epoch that every host follows
+    Restore(meshgate_store::RestoreArgs),
+    /// Start a store member that is held back; if its disk is old, saved writes can be lost
+    Vouch(meshgate_store::VouchArgs),
+
+    /// Run a member of the store
+    Store(meshgate_store::Args),
     /// Run an API server
     Api(Box<meshgate_api::Args>),
     /// Run a relay
@@ -50,6 +61,10 @@ impl Command {
             Self::Up(args) => cluster::up(args).await?.into(),
             Self::Down(args) => cluster::down(args).await?.into(),
             Self::Enrol(args) => operator::enrol::run(args).await?.into(),
+            Self::Backup(args) => meshgate_store::backup(args).await?.into(),
+            Self::Restore(args) => meshgate_store::restore(args).await?.into(),
+            Self::Vouch(args) => meshgate_store::vouch(args).await?.into(),
+            Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
             Self::Completion { shell } => print_completion(shell)?.into(),

@@ -69,6 +69,11 @@ impl Place {
         self.offset(if self.id.role.is_agent() { 0 } else { ports_of(self.id.role) - 1 })
     }
 
+    /// Where a store member's etcd serves its own `/metrics`.
+    pub(crate) fn etcd_metrics(&self) -> SocketAddr {
+        self.offset(2 * STORE_PORTS)
+    }
+
     /// Where the pass-through in front of a store member or relay listens, if there is one.
     pub(crate) fn front(&self) -> SocketAddr {
         self.offset(self.listeners())
@@ -86,7 +91,7 @@ impl Place {
 
 fn ports_of(role: Role) -> u16 {
     match role {
-        Role::Store => 2 * STORE_PORTS + 1,
+        Role::Store => 2 * STORE_PORTS + 2,
         Role::Relay => 3,
         Role::Api | Role::Gateway | Role::Host => 2,
     }

@@ -79,7 +79,7 @@ impl Cluster {
 
     async fn etcd_metric(&self, name: &str) -> Vec<(ProcessId, f64)> {
         let scrapes = self.layout().of_role(Role::Store).iter().map(async |place| {
-            Some((place.id, self.scrape(format!("https://{}", place.address), name).await?))
+            Some((place.id, self.scrape(format!("http://{}", place.etcd_metrics()), name).await?))
         });
         join_all(scrapes).await.into_iter().flatten().collect()
     }

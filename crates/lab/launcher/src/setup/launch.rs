@@ -136,6 +136,7 @@ impl Launch {
             members.map(|member| format!("{}={}", member.id, advertised(member, options)));
         self.flag("--members", comma_separated(members));
         self.flag("--etcd", options.binaries.etcd.display());
+        self.flag("--etcd-metrics-listen", place.etcd_metrics());
         if options.control_cuts {
             self.flag("--listen", place.address);
         }

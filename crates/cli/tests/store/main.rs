@@ -1,0 +1,9 @@
+//! The store under faults: real keepers and real etcd, with mutual TLS, on loopback.
+
+#![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "test helpers")]
+
+mod backup;
+mod disks;
+mod members;
+mod outages;
+mod writer;

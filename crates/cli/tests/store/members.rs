@@ -1,0 +1,205 @@
+//! A store's members as processes, and the faults that can be done to them.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant};
+
+use meshgate_launcher::Loopback;
+use meshgate_pki::{Authority, Secret};
+use meshgate_store::{Store, StoreArgs, testing::etcd_binary};
+use rustix::process::{Pid, Signal, kill_process_group};
+use tempfile::TempDir;
+
+const MESHGATE: &str = env!("CARGO_BIN_EXE_meshgate");
+
+/// For things that must happen. It is long because the machine may be busy.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < PATIENCE, "never happened: {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub struct Members {
+    keepers: Vec<Option<Child>>,
+    /// More flags for every keeper.
+    pub flags: Vec<String>,
+    loopback: Loopback,
+    dir: TempDir,
+}
+
+impl Members {
+    /// None is running yet.
+    pub fn new(count: usize) -> Self {
+        let (dir, loopback) = (tempfile::tempdir().unwrap(), Loopback::any().unwrap());
+        let keepers = (0..count).map(|_| None).collect();
+        let members = Self { keepers, flags: Vec::new(), loopback, dir };
+        let authority = Authority::store(&Secret::new("test")).unwrap();
+        let issued = authority.issue_control("store", &[members.address(0).ip().to_string()]);
+        issued.unwrap().save(members.path("credentials")).unwrap();
+        members
+    }
+
+    pub async fn started(count: usize) -> Self {
+        let mut members = Self::new(count);
+        members.start_all().await;
+        members
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    fn file(&self, kind: &str, member: usize) -> PathBuf {
+        self.path(&format!("{kind}-{member}"))
+    }
+
+    pub fn address(&self, member: usize) -> SocketAddr {
+        SocketAddr::new(self.loopback.machine().address, 2379 + 10 * member as u16)
+    }
+
+    fn all(&self) -> std::ops::Range<usize> {
+        0..self.keepers.len()
+    }
+
+    pub fn args(&self) -> StoreArgs {
+        StoreArgs {
+            store: self.all().map(|member| self.address(member).to_string()).collect(),
+            store_credentials: Some(self.path("credentials")),
+            store_prefix: "/meshgate/".into(),
+        }
+    }
+
+    pub async fn client(&self) -> Store {
+        Store::connect(&self.args()).await.unwrap()
+    }
+
+    pub fn start(&mut self, member: usize) {
+        let list: Vec<_> = self.all().map(|it| format!("m{it}={}", self.address(it))).collect();
+        let log = File::options().create(true).append(true).open(self.file("log", member)).unwrap();
+        let mut command = Command::new(MESHGATE);
+        command.args(["store", "--name", &format!("m{member}"), "--members", &list.join(",")]);
+        command.arg("--dir").arg(self.file("data", member));
+        command.arg("--witness-dir").arg(self.file("witness", member));
+        command.arg("--credentials").arg(self.path("credentials"));
+        command.arg("--etcd").arg(etcd_binary().unwrap()).args(&self.flags);
+        command.env("RUST_LOG", "info").stderr(log).process_group(0);
+        self.keepers[member] = Some(meshgate_sys::die_with_parent(&mut command).spawn().unwrap());
+    }
+
+    pub async fn start_all(&mut self) {
+        for member in self.all() {
+            if self.keepers[member].is_none() {
+                self.start(member);
+            }
+        }
+        self.serving(&self.all().collect::<Vec<_>>()).await;
+    }
+
+    pub async fn serving(&self, members: &[usize]) {
+        let store = self.client().await;
+        eventually("the members serve", async || {
+            let found = store.members().await;
+            members.iter().all(|&member| found[member].healthy)
+        })
+        .await;
+    }
+
+    pub async fn leader(&self) -> usize {
+        let (store, mut leader) = (self.client().await, None);
+        eventually("there is a leader", async || {
+            leader = store.members().await.iter().position(|member| member.leader);
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    /// To the keeper and its etcd.
+    pub fn signal(&self, member: usize, signal: Signal) {
+        kill_process_group(Pid::from_child(self.keepers[member].as_ref().unwrap()), signal)
+            .unwrap();
+    }
+
+    /// Kills only the keeper, and waits until its etcd has died with it.
+    pub fn kill(&mut self, member: usize) {
+        let Some(mut keeper) = self.keepers[member].take() else { return };
+        keeper.kill().unwrap();
+        keeper.wait().unwrap();
+        if let Ok(lock) = File::open(self.file("data", member).join("lock")) {
+            lock.lock().unwrap();
+        }
+    }
+
+    pub fn kill_all(&mut self) {
+        self.all().for_each(|member| self.kill(member));
+    }
+
+    /// What a reboot does, besides killing.
+    pub fn lose_witness(&self, member: usize) {
+        fs::remove_dir_all(self.file("witness", member)).unwrap();
+    }
+
+    pub fn wipe(&self, member: usize) {
+        fs::remove_dir_all(self.file("data", member)).unwrap();
+    }
+
+    /// Copies the disk of a running member.
+    pub fn copy_disk(&self, member: usize) {
+        self.signal(member, Signal::STOP);
+        copy(self.file("data", member), self.file("copy", member));
+        self.signal(member, Signal::CONT);
+    }
+
+    /// Overwrites the files in place, which is the hardest way to notice.
+    pub fn put_copy_back(&self, member: usize) {
+        copy(self.file("copy", member), self.file("data", member));
+    }
+
+    pub fn log(&self, member: usize) -> String {
+        fs::read_to_string(self.file("log", member)).unwrap_or_default()
+    }
+
+    pub fn clear_log(&self, member: usize) {
+        File::create(self.file("log", member)).unwrap();
+    }
+
+    pub async fn says(&self, member: usize, words: &str) {
+        eventually(words, async || self.log(member).contains(words)).await;
+    }
+
+    pub async fn vouch(&self, member: usize, flags: &[&str]) -> Output {
+        let mut command = tokio::process::Command::new(MESHGATE);
+        command.args(["vouch", "--member", &self.address(member).to_string()]).args(flags);
+        command.arg("--credentials").arg(self.path("credentials")).output().await.unwrap()
+    }
+
+    /// Runs `meshgate backup` or `restore` on one file.
+    pub async fn tool(&self, words: &[&str]) -> Output {
+        let mut command = tokio::process::Command::new(MESHGATE);
+        command
+            .args(words)
+            .arg(self.path("backup"))
+            .args(["--store", &self.args().store.join(",")]);
+        command.arg("--store-credentials").arg(self.path("credentials")).output().await.unwrap()
+    }
+}
+
+fn copy(from: PathBuf, to: PathBuf) {
+    assert!(Command::new("cp").arg("-aT").arg(from).arg(to).status().unwrap().success());
+}
+
+impl Drop for Members {
+    fn drop(&mut self) {
+        self.kill_all();
+        if std::thread::panicking() {
+            self.all().for_each(|member| eprintln!("--- m{member}\n{}", self.log(member)));
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! What a client sees while members die, freeze or fill up.
+
+use meshgate_model::Id;
+use meshgate_store::{Feed, Outcome, Refusal};
+use rustix::process::Signal;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::timeout;
+
+use crate::members::{Members, PATIENCE, eventually};
+use crate::writer::Writer;
+
+/// Reads the tenant's versions from `first` to `last`, each once and in order, and then `Fresh`.
+async fn expect_versions(feed: &mut Receiver<Feed>, first: u64, last: u64) {
+    let mut next = first;
+    loop {
+        match timeout(PATIENCE, feed.recv()).await.unwrap().unwrap() {
+            Feed::Reset(_) => panic!("the feed started over"),
+            Feed::Fresh { .. } if next > last => return,
+            Feed::Fresh { .. } => {}
+            Feed::Commits(commits) => {
+                for change in commits.iter().flat_map(|commit| &commit.changes) {
+                    assert_eq!(change.head.version.number(), next);
+                    next += 1;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn writes_and_feeds_outlive_frozen_and_killed_leaders() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    let mut feed = members.client().await.follow();
+    assert!(matches!(feed.recv().await, Some(Feed::Reset(_))));
+
+    let frozen = members.leader().await;
+    members.signal(frozen, Signal::STOP);
+    writer.save(20).await;
+    expect_versions(&mut feed, 1, 20).await;
+    members.signal(frozen, Signal::CONT);
+    writer.save(20).await;
+
+    members.kill(members.leader().await);
+    writer.save(20).await;
+    expect_versions(&mut feed, 21, 60).await;
+    writer.check().await;
+}
+
+#[tokio::test]
+async fn without_a_majority_nothing_is_fresh_and_a_refused_write_never_appears() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(1).await;
+    let mut feed = writer.store.follow();
+    assert!(matches!(feed.recv().await, Some(Feed::Reset(_))));
+    let leader = members.leader().await;
+    members.kill((leader + 1) % 3);
+    members.kill((leader + 2) % 3);
+    let lost_at = std::time::Instant::now();
+
+    assert!(writer.store.revision().await.is_err());
+    eventually("the leader steps down", async || !writer.store.members().await[leader].healthy)
+        .await;
+    assert_eq!(writer.store.commit(&writer.next()).await, Outcome::Refused(Refusal::NoMajority));
+    while let Ok(item) = feed.try_recv() {
+        assert!(matches!(item, Feed::Fresh { asked_at, .. } if asked_at < lost_at));
+    }
+    members.start_all().await;
+    writer.check().await;
+    writer.save(1).await;
+    expect_versions(&mut feed, 2, 2).await;
+}
+
+#[tokio::test]
+async fn a_store_full_of_history_makes_room_by_itself() {
+    let mut members = Members::new(1);
+    members.flags = vec!["--quota-mib=4".into()];
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.record_bytes = 100_000;
+    for _ in 0..70 {
+        let mut overwrite = writer.next();
+        overwrite.changes[0].records[0].0 = Id(1);
+        // Were a write that filled the store called refused, its retry would meet a conflict.
+        eventually("a write is saved", async || match writer.store.commit(&overwrite).await {
+            Outcome::Saved(_) => true,
+            Outcome::Refused(_) => false,
+            outcome => panic!("{outcome:?}"),
+        })
+        .await;
+        writer.saved += 1;
+    }
+    members.says(0, "short of space").await;
+}

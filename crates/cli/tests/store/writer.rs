@@ -1,0 +1,60 @@
+//! Writes one tenant's history, and checks later that all that was saved is there.
+
+use meshgate_model::{Change, Head, Id, Record, TenantId, Version};
+use meshgate_store::{Outcome, Store, Transaction};
+
+use crate::members::{Members, eventually};
+
+pub const TENANT: TenantId = TenantId(7);
+
+pub struct Writer {
+    pub store: Store,
+    /// Version `n` writes record `n`.
+    pub saved: u64,
+    pub record_bytes: usize,
+    pub basis: meshgate_model::Revision,
+}
+
+impl Writer {
+    pub async fn new(members: &Members) -> Self {
+        let store = members.client().await;
+        eventually("a read", async || store.revision().await.is_ok()).await;
+        Self { store, saved: 0, record_bytes: 8, basis: Default::default() }
+    }
+
+    pub fn next(&self) -> Transaction {
+        let number = self.saved + 1;
+        let head = Head { version: Version::new(self.basis.epoch(), number), ..Head::default() };
+        let record = Record { object: None, meta: vec![1; self.record_bytes] };
+        let change = Change { tenant: TENANT, head, records: vec![(Id(number), Some(record))] };
+        Transaction { basis: self.basis, changes: vec![change], ..Transaction::default() }
+    }
+
+    pub async fn save(&mut self, count: u64) {
+        for _ in 0..count {
+            let mut in_doubt = false;
+            eventually("a write is saved", async || match self.store.commit(&self.next()).await {
+                Outcome::Saved(_) => true,
+                // Nobody else writes, so only an attempt of unknown outcome can be in the way.
+                Outcome::Conflict if in_doubt => true,
+                Outcome::Conflict => panic!("version {} met a conflict", self.saved + 1),
+                outcome => {
+                    in_doubt |= outcome == Outcome::Unknown;
+                    false
+                }
+            })
+            .await;
+            self.saved += 1;
+        }
+    }
+
+    pub async fn check(&self) {
+        let mut held = Vec::new();
+        eventually("a snapshot", async || {
+            self.store.snapshot().await.map(|snapshot| held = snapshot.tenants).is_ok()
+        })
+        .await;
+        let ids = held.iter().flat_map(|tenant| &tenant.records).map(|(id, _)| id.0);
+        assert_eq!(ids.collect::<Vec<_>>(), (1..=self.saved).collect::<Vec<_>>());
+    }
+}
