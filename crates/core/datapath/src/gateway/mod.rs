@@ -8,6 +8,8 @@ mod config;
 mod forward;
 mod fragments;
 mod hold;
+#[cfg(test)]
+mod tests;
 mod trace;
 
 use std::{net::SocketAddr, time::Duration};

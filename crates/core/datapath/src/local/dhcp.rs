@@ -241,3 +241,56 @@ fn put_option(body: &mut Vec<u8>, code: u8, value: &[u8]) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use etherparse::PacketBuilder;
+    use meshgate_model::Id;
+    use meshgate_wire::packet::ETHERNET_BYTES;
+
+    use super::*;
+
+    /// The options of the answer to a message with these options, for 10.0.0.5.
+    fn answer(options: &[u8], own: &[DhcpOption]) -> Option<Vec<u8>> {
+        let message = [&[1, 1, 6][..], &[0; 233], &COOKIE, options].concat();
+        let (mut packet, mut frame) = (Vec::new(), Vec::new());
+        let udp = PacketBuilder::ipv4([0; 4], [255; 4], 64).udp(CLIENT_PORT, SERVER_PORT);
+        udp.write(&mut packet, &message).unwrap();
+        let route =
+            Route { destination: "10.9.0.0/16".parse().unwrap(), nexthop: [10, 0, 0, 9].into() };
+        let subnet = Subnet {
+            network: Id(1),
+            cidr: "10.0.0.0/24".parse().unwrap(),
+            gateway: Some([10, 0, 0, 1].into()),
+            dhcp: true,
+            dns: vec![[9; 4].into()],
+            host_routes: vec![route],
+        };
+        let lease =
+            Lease { address: [10, 0, 0, 5].into(), subnet: &subnet, mtu: 1370, options: own };
+        let packet = Ipv4::parse(packet).unwrap();
+        Request::parse(&packet)?.reply(&mut frame, Mac([2; 6]), &lease).then(|| {
+            Ipv4::parse(&frame[ETHERNET_BYTES..]).unwrap().transport_payload()[FIXED_BYTES..]
+                .to_vec()
+        })
+    }
+
+    #[test]
+    fn only_the_ports_own_address_is_confirmed() {
+        let kind = |options: &[u8]| answer(options, &[]).map(|options| options[2]);
+        assert_eq!(kind(&[0, 53, 1, message::DISCOVER]), Some(message::OFFER));
+        assert_eq!(kind(&[53, 1, message::REQUEST, 50, 4, 10, 0, 0, 5]), Some(message::ACK));
+        assert_eq!(kind(&[53, 1, message::REQUEST, 50, 4, 10, 0, 0, 6]), Some(message::NAK));
+        assert_eq!(kind(&[53, 1, message::REQUEST, 54, 4, 10, 0, 0, 2]), None, "another server's");
+        assert_eq!(kind(&[53, 9, message::DISCOVER]), None);
+    }
+
+    #[test]
+    fn routes_repeat_the_default_and_a_ports_option_wins() {
+        let own = [DhcpOption { code: option::DNS, value: vec![8; 4] }];
+        let options = answer(&[53, 1, message::DISCOVER], &own).unwrap();
+        let has = |bytes: &[u8]| options.windows(bytes.len()).any(|window| window == bytes);
+        assert!(has(&[121, 12, 16, 10, 9, 10, 0, 0, 9, 0, 10, 0, 0, 1]));
+        assert!(has(&[6, 4, 8, 8, 8, 8]) && !has(&[6, 4, 9, 9, 9, 9]));
+    }
+}

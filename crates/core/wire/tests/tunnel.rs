@@ -1,0 +1,56 @@
+//! The tunnel header's bytes and its tag.
+
+#![cfg(test)]
+
+use meshgate_model::{HostId, Id, Secret, TenantId, Version};
+use meshgate_wire::tunnel::{BadTunnel, End, Header, Kind, Sealed, TUNNEL_FORMAT};
+
+const SECRET: Secret = Secret([7; 16]);
+const RECEIVER: HostId = HostId(9);
+const HEADER: Header = Header {
+    kind: Kind::Data,
+    forwarded: true,
+    marks: 0x55,
+    tenant: TenantId(0x0102_0304),
+    source: End { port: Id(2), generation: 3 },
+    destination: End { port: Id(4), generation: 5 },
+    sender: HostId(6),
+    version: Version(7),
+    sequence: 8,
+};
+
+fn datagram() -> Vec<u8> {
+    [&HEADER.seal(&SECRET, RECEIVER, b"payload")[..], b"payload"].concat()
+}
+
+fn open(datagram: &[u8], secret: Secret, receiver: HostId) -> Result<Header, BadTunnel> {
+    Sealed::parse(datagram)?.verify(&secret, receiver)
+}
+
+#[test]
+fn it_opens_only_with_the_same_secret_at_the_same_host() {
+    assert_eq!(open(&datagram(), SECRET, RECEIVER), Ok(HEADER));
+    assert_eq!(open(&datagram(), Secret([8; 16]), RECEIVER), Err(BadTunnel::Tag));
+    assert_eq!(open(&datagram(), SECRET, HostId(10)), Err(BadTunnel::Tag));
+}
+
+#[test]
+fn every_bit_and_the_length_are_covered() {
+    let good = datagram();
+    for bit in 0..8 * good.len() {
+        let mut bad = good.clone();
+        bad[bit / 8] ^= 1 << (bit % 8);
+        assert!(open(&bad, SECRET, RECEIVER).is_err(), "bit {bit}");
+        assert!(open(&good[..bit / 8], SECRET, RECEIVER).is_err());
+    }
+    assert!(open(&[&good[..], &[0]].concat(), SECRET, RECEIVER).is_err());
+}
+
+#[test]
+fn the_bytes_change_only_with_the_format() {
+    let expected = "1440655802030400ff4d801301000155\
+        0000000001020304000000000000000200000000000000030000000000000004\
+        0000000000000005000000000000000600000000000000070000000000000008\
+        304766e8c7a5276e";
+    assert_eq!((TUNNEL_FORMAT, hex::encode(&datagram()[..88]).as_str()), (1, expected));
+}
