@@ -140,6 +140,7 @@ impl<'a> Request<'a> {
                 body[16..20].copy_from_slice(&lease.address.octets());
                 put_option(&mut body, option::LEASE_TIME, &LEASE_SECONDS.to_be_bytes());
             }
+            body[20..24].copy_from_slice(&lease.next_server());
             lease.put_options(&mut body);
         }
         body.push(option::END);
@@ -182,6 +183,12 @@ impl Lease<'_> {
     pub fn server(&self) -> Ipv4Addr {
         let address = self.subnet.gateway.unwrap_or(self.subnet.cidr.network());
         v4(&address).map_or(Ipv4Addr::UNSPECIFIED, Ipv4Addr::from)
+    }
+
+    /// The server to boot from, or zeros.
+    fn next_server(&self) -> [u8; 4] {
+        let own = self.options.iter().find(|own| own.code == DhcpOption::NEXT_SERVER);
+        own.and_then(|own| own.value.as_slice().try_into().ok()).unwrap_or_default()
     }
 
     fn put_options(&self, body: &mut Vec<u8>) {

@@ -1,0 +1,82 @@
+//! The least cloud that requests can run in.
+
+use std::{cell::Cell, collections::BTreeMap, net::Ipv4Addr};
+
+use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
+use meshgate_neutron::{ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant, state::Port};
+
+#[derive(Default)]
+pub struct Memory {
+    pub tenants: BTreeMap<TenantId, Tenant>,
+    draws: Cell<u128>,
+}
+
+impl Cloud for Memory {
+    fn now(&self) -> u64 {
+        1_800_000_000
+    }
+
+    fn random(&self) -> [u8; 16] {
+        self.draws.replace(self.draws.get() + 1).to_le_bytes()
+    }
+
+    fn tenant(&self, id: TenantId) -> Option<Tenant> {
+        self.tenants.get(&id).cloned()
+    }
+
+    fn tenants(&self) -> Vec<Tenant> {
+        self.tenants.values().cloned().collect()
+    }
+
+    fn external_tenants(&self) -> Vec<Tenant> {
+        self.tenants.values().filter(|tenant| tenant.has_external_networks()).cloned().collect()
+    }
+
+    /// Every `host-N` is enrolled, with id N.
+    fn host(&self, name: &str) -> Option<HostRef> {
+        let number: u16 = name.strip_prefix("host-")?.parse().ok()?;
+        Some(HostRef { id: HostId(number.into()), tunnel: (Ipv4Addr::LOCALHOST, number).into() })
+    }
+
+    fn is_active(&self, _: ObjectRef, _: &Port) -> bool {
+        true
+    }
+
+    fn default_quotas(&self) -> Quotas {
+        Quotas::default()
+    }
+
+    fn base_url(&self) -> String {
+        "http://api".into()
+    }
+}
+
+/// Who holds each public address.
+#[derive(Clone, Default)]
+pub struct Addresses(pub imbl::OrdMap<Ipv4Addr, ObjectRef>);
+
+impl Claims for Addresses {
+    fn claim(
+        &mut self,
+        subnet: &PublicSubnet,
+        wanted: Option<Ipv4Addr>,
+        owner: ObjectRef,
+    ) -> Result<Ipv4Addr, ClaimError> {
+        let is_free = |address: &Ipv4Addr| !self.0.contains_key(address);
+        let mut pooled = subnet.pools.iter().flat_map(|pool| pool.start..=pool.end);
+        let address = match wanted {
+            Some(wanted) => Some(wanted).filter(is_free).ok_or(ClaimError::Taken)?,
+            None => pooled.find(is_free).ok_or(ClaimError::Exhausted)?,
+        };
+        self.0.insert(address, owner);
+        Ok(address)
+    }
+
+    fn release(&mut self, address: Ipv4Addr) {
+        assert!(self.0.remove(&address).is_some(), "{address} was not held");
+    }
+
+    fn in_use(&self, subnet: &PublicSubnet) -> bool {
+        self.0.keys().any(|address| subnet.cidr.contains(address))
+    }
+}

@@ -1,0 +1,93 @@
+//! What hosts rely on, checked the slow way: by scanning everything, without the indexes.
+
+use std::{collections::BTreeSet, net::IpAddr};
+
+use meshgate_model::{Id, Remote};
+use meshgate_neutron::{
+    Tenant,
+    state::{FloatingIp, Group, Network, Port, PortForwarding, Router, Rule, Subnet},
+};
+
+use crate::cloud::Addresses;
+
+pub fn check(tenant: &Tenant, addresses: &Addresses) {
+    check_layout(tenant);
+    check_ports(tenant);
+    check_public(tenant, addresses);
+    for (_, Rule { object, .. }) in tenant.all() {
+        assert!(tenant.get::<Group>(object.group).is_some());
+        assert!(!matches!(object.remote, Remote::Group(id) if tenant.get::<Group>(id).is_none()));
+    }
+}
+
+fn disjoint(subnets: &[&Subnet]) -> bool {
+    let inside =
+        |a: &Subnet| subnets.iter().filter(|b| b.object.cidr.contains(&a.object.cidr)).count();
+    subnets.iter().all(|subnet| inside(subnet) == 1)
+}
+
+fn subnets_of(tenant: &Tenant, router: Id) -> Vec<&Subnet> {
+    let ports = tenant.all::<Port>().filter(|(_, port)| port.object.router == Some(router));
+    let ips = ports.flat_map(|(_, port)| &port.object.fixed_ips);
+    ips.map(|ip| tenant.get(ip.subnet).unwrap()).collect()
+}
+
+fn check_layout(tenant: &Tenant) {
+    let subnets = || tenant.all::<Subnet>().map(|(_, subnet)| subnet);
+    assert!(subnets().all(|subnet| tenant.get::<Network>(subnet.object.network).is_some()));
+    for (id, _) in tenant.all::<Network>() {
+        assert!(disjoint(&subnets().filter(|s| s.object.network == id).collect::<Vec<_>>()));
+    }
+    for (id, router) in tenant.all::<Router>() {
+        let connected = subnets_of(tenant, id);
+        assert!(disjoint(&connected));
+        assert!(router.object.routes.iter().all(|r| connected.iter().any(|s| s.admits(r.nexthop))));
+        assert_eq!(router.object.external, router.gateway.is_some());
+    }
+}
+
+fn check_ports(tenant: &Tenant) {
+    let (mut macs, mut ips) = (BTreeSet::new(), BTreeSet::new());
+    for (_, port @ Port { object, .. }) in tenant.all() {
+        assert!(!tenant.get::<Network>(object.network).unwrap().external);
+        assert!(macs.insert((object.network, object.mac)));
+        for ip in &object.fixed_ips {
+            let subnet = tenant.get::<Subnet>(ip.subnet).unwrap();
+            assert!(subnet.object.network == object.network && subnet.admits(ip.address));
+            assert!(ips.insert((object.network, ip.address)));
+        }
+        assert!(object.groups.iter().all(|&id| tenant.get::<Group>(id).is_some()));
+        assert!(object.port_security || object.groups.is_empty());
+        assert_eq!(object.binding.is_none(), port.active.host.is_empty());
+        if let Some(router) = object.router {
+            assert!(tenant.get::<Router>(router).is_some() && object.placed_on().count() == 0);
+        }
+        let detail = object.detail.as_ref().unwrap();
+        assert!(detail.prepared.is_none() || detail.prepared != object.binding.map(|b| b.host));
+        let ranged: BTreeSet<_> = detail.ranges.iter().map(|range| range.router).collect();
+        assert!(ranged.iter().all(|router| tenant.snat_routers(port).contains(router)));
+    }
+}
+
+/// A port carries just the translations that floating IPs stand for, on addresses that the tenant holds.
+fn check_public(tenant: &Tenant, addresses: &Addresses) {
+    let holds = |address: IpAddr| {
+        addresses.0.iter().any(|(held, owner)| *held == address && owner.tenant == tenant.id())
+    };
+    let (mut floating, mut forwards) = (0, 0);
+    for (_, Port { object, .. }) in tenant.all() {
+        let detail = object.detail.as_ref().unwrap();
+        for via in detail.floating.iter().chain(detail.forwards.iter().map(|f| &f.via)) {
+            assert!(holds(via.public) && tenant.get::<Router>(via.router).unwrap().object.external);
+            assert!(object.fixed_ips.iter().any(|ip| ip.address == via.private));
+            assert!(subnets_of(tenant, via.router).iter().any(|s| s.admits(via.private)));
+        }
+        assert!(detail.ranges.iter().all(|range| holds(range.address)));
+        floating += detail.floating.len();
+        forwards += detail.forwards.len();
+    }
+    let associated = tenant.all::<FloatingIp>().filter(|(_, ip)| ip.association.is_some());
+    assert_eq!((floating, forwards), (associated.count(), tenant.all::<PortForwarding>().count()));
+    let mut owners = addresses.0.values().filter(|owner| owner.tenant == tenant.id());
+    assert!(owners.all(|owner| tenant.resource(owner.id).is_some()), "a public address leaked");
+}

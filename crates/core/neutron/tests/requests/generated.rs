@@ -1,0 +1,148 @@
+//! Random requests from three tenants and an admin, a third of them damaged on purpose.
+//!
+//! The harness checks each write. Here: nothing panics, no answer is a 5xx, a member changes only
+//! its own tenant, and no answer shows a member an id that it may not see.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshgate_model::{ObjectRef, TenantId};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+
+use crate::harness::{Api, Routed};
+
+const SEEDS: u64 = 200;
+const STEPS: usize = 600;
+
+/// A request a line. `<kind>` is an id of that kind; `#` is a small number.
+const TEMPLATES: &str = include_str!("../../../../../tests/clients/requests.txt");
+
+struct Generator {
+    random: StdRng,
+    /// The ids that exist, by project and kind.
+    ids: BTreeMap<(String, String), Vec<String>>,
+}
+
+impl Generator {
+    /// One of everything, so that deep states are reached early.
+    fn furnish(&mut self, api: &mut Api, project: &str) {
+        let Routed { network, subnet, router } = api.routed("10.1.0.0/24");
+        let port = api.port(&network);
+        let ip = api.create("floatingip", json!({"floating_network_id": api.public}));
+        let line = format!("POST floatingips/{ip}/port_forwardings");
+        let fields = json!({"internal_port_id": port, "external_port": 1, "internal_port": 1});
+        self.remember(&line, &api.ok(&line, json!({"port_forwarding": fields})));
+        let kinds = ["network", "subnet", "router", "port", "floatingip"];
+        for (kind, id) in kinds.into_iter().zip([network, subnet, router, port, ip]) {
+            self.ids.insert((project.into(), kind.into()), vec![id]);
+        }
+    }
+
+    fn fill(&mut self, template: &str, project: &str, public: &str) -> String {
+        let mut text = template.replace("<public>", public);
+        while let Some((before, rest)) = text.split_once('<') {
+            let (kind, after) = rest.split_once('>').unwrap();
+            let owner = if self.random.random_ratio(1, 12) { "bob" } else { project };
+            let ids = self.ids.get(&(owner.into(), kind.into())).map_or(&[][..], Vec::as_slice);
+            // The oldest few, so that requests meet on the same resources.
+            let id =
+                ids[..ids.len().min(4)].choose(&mut self.random).map_or(public, String::as_str);
+            text = format!("{before}{id}{after}");
+        }
+        let number = |c| if c == '#' { self.random.random_range('1'..='3') } else { c };
+        text.chars().map(number).collect()
+    }
+
+    fn damage(&mut self, value: &mut Value) {
+        let children: Vec<_> = match value {
+            Value::Array(items) => items.iter_mut().collect(),
+            Value::Object(map) => map.values_mut().collect(),
+            _ => Vec::new(),
+        };
+        if !children.is_empty() && self.random.random_ratio(9, 10) {
+            let at = self.random.random_range(0..children.len());
+            return self.damage(children.into_iter().nth(at).unwrap());
+        }
+        let junk = json!([
+            null, true, -1, 0, 65536, 1e300, u64::MAX, "", "é".repeat(300), "0.0.0.0", "0.0.0.0/0",
+            "255.255.255.255", "255.255.255.255/32", "::/0", "10.1.0.0/33", "9:1", "0:65535",
+            [], [[]], [{}], {}, {"": null}, "00000000-0000-8000-8000-000000000000"
+        ]);
+        *value = junk.as_array().unwrap().choose(&mut self.random).unwrap().clone();
+    }
+
+    fn remember(&mut self, line: &str, reply: &Value) {
+        for (kind, made) in
+            reply.as_object().into_iter().flatten().filter(|_| line.starts_with("POST"))
+        {
+            if let (Some(project), Some(id)) = (made["project_id"].as_str(), made["id"].as_str()) {
+                self.ids.entry((project.into(), kind.clone())).or_default().push(id.into());
+            }
+        }
+    }
+}
+
+fn ids_in(text: &str) -> BTreeSet<ObjectRef> {
+    let words = text.split(|c: char| !c.is_ascii_hexdigit() && c != '-');
+    words.filter_map(|word| ObjectRef::from_uuid(word.parse().ok()?)).collect()
+}
+
+/// Returns the templates that succeeded at least once.
+fn run(seed: u64, templates: &[&'static str]) -> BTreeSet<&'static str> {
+    let mut api = Api::new();
+    let public = ids_in(&api.get("networks").to_string());
+    let mut generator = Generator { random: StdRng::seed_from_u64(seed), ids: BTreeMap::new() };
+    let mut succeeded = BTreeSet::new();
+    for project in ["alice", "bob"] {
+        generator.furnish(api.sign_in(project), project);
+    }
+    for _ in 0..STEPS {
+        let project = *["alice", "alice", "bob"].choose(&mut generator.random).unwrap();
+        let caller = *[project, project, "admin", "auditor"].choose(&mut generator.random).unwrap();
+        let template = *templates.choose(&mut generator.random).unwrap();
+        let request = generator.fill(template, project, &api.public).replace("$project", project);
+        let (line, body) = request.split_once(" {").map_or((&*request, "}"), |parts| parts);
+        let mut body: Value = serde_json::from_str(&format!("{{{body}")).unwrap();
+        if generator.random.random_ratio(1, 3) {
+            generator.damage(&mut body);
+        }
+        // The admin leaves the external network alone, which the rest of the run needs.
+        let caller =
+            if caller == "admin" && request.contains(&api.public) { project } else { caller };
+        let (status, reply) = api.sign_in(caller).send(line, &body);
+        assert!(status < 500, "seed {seed}: {line} {body} gave {reply}");
+        if caller != "admin" {
+            let own = TenantId::of_project(if caller == "auditor" { "alice" } else { caller });
+            assert!(api.change.as_ref().is_none_or(|change| change.tenant == own));
+            let sent = ids_in(&format!("{line} {body}"));
+            let may_see = |id: &ObjectRef| {
+                let is_anothers = id.tenant != own && api.cloud.tenants.contains_key(&id.tenant);
+                !is_anothers || public.contains(id) || status >= 400 && sent.contains(id)
+            };
+            assert!(
+                ids_in(&reply.to_string()).iter().all(may_see),
+                "seed {seed}: {line} gave {reply}"
+            );
+        }
+        if status < 300 {
+            succeeded.insert(template);
+            generator.remember(line, &reply);
+            let exists = |id: &String| {
+                let id = ObjectRef::from_uuid(id.parse().unwrap()).unwrap();
+                api.cloud.tenants[&id.tenant].resource(id.id).is_some()
+            };
+            generator.ids.values_mut().for_each(|ids| ids.retain(exists));
+        }
+    }
+    succeeded
+}
+
+#[test]
+fn no_request_panics_leaks_or_leaves_a_tenant_inconsistent() {
+    let is_request = |line: &&str| line.starts_with(char::is_uppercase);
+    let templates: Vec<_> = TEMPLATES.lines().filter(is_request).collect();
+    let succeeded: BTreeSet<_> = (0..SEEDS).flat_map(|seed| run(seed, &templates)).collect();
+    let never: Vec<_> =
+        templates.iter().filter(|template| !succeeded.contains(*template)).collect();
+    assert!(never.is_empty(), "these were always refused, so they tested little: {never:#?}");
+}

@@ -1,0 +1,179 @@
+//! Sends requests as the API server would, one transaction each.
+
+use meshgate_model::{self as model, Change, Epoch, ObjectRef};
+use meshgate_neutron::{
+    Caller, Cloud, Request, Response, Role, Tenant, Transaction, read, state::Port,
+};
+use serde_json::{Value, json};
+
+use crate::{
+    cloud::{Addresses, Memory},
+    consistency,
+};
+
+pub struct Api {
+    pub cloud: Memory,
+    pub addresses: Addresses,
+    /// The id of the external network.
+    pub public: String,
+    /// What the last request stored.
+    pub change: Option<Change>,
+    pub if_match: Option<&'static str>,
+    caller: Caller,
+}
+
+/// A network with a subnet, on a router with a gateway.
+pub struct Routed {
+    pub network: String,
+    pub subnet: String,
+    pub router: String,
+}
+
+impl Api {
+    /// A cloud with one external network, in which `alice` is signed in.
+    pub fn new() -> Self {
+        let mut api = Self {
+            cloud: Memory::default(),
+            addresses: Addresses::default(),
+            public: String::new(),
+            change: None,
+            if_match: None,
+            caller: Caller { project: "admin".into(), role: Role::Admin },
+        };
+        api.public = api.create("network", json!({"name": "public", "router:external": true}));
+        api.subnet(&api.public.clone(), "198.18.0.0/15");
+        api.sign_in("alice");
+        api
+    }
+
+    /// `admin` is an admin, `auditor` a reader in `alice`, and any other name a member.
+    pub fn sign_in(&mut self, name: &str) -> &mut Self {
+        let (project, role) = match name {
+            "admin" => (name, Role::Admin),
+            "auditor" => ("alice", Role::Reader),
+            _ => (name, Role::Member),
+        };
+        self.caller = Caller { project: project.into(), role };
+        self
+    }
+
+    /// `line` is a method and a path under `/v2.0`.
+    pub fn send(&mut self, line: &str, body: &Value) -> (u16, Value) {
+        let (method, target) = line.split_once(' ').unwrap();
+        let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        let (path, body) = (format!("/v2.0/{path}"), body.to_string());
+        self.change = None;
+        let caller = self.caller.clone();
+        let response =
+            match Request::parse(caller, method, &path, query, body.as_bytes(), self.if_match) {
+                Ok(request) if request.is_write() => self.write(&request),
+                Ok(request) => read(&request, &self.cloud),
+                Err(error) => error.into(),
+            };
+        let body =
+            (!response.body.is_empty()).then(|| serde_json::from_slice(&response.body).unwrap());
+        (response.status, body.unwrap_or_default())
+    }
+
+    fn write(&mut self, request: &Request) -> Response {
+        let id = request.target().tenant;
+        let mut stored = self.cloud.tenant(id).unwrap_or_else(|| Tenant::new(id));
+        let mut transaction = Transaction::begin(stored.clone(), Epoch(0));
+        let mut addresses = self.addresses.clone();
+        let response = transaction.write(request, &self.cloud, &mut addresses);
+        let (written, change) = transaction.finish();
+        if let Some(change) = &change {
+            assert!(response.is_success(), "a refused request changed something: {request:?}");
+            stored.apply(change).unwrap();
+            assert!(stored == written, "the change does not rebuild the tenant: {request:?}");
+            consistency::check(&stored, &addresses);
+            self.cloud.tenants.insert(id, stored);
+            self.addresses = addresses;
+        }
+        self.change = change;
+        response
+    }
+
+    #[track_caller]
+    pub fn ok(&mut self, line: &str, body: Value) -> Value {
+        let (status, reply) = self.send(line, &body);
+        assert!(status < 300, "{line} gave {status}: {reply}");
+        reply
+    }
+
+    /// Expects an error whose type or message has `words`.
+    #[track_caller]
+    pub fn refused(&mut self, line: &str, body: Value, status: u16, words: &str) {
+        let (got, reply) = self.send(line, &body);
+        let as_expected = got == status && reply["NeutronError"].to_string().contains(words);
+        assert!(as_expected, "{line} {body} gave {got}: {reply}");
+    }
+
+    #[track_caller]
+    pub fn get(&mut self, path: &str) -> Value {
+        self.ok(&format!("GET {path}"), Value::Null)
+    }
+
+    #[track_caller]
+    pub fn delete(&mut self, path: &str) {
+        self.ok(&format!("DELETE {path}"), Value::Null);
+    }
+
+    /// Returns the new id.
+    #[track_caller]
+    pub fn create(&mut self, kind: &str, fields: Value) -> String {
+        text(&self.ok(&format!("POST {kind}s"), json!({kind: fields}))[kind]["id"])
+    }
+
+    #[track_caller]
+    pub fn set(&mut self, kind: &str, id: &str, fields: Value) -> Value {
+        self.ok(&format!("PUT {kind}s/{id}"), json!({kind: fields}))[kind].take()
+    }
+
+    #[track_caller]
+    pub fn show(&mut self, kind: &str, id: &str) -> Value {
+        self.get(&format!("{kind}s/{id}"))[kind].take()
+    }
+
+    pub fn subnet(&mut self, network: &str, cidr: &str) -> String {
+        self.create("subnet", json!({"network_id": network, "cidr": cidr, "ip_version": 4}))
+    }
+
+    pub fn port(&mut self, network: &str) -> String {
+        self.create("port", json!({"network_id": network}))
+    }
+
+    pub fn routed(&mut self, cidr: &str) -> Routed {
+        let network = self.create("network", json!({}));
+        let subnet = self.subnet(&network, cidr);
+        let gateway = json!({"external_gateway_info": {"network_id": self.public}});
+        let router = self.create("router", gateway);
+        self.ok(
+            &format!("PUT routers/{router}/add_router_interface"),
+            json!({"subnet_id": subnet}),
+        );
+        Routed { network, subnet, router }
+    }
+
+    /// What a port's own hosts are sent.
+    pub fn sent(&self, port: &str) -> (model::Port, model::PortDetail) {
+        let ObjectRef { tenant, id } = ObjectRef::from_uuid(port.parse().unwrap()).unwrap();
+        let mut port = self.cloud.tenants[&tenant].get::<Port>(id).unwrap().object.clone();
+        let detail = port.detail.take().unwrap();
+        (port, *detail)
+    }
+
+    /// How many records the last request wrote.
+    pub fn records(&self) -> usize {
+        self.change.as_ref().map_or(0, |change| change.records.len())
+    }
+}
+
+pub fn text(value: &Value) -> String {
+    value.as_str().unwrap().to_owned()
+}
+
+/// One attribute of each resource in a list.
+pub fn column(list: &Value, name: &str) -> Value {
+    list.as_array().unwrap().iter().map(|item| item[name].clone()).collect()
+}

@@ -1,0 +1,84 @@
+//! Filters, fields, sorting and pages.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Api, column, text};
+
+fn with_routers() -> Api {
+    let mut api = Api::new();
+    for (name, up, tags) in [
+        ("c", true, json!(["red"])),
+        ("a", false, json!(["red", "blue"])),
+        ("e", true, json!([])),
+        ("b", false, json!(["blue"])),
+        ("d", true, json!([])),
+    ] {
+        api.create("router", json!({"name": name, "admin_state_up": up, "tags": tags}));
+    }
+    api
+}
+
+fn names(reply: &Value) -> String {
+    column(&reply["routers"], "name").as_array().unwrap().iter().map(text).collect()
+}
+
+#[test]
+fn filters_and_sorting_combine() {
+    let mut api = with_routers();
+    for (query, expected) in [
+        ("", "caebd"),
+        ("name=a&name=d", "ad"),
+        ("admin_state_up=False", "ab"),
+        ("tags=red,blue", "a"),
+        ("tags-any=red,blue", "cab"),
+        ("not-tags=red,blue", "cebd"),
+        ("not-tags-any=red,blue", "ed"),
+        ("changed_since=2100-01-01T00:00:00", ""),
+        ("sort_key=name&sort_dir=desc&description=", "edcba"),
+        ("sort_key=admin_state_up&sort_key=name&sort_dir=desc&sort_dir=asc", "cdeab"),
+    ] {
+        assert_eq!(names(&api.get(&format!("routers?{query}"))), expected, "{query}");
+    }
+    assert_eq!(api.get("routers?name=a&fields=name"), json!({"routers": [{"name": "a"}]}));
+    api.refused("GET routers?nmae=a", json!(null), 400, "nmae");
+    api.refused("GET routers?sort_key=size", json!(null), 400, "sort_key");
+    api.refused("GET routers/a", json!(null), 404, "RouterNotFound");
+}
+
+#[test]
+fn links_walk_every_page_in_both_directions() {
+    let mut api = with_routers();
+    let link = |reply: &Value, relation| {
+        let link =
+            reply["routers_links"].as_array()?.iter().find(|link| link["rel"] == relation)?;
+        Some(text(&link["href"]).replace("http://api/v2.0/", ""))
+    };
+    for (query, expected) in
+        [("", ["ca", "eb", "d", "eb", "ca"]), ("&sort_key=name", ["ab", "cd", "e", "cd", "ab"])]
+    {
+        let mut reply = api.get(&format!("routers?limit=2{query}"));
+        let mut pages = vec![names(&reply)];
+        for relation in ["next", "previous"] {
+            while let Some(path) = link(&reply, relation) {
+                reply = api.get(&path);
+                pages.push(names(&reply));
+            }
+        }
+        assert_eq!(pages, expected);
+    }
+}
+
+#[test]
+fn an_admin_finds_ports_of_any_tenant_by_index() {
+    let mut api = Api::new();
+    let ports = ["alice", "bob"].map(|project| {
+        let network = api.sign_in(project).routed("10.0.0.0/24").network;
+        api.create("port", json!({"network_id": network, "device_id": project}))
+    });
+    api.sign_in("admin").set("port", &ports[1], json!({"binding:host_id": "host-7"}));
+    for query in
+        ["device_id=bob", "binding:host_id=host-7", "project_id=bob&fixed_ips=ip_address=10.0.0.2"]
+    {
+        assert_eq!(column(&api.get(&format!("ports?{query}"))["ports"], "id"), json!([ports[1]]));
+    }
+}

@@ -1,0 +1,16 @@
+//! Requests against a cloud in memory. After every write the harness checks that the stored change
+//! rebuilds the same tenant, and that what hosts would be sent is consistent.
+#![allow(clippy::unwrap_used, clippy::panic, reason = "test helpers fail by panicking")]
+
+mod cloud;
+mod consistency;
+mod floating_ips;
+mod generated;
+mod groups;
+mod harness;
+mod isolation;
+mod lists;
+mod moves;
+mod ports;
+mod routers;
+mod standard;

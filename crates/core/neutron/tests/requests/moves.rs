@@ -1,0 +1,82 @@
+//! Placing and moving ports.
+
+use serde_json::json;
+
+use crate::harness::{Api, column};
+
+fn booted() -> (Api, String) {
+    let mut api = Api::new();
+    let network = api.routed("10.0.0.0/24").network;
+    let port = api.port(&network);
+    api.sign_in("admin").set("port", &port, json!({"binding:host_id": "host-1"}));
+    (api, port)
+}
+
+/// Where it runs, where it is prepared, and where it ran.
+fn places(api: &Api, port: &str) -> (Option<u64>, Option<u64>, Vec<u64>) {
+    let (port, detail) = api.sent(port);
+    let previous = detail.previous.iter().map(|binding| binding.host.id.0).collect();
+    (port.binding.map(|b| b.host.id.0), detail.prepared.map(|host| host.id.0), previous)
+}
+
+#[test]
+fn a_prepared_move_rewrites_only_the_port_and_keeps_its_ranges() {
+    let (mut api, port) = booted();
+    let (before, detail) = api.sent(&port);
+    let bindings = format!("ports/{port}/bindings");
+    api.ok(&format!("POST {bindings}"), json!({"binding": {"host": "host-2"}}));
+    assert_eq!((places(&api, &port), api.records()), ((Some(1), Some(2), vec![]), 1));
+
+    api.ok(&format!("PUT {bindings}/host-2/activate"), json!(null));
+    assert_eq!((places(&api, &port), api.records()), ((Some(2), None, vec![1]), 1));
+    let (after, moved) = api.sent(&port);
+    assert!(after.binding.unwrap().generation > before.binding.unwrap().generation);
+    assert_eq!(moved.ranges, detail.ranges);
+    assert_eq!(column(&api.get(&bindings)["bindings"], "status"), json!(["ACTIVE", "INACTIVE"]));
+
+    api.refused(&format!("PUT {bindings}/host-2/activate"), json!(null), 409, "AlreadyActive");
+    api.set("port", &port, json!({"binding:host_id": "host-2"}));
+    assert_eq!(api.records(), 0);
+    api.delete(&format!("{bindings}/host-1"));
+    assert_eq!(places(&api, &port), (Some(2), None, vec![1]));
+}
+
+#[test]
+fn a_rollback_unprepares() {
+    let (mut api, port) = booted();
+    let prepare = format!("POST ports/{port}/bindings");
+    api.ok(&prepare, json!({"binding": {"host": "host-2"}}));
+    api.refused(&prepare, json!({"binding": {"host": "host-2"}}), 409, "AlreadyExists");
+    api.delete(&format!("ports/{port}/bindings/host-2"));
+    assert_eq!(places(&api, &port), (Some(1), None, vec![]));
+}
+
+#[test]
+fn the_host_alone_moves_a_port_and_a_few_earlier_hosts_are_remembered() {
+    let (mut api, port) = booted();
+    for host in [2, 1, 3, 4, 5] {
+        api.set("port", &port, json!({"binding:host_id": format!("host-{host}")}));
+    }
+    assert_eq!(places(&api, &port), (Some(5), None, vec![4, 3, 1, 2]));
+    let typo = json!({"port": {"binding:host_id": "hots-6"}});
+    api.refused(&format!("PUT ports/{port}"), typo, 400, "binding:host_id");
+    let shown = api.set("port", &port, json!({"binding:host_id": null}));
+    assert_eq!((&shown["status"], &shown["binding:vif_type"]), (&json!("DOWN"), &json!("unbound")));
+    assert_eq!(places(&api, &port), (None, None, vec![]));
+}
+
+#[test]
+fn a_member_neither_places_ports_nor_learns_where_they_are() {
+    let (mut api, port) = booted();
+    api.sign_in("alice");
+    api.refused(
+        &format!("PUT ports/{port}"),
+        json!({"port": {"binding:host_id": ""}}),
+        403,
+        "admin",
+    );
+    api.refused(&format!("GET ports/{port}/bindings"), json!(null), 403, "admin");
+    api.refused(&format!("DELETE ports/{port}/bindings/host-1"), json!(null), 403, "admin");
+    assert!(!api.show("port", &port).to_string().contains("host-1"));
+    assert_eq!(api.get("ports?binding:host_id=host-1")["ports"], json!([]));
+}

@@ -1,0 +1,85 @@
+//! Routers: interfaces, gateways and routes.
+
+use serde_json::json;
+
+use crate::harness::{Api, Routed, text};
+
+#[test]
+fn subnets_on_one_router_may_not_overlap() {
+    let mut api = Api::new();
+    let add = format!("PUT routers/{}/add_router_interface", api.routed("10.0.4.0/24").router);
+    for (cidr, overlaps) in [
+        ("10.0.4.128/25", true),
+        ("10.0.0.0/16", true),
+        ("10.0.3.0/24", false),
+        ("10.0.5.0/24", false),
+    ] {
+        let network = api.create("network", json!({}));
+        let subnet = json!({"subnet_id": api.subnet(&network, cidr)});
+        assert_eq!(api.send(&add, &subnet).0, if overlaps { 400 } else { 200 }, "{cidr}");
+    }
+}
+
+#[test]
+fn routes_are_set_whole_or_one_by_one_and_pin_their_interface() {
+    let mut api = Api::new();
+    let Routed { router, subnet, .. } = api.routed("10.0.0.0/24");
+    let route = |to, via| json!({"destination": to, "nexthop": via});
+    let (first, second) = (route("10.8.0.0/16", "10.0.0.8"), route("10.9.0.0/16", "10.0.0.9"));
+    api.set("router", &router, json!({"routes": [first]}));
+    let add = format!("PUT routers/{router}/add_extraroutes");
+    let reply = api.ok(&add, json!({"router": {"routes": [first, second]}}));
+    assert_eq!((&reply["router"]["routes"], api.records()), (&json!([first, second]), 1));
+    for (bad, words) in [
+        (route("10.7.0.0/16", "10.0.1.8"), "not connected"),
+        (route("10.7.0.0/16", "10.0.0.1"), "used by router"),
+        (route("10.8.0.0/16", "10.0.0.7"), "ECMP"),
+    ] {
+        api.refused(&add, json!({"router": {"routes": [bad]}}), 400, words);
+    }
+    let detach = format!("PUT routers/{router}/remove_router_interface");
+    api.refused(&detach, json!({"subnet_id": subnet}), 409, "RouterInterfaceInUseByRoute");
+    let remove = format!("PUT routers/{router}/remove_extraroutes");
+    api.ok(&remove, json!({"router": {"routes": [first, second]}}));
+    api.refused(&format!("DELETE routers/{router}"), json!(null), 409, "RouterInUse");
+    api.ok(&detach, json!({"subnet_id": subnet}));
+    api.delete(&format!("routers/{router}"));
+    assert!(api.addresses.0.is_empty());
+}
+
+#[test]
+fn an_interface_is_not_a_vm_port() {
+    let mut api = Api::new();
+    let router = api.routed("10.0.0.0/24").router;
+    let port = text(&api.get(&format!("ports?device_id={router}"))["ports"][0]["id"]);
+    api.set("port", &port, json!({"name": "inside"}));
+    api.sign_in("admin");
+    for fields in [json!({"binding:host_id": "host-1"}), json!({"fixed_ips": []})] {
+        api.refused(&format!("PUT ports/{port}"), json!({"port": fields}), 409, "ServicePortInUse");
+    }
+    api.refused(&format!("DELETE ports/{port}"), json!(null), 409, "ServicePortInUse");
+}
+
+#[test]
+fn ranges_come_and_go_with_the_way_outside() {
+    let mut api = Api::new();
+    let Routed { network, subnet, router } = api.routed("10.0.0.0/24");
+    let port = api.port(&network);
+    let has_ranges = |api: &Api| !api.sent(&port).1.ranges.is_empty();
+    assert!(!has_ranges(&api));
+    api.sign_in("admin").set("port", &port, json!({"binding:host_id": "host-1"}));
+    assert!(has_ranges(&api));
+    let held = api.addresses.0.clone();
+    for snat in [false, true] {
+        let gateway = json!({"network_id": api.public, "enable_snat": snat});
+        api.set("router", &router, json!({"external_gateway_info": gateway}));
+        assert_eq!((has_ranges(&api), &api.addresses.0), (snat, &held));
+    }
+    for (action, expected) in [("remove", false), ("add", true)] {
+        let line = format!("PUT routers/{router}/{action}_router_interface");
+        api.ok(&line, json!({"subnet_id": subnet}));
+        assert_eq!(has_ranges(&api), expected);
+    }
+    api.set("router", &router, json!({"external_gateway_info": {}}));
+    assert!(!has_ranges(&api) && api.addresses.0.is_empty());
+}
