@@ -1,0 +1,10 @@
+//! Real ledgers and lanes against a modelled store. Each test chooses who hears what, and when.
+
+#![allow(clippy::unwrap_used, clippy::panic, reason = "helpers of tests")]
+
+mod addresses;
+mod outcomes;
+mod ports;
+mod ranges;
+mod rig;
+mod store;
