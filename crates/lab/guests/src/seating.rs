@@ -4,6 +4,8 @@ use std::{net::Ipv4Addr, ops::Range};
 
 use meshgate_workload::{ChangeIx, End, HostIx, Plan, VmIx};
 
+use crate::call::Party;
+
 /// A player: the index of its machine.
 pub type PlayerIx = u32;
 /// One thread of one player, numbered across the whole run.
@@ -13,14 +15,7 @@ pub(crate) type ShardIx = u32;
 const MAX_OUTSIDE_SHARDS: u32 = 64;
 /// Each outside shard is the way to one /16 of 100.64.0.0/10.
 const OUTSIDE_BASE: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
-pub(crate) const OUTSIDE_PREFIX: u8 = 16;
-
-/// A VM or an outside server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Party {
-    Vm(VmIx),
-    Server(u32),
-}
+const OUTSIDE_PREFIX: u8 = 16;
 
 /// The home of every guest. A VM is played for life by the shard of its first host.
 #[derive(Clone, Debug)]
@@ -117,6 +112,12 @@ impl Seating {
     pub(crate) fn server_address(&self, server: u32) -> Ipv4Addr {
         let (part, index) = (server % self.outside_shards, server / self.outside_shards);
         (OUTSIDE_BASE.to_bits() + (part << (32 - OUTSIDE_PREFIX)) + index + 1).into()
+    }
+
+    /// The prefix of this shard's outside servers, and its length, if it has any.
+    pub(crate) fn outside_prefix(&self, shard: ShardIx) -> Option<(Ipv4Addr, u8)> {
+        let part = (0..self.outside_shards).find(|&part| self.outside_shard(part) == shard)?;
+        Some(((self.server_address(part).to_bits() - 1).into(), OUTSIDE_PREFIX))
     }
 
     pub(crate) fn server_at(&self, address: Ipv4Addr) -> Option<u32> {

@@ -1,0 +1,123 @@
+//! The check for loops, from the samples that agents keep of the tunnel packets that they send.
+
+use std::{
+    fs::File,
+    io::{self, BufReader, Read},
+    net::{IpAddr, SocketAddr},
+    path::Path,
+};
+
+use foldhash::HashMap;
+use meshgate_workload::{HostIx, Plan};
+use serde::{Deserialize, Serialize};
+
+use crate::{Findings, call::Party, packet::Mark};
+
+/// From the sender's host or a gateway, and once more from a moved VM's old host.
+const MAX_TUNNELS: usize = 2;
+/// Larger than any record that a sound file has.
+const MAX_RECORD_BYTES: usize = 1 << 18;
+const LINK_ETHERNET: u32 = 1;
+
+/// One marked frame in one tunnel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Crossing {
+    mark: [u32; 3],
+    from: HostIx,
+    to: Option<HostIx>,
+}
+
+/// Sampled tunnel packets, from one machine or from many.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crossings(Vec<Crossing>);
+
+impl Crossings {
+    /// Adds the capture of agent `sender`. `tunnels` has every agent's tunnel address.
+    /// A last record that a kill cut short is ignored.
+    pub fn read(&mut self, pcap: &Path, sender: HostIx, tunnels: &[SocketAddr]) -> io::Result<()> {
+        let mut file = BufReader::new(File::open(pcap)?);
+        let Some([magic, .., link]) = read_words::<6>(&mut file)? else { return Ok(()) };
+        if !matches!(magic, 0xa1b2_c3d4 | 0xa1b2_3c4d) {
+            return Err(io::Error::other("not a little-endian pcap file"));
+        }
+        let (mut record, mut agents) = (Vec::new(), HashMap::default());
+        while let Some([_, _, length, _]) = read_words(&mut file)? {
+            record.clear();
+            file.by_ref()
+                .take((length as usize).min(MAX_RECORD_BYTES) as u64)
+                .read_to_end(&mut record)?;
+            let packet = record.get(if link == LINK_ETHERNET { 14 } else { 0 }..);
+            let Some((to, mark)) = packet.and_then(parse) else { continue };
+            let find = || tunnels.iter().position(|&tunnel| tunnel == to).map(|at| at as HostIx);
+            let to = *agents.entry(to).or_insert_with(find);
+            self.0.push(Crossing { mark: mark.identity(), from: sender, to });
+        }
+        Ok(())
+    }
+
+    /// Adds another machine's.
+    pub fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
+    /// How many tunnel packets were sampled. With none, finding no loop proves nothing.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whether none were.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The marks that crossed more than two tunnels, or a host twice.
+    pub fn loops(&self, plan: &Plan) -> Findings {
+        let (mut crossings, mut findings) = (self.0.clone(), Findings::default());
+        crossings.sort_unstable();
+        for trip in crossings.chunk_by(|a, b| a.mark == b.mark).filter(|trip| is_loop(trip)) {
+            findings.add(|| {
+                let name = |agent: Option<_>| agent.map_or("?".into(), |it| plan.host_name(it));
+                let hops = trip.iter().map(|it| name(Some(it.from)) + " > " + &name(it.to));
+                let [from, to, serial] = trip[0].mark;
+                let (from, to) = (Party::from_bits(from), Party::from_bits(to));
+                let hops = hops.collect::<Vec<_>>().join(", ");
+                format!("frame {serial} from {from:?} to {to:?} crossed {hops}")
+            });
+        }
+        findings
+    }
+}
+
+fn is_loop(trip: &[Crossing]) -> bool {
+    match trip {
+        [only] => only.to == Some(only.from),
+        [a, b] => {
+            let comes_back = (a.to, b.to) == (Some(b.from), Some(a.from));
+            comes_back || a.from == b.from || a.to.is_some() && a.to == b.to
+        }
+        _ => trip.len() > MAX_TUNNELS,
+    }
+}
+
+/// Where an outer IP packet goes, and the mark of the frame in it.
+fn parse(packet: &[u8]) -> Option<(SocketAddr, Mark)> {
+    let (address, udp) = match packet.first()? >> 4 {
+        4 => (IpAddr::from(*packet.get(16..)?.first_chunk::<4>()?), packet.get(20..)?),
+        _ => (IpAddr::from(*packet.get(24..)?.first_chunk::<16>()?), packet.get(40..)?),
+    };
+    let port = u16::from_be_bytes(*udp.get(2..)?.first_chunk()?);
+    let geneve = udp.get(8..)?;
+    let inner = geneve.get(8 + usize::from(geneve.first()? & 0x3f) * 4 + 14..)?;
+    // An ICMP error quotes another frame's mark.
+    let mark = Mark::find(inner).filter(|_| !crate::packet::is_icmp(inner))?;
+    Some((SocketAddr::new(address, port), mark))
+}
+
+/// `None` at the end of the file.
+fn read_words<const N: usize>(file: &mut impl Read) -> io::Result<Option<[u32; N]>> {
+    let mut words = [[0; 4]; N];
+    match file.read_exact(words.as_flattened_mut()) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        result => result.map(|()| Some(words.map(u32::from_le_bytes))),
+    }
+}

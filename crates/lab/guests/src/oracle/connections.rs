@@ -1,0 +1,177 @@
+//! Verdicts on what did not arrive, or arrived late.
+
+use super::{Case, Oracle};
+use crate::{
+    Connections, Excuse, Violation,
+    call::{Call, GIVE_UP, SECOND, Span, TRANSMISSIONS, Time},
+    packet::Turn,
+};
+
+/// An established connection is broken after this long with no answer.
+const SILENCE_LIMIT: Time = 3 * SECOND;
+
+/// An allowed connection, from its scheduled start until it completed or was given up.
+pub(crate) struct Attempt {
+    pub call: Call,
+    pub caller_port: u16,
+    pub span: Span,
+    pub replied: Option<Time>,
+    /// The first frame that had to be sent again.
+    pub retried: Option<Turn>,
+    /// The frame that never got an answer.
+    pub failed: Option<Turn>,
+    /// Whether it is part of the offered rate. A standing one's opening is not.
+    pub offered: bool,
+}
+
+/// One exchange on an established connection, from when it was due.
+pub(crate) struct Wait {
+    pub call: Call,
+    pub caller_port: u16,
+    pub span: Span,
+    /// When the connection last worked.
+    pub last_answer: Time,
+    /// When the frame that was answered last, or never, was first sent.
+    pub asked: Time,
+    pub turn: Turn,
+    pub answered: bool,
+    /// Whether it counts among the gaps of standing connections. A probe's does not.
+    pub standing: bool,
+}
+
+/// A prober's last look, once every host must have the change.
+pub(crate) struct Check {
+    pub call: Call,
+    pub span: Span,
+    pub passed: bool,
+}
+
+impl Oracle {
+    pub fn offered(&mut self, scheduled: Time, now: Time) {
+        self.count(scheduled, |counts| counts.offered += 1);
+        if scheduled >= self.world.warm_at {
+            self.tally.lag.record((now - scheduled).max(0) as u64);
+        }
+    }
+
+    pub fn attempted(&mut self, attempt: Attempt) {
+        self.cases.push_back((attempt.span.until, Case::Attempt(attempt)));
+    }
+
+    pub fn waited(&mut self, wait: Wait) {
+        self.cases.push_back((wait.span.until, Case::Wait(wait)));
+    }
+
+    pub fn checked(&mut self, check: Check, now: Time) {
+        self.cases.push_back((now, Case::Check(check)));
+    }
+
+    fn count(&mut self, scheduled: Time, add: impl Fn(&mut Connections)) {
+        let (second, seconds) = ((scheduled / SECOND).max(0) as usize, &mut self.tally.seconds);
+        if seconds.len() <= second {
+            seconds.resize(second + 1, Connections::default());
+        }
+        add(&mut seconds[second]);
+        if scheduled >= self.world.warm_at {
+            add(&mut self.tally.connections);
+        }
+    }
+
+    pub(super) fn judge_attempt(&mut self, attempt: &Attempt) {
+        let &Attempt { ref call, caller_port, span, retried, failed, .. } = attempt;
+        let excuse = self.facts.excuse(call, span);
+        if attempt.offered {
+            self.score(attempt, excuse);
+        }
+        let describe = || self.facts.describe(call, caller_port, span);
+        match (excuse, failed, retried) {
+            (None, Some(turn), _) if !self.facts.floods(call, span) => {
+                self.tally.violate(Violation::WronglyDropped, || {
+                    format!("{}: its {turn:?} never got an answer", describe())
+                });
+            }
+            (None, _, Some(turn)) => {
+                self.tally.retried.add(|| format!("{}: its {turn:?} was sent again", describe()));
+            }
+            _ => {}
+        }
+    }
+
+    fn score(&mut self, attempt: &Attempt, excuse: Option<Excuse>) {
+        let scheduled = attempt.span.from;
+        let first_try = attempt.retried.is_none() && attempt.failed.is_none();
+        let setup = attempt.replied.map_or(GIVE_UP, |replied| replied - scheduled);
+        self.count(scheduled, |counts| {
+            counts.allowed += 1;
+            counts.completed += u64::from(attempt.failed.is_none());
+            if excuse.is_some() {
+                return counts.excused += 1;
+            }
+            counts.first_try += u64::from(first_try);
+            counts.setup.record(setup.max(0) as u64);
+        });
+        if scheduled < self.world.warm_at {
+            return;
+        }
+        if let Some(excuse) = excuse {
+            *self.tally.excuses.entry(excuse).or_default() += 1;
+        } else if let Some(vm) = attempt.call.vms().next() {
+            let tenant = self.tally.tenants.entry(self.world.plan.vm(vm).tenant).or_default();
+            tenant.judged += 1;
+            tenant.first_try += u64::from(first_try);
+        }
+    }
+
+    pub(super) fn judge_wait(&mut self, wait: &Wait) {
+        let &Wait { ref call, caller_port, span, last_answer, turn, answered, .. } = wait;
+        let life = Span::new(last_answer, span.until);
+        if self.is_broken(wait, life) {
+            self.tally.violate(Violation::BrokenConnections, || {
+                let how = if answered { "a late answer" } else { "no answer" };
+                let connection = self.facts.describe(call, caller_port, span);
+                let worked = last_answer as f64 / 1e6;
+                format!("{connection}: its {turn:?} got {how}; it last worked at {worked:.3} s")
+            });
+        }
+        if !wait.standing || span.from < self.world.warm_at {
+            return;
+        }
+        let excuse =
+            self.facts.excuse(call, span).or_else(|| self.facts.change_explains(call, life));
+        let excuse = excuse.or(self.facts.lost_disk(call, life).then_some(Excuse::HostFault));
+        let gap = (span.until - span.from).max(0) as u64;
+        match excuse {
+            None => self.tally.standing_gap.record(gap),
+            Some(why) if answered => self.tally.excused_gap.entry(why).or_default().record(gap),
+            Some(_) => {}
+        }
+    }
+
+    /// The 3 s run from a transmission, so that a guest's own back-off is not blamed on Meshgate;
+    /// and from any of them, so that a fault does not excuse the silence after it.
+    fn is_broken(&self, wait: &Wait, life: Span) -> bool {
+        let (facts, call) = (&self.facts, &wait.call);
+        let silences = TRANSMISSIONS.map(|after| wait.asked + after).into_iter();
+        let mut silences = silences.map(|sent| Span::new(sent, sent + SILENCE_LIMIT));
+        let is_unexplained = |silence: Span| {
+            let paused: Time = facts.pauses(call).map(|pause| pause.overlap(silence)).sum();
+            paused < SILENCE_LIMIT / 2 && facts.fault_explains(call, life, silence).is_none()
+        };
+        silences.any(|silence| silence.until <= life.until && is_unexplained(silence))
+            && facts.change_explains(call, life).is_none()
+            && !facts.lost_disk(call, life)
+    }
+
+    pub(super) fn judge_check(&mut self, &Check { ref call, span, passed }: &Check) {
+        let is_lawful = match passed {
+            true => self.facts.may_allow(call, span),
+            false => self.facts.excuse(call, span).is_some() || self.facts.floods(call, span),
+        };
+        if !is_lawful {
+            self.tally.violate(Violation::AppliedLate, || {
+                let outcome = if passed { "still passed" } else { "still failed" };
+                format!("{}: probes {outcome} after 3 s", self.facts.describe(call, 0, span))
+            });
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! What the conductor has told so far: what became of each change, and which faults were on.
+
+use std::sync::Arc;
+
+use meshgate_workload::{Action, ChangeIx, Harm, HostIx, VmIx};
+use smallvec::{SmallVec, smallvec};
+
+use crate::{
+    Notice, Step,
+    call::{Call, NEVER, Party, Span, Time},
+    world::World,
+};
+
+#[derive(Clone, Default)]
+pub(crate) struct Outcome {
+    /// When the call left, unless it was refused.
+    pub sent: Option<Time>,
+    pub saved: Option<Time>,
+    refusals: Vec<Span>,
+}
+
+pub(super) struct Outage {
+    index: u32,
+    pub harm: Harm,
+    /// Sorted.
+    agents: Vec<HostIx>,
+    pub hits_gateway: bool,
+    pub span: Span,
+}
+
+impl Outage {
+    pub fn hits(&self, hosts: &[HostIx]) -> bool {
+        hosts.iter().any(|host| self.agents.binary_search(host).is_ok())
+    }
+
+    pub fn index(&self) -> usize {
+        self.index as usize
+    }
+}
+
+pub(crate) type Hosts = SmallVec<[HostIx; 4]>;
+
+pub(crate) struct Facts {
+    pub(super) world: Arc<World>,
+    outcomes: Vec<Outcome>,
+    /// In order of their starts.
+    pub(super) outages: Vec<Outage>,
+    /// Nothing that happened up to this time is still untold.
+    pub complete: Time,
+}
+
+impl Facts {
+    pub fn new(world: Arc<World>) -> Self {
+        let outcomes = vec![Outcome::default(); world.plan.changes.len()];
+        Self { world, outcomes, outages: Vec::new(), complete: 0 }
+    }
+
+    /// Returns whether it was news.
+    pub fn learn(&mut self, notice: &Notice) -> bool {
+        match *notice {
+            Notice::Port { .. } => true,
+            Notice::Change { change, step, at } => self
+                .outcomes
+                .get_mut(change as usize)
+                .is_some_and(|outcome| outcome.learn(step, at as Time)),
+            Notice::FaultBegan { fault, ref agents, at } => self.begin(fault, agents, at as Time),
+            Notice::FaultEnded { fault, at } => {
+                let outage = self.outages.iter_mut().find(|outage| outage.index == fault);
+                outage.map(|outage| outage.span.until = at as Time).is_some()
+            }
+            Notice::Complete { through } => {
+                self.complete = self.complete.max(through as Time);
+                true
+            }
+        }
+    }
+
+    fn begin(&mut self, index: u32, agents: &[HostIx], at: Time) -> bool {
+        let plan = &self.world.plan;
+        let is_new = self.outages.iter().all(|outage| outage.index != index);
+        let Some(fault) = plan.faults.get(index as usize).filter(|_| is_new) else { return false };
+        let mut agents = agents.to_vec();
+        agents.sort_unstable();
+        let hits_gateway = agents.last().is_some_and(|&agent| agent >= plan.spec.fleet.hosts);
+        let span = Span::new(at, NEVER);
+        self.outages.push(Outage { index, harm: fault.harm, agents, hits_gateway, span });
+        self.outages.sort_by_key(|outage| outage.span.from);
+        true
+    }
+
+    pub fn outcome(&self, change: ChangeIx) -> &Outcome {
+        &self.outcomes[change as usize]
+    }
+
+    /// Whether the change may have been in force somewhere by this time.
+    pub fn was_sent(&self, change: ChangeIx, by: Time) -> bool {
+        self.outcome(change).sent.is_some_and(|sent| sent <= by)
+    }
+
+    /// The agents that this fault hit.
+    pub fn victims(&self, fault: u32) -> &[HostIx] {
+        let outage = self.outages.iter().find(|outage| outage.index == fault);
+        outage.map_or(&[], |outage| &outage.agents)
+    }
+
+    fn moves(&self, vm: VmIx) -> impl Iterator<Item = (ChangeIx, HostIx)> {
+        let plan = &self.world.plan;
+        plan.vm(vm).changes.iter().filter_map(|&change| match plan.change(change).action {
+            Action::Move { to, .. } => Some((change, to)),
+            _ => None,
+        })
+    }
+
+    /// Every host that the VM was on, or on its way to.
+    pub fn hosts_of(&self, vm: VmIx, span: Span) -> Hosts {
+        let mut hosts = smallvec![self.world.plan.vm(vm).host];
+        for (change, to) in self.moves(vm).filter(|&(change, _)| self.was_sent(change, span.until))
+        {
+            if self.outcome(change).saved.is_some_and(|saved| saved < span.from) {
+                Hosts::clear(&mut hosts);
+            }
+            hosts.push(to);
+        }
+        hosts
+    }
+
+    pub(super) fn hosts(&self, call: &Call, span: Span) -> Hosts {
+        call.vms().flat_map(|vm| self.hosts_of(vm, span)).collect()
+    }
+
+    /// When an end of the call was paused for a move, whether or not that was refused.
+    pub(super) fn pauses(&self, call: &Call) -> impl Iterator<Item = Span> {
+        call.vms().flat_map(|vm| self.moves(vm)).flat_map(|(change, _)| {
+            let Outcome { sent, saved, refusals } = self.outcome(change);
+            let last = sent.map(|sent| Span::new(sent, saved.unwrap_or(NEVER)));
+            refusals.iter().copied().chain(last)
+        })
+    }
+
+    /// For examples: "VM 7 (tenant 1, 10.0.0.9, host-3)".
+    pub fn describe_party(&self, party: Party, span: Span) -> String {
+        let (world, address) = (&self.world, self.world.address(party));
+        let Party::Vm(vm) = party else { return format!("outside server {address}") };
+        let hosts = self.hosts_of(vm, span).into_iter().map(|host| world.plan.host_name(host));
+        let hosts = hosts.collect::<Vec<_>>().join(" then ");
+        let moved = self.moves(vm).filter_map(|(change, _)| self.outcome(change).saved);
+        let moved = moved.filter(|&saved| saved <= span.until).last();
+        let moved = moved.map_or(String::new(), |at| format!(" since {:.3} s", at as f64 / 1e6));
+        format!("VM {vm} (tenant {}, {address}, {hosts}{moved})", world.plan.vm(vm).tenant)
+    }
+
+    pub fn describe(&self, call: &Call, caller_port: u16, span: Span) -> String {
+        format!(
+            "{:.4} to {:.4} s, {:?} from {} port {caller_port} to {} as {}",
+            span.from as f64 / 1e6,
+            span.until as f64 / 1e6,
+            call.protocol,
+            self.describe_party(call.caller, span),
+            self.describe_party(call.callee, span),
+            call.dialled,
+        )
+    }
+}
+
+impl Outcome {
+    fn learn(&mut self, step: Step, at: Time) -> bool {
+        match (step, self.sent, self.saved) {
+            (Step::Sent, None, _) => self.sent = Some(at),
+            (Step::Saved, sent, None) => (self.sent, self.saved) = (sent.or(Some(at)), Some(at)),
+            (Step::Refused, Some(sent), None) => {
+                self.refusals.push(Span::new(sent, at));
+                self.sent = None;
+            }
+            (Step::Active, _, Some(_)) => {}
+            _ => return false,
+        }
+        true
+    }
+}

@@ -1,0 +1,222 @@
+//! Verdicts on frames that arrived.
+
+use std::net::SocketAddrV4;
+
+use meshgate_workload::PUBLIC_RANGE;
+
+use super::{Case, Oracle, translations::Holder};
+use crate::{
+    Violation,
+    call::{Call, Party, Span, Time},
+    packet::{Mark, Purpose, Segment, is_icmp},
+    world::Subject,
+};
+
+/// A frame that could not be cleared at once.
+pub(super) struct Sighting {
+    segment: Segment,
+    receiver: Party,
+    at: Time,
+    doubt: Doubt,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Doubt {
+    /// Is it allowed where it arrived?
+    Verdict,
+    /// May its VM use the floating IP that it came from?
+    Source,
+    /// Is this other user of its translation still there?
+    Shared(Holder),
+}
+
+impl Oracle {
+    /// Judges a packet that was delivered. Returns it if it is for the receiver to act on.
+    pub fn inspect(&mut self, packet: &[u8], receiver: Party, now: Time) -> Option<Segment> {
+        let Some(segment) = Segment::parse(packet).filter(|segment| self.is_ours(&segment.mark))
+        else {
+            self.inspect_damaged(packet, receiver, now);
+            return None;
+        };
+        let mark = &segment.mark;
+        let sighting = Sighting { segment, receiver, at: now, doubt: Doubt::Verdict };
+        if !self.is_first_delivery(mark) {
+            self.convict(Violation::Duplicated, &sighting, "it was delivered before");
+            return None;
+        }
+        if mark.purpose == Purpose::Hostile {
+            let violation = self.trespass(mark, receiver, Violation::WronglyAllowed);
+            self.convict(violation, &sighting, "it is forged");
+            return None;
+        }
+        if receiver != mark.addressee() {
+            self.defer(sighting);
+            return None;
+        }
+        if let Err(why) = self.check_addresses(&segment) {
+            self.convict(Violation::Mistranslated, &sighting, why);
+            return None;
+        }
+        if mark.turn.is_callers() && receiver.vm().is_none() {
+            if let Some(holder) = self.translations.observe(&segment, now) {
+                self.defer(Sighting { doubt: Doubt::Shared(holder), ..sighting });
+            }
+            if self.world.floating_at(*segment.source.ip()).is_some() {
+                self.defer(Sighting { doubt: Doubt::Source, ..sighting });
+            }
+        }
+        if !mark.vouched {
+            self.defer(sighting);
+        }
+        Some(segment)
+    }
+
+    /// An answer came from another port or address than its connection called.
+    pub fn wrong_peer(&mut self, segment: &Segment, now: Time) {
+        let receiver = segment.mark.addressee();
+        let sighting = Sighting { segment: *segment, receiver, at: now, doubt: Doubt::Verdict };
+        self.convict(Violation::Mistranslated, &sighting, "its socket has another peer");
+    }
+
+    fn defer(&mut self, sighting: Sighting) {
+        self.cases.push_back((sighting.at, Case::Sighting(Box::new(sighting))));
+    }
+
+    fn is_ours(&self, mark: &Mark) -> bool {
+        self.world.knows(mark.caller) && self.world.knows(mark.callee)
+    }
+
+    /// A guest drops such a packet, but that it came at all may be a violation.
+    fn inspect_damaged(&mut self, packet: &[u8], receiver: Party, now: Time) {
+        let mark = Mark::find(packet).filter(|mark| self.is_ours(mark));
+        // A router's ICMP error quotes the packet to its sender, mark and all.
+        if is_icmp(packet) && mark.is_none_or(|mark| mark.sender() == receiver) {
+            return;
+        }
+        let Some(mark) = mark else { return self.tally.work.frames_damaged += 1 };
+        let violation = self.trespass(&mark, receiver, Violation::WronglyAllowed);
+        if mark.purpose != Purpose::Hostile && violation != Violation::Leaked {
+            return self.tally.work.frames_damaged += 1;
+        }
+        self.tally.violate(violation, || {
+            let receiver = self.facts.describe_party(receiver, Span::at(now));
+            let head = &packet[..packet.len().min(20)];
+            format!("a malformed packet reached {receiver}: {head:02x?}, {mark:?}")
+        });
+    }
+
+    fn is_first_delivery(&mut self, mark: &Mark) -> bool {
+        if self.world.home(mark.addressee()) == self.shard {
+            self.delivered[self.world.home(mark.sender()) as usize].insert(mark.serial)
+        } else {
+            self.strays.insert(mark.identity())
+        }
+    }
+
+    /// A leak if the receiver is a VM of another tenant than the mark's, and otherwise `lesser`.
+    fn trespass(&self, mark: &Mark, receiver: Party, lesser: Violation) -> Violation {
+        let owner = self.world.tenant(mark.sender()).or(self.world.tenant(mark.addressee()));
+        let is_foreign = self.world.tenant(receiver).is_some_and(|tenant| Some(tenant) != owner);
+        if is_foreign { Violation::Leaked } else { lesser }
+    }
+
+    fn check_addresses(&self, segment: &Segment) -> Result<(), &'static str> {
+        let (mark, world) = (&segment.mark, &self.world);
+        let (at_caller, at_callee) = match mark.turn.is_callers() {
+            true => (segment.source, segment.destination),
+            false => (segment.destination, segment.source),
+        };
+        let call = self.call_of(segment);
+        let is_inbound = call.caller.vm().is_none();
+        let callee = match is_inbound && mark.turn.is_callers() {
+            true => world.address(call.callee),
+            false => call.address(),
+        };
+        if *at_callee.ip() != callee {
+            return Err("the callee's address is wrong");
+        }
+        if !(call.is_outbound() && mark.turn.is_callers()) {
+            let socket = SocketAddrV4::new(world.address(call.caller), mark.caller_port);
+            return (at_caller == socket).then_some(()).ok_or("the caller's socket is wrong");
+        }
+        if !PUBLIC_RANGE.contains(at_caller.ip()) {
+            return Err("its source is not a public address");
+        }
+        let seen = SocketAddrV4::new(mark.address, mark.seen_port);
+        (mark.seen_port == 0 || seen == at_caller).then_some(()).ok_or("its translation changed")
+    }
+
+    fn call_of(&self, segment: &Segment) -> Call {
+        let Mark { caller, callee, address, turn, .. } = segment.mark;
+        let address = if callee.vm().is_some() { address } else { self.world.address(callee) };
+        let port = if turn.is_callers() { segment.destination } else { segment.source }.port();
+        let dialled = SocketAddrV4::new(address, port);
+        Call { caller, callee, dialled, protocol: segment.protocol }
+    }
+
+    pub(super) fn judge_sighting(&mut self, sighting: &Sighting) {
+        let (mark, call) = (&sighting.segment.mark, self.call_of(&sighting.segment));
+        // Clocks differ a little, so a frame may seem to arrive before it left.
+        let span = Span::new(mark.sent.min(sighting.at), mark.sent.max(sighting.at));
+        match sighting.doubt {
+            Doubt::Verdict => self.judge_verdict(sighting, call, span),
+            Doubt::Source => {
+                let floating = self.world.floating_at(*sighting.segment.source.ip());
+                let holding = floating.zip(call.caller.vm()).map(|(f, vm)| Subject::Holding(f, vm));
+                if !holding.is_some_and(|holding| self.facts.may_be(holding, true, &call, span)) {
+                    let why = "it came from a floating IP that is not its VM's";
+                    self.convict(Violation::Mistranslated, sighting, why);
+                }
+            }
+            Doubt::Shared(holder) => {
+                let held = Span::new(holder.span.from, span.until);
+                let other = Call { caller: holder.caller, ..call };
+                if self.facts.change_explains(&other, held).is_none() {
+                    let other = self.facts.describe(&other, holder.caller_port, held);
+                    let why = format!("it shares its translation with {other}");
+                    self.convict(Violation::Mistranslated, sighting, &why);
+                }
+            }
+        }
+    }
+
+    fn judge_verdict(&mut self, sighting: &Sighting, call: Call, span: Span) {
+        let (mark, receiver) = (&sighting.segment.mark, sighting.receiver);
+        if !mark.turn.is_callers() && receiver != mark.caller {
+            let violation = self.trespass(mark, receiver, Violation::Mistranslated);
+            return self.convict(violation, sighting, "the answer is for another socket");
+        }
+        // An address is reused at once, so a call may lawfully reach another VM than was meant.
+        let callee = if mark.turn.is_callers() { receiver } else { call.callee };
+        let misrouted = callee != call.callee && (callee.vm().is_none() || call.is_outbound());
+        if misrouted || !self.facts.may_allow(&Call { callee, ..call }, span) {
+            let violation = match self.is_given_away(&Call { callee, ..call }, span) {
+                true => Violation::Leaked,
+                false => self.trespass(mark, receiver, Violation::WronglyAllowed),
+            };
+            self.convict(violation, sighting, "no lawful version allows it");
+        }
+    }
+
+    /// Whether the call is to a floating IP that has passed from its callee to another tenant.
+    fn is_given_away(&self, call: &Call, span: Span) -> bool {
+        let floating = self.world.floating_at(call.address()).zip(call.callee.vm());
+        floating.is_some_and(|(floating, vm)| self.facts.has_left(floating, vm, span))
+    }
+
+    fn convict(&mut self, violation: Violation, sighting: &Sighting, why: &str) {
+        let (segment, mark) = (&sighting.segment, &sighting.segment.mark);
+        let (call, span) = (self.call_of(segment), Span::new(mark.sent, sighting.at));
+        self.tally.violate(violation, || {
+            format!(
+                "{}: its {:?} ({:?}) reached {} as {} > {}, but {why}",
+                self.facts.describe(&call, mark.caller_port, span),
+                mark.turn,
+                mark.purpose,
+                self.facts.describe_party(sighting.receiver, span),
+                segment.source,
+                segment.destination,
+            )
+        });
+    }
+}

@@ -1,0 +1,227 @@
+//! What hosts may lawfully believe about a call, and what excuses its failure.
+//!
+//! A call depends on a few subjects: its VMs, and perhaps a rule, a route or a floating IP. Each
+//! may be in a state from when a change to that state is sent, until 3 s after the next change
+//! is acknowledged. So a verdict needs no copy of any version, only those subjects' histories.
+
+use meshgate_workload::{
+    Action, ChangeIx, FloatingIx, Harm, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, ROUTED_RANGE,
+    Victims, VmIx, route_of,
+    spec::{Disk, Target},
+};
+use smallvec::SmallVec;
+
+use super::facts::{Facts, Outage};
+use crate::{
+    Excuse,
+    call::{Call, NEVER, Party, SECOND, Span, Time},
+    world::Subject,
+};
+
+/// How long a connected host may take to apply a change.
+pub(crate) const APPLY_LIMIT: Time = 3 * SECOND;
+/// How long the outside and the hosts may take to stop using a failed gateway.
+const GATEWAY_GRACE: Time = SECOND;
+
+type Needs = SmallVec<[Subject; 4]>;
+
+/// The state that an action leaves its subject in.
+fn leaves(action: Action) -> Option<bool> {
+    match action {
+        Action::Move { .. } => None,
+        Action::Delete { .. } => Some(false),
+        _ => Some(action.opens()),
+    }
+}
+
+impl Facts {
+    /// Whether some version that its hosts may hold allows the call.
+    pub fn may_allow(&self, call: &Call, span: Span) -> bool {
+        let holds = |&need: &Subject| self.may_be(need, true, call, span);
+        self.needs(call).is_some_and(|needs| needs.iter().all(holds))
+    }
+
+    /// Whether some version that its hosts may hold denies it.
+    pub fn may_deny(&self, call: &Call, span: Span) -> bool {
+        let fails = |&need: &Subject| self.may_be(need, false, call, span);
+        self.needs(call).is_none_or(|needs| needs.iter().any(fails))
+    }
+
+    /// Whether the call is lawful now, whatever facts are still on their way.
+    pub fn vouches(&self, call: &Call, now: Time) -> bool {
+        now < self.complete + APPLY_LIMIT && self.may_allow(call, Span::at(now))
+    }
+
+    /// Whether the newest version that was sent allows it.
+    pub fn will_allow(&self, call: &Call) -> bool {
+        let holds = |&need: &Subject| {
+            let sent = self.switches(need).filter(|&(change, _)| self.was_sent(change, NEVER));
+            sent.last().map_or(self.world.is_initial(need), |(_, state)| state)
+        };
+        self.needs(call).is_some_and(|needs| needs.iter().all(holds))
+    }
+
+    /// Whether no change but this one can have decided the call from `since` on.
+    pub fn decides_alone(&self, change: ChangeIx, call: &Call, since: Time) -> bool {
+        let needs = self.needs(call).unwrap_or_default();
+        let others = needs.iter().flat_map(|&need| self.world.history(need));
+        others
+            .filter(|&&other| other != change && self.was_sent(other, NEVER))
+            .all(|&other| self.is_everywhere(other, call, Span::at(since)))
+    }
+
+    /// What must all exist for the call to be allowed. `None` if nothing ever allows it.
+    fn needs(&self, call: &Call) -> Option<Needs> {
+        let (world, address) = (&self.world, call.address());
+        let mut needs: Needs = call.vms().map(Subject::Vm).collect();
+        let Party::Vm(callee_ix) = call.callee else { return call.caller.vm().map(|_| needs) };
+        let open_port = if call.protocol == Protocol::Tcp { OPEN_TCP_PORT } else { OPEN_UDP_PORT };
+        let is_open = call.dialled.port() == open_port;
+        let Party::Vm(caller) = call.caller else {
+            needs.push(Subject::Holding(world.floating_at(address)?, callee_ix));
+            return is_open.then_some(needs);
+        };
+        let (caller, callee) = (world.plan.vm(caller), world.plan.vm(callee_ix));
+        let tenant = (caller.tenant == callee.tenant).then(|| world.plan.tenant(callee.tenant))?;
+        if address != callee.address {
+            let is_routed = ROUTED_RANGE.contains(&address) && tenant.appliance == callee_ix;
+            needs.push(Subject::Route(callee.tenant, route_of(address).filter(|_| is_routed)?));
+        }
+        if !is_open {
+            let index = tenant.rule_of(call.dialled.port())?;
+            let rule = &tenant.rules[usize::from(index)];
+            let admits = rule.protocol == call.protocol && rule.admits(caller, callee);
+            needs.push(admits.then_some(Subject::Rule(callee.tenant, index))?);
+        }
+        Some(needs)
+    }
+
+    fn switches(&self, subject: Subject) -> impl Iterator<Item = (ChangeIx, bool)> {
+        let state = |change| Some((change, leaves(self.world.plan.change(change).action)?));
+        self.world.history(subject).iter().copied().filter_map(state)
+    }
+
+    /// Whether one of the call's hosts may hold a version with the subject in this state.
+    pub(super) fn may_be(&self, subject: Subject, wanted: bool, call: &Call, span: Span) -> bool {
+        let mut may = self.world.is_initial(subject) == wanted;
+        for (change, state) in self.switches(subject) {
+            if state == wanted {
+                may |= self.was_sent(change, span.until);
+            } else if may {
+                may = !self.is_everywhere(change, call, span);
+            }
+        }
+        match subject {
+            Subject::Holding(floating, vm) if wanted => may && !self.has_left(floating, vm, span),
+            _ => may,
+        }
+    }
+
+    /// Once an address has a new owner, no staleness lets it lead to the former one.
+    pub(super) fn has_left(&self, floating: FloatingIx, vm: VmIx, span: Span) -> bool {
+        let mut has_left = false;
+        for &change in self.world.history(Subject::Floating(floating)) {
+            match self.world.plan.change(change).action {
+                Action::Claim { vm: owner, .. } if owner == vm => {
+                    has_left &= !self.was_sent(change, span.until);
+                }
+                Action::Claim { .. } => {
+                    has_left |= self.outcome(change).saved.is_some_and(|at| at < span.from);
+                }
+                _ => {}
+            }
+        }
+        has_left
+    }
+
+    /// Whether the call's hosts were all bound to have applied the change before the span.
+    fn is_everywhere(&self, change: ChangeIx, call: &Call, span: Span) -> bool {
+        let saved = self.outcome(change).saved.filter(|&saved| saved + APPLY_LIMIT < span.from);
+        let Some(mut counted_to) = saved else { return false };
+        let mut left = APPLY_LIMIT;
+        for outage in self.outages.iter().filter(|outage| self.stops_clock(outage, call, span)) {
+            let ran = (outage.span.from - counted_to).max(0);
+            if ran >= left {
+                break;
+            }
+            (left, counted_to) = (left - ran, counted_to.max(outage.span.until));
+        }
+        counted_to.saturating_add(left) < span.from
+    }
+
+    fn stops_clock(&self, outage: &Outage, call: &Call, span: Span) -> bool {
+        use Target::{ControlAll, StoreAll, StoreLeader, StoreMajority};
+        let plan = &self.world.plan;
+        match (outage.harm, &plan.faults[outage.index()].victims) {
+            (Harm::Lose(_), _) => false,
+            (_, Victims::Control(StoreLeader)) => plan.spec.fleet.store_replicas == 1,
+            (_, Victims::Control(target)) => {
+                matches!(target, StoreMajority | StoreAll | ControlAll)
+            }
+            _ => {
+                outage.hits_gateway && call.needs_gateway() || outage.hits(&self.hosts(call, span))
+            }
+        }
+    }
+
+    /// Why a connection that lived through this span need not have worked at once.
+    pub fn excuse(&self, call: &Call, span: Span) -> Option<Excuse> {
+        let paused = || self.pauses(call).any(|pause| pause.meets(span)).then_some(Excuse::Paused);
+        self.change_explains(call, span)
+            .or_else(paused)
+            .or_else(|| self.fault_explains(call, span, span))
+    }
+
+    /// Whether a version that would cut the call, or did not yet allow it, may have been held.
+    pub(super) fn change_explains(&self, call: &Call, span: Span) -> Option<Excuse> {
+        let is_deleted = |vm| {
+            let mut switches = self.switches(Subject::Vm(vm));
+            switches.any(|(change, exists)| !exists && self.was_sent(change, span.until))
+        };
+        if call.vms().any(is_deleted) {
+            return Some(Excuse::Deleted);
+        }
+        (self.may_deny(call, span) || self.may_lose_address(call, span)).then_some(Excuse::Change)
+    }
+
+    /// A call to the outside relies on its VM's floating IP, if that has one.
+    fn may_lose_address(&self, call: &Call, span: Span) -> bool {
+        let Some(caller) = call.caller.vm().filter(|_| call.is_outbound()) else { return false };
+        self.switches(Subject::FloatingOf(caller)).any(|(change, holds)| {
+            !holds && self.was_sent(change, span.until) && !self.is_everywhere(change, call, span)
+        })
+    }
+
+    /// A fault during `span` on a gateway, the underlay, or a host that the call had in `path`.
+    pub(super) fn fault_explains(&self, call: &Call, path: Span, span: Span) -> Option<Excuse> {
+        self.outages.iter().find_map(|outage| {
+            let grace = Span::new(outage.span.from, outage.span.from + GATEWAY_GRACE);
+            let gateway_failed = outage.hits_gateway && outage.harm != Harm::Cut;
+            if gateway_failed && call.needs_gateway() && grace.meets(span) {
+                Some(Excuse::GatewayFault)
+            } else if !outage.span.meets(span) {
+                None
+            } else if matches!(outage.harm, Harm::Lose(_)) {
+                Some(Excuse::Loss)
+            } else {
+                outage.hits(&self.hosts(call, path)).then_some(Excuse::HostFault)
+            }
+        })
+    }
+
+    /// Whether one of the call's hosts lost its connection state in this span.
+    pub(super) fn lost_disk(&self, call: &Call, span: Span) -> bool {
+        self.outages.iter().any(|outage| {
+            matches!(outage.harm, Harm::Kill(disk) if disk != Disk::Kept)
+                && outage.span.meets(span)
+                && outage.hits(&self.hosts(call, span))
+        })
+    }
+
+    pub(super) fn floods(&self, call: &Call, span: Span) -> bool {
+        self.world.plan.floods.iter().any(|flood| {
+            Span::new(flood.at as Time, flood.until as Time).meets(span)
+                && call.vms().any(|vm| flood.vms.contains(&vm))
+        })
+    }
+}

@@ -1,0 +1,100 @@
+//! Judges every frame and every connection, as `workloads/FORMAT.md` defines.
+//!
+//! Guests only report what they saw. A frame that its sender vouched for, and that reached its
+//! addressee unchanged, is cleared at once. All else waits as a [`Case`] until the conductor has
+//! told everything that happened up to then, so a slow notice never makes a wrong verdict.
+
+mod connections;
+mod facts;
+mod frames;
+mod lawful;
+mod marks;
+mod translations;
+
+use std::{collections::VecDeque, sync::Arc};
+
+pub(crate) use connections::{Attempt, Check, Wait};
+pub(crate) use facts::Facts;
+use foldhash::HashSet;
+pub(crate) use lawful::APPLY_LIMIT;
+
+use self::{frames::Sighting, marks::Serials, translations::Translations};
+use crate::{
+    Notice, Tally,
+    call::{NEVER, Time},
+    seating::ShardIx,
+    world::World,
+};
+
+/// How many cases are judged in one go, so that frames do not wait behind thousands.
+const BATCH_CASES: usize = 64;
+
+enum Case {
+    Attempt(Attempt),
+    Wait(Wait),
+    Check(Check),
+    Sighting(Box<Sighting>),
+}
+
+pub(crate) struct Oracle {
+    pub facts: Facts,
+    pub tally: Tally,
+    world: Arc<World>,
+    shard: ShardIx,
+    /// With the time up to which each needs the facts.
+    cases: VecDeque<(Time, Case)>,
+    /// By the sender's shard.
+    delivered: Vec<Serials>,
+    /// Marks that were meant for another shard, whose serials are not in `delivered`.
+    strays: HashSet<[u32; 3]>,
+    translations: Translations,
+}
+
+impl Oracle {
+    pub fn new(world: Arc<World>, shard: ShardIx) -> Self {
+        let interval = (world.plan.spec.traffic.standing_interval_ms * 1e3) as Time;
+        Self {
+            facts: Facts::new(world.clone()),
+            tally: Tally::default(),
+            shard,
+            cases: VecDeque::new(),
+            delivered: vec![Serials::default(); world.seating.shards() as usize],
+            strays: HashSet::default(),
+            translations: Translations::new(interval),
+            world,
+        }
+    }
+
+    /// Returns whether it was news.
+    pub fn learn(&mut self, notice: &Notice) -> bool {
+        self.facts.learn(notice)
+    }
+
+    /// Judges some of the cases whose facts are in.
+    pub fn judge_ready(&mut self) {
+        let batch = BATCH_CASES.max(self.cases.len() / BATCH_CASES);
+        for _ in 0..batch {
+            let complete = self.facts.complete;
+            let Some((_, case)) = self.cases.pop_front_if(|(at, _)| *at <= complete) else { break };
+            match case {
+                Case::Attempt(attempt) => self.judge_attempt(&attempt),
+                Case::Wait(wait) => self.judge_wait(&wait),
+                Case::Check(check) => self.judge_check(&check),
+                Case::Sighting(sighting) => self.judge_sighting(&sighting),
+            }
+        }
+    }
+
+    pub fn has_ready_cases(&self) -> bool {
+        self.cases.front().is_some_and(|(at, _)| *at <= self.facts.complete)
+    }
+
+    /// Judges what is left by the facts at hand.
+    pub fn finish(mut self) -> Tally {
+        self.facts.complete = NEVER;
+        while self.has_ready_cases() {
+            self.judge_ready();
+        }
+        self.tally
+    }
+}

@@ -1,0 +1,46 @@
+//! Ethernet, and ARP (RFC 826).
+
+use std::net::Ipv4Addr;
+
+pub(crate) type Mac = [u8; 6];
+
+const IPV4: [u8; 2] = [0x08, 0x00];
+const ARP: [u8; 2] = [0x08, 0x06];
+/// Ethernet and IPv4 with their lengths, and the high byte of the operation.
+const ARP_PREAMBLE: [u8; 7] = [0, 1, 0x08, 0, 6, 4, 0];
+const ARP_REQUEST: u8 = 1;
+const ARP_REPLY: u8 = 2;
+
+/// What a guest makes of a frame.
+pub(crate) enum Frame<'a> {
+    Ipv4 { to: Mac, packet: &'a [u8] },
+    ArpReply { address: Ipv4Addr, mac: Mac },
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (&to, rest) = bytes.split_first_chunk()?;
+        let (&kind, body) = rest.get(size_of::<Mac>()..)?.split_first_chunk()?;
+        if kind == IPV4 {
+            return Some(Self::Ipv4 { to, packet: body });
+        }
+        let sender = body.strip_prefix(&ARP_PREAMBLE)?.strip_prefix(&[ARP_REPLY])?;
+        let (&mac, rest) = sender.split_first_chunk()?;
+        let address = Ipv4Addr::from(*rest.first_chunk::<4>()?);
+        (kind == ARP).then_some(Self::ArpReply { address, mac })
+    }
+}
+
+/// The header in front of an IPv4 packet.
+pub(crate) fn write_header(out: &mut Vec<u8>, to: Mac, from: Mac) {
+    out.extend_from_slice([to, from].as_flattened());
+    out.extend_from_slice(&IPV4);
+}
+
+pub(crate) fn write_arp_request(out: &mut Vec<u8>, mac: Mac, address: Ipv4Addr, wanted: Ipv4Addr) {
+    let (address, wanted) = (address.octets(), wanted.octets());
+    let (everyone, unknown) = ([0xff; 6], [0; 6]);
+    let parts: [&[u8]; _] =
+        [&everyone, &mac, &ARP, &ARP_PREAMBLE, &[ARP_REQUEST], &mac, &address, &unknown, &wanted];
+    parts.iter().for_each(|part| out.extend_from_slice(part));
+}

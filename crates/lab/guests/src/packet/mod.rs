@@ -1,0 +1,255 @@
+//! The bytes that guests send and read. None of this is shared with the datapath, so that a
+//! mistake there is not repeated here.
+
+pub(crate) mod ethernet;
+mod mark;
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+pub(crate) use mark::{MARK_BYTES, Mark, Purpose, Turn};
+use meshgate_workload::Protocol;
+
+/// The payload of a full segment. With its headers it fits a tunnel on a 1,500-byte underlay.
+pub(crate) const SEGMENT_BYTES: u32 = 1280;
+
+const IP_BYTES: usize = 20;
+const TCP_BYTES: usize = 20;
+const UDP_BYTES: usize = 8;
+const ICMP: u8 = 1;
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+const MSS_OPTION: [u8; 4] = (0x0204_0000 | (SEGMENT_BYTES + MARK_BYTES as u32)).to_be_bytes();
+
+pub(crate) const FIN: u8 = 0x01;
+pub(crate) const SYN: u8 = 0x02;
+pub(crate) const RST: u8 = 0x04;
+pub(crate) const PSH: u8 = 0x08;
+pub(crate) const ACK: u8 = 0x10;
+
+/// One IPv4 packet of TCP or UDP. UDP ignores the sequence numbers and flags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Segment {
+    pub source: SocketAddrV4,
+    pub destination: SocketAddrV4,
+    pub protocol: Protocol,
+    pub sequence: u32,
+    pub acknowledged: u32,
+    pub flags: u8,
+    /// The payload's length. It is all zeros, but for a datagram's mark.
+    pub bytes: u16,
+    pub mark: Mark,
+}
+
+/// Ways to spoil a packet so that no host should carry it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Flaw {
+    Checksum,
+    Version,
+    HeaderLength,
+    TotalLength,
+}
+
+impl Flaw {
+    pub const ALL: [Self; 4] =
+        [Self::Checksum, Self::Version, Self::HeaderLength, Self::TotalLength];
+
+    pub fn apply(self, packet: &mut [u8]) {
+        match self {
+            Self::Checksum => return packet[10] ^= 0x55,
+            Self::Version => packet[0] = 0x55,
+            Self::HeaderLength => packet[0] = 0x44,
+            Self::TotalLength => packet[2] += 1,
+        }
+        seal(&mut packet[..IP_BYTES], 10, 0);
+    }
+}
+
+impl Segment {
+    /// Appends the packet.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        let number = if self.protocol == Protocol::Tcp { TCP } else { UDP };
+        // Agents sample their captures by this number, so it must not follow any pattern.
+        let [sender, _, serial] = self.mark.identity();
+        let [high, low, ..] = (sender << 12 ^ serial).wrapping_mul(0x9e37_79b9).to_be_bytes();
+        out.extend_from_slice(&[0x45, 0, 0, 0, high, low, 0x40, 0, 64, number, 0, 0]);
+        out.extend_from_slice(&self.source.ip().octets());
+        out.extend_from_slice(&self.destination.ip().octets());
+        out.extend_from_slice(&self.source.port().to_be_bytes());
+        out.extend_from_slice(&self.destination.port().to_be_bytes());
+        let (checksum_at, zeros) = match self.protocol {
+            Protocol::Tcp => (16, self.write_tcp(out)),
+            Protocol::Udp => (6, self.write_udp(out)),
+        };
+        // Zeros add nothing to a checksum, so they are appended after it.
+        let total = out.len() - start + zeros;
+        let (ip, transport) = out[start..].split_at_mut(IP_BYTES);
+        ip[2..4].copy_from_slice(&(total as u16).to_be_bytes());
+        seal(ip, 10, 0);
+        seal(transport, checksum_at, pseudo_header(ip, total - IP_BYTES));
+        if number == UDP && transport[6..8] == [0, 0] {
+            transport[6..8].fill(0xff);
+        }
+        out.resize(start + total, 0);
+    }
+
+    /// Returns how many zeros follow.
+    fn write_tcp(&self, out: &mut Vec<u8>) -> usize {
+        let mss = if self.flags & SYN == 0 { &[][..] } else { &MSS_OPTION };
+        let words = ((TCP_BYTES + MARK_BYTES + mss.len()) / 4) as u8;
+        out.extend_from_slice(&self.sequence.to_be_bytes());
+        out.extend_from_slice(&self.acknowledged.to_be_bytes());
+        out.extend_from_slice(&[words << 4, self.flags, 0xff, 0xff, 0, 0, 0, 0]);
+        self.mark.write(out);
+        out.extend_from_slice(mss);
+        self.bytes.into()
+    }
+
+    fn write_udp(&self, out: &mut Vec<u8>) -> usize {
+        let payload = usize::from(self.bytes).max(MARK_BYTES);
+        out.extend_from_slice(&((UDP_BYTES + payload) as u16).to_be_bytes());
+        out.extend_from_slice(&[0, 0]);
+        self.mark.write(out);
+        payload - MARK_BYTES
+    }
+
+    /// `None` unless it is a marked packet whose lengths and checksums are right.
+    pub fn parse(packet: &[u8]) -> Option<Self> {
+        let ip: &[u8; IP_BYTES] = packet.first_chunk()?;
+        let transport = packet.get(IP_BYTES..usize::from(u16::from_be_bytes([ip[2], ip[3]])))?;
+        let intact = ip[0] == 0x45
+            && checksum(ip, 0) == 0
+            && checksum(transport, pseudo_header(ip, transport.len())) == 0;
+        let head: &[u8; TCP_BYTES] = transport.first_chunk().filter(|_| intact)?;
+        let socket = |index: usize| {
+            let address = Ipv4Addr::from(ip.as_chunks::<4>().0[3 + index]);
+            SocketAddrV4::new(address, u16::from_be_bytes(head.as_chunks().0[index]))
+        };
+        let word = |index: usize| u32::from_be_bytes(head.as_chunks().0[index]);
+        let (protocol, mark_at, payload_at, (sequence, acknowledged, flags)) = match ip[9] {
+            TCP => {
+                let header_bytes = usize::from(head[12] >> 4) * 4;
+                (Protocol::Tcp, TCP_BYTES, header_bytes, (word(1), word(2), head[13]))
+            }
+            UDP => (Protocol::Udp, UDP_BYTES, UDP_BYTES, (0, 0, 0)),
+            _ => return None,
+        };
+        Some(Self {
+            source: socket(0),
+            destination: socket(1),
+            protocol,
+            sequence,
+            acknowledged,
+            flags,
+            bytes: transport.len().checked_sub(payload_at)? as u16,
+            mark: Mark::parse(&transport[mark_at..])?,
+        })
+    }
+}
+
+pub(crate) fn is_icmp(packet: &[u8]) -> bool {
+    packet.get(9) == Some(&ICMP)
+}
+
+fn pseudo_header(ip: &[u8], transport_bytes: usize) -> u64 {
+    sum(&ip[12..IP_BYTES]) + u64::from(ip[9]) + transport_bytes as u64
+}
+
+fn seal(bytes: &mut [u8], checksum_at: usize, initial: u64) {
+    bytes[checksum_at..][..2].fill(0);
+    let value = checksum(bytes, initial);
+    bytes[checksum_at..][..2].copy_from_slice(&value.to_be_bytes());
+}
+
+/// RFC 1071.
+fn checksum(bytes: &[u8], initial: u64) -> u16 {
+    let mut total = initial + sum(bytes);
+    while total > 0xffff {
+        total = (total >> 16) + (total & 0xffff);
+    }
+    !(total as u16)
+}
+
+fn sum(bytes: &[u8]) -> u64 {
+    let (words, rest) = bytes.as_chunks();
+    let mut last = [0; 4];
+    last[..rest.len()].copy_from_slice(rest);
+    words.iter().chain([&last]).map(|&word| u64::from(u32::from_be_bytes(word))).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use etherparse::{NetSlice, SlicedPacket, TransportSlice};
+
+    use super::*;
+    use crate::call::Party;
+
+    fn sample(protocol: Protocol, flags: u8, bytes: u16) -> Segment {
+        let mark = Mark {
+            caller: Party::Server(7),
+            callee: Party::Vm(90_000),
+            caller_port: 4096,
+            address: Ipv4Addr::new(198, 19, 0, 1),
+            seen_port: 9,
+            ticket: 77,
+            serial: 123_456,
+            sent: -2_000_100,
+            part: 3,
+            turn: Turn::PushAck,
+            purpose: Purpose::Hostile,
+            vouched: true,
+            placement: 200,
+        };
+        let number = u32::from(flags) << 24;
+        let (source, destination) = ("100.64.0.1:4096".parse(), "198.19.0.1:80".parse());
+        let (source, destination) = (source.unwrap(), destination.unwrap());
+        let (sequence, acknowledged) = (number, number / 3);
+        Segment { source, destination, protocol, sequence, acknowledged, flags, bytes, mark }
+    }
+
+    fn written(segment: Segment) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        segment.write(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn packets_round_trip_and_a_library_agrees_with_their_checksums() {
+        let (tcp, udp) = (Protocol::Tcp, Protocol::Udp);
+        for segment in [sample(tcp, SYN, 0), sample(tcp, ACK, 401), sample(udp, 0, 99)] {
+            let bytes = written(segment);
+            assert_eq!(Segment::parse(&bytes), Some(segment));
+            let sliced = SlicedPacket::from_ip(&bytes).unwrap();
+            let Some(NetSlice::Ipv4(ip)) = sliced.net else { panic!("not IPv4") };
+            let ip = ip.header().to_header();
+            assert_eq!(ip.header_checksum, ip.calc_header_checksum());
+            let (found, wanted) = match sliced.transport.unwrap() {
+                TransportSlice::Tcp(t) => {
+                    (t.checksum(), t.to_header().calc_checksum_ipv4(&ip, t.payload()))
+                }
+                TransportSlice::Udp(u) => {
+                    (u.checksum(), u.to_header().calc_checksum_ipv4(&ip, u.payload()))
+                }
+                other => panic!("{other:?}"),
+            };
+            assert_eq!(found, wanted.unwrap());
+        }
+    }
+
+    #[test]
+    fn damage_is_noticed_and_the_mark_is_still_found() {
+        let segment = sample(Protocol::Tcp, SYN, 0);
+        let bytes = written(segment);
+        for at in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 0x10;
+            assert_eq!(Segment::parse(&flipped), None);
+            assert_eq!(Segment::parse(&bytes[..at]), None);
+        }
+        for flaw in Flaw::ALL {
+            let mut flawed = bytes.clone();
+            flaw.apply(&mut flawed);
+            assert_eq!((Segment::parse(&flawed), Mark::find(&flawed)), (None, Some(segment.mark)));
+        }
+    }
+}

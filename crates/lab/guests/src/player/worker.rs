@@ -1,0 +1,180 @@
+//! The thread around one shard: its clock, its socket and its mail.
+
+use std::{
+    io, mem,
+    os::fd::OwnedFd,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use meshgate_workload::HostIx;
+use parking_lot::Mutex;
+use rustix::{
+    event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
+    time::{ClockId, clock_gettime},
+};
+
+use super::{Progress, udp::Transport};
+use crate::{
+    Notice, Tally,
+    call::{MILLISECOND, SECOND, Span, Time},
+    shard::Shard,
+};
+
+/// Timers fire on this grid, so that many share one wake-up.
+const TICK: Time = 250;
+const PROGRESS_EVERY: Time = 100 * MILLISECOND;
+const ATTACH_ROUND: Duration = Duration::from_millis(20);
+const ATTACH_PATIENCE: Duration = Duration::from_secs(30);
+/// How many batches are read before a notice is obeyed. A host's frames that were sent before a
+/// move was acknowledged must reach the VM before it leaves.
+const BATCHES_BEFORE_MAIL: usize = 256;
+
+pub(super) enum Command {
+    Begin(Instant),
+    Notice(Arc<Notice>),
+    Finish,
+}
+
+pub(super) struct Mailbox {
+    commands: Mutex<Vec<Command>>,
+    bell: OwnedFd,
+    pub progress: Mutex<Progress>,
+}
+
+impl Mailbox {
+    pub fn new() -> io::Result<Self> {
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self { commands: Mutex::default(), bell, progress: Mutex::default() })
+    }
+
+    pub fn post(&self, command: Command) {
+        let mut commands = self.commands.lock();
+        if matches!(&command, Command::Notice(notice) if matches!(**notice, Notice::Change { .. }))
+        {
+            self.progress.lock().idle = false;
+        }
+        commands.push(command);
+        if commands.len() == 1 {
+            drop(commands);
+            // It fails only if the bell has rung 2^64 times unheard.
+            _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+        }
+    }
+
+    fn take(&self) -> Vec<Command> {
+        mem::take(&mut self.commands.lock())
+    }
+
+    fn publish(&self, mut progress: Progress) {
+        let commands = self.commands.lock();
+        progress.idle &= commands.is_empty();
+        *self.progress.lock() = progress;
+    }
+}
+
+pub(super) struct Worker {
+    pub shard: Shard,
+    pub transport: Transport,
+    pub mailbox: Arc<Mailbox>,
+    /// When the thread's CPU time counts.
+    pub measured: Span,
+}
+
+impl Worker {
+    /// Fails with a host that does not answer.
+    pub fn attach(&mut self) -> Result<(), HostIx> {
+        let deadline = Instant::now() + ATTACH_PATIENCE;
+        while let Some(host) = self.shard.unattached() {
+            if Instant::now() > deadline {
+                return Err(host);
+            }
+            self.shard.repeat_attaches();
+            self.transport.send(&mut self.shard.out);
+            std::thread::sleep(ATTACH_ROUND);
+            while self.transport.receive(|agent, bytes| self.shard.receive(agent, bytes, 0)) {}
+        }
+        Ok(())
+    }
+
+    pub fn run(mut self) -> Tally {
+        let mut early = Vec::new();
+        let origin = loop {
+            early.extend(self.mailbox.take());
+            match early.iter().find(|command| !matches!(command, Command::Notice(_))) {
+                Some(&Command::Begin(origin)) => break origin,
+                Some(_) => return Tally::default(),
+                None => self.sleep(SECOND, false),
+            }
+        };
+        self.shard.begin(since(origin));
+        let cpu = self.play(origin, early);
+        let mut tally = self.shard.finish();
+        (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.drops());
+        tally
+    }
+
+    /// Returns the CPU time that was measured.
+    fn play(&mut self, origin: Instant, mut mail: Vec<Command>) -> u64 {
+        let (mut published, mut cpu) = (Time::MIN, [None; 2]);
+        loop {
+            let batches = if mail.is_empty() { 4 } else { BATCHES_BEFORE_MAIL };
+            let is_drained = (0..batches).any(|_| !self.receive(since(origin)));
+            let now = since(origin);
+            for command in mail {
+                match command {
+                    Command::Notice(notice) => self.shard.notify(&notice, now),
+                    Command::Begin(_) => {}
+                    Command::Finish => {
+                        let [from, until] = cpu.map(|at| at.unwrap_or_else(thread_cpu_us));
+                        return until - from;
+                    }
+                }
+            }
+            self.shard.advance(now);
+            self.transport.send(&mut self.shard.out);
+            for (edge, cpu) in [self.measured.from, self.measured.until].into_iter().zip(&mut cpu) {
+                if now >= edge {
+                    cpu.get_or_insert_with(thread_cpu_us);
+                }
+            }
+            if now >= published + PROGRESS_EVERY {
+                self.mailbox.publish(self.shard.progress());
+                published = now;
+            }
+            let due = self.shard.next_due();
+            if is_drained && due > now {
+                self.sleep((due.div_euclid(TICK) + 1) * TICK - since(origin), true);
+            }
+            mail = self.mailbox.take();
+        }
+    }
+
+    fn receive(&mut self, now: Time) -> bool {
+        self.transport.receive(|agent, bytes| self.shard.receive(agent, bytes, now))
+    }
+
+    /// Until the time is up or mail comes, or if `for_frames`, a datagram.
+    fn sleep(&self, micros: Time, for_frames: bool) {
+        let bell = &self.mailbox.bell;
+        let mut watched =
+            [PollFd::new(bell, PollFlags::IN), PollFd::new(&self.transport, PollFlags::IN)];
+        let micros = micros.max(0);
+        let timeout = Timespec { tv_sec: micros / SECOND, tv_nsec: micros % SECOND * 1000 };
+        // An interrupted wait only makes the loop turn early.
+        _ = poll(&mut watched[..1 + usize::from(for_frames)], Some(&timeout));
+        if !watched[0].revents().is_empty() {
+            _ = rustix::io::read(bell, &mut [0; 8]);
+        }
+    }
+}
+
+fn since(origin: Instant) -> Time {
+    let now = Instant::now();
+    (now - origin).as_micros() as Time - (origin - now).as_micros() as Time
+}
+
+fn thread_cpu_us() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    (time.tv_sec * SECOND + time.tv_nsec / 1000) as u64
+}

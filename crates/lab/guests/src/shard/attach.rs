@@ -1,0 +1,69 @@
+//! Tells hosts where their VMs' frames go, and repeats that until they confirm it.
+
+use std::collections::BTreeSet;
+
+use meshgate_workload::{Harm, HostIx, VmIx, spec::Disk};
+
+use super::{Shard, guest::State, timers::Timer};
+use crate::call::Time;
+
+/// The most that are sent in one round, so that a whole fleet's do not overrun a socket.
+const MAX_ATTACHES_PER_ROUND: usize = 2000;
+
+#[derive(Default)]
+pub(super) struct Attachments {
+    unconfirmed: BTreeSet<(VmIx, HostIx)>,
+    /// Where the next round starts, so that those of a dead host do not fill every round.
+    cursor: (VmIx, HostIx),
+}
+
+impl Attachments {
+    pub fn confirm(&mut self, vm: VmIx, host: HostIx) {
+        self.unconfirmed.remove(&(vm, host));
+    }
+}
+
+impl Shard {
+    pub(super) fn attach(&mut self, vm: VmIx, host: HostIx) {
+        let guest = &self.guests[vm];
+        if guest.state == State::Off {
+            return;
+        }
+        self.attachments.unconfirmed.insert((vm, host));
+        if self.attachments.unconfirmed.len() <= MAX_ATTACHES_PER_ROUND {
+            self.out.push(host, |out| out.extend_from_slice(&guest.tag));
+        }
+    }
+
+    pub fn repeat_attaches(&mut self) {
+        let Attachments { unconfirmed, cursor } = &mut self.attachments;
+        let round = unconfirmed.range(*cursor..).chain(unconfirmed.range(..*cursor));
+        for &(vm, host) in round.take(MAX_ATTACHES_PER_ROUND) {
+            self.out.push(host, |out| out.extend_from_slice(&self.guests[vm].tag));
+            *cursor = (vm, host);
+        }
+    }
+
+    /// A host that has yet to confirm a VM.
+    pub fn unattached(&self) -> Option<HostIx> {
+        self.attachments.unconfirmed.first().map(|&(_, host)| host)
+    }
+
+    /// An agent that loses its disk forgets its attachments. A real VM's TAP would still be
+    /// there, so they are offered again from when it is due back.
+    pub(super) fn expect_restarts(&mut self, fault: u32) {
+        let until = self.world.plan.faults[fault as usize].until;
+        self.timers.set(until as Time, Timer::Restart(fault));
+    }
+
+    pub(super) fn reattach(&mut self, fault: u32) {
+        let harm = self.world.plan.faults[fault as usize].harm;
+        if !matches!(harm, Harm::Kill(Disk::Empty | Disk::Old)) {
+            return;
+        }
+        let victims = self.oracle.facts.victims(fault);
+        let placed = self.guests.iter().map(|(vm, guest)| (vm, guest.host));
+        let hit: Vec<_> = placed.filter(|(_, host)| victims.binary_search(host).is_ok()).collect();
+        hit.into_iter().for_each(|(vm, host)| self.attach(vm, host));
+    }
+}

@@ -1,0 +1,254 @@
+//! The end that begins each exchange, and sends again what gets no answer.
+//!
+//! ```text
+//! Syn > SynAck,  Request > Reply,  Fin > LastAck       a short one; its reply carries a FIN
+//!                Request > Reply                       UDP, and each turn of a standing one
+//! ```
+
+use std::net::SocketAddrV4;
+
+use meshgate_workload::Protocol;
+use rand::Rng;
+
+use super::{
+    Shard,
+    connection::{Connection, Message, Role, Slot, WINDOW},
+    guest::State,
+    timers::Timer,
+};
+use crate::{
+    call::{Call, GIVE_UP, NEVER, SECOND, Span, TRANSMISSIONS, Time},
+    oracle::{Attempt, Wait},
+    packet::{Purpose, Segment, Turn},
+};
+
+/// How long a single probe waits for its answer.
+const PROBE_PATIENCE: Time = 2 * SECOND;
+
+impl Shard {
+    /// A connection that has a port but has sent nothing. `None` if the caller has no port left.
+    pub(super) fn dial(
+        &mut self,
+        call: Call,
+        role: Role,
+        purpose: Purpose,
+        scheduled: Time,
+    ) -> Option<Connection> {
+        let port = self.connections.free_port(&call)?;
+        let local = SocketAddrV4::new(self.world.address(call.caller), port);
+        Some(Connection::new(call, role, purpose, local, scheduled))
+    }
+
+    pub(super) fn open(&mut self, connection: Option<Connection>) -> Option<Slot> {
+        let slot = self.connections.insert(connection?)?;
+        self.begin_exchange(slot, self.connections[slot].scheduled);
+        Some(slot)
+    }
+
+    pub(super) fn begin_exchange(&mut self, slot: Slot, scheduled: Time) {
+        let connection = &mut self.connections[slot];
+        connection.take_new_ticket();
+        connection.scheduled = scheduled;
+        let turn = match connection.last_answer {
+            None => connection.first_turn(),
+            Some(_) if connection.role == Role::Push => Turn::Push,
+            Some(_) => Turn::Request,
+        };
+        self.vouch(slot);
+        self.ask_for(slot, turn, 0);
+    }
+
+    pub(super) fn vouch(&mut self, slot: Slot) {
+        let connection = &mut self.connections[slot];
+        connection.vouched = self.oracle.facts.vouches(&connection.call, self.now);
+    }
+
+    fn ask_for(&mut self, slot: Slot, turn: Turn, window: u16) {
+        self.await_answer(slot, turn, window);
+        self.transmit_turn(slot);
+    }
+
+    fn await_answer(&mut self, slot: Slot, turn: Turn, window: u16) {
+        let connection = &mut self.connections[slot];
+        (connection.turn, connection.window, connection.got) = (Some(turn), window, 0);
+        (connection.asked, connection.transmissions) = (self.now, 1);
+        let is_probe = matches!(connection.role, Role::Probe { .. });
+        self.wake_at(slot, self.now + if is_probe { PROBE_PATIENCE } else { TRANSMISSIONS[1] });
+    }
+
+    pub(super) fn transmit_turn(&mut self, slot: Slot) {
+        let Connection { turn: Some(turn), window, purpose, gateway, .. } = self.connections[slot]
+        else {
+            return;
+        };
+        let [request, _] = Message::pair(&self.world, purpose);
+        let parts = if turn == Turn::Request { request.window(window) } else { window..window + 1 };
+        for part in parts {
+            self.send_by(self.connections[slot].segment(turn, part, request), gateway);
+        }
+    }
+
+    /// Most deadlines only move later, so the timer is left to fire and be set again then.
+    pub(super) fn wake_at(&mut self, slot: Slot, due: Time) {
+        let connection = &mut self.connections[slot];
+        connection.due = due;
+        if due < connection.armed {
+            connection.armed = due;
+            self.timers.set(due, Timer::Connection(slot));
+        }
+    }
+
+    pub(super) fn on_connection_timer(&mut self, slot: Slot, armed: Time) {
+        let connection = &mut self.connections[slot];
+        if connection.armed != armed {
+            return;
+        }
+        connection.armed = NEVER;
+        match (connection.due, connection.turn) {
+            (due, _) if due > self.now => self.wake_at(slot, due),
+            (due, None) => self.begin_exchange(slot, due),
+            (_, Some(turn)) => self.retransmit(slot, turn),
+        }
+    }
+
+    fn retransmit(&mut self, slot: Slot, turn: Turn) {
+        let connection = &mut self.connections[slot];
+        let state = self.guests.state(connection.owner());
+        let is_moot =
+            self.now > self.world.end_at && !self.oracle.facts.will_allow(&connection.call);
+        if usize::from(connection.transmissions) == TRANSMISSIONS.len()
+            || matches!(connection.role, Role::Probe { .. })
+            || state == State::Off
+            || is_moot
+        {
+            return self.give_up(slot, turn);
+        }
+        connection.retried.get_or_insert(turn);
+        connection.transmissions += 1;
+        let next = TRANSMISSIONS.get(usize::from(connection.transmissions)).unwrap_or(&GIVE_UP);
+        let due = connection.asked + next;
+        self.wake_at(slot, due);
+        self.vouch(slot);
+        self.transmit_turn(slot);
+    }
+
+    fn give_up(&mut self, slot: Slot, turn: Turn) {
+        self.report(slot, turn, false);
+        match self.connections[slot].role {
+            Role::Standing(stream) => self.timers.set(self.now, Timer::Standing(stream)),
+            Role::Witness(prober) => self.lose_witness(prober),
+            _ => {}
+        }
+        self.connections.remove(slot);
+    }
+
+    /// Ends a connection without a word more, so that no host keeps it.
+    pub(super) fn reset(&mut self, slot: Slot) {
+        let connection = &self.connections[slot];
+        if connection.call.protocol == Protocol::Tcp {
+            self.send_by(connection.segment(Turn::Reset, 0, Message(0)), connection.gateway);
+        }
+        self.connections.remove(slot);
+    }
+
+    /// `placement` is the receiving VM's own, when the answer reached it.
+    pub(super) fn on_answer(&mut self, answer: &Segment, placement: u8) {
+        let mark = &answer.mark;
+        let Some(slot) = self.connections.waiting_for(mark) else { return };
+        let connection = &mut self.connections[slot];
+        if answer.source != connection.remote {
+            return self.oracle.wrong_peer(answer, self.now);
+        }
+        if connection.call.is_outbound() {
+            connection.seen.get_or_insert(SocketAddrV4::new(mark.address, mark.seen_port));
+        }
+        let Some(turn) = connection.turn else { return };
+        if (turn, mark.turn) == (Turn::Syn, Turn::SynAck) {
+            (connection.sent, connection.received) =
+                (connection.sent.wrapping_add(1), answer.sequence.wrapping_add(1));
+        }
+        match (connection.role, turn, mark.turn) {
+            (Role::Probe { prober, attempt, control }, ..) => {
+                self.reset(slot);
+                self.on_probe_answer(prober, attempt, control);
+            }
+            (_, Turn::Syn, Turn::SynAck) => self.ask_for(slot, Turn::Request, 0),
+            (_, Turn::Request, Turn::MoreRequest) if mark.part == connection.window + WINDOW => {
+                self.ask_for(slot, Turn::Request, mark.part);
+            }
+            (role, Turn::Request | Turn::MoreReply, Turn::Reply) => {
+                self.on_reply(slot, turn, mark.part);
+                if let Role::Witness(prober) = role {
+                    self.on_witness_answer(prober, mark.placement, placement);
+                }
+            }
+            (_, Turn::Fin, Turn::LastAck) | (_, Turn::Push, Turn::PushAck) => {
+                self.report(slot, turn, true);
+                self.connections.remove(slot);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_reply(&mut self, slot: Slot, turn: Turn, part: u16) {
+        let connection = &mut self.connections[slot];
+        let [request, reply] = Message::pair(&self.world, connection.purpose);
+        connection.replied.get_or_insert(self.now);
+        if turn == Turn::Request {
+            (connection.turn, connection.window) = (Some(Turn::MoreReply), 0);
+        }
+        let window = reply.window(connection.window);
+        if !window.contains(&part) || !reply.collect(&mut connection.got, part) {
+            return;
+        }
+        if window.end < reply.parts() {
+            return self.ask_for(slot, Turn::MoreReply, window.end);
+        }
+        let closes =
+            (connection.purpose, connection.call.protocol) == (Purpose::Short, Protocol::Tcp);
+        connection.sent = connection.sent.wrapping_add(request.0);
+        connection.received = connection.received.wrapping_add(reply.0 + u32::from(closes));
+        if closes { self.ask_for(slot, Turn::Fin, 0) } else { self.end_exchange(slot) }
+    }
+
+    fn end_exchange(&mut self, slot: Slot) {
+        self.report(slot, Turn::Request, true);
+        let connection = &mut self.connections[slot];
+        let is_first = connection.last_answer.replace(self.now).is_none();
+        connection.turn = None;
+        let interval = ((self.world.plan.spec.traffic.standing_interval_ms * 1e3) as Time).max(1);
+        let next = match connection.purpose {
+            Purpose::Short => return self.connections.remove(slot),
+            // They open within a few seconds, and must not speak in step ever after.
+            Purpose::Standing if is_first => self.now + self.random.random_range(1..=interval),
+            Purpose::Standing => {
+                let missed = (self.now - connection.scheduled) / interval;
+                connection.scheduled + (missed + 1) * interval
+            }
+            _ => NEVER,
+        };
+        self.wake_at(slot, if next < self.world.end_at { next } else { NEVER });
+    }
+
+    /// Tells the oracle how an exchange ended.
+    fn report(&mut self, slot: Slot, turn: Turn, answered: bool) {
+        let Connection { call, role, caller_port, asked, replied, retried, .. } =
+            self.connections[slot];
+        let span = Span::new(self.connections[slot].scheduled, self.now);
+        match (role, self.connections[slot].last_answer) {
+            (Role::Denied | Role::Probe { .. }, _) => {}
+            (_, None) => {
+                let (failed, offered) = ((!answered).then_some(turn), role == Role::Offered);
+                let attempt =
+                    Attempt { call, caller_port, span, replied, retried, failed, offered };
+                self.oracle.attempted(attempt);
+            }
+            (_, Some(last_answer)) => {
+                let standing = !matches!(role, Role::Witness(_));
+                let wait =
+                    Wait { call, caller_port, span, last_answer, asked, turn, answered, standing };
+                self.oracle.waited(wait);
+            }
+        }
+    }
+}

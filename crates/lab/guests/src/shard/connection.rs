@@ -1,0 +1,264 @@
+//! The state of the end that begins an exchange. The other end needs none.
+
+use std::{
+    collections::VecDeque,
+    net::SocketAddrV4,
+    ops::{Index, IndexMut, Range, RangeInclusive},
+};
+
+use foldhash::{HashMap, HashSet};
+use meshgate_workload::Protocol;
+
+use super::probes::ProberId;
+use crate::{
+    call::{Call, NEVER, Party, Time},
+    packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
+    world::World,
+};
+
+pub(super) type Slot = u32;
+
+/// The segments that may be in flight. They fit the 64 KiB that guests advertise.
+pub(super) const WINDOW: u16 = 32;
+const LOCAL_PORTS: RangeInclusive<u16> = 4096..=u16::MAX;
+/// A ticket is a slot, and above it a count that tells a late answer from a current one.
+const SLOT_BITS: u32 = 22;
+
+/// The length of a request or a reply.
+#[derive(Clone, Copy)]
+pub(super) struct Message(pub u32);
+
+impl Message {
+    /// The request and the reply.
+    pub fn pair(world: &World, purpose: Purpose) -> [Self; 2] {
+        let traffic = &world.plan.spec.traffic;
+        let most = if purpose == Purpose::Probe { 1 } else { SEGMENT_BYTES << 15 };
+        [traffic.request_bytes, traffic.reply_bytes].map(|bytes| Self(bytes.clamp(1, most)))
+    }
+
+    pub fn parts(self) -> u16 {
+        self.0.div_ceil(SEGMENT_BYTES) as u16
+    }
+
+    pub fn offset(part: u16) -> u32 {
+        u32::from(part) * SEGMENT_BYTES
+    }
+
+    pub fn bytes_of(self, part: u16) -> u16 {
+        self.0.saturating_sub(Self::offset(part)).min(SEGMENT_BYTES) as u16
+    }
+
+    pub fn window(self, first: u16) -> Range<u16> {
+        first..self.parts().min(first.saturating_add(WINDOW))
+    }
+
+    /// Notes a part of the window in `got`. Returns whether the window is now whole.
+    pub fn collect(self, got: &mut u32, part: u16) -> bool {
+        *got |= 1 << (part % WINDOW);
+        got.count_ones() as usize >= self.window(part - part % WINDOW).len()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    /// One of the offered rate. It may be held open.
+    Offered,
+    Denied,
+    /// Open from before the warm-up. If it dies, this stream opens another.
+    Standing(u32),
+    /// The callee's end of a quiet connection.
+    Push,
+    /// One probe: a first frame, sent once.
+    Probe {
+        prober: ProberId,
+        attempt: u32,
+        control: bool,
+    },
+    /// Established ahead of a move, to time it.
+    Witness(ProberId),
+}
+
+pub(super) struct Connection {
+    pub call: Call,
+    pub role: Role,
+    pub purpose: Purpose,
+    pub ticket: u32,
+    pub caller_port: u16,
+    pub local: SocketAddrV4,
+    pub remote: SocketAddrV4,
+    /// The caller as an outside callee first saw it.
+    pub seen: Option<SocketAddrV4>,
+    pub gateway: Option<u32>,
+    pub vouched: bool,
+    /// The sequence numbers at which this exchange's two messages start.
+    pub sent: u32,
+    pub received: u32,
+    /// The frame that waits for an answer. `None` between exchanges.
+    pub turn: Option<Turn>,
+    /// The first part of the window that is under way, and the parts of it that came.
+    pub window: u16,
+    pub got: u32,
+    /// When the exchange was due, and when its current frame was first sent.
+    pub scheduled: Time,
+    pub asked: Time,
+    pub transmissions: u8,
+    pub retried: Option<Turn>,
+    pub replied: Option<Time>,
+    /// When its last exchange completed. `None` during the first.
+    pub last_answer: Option<Time>,
+    /// When it next has to act, and when its timer fires, which is no later.
+    pub due: Time,
+    pub armed: Time,
+}
+
+impl Connection {
+    pub fn new(call: Call, role: Role, purpose: Purpose, local: SocketAddrV4, at: Time) -> Self {
+        Self {
+            call,
+            role,
+            purpose,
+            ticket: 0,
+            caller_port: local.port(),
+            local,
+            remote: call.dialled,
+            seen: None,
+            gateway: None,
+            vouched: false,
+            // RFC 793's clock.
+            sent: (at / 4) as u32,
+            received: 0,
+            turn: None,
+            window: 0,
+            got: 0,
+            scheduled: at,
+            asked: at,
+            transmissions: 0,
+            retried: None,
+            replied: None,
+            last_answer: None,
+            due: NEVER,
+            armed: NEVER,
+        }
+    }
+
+    pub fn owner(&self) -> Party {
+        if self.role == Role::Push { self.call.callee } else { self.call.caller }
+    }
+
+    pub fn first_turn(&self) -> Turn {
+        if self.call.protocol == Protocol::Tcp { Turn::Syn } else { Turn::Request }
+    }
+
+    pub fn take_new_ticket(&mut self) {
+        self.ticket = self.ticket.wrapping_add(1 << SLOT_BITS);
+    }
+
+    pub fn segment(&self, turn: Turn, part: u16, request: Message) -> Segment {
+        let (offset, bytes) = (Message::offset(part), request.bytes_of(part));
+        let (ahead, behind, flags, bytes) = match turn {
+            Turn::Syn => (0, 0, SYN, 0),
+            Turn::MoreReply => (request.0, offset, ACK, 0),
+            Turn::Fin => (0, 0, FIN | ACK, 0),
+            Turn::Reset => (0, 0, RST | ACK, 0),
+            _ => (offset, 0, PSH | ACK, bytes),
+        };
+        let seen = self.seen.unwrap_or(SocketAddrV4::new(self.call.address(), 0));
+        let mark = Mark {
+            caller: self.call.caller,
+            callee: self.call.callee,
+            caller_port: self.caller_port,
+            address: *seen.ip(),
+            seen_port: seen.port(),
+            ticket: self.ticket,
+            serial: 0,
+            sent: 0,
+            part,
+            turn,
+            purpose: self.purpose,
+            vouched: self.vouched,
+            placement: 0,
+        };
+        Segment {
+            source: self.local,
+            destination: self.remote,
+            protocol: self.call.protocol,
+            sequence: self.sent.wrapping_add(ahead),
+            acknowledged: self.received.wrapping_add(behind),
+            flags,
+            bytes,
+            mark,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Connections {
+    slots: Vec<Connection>,
+    free: VecDeque<Slot>,
+    bound: HashSet<(Party, u16, SocketAddrV4)>,
+    next_ports: HashMap<Party, u16>,
+}
+
+impl Connections {
+    /// The caller's next port that it does not already use for this destination.
+    pub fn free_port(&mut self, call: &Call) -> Option<u16> {
+        let next = self.next_ports.entry(call.caller).or_insert(*LOCAL_PORTS.start());
+        LOCAL_PORTS.into_iter().find_map(|_| {
+            let port = *next;
+            *next = port.checked_add(1).unwrap_or(*LOCAL_PORTS.start());
+            (!self.bound.contains(&(call.caller, port, call.dialled))).then_some(port)
+        })
+    }
+
+    /// `None` if the tickets have run out.
+    pub fn insert(&mut self, mut connection: Connection) -> Option<Slot> {
+        let fresh = Some(self.slots.len() as Slot).filter(|&slot| slot < 1 << SLOT_BITS);
+        let slot = self.free.pop_front().or(fresh)?;
+        if connection.role != Role::Push {
+            self.bound.insert((connection.owner(), connection.caller_port, connection.remote));
+        }
+        connection.ticket = self.slots.get(slot as usize).map_or(slot, |old| old.ticket);
+        match self.slots.get_mut(slot as usize) {
+            Some(old) => *old = connection,
+            None => self.slots.push(connection),
+        }
+        Some(slot)
+    }
+
+    pub fn remove(&mut self, slot: Slot) {
+        let connection = &mut self.slots[slot as usize];
+        (connection.turn, connection.due, connection.armed) = (None, NEVER, NEVER);
+        connection.take_new_ticket();
+        if connection.role != Role::Push {
+            self.bound.remove(&(connection.owner(), connection.caller_port, connection.remote));
+        }
+        self.free.push_back(slot);
+    }
+
+    /// The connection that waits for an answer with this mark.
+    pub fn waiting_for(&self, mark: &Mark) -> Option<Slot> {
+        let slot = mark.ticket % (1 << SLOT_BITS);
+        let connection = self.slots.get(slot as usize)?;
+        let is_same = (connection.ticket, connection.owner(), connection.caller_port)
+            == (mark.ticket, mark.addressee(), mark.caller_port);
+        (is_same && connection.turn.is_some()).then_some(slot)
+    }
+
+    pub fn are_idle(&self) -> bool {
+        self.slots.iter().all(|connection| connection.due == NEVER)
+    }
+}
+
+impl Index<Slot> for Connections {
+    type Output = Connection;
+
+    fn index(&self, slot: Slot) -> &Connection {
+        &self.slots[slot as usize]
+    }
+}
+
+impl IndexMut<Slot> for Connections {
+    fn index_mut(&mut self, slot: Slot) -> &mut Connection {
+        &mut self.slots[slot as usize]
+    }
+}

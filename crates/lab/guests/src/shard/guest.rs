@@ -1,0 +1,140 @@
+//! A shard's VMs.
+
+use std::{
+    net::Ipv4Addr,
+    ops::{Index, IndexMut},
+};
+
+use foldhash::HashMap;
+use meshgate_workload::{HostIx, Network, VmIx};
+use uuid::Uuid;
+
+use crate::{
+    call::Party,
+    packet::{Segment, ethernet::Mac},
+    seating::ShardIx,
+    world::World,
+};
+
+/// A paused VM's queue, which is finite as a real one is.
+const MAX_QUEUED: usize = 16_384;
+
+/// A port's UUID, which starts each of its datagrams.
+pub(super) type Tag = [u8; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// Not booted yet, or deleted.
+    Off,
+    Running,
+    Paused,
+}
+
+/// What waits for a paused VM to resume.
+pub(super) enum Queued {
+    /// With the host that delivered it.
+    In(Segment, HostIx),
+    Out(Segment),
+}
+
+pub(super) struct Guest {
+    pub tag: Tag,
+    pub address: Ipv4Addr,
+    pub network: Network,
+    pub router_mac: Option<Mac>,
+    pub host: HostIx,
+    /// See [`World::placement`].
+    pub placement: u8,
+    pub state: State,
+    pub queue: Vec<Queued>,
+}
+
+impl Guest {
+    pub fn pause(&mut self) {
+        if self.state == State::Running {
+            self.state = State::Paused;
+        }
+    }
+
+    pub fn arrive(&mut self, host: HostIx, placement: u8) {
+        (self.host, self.placement) = (host, placement);
+    }
+
+    pub fn stop(&mut self) {
+        (self.state, self.queue) = (State::Off, Vec::new());
+    }
+
+    pub fn enqueue(&mut self, queued: Queued) {
+        if self.queue.len() < MAX_QUEUED {
+            self.queue.push(queued);
+        }
+    }
+
+    pub fn next_hop(&self, destination: Ipv4Addr) -> Ipv4Addr {
+        if self.network.cidr.contains(&destination) { destination } else { self.network.gateway }
+    }
+}
+
+/// Indexed by VM, which must be one of the shard's.
+pub(super) struct Guests {
+    all: Vec<Guest>,
+    places: HashMap<VmIx, u32>,
+    by_tag: HashMap<Tag, VmIx>,
+}
+
+impl Guests {
+    pub fn new(world: &World, shard: ShardIx) -> Self {
+        let own = (0..).zip(&world.plan.vms).filter(|&(vm, _)| world.home(Party::Vm(vm)) == shard);
+        let guests = own.map(|(index, vm)| {
+            let guest = Guest {
+                tag: Tag::default(),
+                address: vm.address,
+                network: world.plan.tenant(vm.tenant).networks[vm.network as usize],
+                router_mac: None,
+                host: vm.host,
+                placement: 0,
+                state: State::Off,
+                queue: Vec::new(),
+            };
+            (index, guest)
+        });
+        let (vms, all): (Vec<_>, _) = guests.unzip();
+        Self { all, places: vms.into_iter().zip(0..).collect(), by_tag: HashMap::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (VmIx, &Guest)> {
+        self.places.keys().map(|&vm| (vm, &self[vm]))
+    }
+
+    pub fn name(&mut self, vm: VmIx, port: Uuid) {
+        self[vm].tag = port.into_bytes();
+        self.by_tag.insert(port.into_bytes(), vm);
+    }
+
+    pub fn tagged(&self, tag: &Tag) -> Option<VmIx> {
+        self.by_tag.get(tag).copied()
+    }
+
+    /// An outside server always runs.
+    pub fn state(&self, party: Party) -> State {
+        party.vm().map_or(State::Running, |vm| self[vm].state)
+    }
+}
+
+impl Index<VmIx> for Guests {
+    type Output = Guest;
+
+    fn index(&self, vm: VmIx) -> &Guest {
+        &self.all[self.places[&vm] as usize]
+    }
+}
+
+impl IndexMut<VmIx> for Guests {
+    fn index_mut(&mut self, vm: VmIx) -> &mut Guest {
+        &mut self.all[self.places[&vm] as usize]
+    }
+}

@@ -1,0 +1,213 @@
+//! Between segments and datagrams: which agent a packet goes to, and which guest one is for.
+
+use std::{mem, net::Ipv4Addr, ops::Range};
+
+use meshgate_workload::{HostIx, Protocol, VmIx, mac_of};
+
+use super::{
+    Shard,
+    guest::{Queued, State},
+};
+use crate::{
+    call::{Party, Time},
+    packet::{
+        Segment, Turn,
+        ethernet::{self, Frame, Mac},
+    },
+    traffic::Forgery,
+};
+
+/// Locally administered, and no VM's.
+const FORGED_MAC: Mac = [0x02, 0xba, 0xd0, 0, 0, 1];
+
+/// Datagrams for agents. This and [`Shard::receive`] are all that a transport has to serve.
+#[derive(Default)]
+pub(crate) struct Datagrams {
+    bytes: Vec<u8>,
+    list: Vec<(HostIx, Range<usize>)>,
+}
+
+impl Datagrams {
+    pub(super) fn push(&mut self, agent: HostIx, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        self.list.push((agent, start..self.bytes.len()));
+    }
+
+    pub fn drain(&mut self, mut each: impl FnMut(HostIx, &[u8])) {
+        self.list.drain(..).for_each(|(agent, run)| each(agent, &self.bytes[run]));
+        self.bytes.clear();
+    }
+}
+
+impl Shard {
+    /// Takes a datagram from a host's VM socket or a gateway's outside socket.
+    pub fn receive(&mut self, agent: HostIx, datagram: &[u8], now: Time) {
+        self.now = now;
+        if agent >= self.world.plan.spec.fleet.hosts {
+            if !self.gateways.hear(agent, datagram, now) {
+                self.receive_outside(datagram);
+            }
+            return;
+        }
+        let tagged = datagram.split_first_chunk();
+        match tagged.and_then(|(tag, frame)| Some((self.guests.tagged(tag)?, frame))) {
+            Some((vm, [])) => self.attachments.confirm(vm, agent),
+            Some((vm, frame)) => self.receive_frame(vm, agent, frame),
+            None => self.oracle.tally.work.frames_damaged += 1,
+        }
+    }
+
+    fn receive_outside(&mut self, packet: &[u8]) {
+        self.oracle.tally.work.frames_received += 1;
+        let destination = packet.get(16..).and_then(<[u8]>::first_chunk::<4>);
+        let server = destination.and_then(|&bytes| self.world.seating.server_at(bytes.into()));
+        let Some(server) = server.map(Party::Server).filter(|&server| self.is_home(server)) else {
+            return self.oracle.tally.work.frames_damaged += 1;
+        };
+        if let Some(segment) = self.oracle.inspect(packet, server, self.now) {
+            self.deliver(&segment, 0);
+        }
+    }
+
+    fn receive_frame(&mut self, vm: VmIx, host: HostIx, frame: &[u8]) {
+        self.oracle.tally.work.frames_received += 1;
+        let (to, packet) = match Frame::parse(frame) {
+            Some(Frame::Ipv4 { to, packet }) => (to, packet),
+            Some(Frame::ArpReply { address, mac }) => return self.learn(vm, address, mac),
+            None => return self.oracle.tally.work.frames_damaged += 1,
+        };
+        let Some(segment) = self.oracle.inspect(packet, Party::Vm(vm), self.now) else { return };
+        let (guest, work) = (&mut self.guests[vm], &mut self.oracle.tally.work);
+        let placement = guest.placement;
+        match guest.state {
+            _ if to != mac_of(guest.address) => work.frames_damaged += 1,
+            State::Off => {}
+            State::Paused => guest.enqueue(Queued::In(segment, host)),
+            State::Running if host != guest.host => work.frames_stranded += 1,
+            State::Running => self.deliver(&segment, placement),
+        }
+    }
+
+    fn learn(&mut self, vm: VmIx, address: Ipv4Addr, mac: Mac) {
+        let guest = &mut self.guests[vm];
+        if address == guest.network.gateway {
+            guest.router_mac = Some(mac);
+        }
+        self.neighbours.learn((vm, address), mac).into_iter().for_each(|held| self.send(held));
+    }
+
+    fn deliver(&mut self, segment: &Segment, placement: u8) {
+        match segment.mark.turn {
+            Turn::Syn | Turn::Request | Turn::MoreReply | Turn::Fin | Turn::Reset | Turn::Push => {
+                self.answer(segment, placement);
+            }
+            Turn::SynAck | Turn::MoreRequest | Turn::Reply | Turn::LastAck | Turn::PushAck => {
+                self.on_answer(segment, placement);
+            }
+        }
+    }
+
+    pub(super) fn resume(&mut self, vm: VmIx) {
+        let guest = &mut self.guests[vm];
+        if guest.state != State::Paused {
+            return;
+        }
+        guest.state = State::Running;
+        let (host, placement) = (guest.host, guest.placement);
+        for queued in mem::take(&mut guest.queue) {
+            match queued {
+                // What the old host delivered says nothing about the way to the new one.
+                Queued::In(segment, from) => {
+                    self.deliver(&segment, placement.wrapping_sub((from != host).into()));
+                }
+                Queued::Out(segment) => self.send(segment),
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, segment: Segment) {
+        self.send_by(segment, None);
+    }
+
+    /// An outside server uses `gateway` while that is in service.
+    pub(super) fn send_by(&mut self, mut segment: Segment, gateway: Option<u32>) {
+        let Party::Vm(vm) = segment.mark.sender() else {
+            let gateway = self.gateways.choose(gateway, &mut self.random);
+            self.stamp(&mut segment, gateway);
+            return self.out.push(gateway, |out| segment.write(out));
+        };
+        let guest = &mut self.guests[vm];
+        match guest.state {
+            State::Off => {}
+            State::Paused => guest.enqueue(Queued::Out(segment)),
+            State::Running => match self.next_mac(vm, *segment.destination.ip()) {
+                Ok(to) => self.transmit(vm, to, segment, None),
+                Err(hop) => self.ask(vm, hop, segment),
+            },
+        }
+    }
+
+    /// An attacker does not wait for ARP: every MAC follows from its address.
+    pub(super) fn send_forged(&mut self, vm: VmIx, mut segment: Segment, forgery: Forgery) {
+        if let Forgery::SourceAddress(address) = forgery {
+            segment.source.set_ip(address);
+        }
+        let guest = &self.guests[vm];
+        if guest.state == State::Running {
+            let to = mac_of(guest.next_hop(*segment.destination.ip()));
+            self.transmit(vm, to, segment, Some(forgery));
+        }
+    }
+
+    /// Or the address to ask for.
+    fn next_mac(&self, vm: VmIx, destination: Ipv4Addr) -> Result<Mac, Ipv4Addr> {
+        let guest = &self.guests[vm];
+        match guest.next_hop(destination) {
+            hop if hop == guest.network.gateway => guest.router_mac.ok_or(hop),
+            // Only a VM that is alone in its tenant calls itself, and by way of its host.
+            hop if hop == guest.address => Ok(mac_of(hop)),
+            hop => self.neighbours.get((vm, hop)).ok_or(hop),
+        }
+    }
+
+    fn ask(&mut self, vm: VmIx, hop: Ipv4Addr, segment: Segment) {
+        if !self.neighbours.hold((vm, hop), segment, self.now) {
+            return;
+        }
+        let guest = &self.guests[vm];
+        self.oracle.tally.work.frames_sent += 1;
+        self.out.push(guest.host, |out| {
+            out.extend_from_slice(&guest.tag);
+            ethernet::write_arp_request(out, mac_of(guest.address), guest.address, hop);
+        });
+    }
+
+    fn transmit(&mut self, vm: VmIx, to: Mac, mut segment: Segment, forgery: Option<Forgery>) {
+        self.stamp(&mut segment, self.guests[vm].host);
+        let guest = &self.guests[vm];
+        let from =
+            if forgery == Some(Forgery::SourceMac) { FORGED_MAC } else { mac_of(guest.address) };
+        self.out.push(guest.host, |out| {
+            out.extend_from_slice(&guest.tag);
+            ethernet::write_header(out, to, from);
+            let start = out.len();
+            segment.write(out);
+            if let Some(Forgery::Malformed(flaw)) = forgery {
+                flaw.apply(&mut out[start..]);
+            }
+        });
+    }
+
+    /// Makes the mark unique, and counts the frame.
+    fn stamp(&mut self, segment: &mut Segment, agent: HostIx) {
+        let mark = &mut segment.mark;
+        let serial = &mut self.serials[self.world.home(mark.addressee()) as usize];
+        (mark.serial, mark.sent) = (*serial, self.now);
+        *serial = serial.wrapping_add(1);
+        self.oracle.tally.work.frames_sent += 1;
+        let opens = segment.protocol == Protocol::Udp && mark.part == 0
+            || matches!(mark.turn, Turn::Syn | Turn::SynAck);
+        self.carried[agent as usize] += u64::from(opens);
+    }
+}

@@ -1,0 +1,215 @@
+//! One thread's guests. A shard has no socket and no clock: datagrams, notices and the time go
+//! in, and datagrams come out.
+//!
+//! ```text
+//! offers, probes    start connections
+//! caller, callee    the two ends of a conversation
+//! link              ARP, pauses, and which agent gets a packet
+//! ```
+
+mod attach;
+mod callee;
+mod caller;
+mod connection;
+mod gateways;
+mod guest;
+mod link;
+mod neighbours;
+mod offers;
+mod probes;
+mod timers;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use meshgate_workload::{Action, ChangeIx, HostIx};
+use uuid::Uuid;
+
+use self::{
+    attach::Attachments,
+    callee::Callees,
+    connection::Connections,
+    gateways::Gateways,
+    guest::{Guests, State},
+    neighbours::Neighbours,
+    offers::Offers,
+    probes::{Prober, ProberId},
+    timers::{Timer, Timers},
+};
+pub(crate) use self::{link::Datagrams, offers::lead};
+use crate::{
+    Notice, Progress, Step, Tally,
+    call::{NEVER, Party, Time},
+    oracle::Oracle,
+    seating::ShardIx,
+    traffic::{Origin, Random, Traffic},
+    world::World,
+};
+
+/// How many timers fire before arriving frames get their turn.
+const BATCH_TIMERS: usize = 32;
+
+pub(crate) struct Shard {
+    /// What is to be sent.
+    pub out: Datagrams,
+    world: Arc<World>,
+    index: ShardIx,
+    now: Time,
+    oracle: Oracle,
+    timers: Timers,
+    guests: Guests,
+    attachments: Attachments,
+    neighbours: Neighbours,
+    gateways: Gateways,
+    connections: Connections,
+    callees: Callees,
+    offers: Offers,
+    probers: BTreeMap<ProberId, Prober>,
+    /// The next frame's serial, by the addressee's shard.
+    serials: Vec<u32>,
+    /// Connections so far, by agent.
+    carried: Vec<u64>,
+    /// For choices that are not part of the offered traffic.
+    random: Random,
+}
+
+impl Shard {
+    pub fn new(world: Arc<World>, traffic: Arc<Traffic>, index: ShardIx) -> Self {
+        let guests = Guests::new(&world, index);
+        Self {
+            out: Datagrams::default(),
+            index,
+            now: -NEVER,
+            oracle: Oracle::new(world.clone(), index),
+            timers: Timers::default(),
+            neighbours: Neighbours::new(guests.len()),
+            guests,
+            attachments: Attachments::default(),
+            gateways: Gateways::new(&world, index),
+            connections: Connections::default(),
+            callees: Callees::default(),
+            random: traffic.random_for(Origin::Host(index), u16::MAX),
+            offers: Offers::new(traffic),
+            probers: BTreeMap::new(),
+            serials: vec![0; world.seating.shards() as usize],
+            carried: vec![0; world.plan.agents() as usize],
+            world,
+        }
+    }
+
+    /// Starts a VM that exists from the beginning, if it is this shard's.
+    pub fn plug(&mut self, vm: u32, port: Uuid) {
+        if self.is_home(Party::Vm(vm)) {
+            self.guests.name(vm, port);
+            self.start_vm(vm);
+        }
+    }
+
+    /// Schedules the whole run.
+    pub fn begin(&mut self, now: Time) {
+        self.now = now;
+        self.schedule_offers();
+        self.schedule_moves();
+        self.timers.set(now, Timer::Upkeep);
+    }
+
+    pub fn notify(&mut self, notice: &Notice, now: Time) {
+        self.now = now;
+        if !self.oracle.learn(notice) {
+            return;
+        }
+        match *notice {
+            Notice::Port { vm, port } if self.is_home(Party::Vm(vm)) => self.guests.name(vm, port),
+            Notice::Change { change, step, .. } => {
+                self.change_guest(change, step);
+                self.change_probers(change, step);
+            }
+            Notice::FaultBegan { fault, .. } => self.expect_restarts(fault),
+            Notice::FaultEnded { fault, .. } => self.reattach(fault),
+            Notice::Port { .. } | Notice::Complete { .. } => {}
+        }
+    }
+
+    fn change_guest(&mut self, change: ChangeIx, step: Step) {
+        let action = self.world.plan.change(change).action;
+        let Some(vm) = action.vm().filter(|&vm| self.is_home(Party::Vm(vm))) else { return };
+        match (action, step) {
+            (Action::Boot { .. }, Step::Saved) => self.start_vm(vm),
+            (Action::Boot { .. }, Step::Active) => self.offer_first(vm),
+            (Action::Delete { .. }, Step::Saved) => self.guests[vm].stop(),
+            (Action::Move { to, .. }, Step::Sent) => {
+                self.guests[vm].pause();
+                self.attach(vm, to);
+            }
+            (Action::Move { to, .. }, Step::Saved) => {
+                self.guests[vm].arrive(to, self.world.placement(vm, change));
+                self.resume(vm);
+            }
+            (Action::Move { .. }, Step::Refused) => self.resume(vm),
+            _ => {}
+        }
+    }
+
+    fn start_vm(&mut self, vm: u32) {
+        self.guests[vm].state = State::Running;
+        self.attach(vm, self.guests[vm].host);
+    }
+
+    /// Does some of what is due.
+    pub fn advance(&mut self, now: Time) {
+        self.now = now;
+        for _ in 0..BATCH_TIMERS {
+            let Some((due, timer)) = self.timers.pop(now) else { break };
+            match timer {
+                Timer::Connection(slot) => self.on_connection_timer(slot, due),
+                Timer::Arrival(stream) => self.offer(stream, due),
+                Timer::Standing(stream) => self.open_standing(stream, due),
+                Timer::Flood { flood, vm } => self.flood(flood, vm, due),
+                Timer::Move(change) => self.prepare_move(change),
+                Timer::Probe(prober) => self.probe(prober, due),
+                Timer::Check(prober) => self.check(prober),
+                Timer::Restart(fault) => self.reattach(fault),
+                Timer::Upkeep => self.upkeep(),
+            }
+        }
+        self.oracle.judge_ready();
+    }
+
+    fn upkeep(&mut self) {
+        self.gateways.probe(&mut self.out, self.now);
+        self.repeat_attaches();
+        self.neighbours.forget_unanswered(self.now);
+        self.timers.set(self.now + gateways::PROBE_EVERY, Timer::Upkeep);
+    }
+
+    /// When [`advance`](Self::advance) has something to do.
+    pub fn next_due(&self) -> Time {
+        if self.oracle.has_ready_cases() { self.now } else { self.timers.next_due() }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let tally = &self.oracle.tally;
+        let carried = (0..).zip(self.carried.iter().copied());
+        Progress {
+            offered: tally.seconds.iter().map(|second| second.offered).sum(),
+            completed: tally.seconds.iter().map(|second| second.completed).sum(),
+            retried: tally.retried.count,
+            violations: tally.violations.values().map(|findings| findings.count).sum(),
+            idle: self.now >= self.world.end_at
+                && self.offers.are_over()
+                && self.connections.are_idle()
+                && !self.probers.values().any(Prober::is_busy),
+            by_agent: carried.filter(|&(_, count): &(HostIx, u64)| count > 0).collect(),
+        }
+    }
+
+    pub fn finish(mut self) -> Tally {
+        while let Some(&prober) = self.probers.keys().next() {
+            self.conclude(prober);
+        }
+        self.oracle.finish()
+    }
+
+    fn is_home(&self, party: Party) -> bool {
+        self.world.knows(party) && self.world.home(party) == self.index
+    }
+}

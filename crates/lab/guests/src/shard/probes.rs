@@ -1,0 +1,327 @@
+//! Times each change, from the API call until packets behave as it says.
+
+use std::mem;
+
+use meshgate_workload::{Action, ChangeIx, End, Micros, PREPARE_LEAD, Path};
+
+use super::{
+    Shard,
+    connection::{Role, Slot},
+    guest::State,
+    timers::Timer,
+};
+use crate::{
+    ProbeResult, Step,
+    call::{Call, GIVE_UP, MILLISECOND, NEVER, Party, SECOND, Span, Time},
+    oracle::{APPLY_LIMIT, Check},
+    packet::Purpose,
+};
+
+/// Probes are this far apart, or a twentieth of the time elapsed if that is more.
+const PROBE_GAP: Time = 2 * MILLISECOND;
+/// How many probes in a row show a rule, a route or a floating IP.
+const RUN: usize = 5;
+/// How long the last check waits for its answers.
+const CHECK_PATIENCE: Time = SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ProberId {
+    change: ChangeIx,
+    probe: u8,
+    reversed: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    sent: Time,
+    answered: Option<Time>,
+    control_answered: Option<Time>,
+}
+
+pub(super) struct Prober {
+    action: Action,
+    call: Call,
+    /// A call that must pass while `call` must fail.
+    control: Option<Call>,
+    gateway: Option<u32>,
+    /// When the API call left.
+    started: Option<Time>,
+    attempts: Vec<Attempt>,
+    /// How many came before those, for calls that were refused.
+    refused: u32,
+    /// When the next probe is due.
+    due: Time,
+    /// For a move: the connection, and when the VM first answered on it from its new host.
+    witness: Option<Slot>,
+    witnessed: Option<Time>,
+    /// The first attempt of the last check, and when that began.
+    check: Option<(usize, Time)>,
+    awaits_check: bool,
+    checked: bool,
+}
+
+impl Prober {
+    pub fn is_busy(&self) -> bool {
+        self.due != NEVER || self.awaits_check
+    }
+
+    /// A probe that must fail counts as failed from when its control is answered. If its own
+    /// answer comes after all, there is no longer an effect, and probing goes on.
+    fn effect(&self) -> Option<Time> {
+        let shown = |attempt: &Attempt| match (self.action.opens(), attempt.answered) {
+            (true, answered) => answered,
+            (false, Some(_)) => None,
+            (false, None) if self.control.is_some() => attempt.control_answered,
+            (false, None) => Some(attempt.sent),
+        };
+        match self.action {
+            Action::Move { .. } => self.witnessed,
+            Action::Boot { .. } => self.attempts.iter().filter_map(shown).min(),
+            _ => {
+                let mut runs = self.attempts.windows(RUN);
+                shown(&runs.find(|run| run.iter().all(|attempt| shown(attempt).is_some()))?[0])
+            }
+        }
+    }
+}
+
+impl Shard {
+    pub(super) fn schedule_moves(&mut self) {
+        for (index, change) in (0..).zip(&self.world.plan.changes) {
+            let Action::Move { vm, .. } = change.action else { continue };
+            if self.is_home(Party::Vm(vm)) || self.own_probes(index).next().is_some() {
+                self.timers.set(change.at as Time - PREPARE_LEAD as Time, Timer::Move(index));
+            }
+        }
+    }
+
+    pub(super) fn prepare_move(&mut self, change: ChangeIx) {
+        if let Action::Move { vm, to } = self.world.plan.change(change).action
+            && self.is_home(Party::Vm(vm))
+        {
+            self.attach(vm, to);
+        }
+        for id in self.seat_probers(change) {
+            self.open_witness(id);
+        }
+    }
+
+    fn own_probes(&self, change: ChangeIx) -> impl Iterator<Item = (ProberId, Path)> {
+        let planned = self.world.plan.change(change);
+        let is_boot = matches!(planned.action, Action::Boot { .. });
+        let all = (0..).zip(&planned.probes).flat_map(move |(probe, planned)| {
+            let (path, id) = (planned.path, ProberId { change, probe, reversed: false });
+            let back = Path { from: path.to, to: path.from, ..path };
+            let back = (is_boot && matches!(path.to, End::Vm(_))).then_some(back);
+            std::iter::once((id, path))
+                .chain(back.map(|it| (ProberId { reversed: true, ..id }, it)))
+        });
+        all.filter(move |(_, path)| self.is_home(self.world.seating.party_at(path.from, change)))
+    }
+
+    /// This shard's probers of a change, made if need be.
+    fn seat_probers(&mut self, change: ChangeIx) -> Vec<ProberId> {
+        let (own, planned): (Vec<_>, _) =
+            (self.own_probes(change).collect(), self.world.plan.change(change));
+        for &(id, path) in &own {
+            let control = planned.probes[usize::from(id.probe)].control;
+            self.probers.entry(id).or_insert_with(|| Prober {
+                action: planned.action,
+                call: self.world.call_on(path, change),
+                control: control.map(|path| self.world.call_on(path, change)),
+                gateway: if let End::Outside(gateway) = path.from { Some(gateway) } else { None },
+                started: None,
+                attempts: Vec::new(),
+                refused: 0,
+                due: NEVER,
+                witness: None,
+                witnessed: None,
+                check: None,
+                awaits_check: false,
+                checked: false,
+            });
+        }
+        own.into_iter().map(|(id, _)| id).collect()
+    }
+
+    pub(super) fn change_probers(&mut self, change: ChangeIx, step: Step) {
+        let ids = match step {
+            Step::Sent => self.seat_probers(change),
+            _ => self.own_probes(change).map(|(id, _)| id).collect(),
+        };
+        let outcome = self.oracle.facts.outcome(change).clone();
+        for id in ids {
+            let Some(prober) = self.probers.get_mut(&id) else { continue };
+            prober.started = outcome.sent;
+            match (step, outcome.saved) {
+                (Step::Sent, _) => self.probe_now(id),
+                (Step::Saved, Some(saved)) => {
+                    prober.awaits_check = true;
+                    // A VM that has just started or resumed would otherwise idle until its turn.
+                    if prober.action.vm() == prober.call.caller.vm() {
+                        self.probe_now(id);
+                    }
+                    self.timers.set(saved + APPLY_LIMIT + MILLISECOND, Timer::Check(id));
+                }
+                (Step::Refused, _) => {
+                    prober.refused += mem::take(&mut prober.attempts).len() as u32;
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn probe_now(&mut self, id: ProberId) {
+        if let Some(prober) = self.probers.get_mut(&id) {
+            prober.due = self.now;
+            self.probe(id, self.now);
+        }
+    }
+
+    pub(super) fn probe(&mut self, id: ProberId, due: Time) {
+        let Some(prober) = self.probers.get_mut(&id).filter(|it| it.due == due) else { return };
+        prober.due = NEVER;
+        let Some(started) = prober.started else { return };
+        let is_late = self.now > self.world.end_at.max(started) + GIVE_UP;
+        if prober.effect().is_some() || is_late || self.is_overtaken(id) {
+            if is_late || self.probers[&id].checked {
+                self.conclude(id);
+            }
+            return;
+        }
+        let next = self.now + PROBE_GAP.max((self.now - started) / 20);
+        self.probers.entry(id).and_modify(|prober| prober.due = next);
+        self.timers.set(next, Timer::Probe(id));
+        self.send_probe(id);
+    }
+
+    /// Whether a later change has undone this one, or taken away a prober.
+    fn is_overtaken(&self, id: ProberId) -> bool {
+        let (prober, facts) = (&self.probers[&id], &self.oracle.facts);
+        facts.will_allow(&prober.call) != prober.action.opens()
+            || prober.control.is_some_and(|control| !facts.will_allow(&control))
+    }
+
+    fn send_probe(&mut self, id: ProberId) {
+        let Some(prober) = self.probers.get_mut(&id) else { return };
+        if self.guests.state(prober.call.caller) != State::Running {
+            return;
+        }
+        let counted = u64::from(self.now >= self.world.warm_at);
+        if matches!(prober.action, Action::Move { .. }) {
+            self.oracle.tally.work.probes_sent += counted;
+            return self.ask_witness(id);
+        }
+        let attempt = prober.refused + prober.attempts.len() as u32;
+        prober.attempts.push(Attempt { sent: self.now, answered: None, control_answered: None });
+        let (calls, gateway) = ([Some(prober.call), prober.control], prober.gateway);
+        for (call, control) in calls.into_iter().flatten().zip([false, true]) {
+            let role = Role::Probe { prober: id, attempt, control };
+            let mut connection = self.dial(call, role, Purpose::Probe, self.now);
+            connection.iter_mut().for_each(|connection| connection.gateway = gateway);
+            self.open(connection);
+            self.oracle.tally.work.probes_sent += counted;
+        }
+    }
+
+    pub(super) fn on_probe_answer(&mut self, id: ProberId, attempt: u32, control: bool) {
+        let Some(prober) = self.probers.get_mut(&id) else { return };
+        match prober.attempts.get_mut(attempt.wrapping_sub(prober.refused) as usize) {
+            Some(attempt) if control => attempt.control_answered = Some(self.now),
+            Some(attempt) => attempt.answered = Some(self.now),
+            None => return,
+        }
+        if prober.due == NEVER && prober.effect().is_none() {
+            self.probe_now(id);
+        }
+    }
+
+    fn open_witness(&mut self, id: ProberId) {
+        let Some(prober) = self.probers.get(&id).filter(|it| it.witness.is_none()) else { return };
+        let connection = self.dial(prober.call, Role::Witness(id), Purpose::Probe, self.now);
+        let slot = self.open(connection);
+        self.probers.entry(id).and_modify(|prober| prober.witness = slot);
+    }
+
+    fn ask_witness(&mut self, id: ProberId) {
+        match self.probers[&id].witness {
+            None => self.open_witness(id),
+            Some(slot) if self.connections[slot].turn.is_some() => self.transmit_turn(slot),
+            Some(slot) => self.begin_exchange(slot, self.now),
+        }
+    }
+
+    pub(super) fn lose_witness(&mut self, id: ProberId) {
+        self.probers.entry(id).and_modify(|prober| prober.witness = None);
+    }
+
+    /// The placements are those that the callee and the caller had.
+    pub(super) fn on_witness_answer(&mut self, id: ProberId, callee: u8, caller: u8) {
+        let Some(prober) = self.probers.get_mut(&id) else { return };
+        let Some(vm) = prober.action.vm() else { return };
+        let placement = if prober.call.callee == Party::Vm(vm) { callee } else { caller };
+        if placement.wrapping_sub(self.world.placement(vm, id.change)) as i8 >= 0 {
+            prober.witnessed.get_or_insert(self.now);
+        }
+    }
+
+    /// Fires when every host must have the change, and again when the answers are in.
+    pub(super) fn check(&mut self, id: ProberId) {
+        let Some(prober) = self.probers.get_mut(&id) else { return };
+        let Some((first, began)) = prober.check else {
+            prober.check = Some((prober.attempts.len(), self.now));
+            let probes = if matches!(prober.action, Action::Move { .. }) { 1 } else { RUN };
+            (0..probes).for_each(|_| self.send_probe(id));
+            return self.timers.set(self.now + CHECK_PATIENCE, Timer::Check(id));
+        };
+        prober.checked = true;
+        let checks = &prober.attempts[first..prober.attempts.len().min(first + RUN)];
+        let passed = checks.iter().any(|attempt| attempt.answered.is_some());
+        if !checks.is_empty() && passed != prober.action.opens() {
+            let check = Check { call: prober.call, span: Span::new(began, self.now), passed };
+            self.oracle.checked(check, self.now);
+        }
+        if prober.due == NEVER {
+            self.conclude(id);
+        }
+    }
+
+    pub(super) fn conclude(&mut self, id: ProberId) {
+        let overtaken = self.is_overtaken(id);
+        let Some(prober) = self.probers.remove(&id) else { return };
+        // One that still waits for an answer stays, to be found broken if it is.
+        if let Some(slot) = prober.witness.filter(|&slot| self.connections[slot].turn.is_none()) {
+            self.vouch(slot);
+            self.reset(slot);
+        }
+        let Some(started) = prober.started else { return };
+        let micros = |time: Time| time.max(0) as Micros;
+        let (effect, opens) = (prober.effect(), prober.action.opens());
+        let passed = prober.attempts.iter().filter_map(|it| Some((it.sent, it.answered?)));
+        let (sent, answered): (Vec<_>, Vec<_>) = passed.unzip();
+        self.oracle.tally.probes.push(ProbeResult {
+            change: id.change,
+            probe: id.probe,
+            reversed: id.reversed,
+            effect_at: effect.map(micros),
+            overtaken: overtaken && effect.is_none(),
+            sent_at: micros(started),
+            saved_at: self.oracle.facts.outcome(id.change).saved.map(micros),
+            decider: self.decider(id.change, &prober.call, started),
+            proved_new_at: answered.into_iter().min().filter(|_| opens).map(micros),
+            proved_old_at: sent.into_iter().max().filter(|_| !opens).map(micros),
+        });
+    }
+
+    /// The host whose version alone made the probes pass or fail.
+    fn decider(&self, change: ChangeIx, call: &Call, started: Time) -> Option<u32> {
+        let decider = match self.world.plan.change(change).action {
+            Action::AddRule { .. } | Action::RemoveRule { .. } => call.callee,
+            Action::AddRoute { .. } | Action::RemoveRoute { .. } => call.caller,
+            _ => return None,
+        };
+        let facts = &self.oracle.facts;
+        let host = *facts.hosts_of(decider.vm()?, Span::at(started)).first()?;
+        facts.decides_alone(change, call, started).then_some(host)
+    }
+}

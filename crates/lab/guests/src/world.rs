@@ -1,0 +1,124 @@
+//! The plan, indexed for the questions that are asked for every connection. Shards share it.
+
+use std::{
+    net::{Ipv4Addr, SocketAddrV4},
+    sync::Arc,
+};
+
+use foldhash::HashMap;
+use meshgate_workload::{Action, ChangeIx, FloatingIx, Path, Plan, TenantIx, VmIx};
+
+use crate::{
+    Seating,
+    call::{Call, Party, Time},
+    seating::ShardIx,
+};
+
+/// Something that changes happen to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Subject {
+    Vm(VmIx),
+    Rule(TenantIx, u16),
+    Route(TenantIx, u16),
+    /// That this floating IP leads to this VM.
+    Holding(FloatingIx, VmIx),
+    /// A floating IP, whoever has it.
+    Floating(FloatingIx),
+    /// A VM's floating IP, whichever it is.
+    FloatingOf(VmIx),
+}
+
+pub(crate) struct World {
+    pub plan: Arc<Plan>,
+    pub seating: Seating,
+    pub warm_at: Time,
+    pub end_at: Time,
+    histories: HashMap<Subject, Vec<ChangeIx>>,
+    floating: HashMap<Ipv4Addr, FloatingIx>,
+}
+
+impl World {
+    pub fn new(plan: Arc<Plan>, seating: Seating) -> Self {
+        let mut histories = HashMap::<_, Vec<_>>::default();
+        for (index, change) in (0..).zip(&plan.changes) {
+            let mut note = |subject| histories.entry(subject).or_default().push(index);
+            match change.action {
+                Action::AddRule { rule } | Action::RemoveRule { rule } => {
+                    note(Subject::Rule(change.tenant, rule));
+                }
+                Action::AddRoute { route } | Action::RemoveRoute { route } => {
+                    note(Subject::Route(change.tenant, route));
+                }
+                Action::Release { floating, vm } | Action::Claim { floating, vm } => {
+                    note(Subject::Holding(floating, vm));
+                    note(Subject::Floating(floating));
+                    note(Subject::FloatingOf(vm));
+                }
+                _ => {}
+            }
+        }
+        let floating = plan.floating_ips.iter().map(|floating| floating.address).zip(0..).collect();
+        let (warm_at, end_at) = (plan.warm_at as Time, plan.end_at as Time);
+        Self { plan, seating, warm_at, end_at, histories, floating }
+    }
+
+    /// The changes that are planned for it, in order.
+    pub fn history(&self, subject: Subject) -> &[ChangeIx] {
+        match subject {
+            Subject::Vm(vm) => &self.plan.vm(vm).changes,
+            _ => self.histories.get(&subject).map_or(&[], Vec::as_slice),
+        }
+    }
+
+    /// Whether it exists before any change.
+    pub fn is_initial(&self, subject: Subject) -> bool {
+        let plan = &self.plan;
+        match subject {
+            Subject::Vm(vm) => vm < plan.spec.tenants.vms,
+            Subject::Rule(tenant, rule) => plan.tenant(tenant).rules[usize::from(rule)].initial,
+            Subject::Route(tenant, route) => route < plan.tenant(tenant).initial_routes,
+            Subject::Holding(floating, vm) => plan.floating_ips[floating as usize].vm == vm,
+            Subject::Floating(_) | Subject::FloatingOf(_) => true,
+        }
+    }
+
+    pub fn floating_at(&self, address: Ipv4Addr) -> Option<FloatingIx> {
+        self.floating.get(&address).copied()
+    }
+
+    /// Whether there is such a party. Marks come off the wire, so they are checked.
+    pub fn knows(&self, party: Party) -> bool {
+        match party {
+            Party::Vm(vm) => (vm as usize) < self.plan.vms.len(),
+            Party::Server(server) => server < self.seating.servers(),
+        }
+    }
+
+    pub fn address(&self, party: Party) -> Ipv4Addr {
+        match party {
+            Party::Vm(vm) => self.plan.vm(vm).address,
+            Party::Server(server) => self.seating.server_address(server),
+        }
+    }
+
+    pub fn tenant(&self, party: Party) -> Option<TenantIx> {
+        party.vm().map(|vm| self.plan.vm(vm).tenant)
+    }
+
+    pub fn home(&self, party: Party) -> ShardIx {
+        self.seating.home(&self.plan, party)
+    }
+
+    /// Numbers a VM's placements, so that an answer can say which one it came from.
+    pub fn placement(&self, vm: VmIx, moved_by: ChangeIx) -> u8 {
+        self.plan.vm(vm).changes.partition_point(|&change| change <= moved_by) as u8
+    }
+
+    /// The call that one of a change's probes makes.
+    pub fn call_on(&self, path: Path, change: ChangeIx) -> Call {
+        let [caller, callee] = [path.from, path.to].map(|end| self.seating.party_at(end, change));
+        let address = path.via.unwrap_or_else(|| self.address(callee));
+        let dialled = SocketAddrV4::new(address, path.port);
+        Call { caller, callee, dialled, protocol: path.protocol }
+    }
+}
