@@ -7,7 +7,7 @@ use meshgate_model::{Id, NatRange};
 
 use crate::{
     Edit, PublicSubnet, Tenant,
-    state::{Blocks, NatAddress, PublicAddress, RetiredRanges, Router, Subnet},
+    state::{Blocks, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router, Subnet},
 };
 
 /// How many retirements one grant ends. More than it can cause, so that they never pile up.
@@ -17,18 +17,19 @@ fn gateway(tenant: &Tenant, router: Id) -> Option<PublicAddress> {
     tenant.get::<Router>(router)?.gateway
 }
 
-/// A router's addresses, oldest first.
-pub(super) fn of(tenant: &Tenant, router: Id) -> impl Iterator<Item = IpAddr> {
+/// The addresses of a router that may have a free block, oldest first.
+pub(super) fn with_room(tenant: &Tenant, router: Id) -> impl Iterator<Item = IpAddr> {
     gateway(tenant, router).into_iter().flat_map(move |own| {
-        let further = tenant.naming::<NatAddress>(router).map(|(_, further)| further.public);
-        let usable = further.filter(move |public| public.network == own.network);
-        [own].into_iter().chain(usable).map(|public| public.address.into())
+        std::iter::once(own.address.into()).chain(tenant.nat_space.with_room(router))
     })
 }
 
 /// Whether a range's router still has its address.
 pub(super) fn belongs(tenant: &Tenant, range: &NatRange) -> bool {
-    of(tenant, range.router).any(|address| address == range.address)
+    gateway(tenant, range.router).is_some_and(|own| {
+        own.address == range.address
+            || tenant.nat_space.router_of(range.address) == Some(range.router)
+    })
 }
 
 /// Claims one more address on the router's external network, if there is one.
@@ -59,7 +60,7 @@ pub(super) fn reclaim(edit: &mut Edit<'_>) {
         edit.remove(id);
         for range in ranges {
             if is_surplus(edit, range.router, range.address) {
-                give_back(edit, range.router, |public| public.address == range.address);
+                give_back(edit, Key::NatAddress(range.router, range.address));
             }
         }
     }
@@ -68,23 +69,24 @@ pub(super) fn reclaim(edit: &mut Edit<'_>) {
 /// Whether an address is empty, and the others have so much room that it won't soon be missed.
 fn is_surplus(tenant: &Tenant, router: Id, address: IpAddr) -> bool {
     let free = |address| tenant.nat_space.of(address).free;
-    free(address) == Blocks::ALL && of(tenant, router).map(free).sum::<u32>() >= Blocks::ALL * 3 / 2
+    free(address) == Blocks::ALL
+        && with_room(tenant, router).map(free).sum::<u32>() >= Blocks::ALL * 3 / 2
 }
 
-fn give_back(edit: &mut Edit<'_>, router: Id, unwanted: impl Fn(&PublicAddress) -> bool) {
-    let further = edit.naming::<NatAddress>(router).map(|(id, further)| (id, further.public));
-    for (id, public) in further.filter(|(_, public)| unwanted(public)).collect::<Vec<_>>() {
-        edit.claims.release(public.address);
+/// Releases the further addresses that `key` finds.
+fn give_back(edit: &mut Edit<'_>, key: Key) {
+    let further = edit.find::<NatAddress>(key).map(|(id, further)| (id, further.public.address));
+    for (id, address) in further.collect::<Vec<_>>() {
+        edit.claims.release(address);
         edit.remove(id);
     }
 }
 
-/// Releases the further addresses that a router can no longer use. It has been put with its new
-/// gateway, or none, or removed; and its ports have been settled.
+/// Releases the further addresses of a router that has been put without a gateway, and whose
+/// ports have been settled.
 pub(crate) fn gateway_cleared(edit: &mut Edit<'_>, router: Id) {
-    let network = gateway(edit, router).map(|public| public.network);
-    give_back(edit, router, |public| Some(public.network) != network);
-    let is_moot = |range: &NatRange| range.router == router && !belongs(edit, range);
+    give_back(edit, Key::Names(router, Kind::NatAddress));
+    let is_moot = |range: &NatRange| range.router == router;
     let moot = edit.all::<RetiredRanges>().filter(|(_, r)| r.ranges.iter().all(is_moot));
     moot.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| edit.remove(id));
 }

@@ -118,7 +118,7 @@ impl<'a, 'e> Holder<'a, 'e> {
             space.count(range.address, range.first..=range.last, 1);
         }
         let (mut free, mut found) = (0, None);
-        for address in addresses::of(self.edit, router) {
+        for address in addresses::with_room(self.edit, router) {
             let here = space.of(address);
             free += here.free;
             if found.is_none() && here.longest >= blocks {

@@ -13,7 +13,6 @@ mod grant;
 
 use meshgate_model::{HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState};
 
-#[allow(unused_imports)]
 pub(crate) use self::addresses::gateway_cleared;
 use self::grant::Holder;
 use crate::{Edit, Error, state::Port};

@@ -9,7 +9,7 @@ use meshgate_model::{self as model, Id, Mac, Object, Remote};
 use siphasher::sip::SipHasher13;
 use smallvec::{SmallVec, smallvec};
 
-use super::{Kind, Port, Resource};
+use super::{Kind, NatAddress, Port, Resource};
 
 /// A way to find resources. Those that hold a digest can collide, so check what they find.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,6 +48,8 @@ pub enum Key {
     Note(u8, u64),
     /// Finds nothing, but marks these ports of this public address as taken.
     NatPorts(IpAddr, u16, u16),
+    /// The record of this further public address of this router.
+    NatAddress(Id, IpAddr),
 }
 
 pub(super) type Keys = SmallVec<[Key; 10]>;
@@ -106,7 +108,9 @@ pub(super) fn keys(resource: &Resource) -> Keys {
         Resource::PortForwarding(f) => {
             keys.extend([f.floating_ip, f.port, f.forward.via.router].map(names));
         }
-        Resource::NatAddress(address) => keys.push(names(address.router)),
+        Resource::NatAddress(NatAddress { router, public }) => {
+            keys.extend([names(*router), Key::NatAddress(*router, public.address.into())]);
+        }
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
         Resource::Note(note) => {
             keys.extend([Key::Topic(note.topic), Key::note(note.topic, &note.key)]);

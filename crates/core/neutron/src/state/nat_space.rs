@@ -3,6 +3,7 @@
 use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use imbl::OrdMap;
+use meshgate_model::Id;
 
 /// Ranges are whole, aligned blocks of this many ports.
 pub(crate) const BLOCK_PORTS: u32 = 64;
@@ -11,9 +12,16 @@ pub(crate) const BLOCK_PORTS: u32 = 64;
 const FIRST_PORT: u32 = 1024;
 const BLOCKS: usize = ((65536 - FIRST_PORT) / BLOCK_PORTS) as usize;
 
-/// The addresses that have any port taken.
+/// A router can have a thousand addresses, nearly all full, so nothing here walks them all.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct NatSpace(OrdMap<IpAddr, Arc<Blocks>>);
+pub(crate) struct NatSpace {
+    /// The addresses that have any port taken.
+    used: OrdMap<IpAddr, Arc<Blocks>>,
+    /// Each further address of a router: that router, and the address's record.
+    further: OrdMap<IpAddr, (Id, Id)>,
+    /// Those of `further` that have a free block.
+    with_room: OrdMap<(Id, Id), IpAddr>,
+}
 
 /// One address. Its two sums let a search pass over it without looking at its blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,19 +38,52 @@ static UNUSED: Blocks = Blocks { owners: [0; BLOCKS], free: Blocks::ALL, longest
 
 impl NatSpace {
     pub fn of(&self, address: IpAddr) -> &Blocks {
-        self.0.get(&address).map_or(&UNUSED, Arc::as_ref)
+        self.used.get(&address).map_or(&UNUSED, Arc::as_ref)
     }
 
     /// Adds `owners`, which may be negative, to each block of `ports`.
     pub fn count(&mut self, address: IpAddr, ports: RangeInclusive<u16>, owners: i8) {
         let block = |port: u16| (u32::from(port).saturating_sub(FIRST_PORT) / BLOCK_PORTS) as usize;
-        let blocks = Arc::make_mut(self.0.entry(address).or_insert_with(|| UNUSED.clone().into()));
+        let blocks =
+            Arc::make_mut(self.used.entry(address).or_insert_with(|| UNUSED.clone().into()));
         let counts = blocks.owners.get_mut(block(*ports.start())..=block(*ports.end()));
         counts.into_iter().flatten().for_each(|count| *count = count.saturating_add_signed(owners));
         (blocks.free, blocks.longest) =
             blocks.gaps().fold((0, 0), |(sum, most), (_, size)| (sum + size, size.max(most)));
         if blocks.free == Blocks::ALL {
-            self.0.remove(&address);
+            self.used.remove(&address);
+        }
+        self.note_room(address);
+    }
+
+    /// The router that took `address` as a further one.
+    pub fn router_of(&self, address: IpAddr) -> Option<Id> {
+        self.further.get(&address).map(|&(router, _)| router)
+    }
+
+    /// A router's further addresses that have a free block, oldest first.
+    pub fn with_room(&self, router: Id) -> impl Iterator<Item = IpAddr> {
+        self.with_room.range((router, Id(0))..=(router, Id(u64::MAX))).map(|(_, &address)| address)
+    }
+
+    pub fn add_further(&mut self, router: Id, record: Id, address: IpAddr) {
+        self.further.insert(address, (router, record));
+        self.note_room(address);
+    }
+
+    pub fn remove_further(&mut self, router: Id, record: Id, address: IpAddr) {
+        self.with_room.remove(&(router, record));
+        if self.further.get(&address) == Some(&(router, record)) {
+            self.further.remove(&address);
+        }
+    }
+
+    fn note_room(&mut self, address: IpAddr) {
+        let Some(&place) = self.further.get(&address) else { return };
+        if self.of(address).free > 0 {
+            self.with_room.insert(place, address);
+        } else {
+            self.with_room.remove(&place);
         }
     }
 }

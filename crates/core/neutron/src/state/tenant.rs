@@ -160,6 +160,7 @@ impl Tenant {
         self.index.insert((key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] += 1,
+            Key::NatAddress(router, address) => self.nat_space.add_further(router, id, address),
             Key::Address(subnet, IpAddr::V4(address)) => {
                 self.used_addresses.insert(subnet, address.into());
             }
@@ -174,6 +175,7 @@ impl Tenant {
         self.index.remove(&(key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] -= 1,
+            Key::NatAddress(router, address) => self.nat_space.remove_further(router, id, address),
             // A stored change may list an address's new owner before its old one.
             Key::Address(subnet, IpAddr::V4(address)) if self.ids(key).next().is_none() => {
                 self.used_addresses.remove(subnet, address.into());

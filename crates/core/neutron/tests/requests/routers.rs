@@ -83,3 +83,17 @@ fn ranges_come_and_go_with_the_way_outside() {
     api.set("router", &router, json!({"external_gateway_info": {}}));
     assert!(!has_ranges(&api) && api.addresses.0.is_empty());
 }
+
+#[test]
+fn a_busy_router_shows_its_further_addresses_and_gives_them_back() {
+    let mut api = Api::new();
+    let Routed { network, router, .. } = api.routed("10.0.0.0/16");
+    let vm = json!({"network_id": network, "binding:host_id": "host-1"});
+    api.sign_in("admin").ok("POST ports", json!({"ports": vec![vm; 250]}));
+    let gateway = api.show("router", &router)["external_gateway_info"].take();
+    assert_eq!(gateway["external_fixed_ips"].as_array().unwrap().len(), 3);
+    api.set("router", &router, json!({"external_gateway_info": gateway}));
+    assert_eq!(api.records(), 0);
+    api.set("router", &router, json!({"external_gateway_info": null}));
+    assert!(api.addresses.0.is_empty());
+}

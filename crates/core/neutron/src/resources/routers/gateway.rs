@@ -1,18 +1,20 @@
 //! A router's way to the outside.
 
+use std::net::Ipv4Addr;
+
 use meshgate_model::Id;
 use serde_json::{Value, json};
 
 use super::settle_subnet;
 use crate::{
-    Caller, Edit, Error,
+    Caller, Edit, Error, Tenant,
     http::{Field, Result},
     ranges,
     resources::{
         floating_ips,
         public::{External, Wish},
     },
-    state::{PublicAddress, Router},
+    state::{NatAddress, PublicAddress, Router},
 };
 
 /// Applies `external_gateway_info`. Null or an empty object clears it.
@@ -22,8 +24,8 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
     }
     let fields = field.object(&["network_id", "enable_snat", "external_fixed_ips"])?;
     let snat = fields.optional("enable_snat", Field::boolean)?.unwrap_or(true);
-    let wishes = fields.optional("external_fixed_ips", |list| list.list(1, read_wish))?;
-    let wish = wishes.and_then(|wishes| wishes.first().copied()).unwrap_or_default();
+    let wish = fields.optional("external_fixed_ips", |list| read_wishes(edit, id, list))?;
+    let wish = wish.unwrap_or_default();
     let external = External::named_by(edit, fields.require("network_id")?)?;
     let held = edit.copy::<Router>(id)?.gateway;
     let address = match held.filter(|&held| external.satisfies(held, wish)) {
@@ -34,6 +36,18 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, caller: &Caller, field: Field<'_>) ->
         }
     };
     set(edit, id, Some(address), snat)
+}
+
+/// Clients send back what they were shown, which includes the addresses that the router took.
+fn read_wishes<'a>(tenant: &Tenant, id: Id, field: Field<'a>) -> Result<Wish<'a>> {
+    let is_further = |address: Ipv4Addr| tenant.nat_space.router_of(address.into()) == Some(id);
+    let mut wishes = field.list(usize::MAX, read_wish)?;
+    wishes.retain(|wish| !wish.address.is_some_and(is_further));
+    match wishes[..] {
+        [] => Ok(Wish::default()),
+        [wish] => Ok(wish),
+        _ => Err(field.invalid("Choose one of external_fixed_ips; a router takes more by itself")),
+    }
 }
 
 fn read_wish(field: Field<'_>) -> Result<Wish<'_>> {
@@ -75,11 +89,14 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
     Ok(())
 }
 
-pub fn show(router: &Router) -> Option<Value> {
-    let PublicAddress { network, subnet, address } = router.gateway?;
+/// Lists every address that outside servers can see the router's VMs come from.
+pub fn show(tenant: &Tenant, id: Id, router: &Router) -> Option<Value> {
+    let own = router.gateway?;
+    let further = tenant.naming::<NatAddress>(id).map(|(_, further)| further.public);
+    let show = |ip: PublicAddress| json!({"subnet_id": ip.subnet.uuid(), "ip_address": ip.address});
     Some(json!({
         "enable_snat": router.object.snat,
-        "external_fixed_ips": [{"subnet_id": subnet.uuid(), "ip_address": address}],
-        "network_id": network.uuid(),
+        "external_fixed_ips": std::iter::once(own).chain(further).map(show).collect::<Value>(),
+        "network_id": own.network.uuid(),
     }))
 }

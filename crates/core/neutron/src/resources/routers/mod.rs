@@ -70,7 +70,7 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
     let router = view.tenant.get::<Router>(id)?;
     Some(json!({
         "admin_state_up": router.object.up,
-        "external_gateway_info": gateway::show(router),
+        "external_gateway_info": gateway::show(view.tenant, id, router),
         "routes": router.object.routes,
         "status": "ACTIVE",
     }))
