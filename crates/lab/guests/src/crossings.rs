@@ -121,3 +121,36 @@ fn read_words<const N: usize>(file: &mut impl Read) -> io::Result<Option<[u32; N
         result => result.map(|()| Some(words.map(u32::from_le_bytes))),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{packet::tests::sample_packet, tests::plan};
+
+    /// The loops in a trip over these hops, each read from its sender's own capture.
+    fn loops(hops: &[(HostIx, u8)]) -> u64 {
+        let tunnels = [0, 1, 2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], 6081)));
+        let mut all = Crossings::default();
+        for &(from, to) in hops {
+            let mut outer = [0; 20 + 8 + 88 + 14];
+            (outer[0], outer[28]) = (0x45, 20);
+            outer[16..24].copy_from_slice(&[127, 0, 0, to, 0, 0, 0x17, 0xc1]);
+            let packet = [&outer[..], &sample_packet()].concat();
+            let words = [0xa1b2_c3d4, 0, 0, 0, 0, 101, 0, 0, packet.len() as u32, 0];
+            let (headers, torn) = (words.map(u32::to_le_bytes), [0; 9]);
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, [headers.as_flattened(), &packet, &torn].concat()).unwrap();
+            all.read(file.path(), from, &tunnels).unwrap();
+        }
+        assert_eq!(all.len(), hops.len());
+        all.loops(&plan("", &[])).count
+    }
+
+    #[test]
+    fn a_frame_may_be_passed_on_once_but_not_back() {
+        assert_eq!(loops(&[(0, 1)]) + loops(&[(0, 1), (1, 2)]), 0);
+        assert_eq!(loops(&[(0, 1), (1, 0)]), 1);
+        assert_eq!(loops(&[(0, 1), (0, 2)]), 1);
+        assert_eq!(loops(&[(0, 1), (1, 2), (2, 3)]), 1);
+    }
+}

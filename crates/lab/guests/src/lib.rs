@@ -23,6 +23,8 @@ mod player;
 mod seating;
 mod shard;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod traffic;
 mod world;
 

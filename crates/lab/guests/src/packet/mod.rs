@@ -178,7 +178,7 @@ fn sum(bytes: &[u8]) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use etherparse::{NetSlice, SlicedPacket, TransportSlice};
 
     use super::*;
@@ -205,6 +205,10 @@ mod tests {
         let (source, destination) = (source.unwrap(), destination.unwrap());
         let (sequence, acknowledged) = (number, number / 3);
         Segment { source, destination, protocol, sequence, acknowledged, flags, bytes, mark }
+    }
+
+    pub fn sample_packet() -> Vec<u8> {
+        written(sample(Protocol::Tcp, SYN, 0))
     }
 
     fn written(segment: Segment) -> Vec<u8> {

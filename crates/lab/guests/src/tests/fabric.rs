@@ -1,0 +1,215 @@
+//! A stand-in for the cluster and its conductor, in virtual time. It is faultless until a test
+//! tampers with it. It routes by the marks, which a real datapath cannot see.
+
+use std::{
+    collections::{BTreeMap, HashMap, VecDeque},
+    net::{Ipv4Addr, SocketAddrV4},
+    sync::Arc,
+};
+
+use meshgate_workload::{Action, Change, HostIx, Plan, Spec, Victims, mac_of};
+use uuid::Uuid;
+
+use crate::{
+    Notice, Seating, Step, Tally,
+    call::{Call, MILLISECOND, Party, SECOND, Span, Time},
+    oracle::Facts,
+    packet::{Mark, Purpose, Segment, ethernet},
+    shard::{self, Shard},
+    traffic::Traffic,
+    world::World,
+};
+
+pub const SAVE_TIME: Time = 2 * MILLISECOND;
+pub const APPLY_TIME: Time = 10 * MILLISECOND;
+const HOP: Time = 500;
+
+const BASE: &str = r#"
+name = "test"
+warmup_s = 1
+duration_s = 8
+fleet = { hosts = 12, hosts_per_rack = 3, gateways = 2 }
+tenants = { count = 4, networks = 8, vms = 200 }
+[traffic]
+connections_per_s = 1000
+standing_connections = 200
+outside_servers = 5
+[churn]
+vm_moves_per_s = 1
+route_edits_per_s = 1
+floating_ip_moves_per_s = 0.5
+"#;
+
+pub fn plan(events: &str, sets: &[&str]) -> Arc<Plan> {
+    let sets: Vec<_> = sets.iter().map(ToString::to_string).collect();
+    Arc::new(Plan::new(Spec::load(&format!("{BASE}{events}"), 1.0, &sets).unwrap()).unwrap())
+}
+
+/// A packet on its way, after translation.
+pub struct Trip {
+    pub now: Time,
+    pub segment: Segment,
+    pub to: Party,
+    /// 0 if it is to be dropped.
+    pub copies: u8,
+}
+
+pub struct Fabric<'a> {
+    pub world: Arc<World>,
+    /// How long after it is due a change is applied.
+    pub apply_time: Box<dyn Fn(&Change) -> Time + 'a>,
+    tamper: Box<dyn FnMut(&mut Trip) + 'a>,
+    shards: Vec<Shard>,
+    applied: Facts,
+    /// With whether it is for `applied` and not for the players.
+    script: BTreeMap<Time, Vec<(Notice, bool)>>,
+    translations: HashMap<(Party, u16), SocketAddrV4>,
+    in_flight: VecDeque<(u32, HostIx, Vec<u8>)>,
+}
+
+fn port(vm: u32) -> Uuid {
+    Uuid::from_u128(u128::from(vm) + 1)
+}
+
+impl<'a> Fabric<'a> {
+    pub fn new(plan: Arc<Plan>, threads: u32, tamper: impl FnMut(&mut Trip) + 'a) -> Self {
+        let seating = Seating::new(&plan, &vec![0; plan.spec.fleet.hosts as usize], &[threads]);
+        let world = Arc::new(World::new(plan, seating));
+        let traffic = Arc::new(Traffic::new(world.clone()));
+        Self {
+            apply_time: Box::new(|_| APPLY_TIME),
+            tamper: Box::new(tamper),
+            shards: (0..threads).map(|it| Shard::new(world.clone(), traffic.clone(), it)).collect(),
+            applied: Facts::new(world.clone()),
+            script: BTreeMap::new(),
+            translations: HashMap::new(),
+            in_flight: VecDeque::new(),
+            world,
+        }
+    }
+
+    pub fn run(mut self) -> Tally {
+        self.write_script();
+        let start = -shard::lead(&self.world.plan);
+        for shard in &mut self.shards {
+            (0..self.world.plan.spec.tenants.vms).for_each(|vm| shard.plug(vm, port(vm)));
+            shard.begin(start);
+        }
+        for now in (start / HOP..).map(|step| step * HOP) {
+            self.step(now);
+            if now % SECOND == 0 && self.shards.iter().all(|shard| shard.progress().idle) {
+                break;
+            }
+            assert!(now < self.world.end_at + 30 * SECOND, "the players never became idle");
+        }
+        let mut tally = Tally::default();
+        self.shards.into_iter().for_each(|shard| tally.merge(shard.finish()));
+        tally
+    }
+
+    fn write_script(&mut self) {
+        let mut add = |at: Time, notice, applies| {
+            self.script.entry(at).or_default().push((notice, applies));
+        };
+        for (index, change) in (0..).zip(&self.world.plan.changes) {
+            let (due, saved) = (change.at as Time, change.at as Time + SAVE_TIME);
+            let step = |step, at| Notice::Change { change: index, step, at: at as u64 };
+            add(due, step(Step::Sent, due), false);
+            if let Action::Boot { vm } = change.action {
+                add(saved, Notice::Port { vm, port: port(vm) }, false);
+            }
+            add(saved, step(Step::Saved, saved), false);
+            let is_move = matches!(change.action, Action::Move { .. });
+            let applied = if is_move { saved } else { due + (self.apply_time)(change) };
+            add(applied, step(Step::Saved, applied), true);
+        }
+        for (fault, planned) in (0..).zip(&self.world.plan.faults) {
+            let (at, until) = (planned.at, planned.until);
+            let agents = if let Victims::Agents(it) = &planned.victims { it } else { &vec![] };
+            add(at as Time, Notice::FaultBegan { fault, agents: agents.clone(), at }, false);
+            add(until as Time, Notice::FaultEnded { fault, at: until }, false);
+        }
+    }
+
+    fn step(&mut self, now: Time) {
+        for (shard, agent, datagram) in self.in_flight.drain(..) {
+            self.shards[shard as usize].receive(agent, &datagram, now);
+        }
+        let mut notices = Vec::new();
+        while let Some(due) = self.script.first_entry().filter(|entry| *entry.key() <= now) {
+            notices.extend(due.remove());
+        }
+        if now > 0 && now % (100 * MILLISECOND) == 0 {
+            notices.push((Notice::Complete { through: now as u64 }, false));
+        }
+        for (notice, applies) in notices {
+            match applies {
+                true => drop(self.applied.learn(&notice)),
+                false => self.shards.iter_mut().for_each(|shard| shard.notify(&notice, now)),
+            }
+        }
+        let mut sent = Vec::new();
+        for (index, shard) in (0..).zip(&mut self.shards) {
+            while shard.next_due() <= now {
+                shard.advance(now);
+            }
+            shard.out.drain(|agent, bytes| sent.push((index, agent, bytes.to_vec())));
+        }
+        sent.into_iter().for_each(|(shard, agent, bytes)| self.take(shard, agent, bytes, now));
+    }
+
+    fn take(&mut self, shard: u32, agent: HostIx, mut bytes: Vec<u8>, now: Time) {
+        let is_host = agent < self.world.plan.spec.fleet.hosts;
+        if is_host && bytes.get(28..30) == Some(&[8, 6]) {
+            let wanted: [u8; 4] = bytes[54..58].try_into().unwrap();
+            let reply: [&[u8]; _] = [&[2], &mac_of(wanted.into()), &wanted];
+            bytes[37..48].copy_from_slice(&reply.concat());
+        } else if bytes.len() > 16 {
+            let segment = Segment::parse(&bytes[if is_host { 30 } else { 0 }..]);
+            return segment.into_iter().for_each(|segment| self.carry(segment, now));
+        }
+        self.in_flight.push_back((shard, agent, bytes));
+    }
+
+    fn carry(&mut self, mut segment: Segment, now: Time) {
+        let Mark { caller, callee, caller_port, turn, purpose, mut address, .. } = segment.mark;
+        if callee.vm().is_none() {
+            address = self.world.address(callee);
+        }
+        let (source, destination) = (&mut segment.source, &mut segment.destination);
+        let port = if turn.is_callers() { destination.port() } else { source.port() };
+        let dialled = SocketAddrV4::new(address, port);
+        let call = Call { caller, callee, dialled, protocol: segment.protocol };
+        let fresh = self.translations.len() as u32;
+        let fresh = SocketAddrV4::new(
+            Ipv4Addr::new(198, 18, 0, (fresh >> 15) as u8),
+            fresh as u16 | 1 << 15,
+        );
+        match (caller, callee, turn.is_callers()) {
+            (Party::Server(_), _, true) => destination.set_ip(self.world.address(callee)),
+            (Party::Server(_), _, false) => source.set_ip(address),
+            (_, Party::Server(_), true) => {
+                *source = *self.translations.entry((caller, caller_port)).or_insert(fresh);
+            }
+            (_, Party::Server(_), false) => {
+                *destination = SocketAddrV4::new(self.world.address(caller), caller_port);
+            }
+            _ => {}
+        }
+        let copies = u8::from(purpose != Purpose::Hostile && self.applied.will_allow(&call));
+        let mut trip = Trip { now, segment, to: segment.mark.addressee(), copies };
+        (self.tamper)(&mut trip);
+        (0..trip.copies).for_each(|_| self.deliver(&trip));
+    }
+
+    fn deliver(&mut self, &Trip { now, segment, to, .. }: &Trip) {
+        let (mut agent, mut bytes) = (self.world.plan.spec.fleet.hosts, Vec::new());
+        if let Party::Vm(vm) = to {
+            agent = *self.applied.hosts_of(vm, Span::at(now)).last().unwrap();
+            bytes.extend(port(vm).as_bytes());
+            ethernet::write_header(&mut bytes, mac_of(self.world.address(to)), [2; 6]);
+        }
+        segment.write(&mut bytes);
+        self.in_flight.push_back((self.world.home(to), agent, bytes));
+    }
+}

@@ -1,0 +1,8 @@
+//! Whole runs against a stand-in for the cluster: a sound one must pass, and each way of
+//! breaking it must be caught.
+
+mod fabric;
+mod traffic;
+mod violations;
+
+pub(crate) use fabric::plan;

@@ -1,0 +1,166 @@
+//! Each violation can fire, and each excuse covers no more than it should.
+
+use std::{collections::HashSet, net::SocketAddrV4};
+
+use meshgate_workload::{Action, Change, DENIED_PORT, Victims};
+
+use super::fabric::{APPLY_TIME, Fabric, Trip, plan};
+use crate::{
+    Excuse, Tally,
+    Violation::{self, *},
+    call::{Party, SECOND, Time},
+    packet::{Purpose, Turn},
+};
+
+fn found(tally: &Tally) -> Vec<Violation> {
+    tally.violations.keys().copied().collect()
+}
+
+fn run(tamper: impl FnMut(&mut Trip)) -> Vec<Violation> {
+    found(&Fabric::new(plan("", &[]), 2, tamper).run())
+}
+
+/// Tampers with the first ordinary frame of this turn that suits.
+fn once(turn: Turn, suits: impl Fn(&Trip) -> bool, tamper: impl Fn(&mut Trip)) -> Vec<Violation> {
+    let mut done = false;
+    run(|trip| {
+        if !done
+            && trip.now > 0
+            && trip.copies == 1
+            && trip.segment.mark.turn == turn
+            && suits(trip)
+        {
+            done = true;
+            tamper(trip);
+        }
+    })
+}
+
+fn is_largest_tenants(trip: &Trip) -> bool {
+    matches!(trip.to, Party::Vm(1..20))
+}
+
+fn is_outbound(trip: &Trip) -> bool {
+    trip.segment.mark.callee.vm().is_none()
+}
+
+#[test]
+fn a_frame_at_another_tenants_vm_is_a_leak() {
+    let last = Party::Vm(199);
+    assert_eq!(once(Turn::Syn, is_largest_tenants, |trip| trip.to = last), [Leaked]);
+    let from_outside = |trip: &Trip| is_largest_tenants(trip) && is_outbound(trip);
+    assert_eq!(once(Turn::Reply, from_outside, |trip| trip.to = last), [Leaked]);
+}
+
+#[test]
+fn a_denied_or_forged_frame_is_wrongly_allowed() {
+    let denied = |trip: &Trip| trip.segment.destination.port() == DENIED_PORT;
+    assert_eq!(run(|trip| trip.copies |= u8::from(denied(trip))), [WronglyAllowed]);
+    let forged = |trip: &Trip| trip.segment.mark.purpose == Purpose::Hostile && is_outbound(trip);
+    assert_eq!(run(|trip| trip.copies |= u8::from(forged(trip))), [WronglyAllowed]);
+    let to_neighbour = |trip: &mut Trip| trip.to = Party::Vm(0);
+    assert_eq!(once(Turn::Syn, is_largest_tenants, to_neighbour), [WronglyAllowed]);
+}
+
+#[test]
+fn a_second_copy_is_a_duplicate() {
+    assert_eq!(once(Turn::Reply, |_| true, |trip| trip.copies = 2), [Duplicated]);
+}
+
+#[test]
+fn a_changed_or_misdelivered_translation_is_caught() {
+    let remap = |trip: &mut Trip| trip.segment.source.set_port(7);
+    assert_eq!(once(Turn::Fin, is_outbound, remap), [Mistranslated]);
+    let other_socket = |trip: &mut Trip| trip.segment.destination.set_port(7);
+    assert_eq!(once(Turn::Reply, is_outbound, other_socket), [Mistranslated]);
+    let other_vm = |trip: &mut Trip| trip.to = Party::Vm(0);
+    assert_eq!(once(Turn::Reply, is_largest_tenants, other_vm), [Mistranslated]);
+}
+
+#[test]
+fn two_live_connections_may_not_share_a_translation() {
+    let shared = SocketAddrV4::new([198, 18, 0, 1].into(), 1);
+    let share = |trip: &mut Trip| {
+        let mark = trip.segment.mark;
+        if is_outbound(trip) && mark.turn.is_callers() && mark.purpose == Purpose::Standing {
+            trip.segment.source = shared;
+        }
+    };
+    assert_eq!(run(share), [Mistranslated]);
+}
+
+#[test]
+fn a_connection_that_never_completes_is_wrongly_dropped() {
+    let drop_fins = |trip: &mut Trip| {
+        trip.copies &= u8::from(trip.segment.mark.turn != Turn::Fin || !is_outbound(trip));
+    };
+    assert_eq!(run(drop_fins), [WronglyDropped]);
+}
+
+const KILL: &str = "[[event]]\nat_s = 1\nkind = 'kill'\ntarget = 'hosts'\ncount = 3\nfor_s = 2\n";
+const NO_CHURN: [&str; 2] = ["churn.vm_moves_per_s=0", "duration_s=10"];
+
+/// Three hosts are down from 2 s to 4 s. Their established connections then hang for `longer`.
+fn kill(disk: &str, longer: Time) -> Tally {
+    let plan = plan(&format!("{KILL}disk = '{disk}'"), &NO_CHURN);
+    let Victims::Agents(victims) = plan.faults[0].victims.clone() else { panic!("no victims") };
+    let mut old = HashSet::new();
+    let silence = |trip: &mut Trip| {
+        let mark = trip.segment.mark;
+        let vms = [mark.caller, mark.callee].map(Party::vm);
+        let is_hit = vms.into_iter().flatten().any(|vm| victims.contains(&plan.vm(vm).host));
+        if trip.now < 0 {
+            old.insert((mark.caller, mark.caller_port));
+        }
+        let longer = if old.contains(&(mark.caller, mark.caller_port)) { longer } else { 0 };
+        trip.copies &= u8::from(!is_hit || !(2 * SECOND..4 * SECOND + longer).contains(&trip.now));
+    };
+    Fabric::new(plan.clone(), 2, silence).run()
+}
+
+#[test]
+fn a_fault_excuses_its_own_time_and_no_more() {
+    let recovered = kill("kept", 0);
+    assert_eq!(recovered.violations, Default::default());
+    assert!(recovered.excuses[&Excuse::HostFault] > 0 && recovered.retried.count == 0);
+    assert_eq!(found(&kill("kept", 100 * SECOND)), [BrokenConnections]);
+    assert_eq!(kill("empty", 100 * SECOND).violations, Default::default());
+}
+
+fn late(events: &str, is_late: impl Fn(&Change) -> bool, by: Time) -> Tally {
+    let mut fabric = Fabric::new(plan(events, &[]), 2, |_| {});
+    fabric.apply_time = Box::new(|change| if is_late(change) { by } else { APPLY_TIME });
+    fabric.run()
+}
+
+#[test]
+fn a_change_has_three_seconds_while_the_store_has_a_majority() {
+    let removes =
+        |it: &Change| matches!(it.action, Action::RemoveRoute { .. }) && it.at < 3_000_000;
+    assert_eq!(late("", removes, 2_900_000).violations, Default::default());
+    assert_eq!(found(&late("", removes, 3_100_000)), [WronglyAllowed, AppliedLate]);
+    let outage =
+        |target| format!("[[event]]\nat_s = 2\nkind = 'pause'\nfor_s = 1\ntarget = {target}");
+    assert_eq!(
+        late(&outage("'store_majority'"), removes, 3_100_000).violations,
+        Default::default()
+    );
+    assert!(found(&late(&outage("'store_leader'"), removes, 3_100_000)).contains(&AppliedLate));
+}
+
+#[test]
+fn a_change_that_never_takes_effect_is_late_and_infinite() {
+    let boots = |change: &Change| matches!(change.action, Action::Boot { .. });
+    let tally = late("", boots, 100 * SECOND);
+    assert!(found(&tally).contains(&AppliedLate));
+    assert!(tally.effects().iter().any(|effect| effect.at.is_none()));
+}
+
+#[test]
+fn a_later_change_without_an_earlier_one_is_out_of_order() {
+    let events = "[[event]]\nat_s = 1\nkind = 'edit_firewall'\ncount = 20\nover_s = 6";
+    let removes = |change: &Change| matches!(change.action, Action::RemoveRule { .. });
+    let tally = late(events, removes, 2 * SECOND);
+    assert_eq!(tally.violations, Default::default());
+    assert!(tally.out_of_order(&plan(events, &[]), 0).count > 0);
+}
