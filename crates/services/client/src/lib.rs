@@ -6,9 +6,11 @@
 
 mod client;
 mod message;
+mod ports;
 mod transport;
 
 pub use client::Client;
 pub use hyper::{Method, StatusCode};
 pub use message::{Error, Outcome, Reply, Request, Stamp};
+pub use ports::{FixedIp, Port};
 pub use transport::Transport;

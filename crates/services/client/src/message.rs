@@ -90,6 +90,12 @@ impl Reply {
         serde_json::from_slice(&self.body).map_err(Error::Malformed)
     }
 
+    /// Parses one field of the body, such as the `port` that Neutron wraps a port in.
+    pub fn field<T: DeserializeOwned>(&self, name: &str) -> Result<T, Error> {
+        let body: Value = self.json()?;
+        T::deserialize(&body[name]).map_err(Error::Malformed)
+    }
+
     /// The explanation in an error's body, Neutron's or Keystone's, or else the whole body.
     pub fn message(&self) -> String {
         let body: Value = self.json().unwrap_or_default();

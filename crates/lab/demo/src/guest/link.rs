@@ -1,0 +1,95 @@
+//! A guest's network card: an agent's datagram socket, as a smoltcp device.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use meshgate_wire::vm::Announcement;
+use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
+use smoltcp::time::Instant;
+use uuid::Uuid;
+
+/// Small enough for any tunnel.
+const MTU: usize = 1300;
+
+/// The queues between a socket and a TCP stack.
+pub(super) struct Link {
+    /// Where frames go. Frames are taken from any agent.
+    pub agent: SocketAddr,
+    /// The datagram that makes an agent send this guest's frames here, and that it echoes.
+    pub attach: Vec<u8>,
+    /// The last agent to echo it.
+    pub attached_to: Option<SocketAddr>,
+    pub outgoing: Vec<Vec<u8>>,
+    incoming: VecDeque<Vec<u8>>,
+    /// What precedes each frame in its datagram.
+    tag: Vec<u8>,
+    medium: Medium,
+}
+
+impl Link {
+    pub fn of_vm(port: Uuid, host: SocketAddr) -> Self {
+        let tag = port.as_bytes().to_vec();
+        Self::new(host, tag.clone(), tag, Medium::Ethernet)
+    }
+
+    pub fn of_outside(address: Ipv4Addr, gateway: SocketAddr) -> Self {
+        Self::new(gateway, Announcement(address.into()).to_bytes().to_vec(), Vec::new(), Medium::Ip)
+    }
+
+    fn new(agent: SocketAddr, attach: Vec<u8>, tag: Vec<u8>, medium: Medium) -> Self {
+        let (outgoing, incoming) = Default::default();
+        Self { agent, attach, attached_to: None, outgoing, incoming, tag, medium }
+    }
+
+    pub fn accept(&mut self, datagram: &[u8], from: SocketAddr) {
+        if datagram == self.attach {
+            self.attached_to = Some(from);
+        } else if let Some(frame) = datagram.strip_prefix(self.tag.as_slice()) {
+            self.incoming.push_back(frame.to_vec());
+            if self.medium == Medium::Ip {
+                // A gateway that has just sent something is alive.
+                self.agent = from;
+            }
+        }
+    }
+}
+
+pub(super) struct Received(Vec<u8>);
+
+pub(super) struct Sender<'a>(&'a mut Link);
+
+impl Device for Link {
+    type RxToken<'a> = Received;
+    type TxToken<'a> = Sender<'a>;
+
+    fn receive(&mut self, _: Instant) -> Option<(Received, Sender<'_>)> {
+        Some((Received(self.incoming.pop_front()?), Sender(self)))
+    }
+
+    fn transmit(&mut self, _: Instant) -> Option<Sender<'_>> {
+        Some(Sender(self))
+    }
+
+    fn capabilities(&self) -> DeviceCapabilities {
+        let mut capabilities = DeviceCapabilities::default();
+        (capabilities.medium, capabilities.max_transmission_unit) = (self.medium, MTU);
+        capabilities
+    }
+}
+
+impl RxToken for Received {
+    fn consume<R, F: FnOnce(&[u8]) -> R>(self, read: F) -> R {
+        read(&self.0)
+    }
+}
+
+impl TxToken for Sender<'_> {
+    fn consume<R, F: FnOnce(&mut [u8]) -> R>(self, length: usize, fill: F) -> R {
+        let Self(link) = self;
+        let mut datagram = link.tag.clone();
+        datagram.resize(link.tag.len() + length, 0);
+        let result = fill(&mut datagram[link.tag.len()..]);
+        link.outgoing.push(datagram);
+        result
+    }
+}

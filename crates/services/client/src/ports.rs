@@ -1,0 +1,76 @@
+//! Finding ports, and moving them the way Nova does.
+
+use std::net::IpAddr;
+
+use serde::Deserialize;
+use serde_json::json;
+use uuid::Uuid;
+
+use crate::{Client, Error, Reply, Request};
+
+/// The parts of a port that tools need.
+#[derive(Clone, Debug, Deserialize)]
+#[allow(missing_docs, reason = "each field is Neutron's of that name")]
+pub struct Port {
+    pub id: Uuid,
+    pub name: String,
+    pub project_id: String,
+    pub mac_address: String,
+    pub status: String,
+    pub fixed_ips: Vec<FixedIp>,
+    #[serde(rename = "binding:host_id", default)]
+    host: Option<String>,
+}
+
+/// One of a port's addresses.
+#[derive(Clone, Debug, Deserialize)]
+pub struct FixedIp {
+    /// The address.
+    pub ip_address: IpAddr,
+}
+
+impl Port {
+    /// The host that it is bound to. Only an admin is told.
+    pub fn host(&self) -> Option<&str> {
+        self.host.as_deref().filter(|host| !host.is_empty())
+    }
+
+    /// Its first address.
+    pub fn address(&self) -> Option<IpAddr> {
+        self.fixed_ips.first().map(|fixed| fixed.ip_address)
+    }
+
+    /// Its name, or without one its id.
+    pub fn label(&self) -> String {
+        if self.name.is_empty() { self.id.to_string() } else { self.name.clone() }
+    }
+}
+
+impl Client {
+    /// The port with this id.
+    pub async fn port(&self, id: Uuid) -> Result<Port, Error> {
+        self.call(Request::get(format!("/v2.0/ports/{id}"))).await?.field("port")
+    }
+
+    /// The ports whose `field` has this value.
+    pub async fn ports_with(&self, field: &str, value: &str) -> Result<Vec<Port>, Error> {
+        let query = form_urlencoded::Serializer::new(String::new()).append_pair(field, value).finish();
+        self.call(Request::get(format!("/v2.0/ports?{query}"))).await?.field("ports")
+    }
+
+    /// Makes an inactive binding, so that `host` loads the tenant and copies the port's flows.
+    pub async fn prepare_binding(&self, port: Uuid, host: &str) -> Result<Reply, Error> {
+        let body = json!({"binding": {"host": host}});
+        self.call(Request::post(format!("/v2.0/ports/{port}/bindings"), &body)).await
+    }
+
+    /// Moves the port to the host of a prepared binding.
+    pub async fn activate_binding(&self, port: Uuid, host: &str) -> Result<Reply, Error> {
+        self.call(Request::put(format!("/v2.0/ports/{port}/bindings/{host}/activate"), &json!({}))).await
+    }
+
+    /// Removes the binding that a move left behind.
+    pub async fn delete_binding(&self, port: Uuid, host: &str) -> Result<Reply, Error> {
+        self.call(Request::delete(format!("/v2.0/ports/{port}/bindings/{host}"))).await
+    }
+}
