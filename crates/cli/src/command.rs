@@ -27,7 +27,25 @@ pub enum Command {
     Up(cluster::UpArgs),
     /// Stop a cluster that `up` started, and keep its data
     Down(cluster::DownArgs),
+    /// Show a small cluster at work, and remove it
+    Demo,
+    /// Run a small VM on a port of such a cluster, without root
+    Guest(cluster::GuestArgs),
 
+    /// Show the store, relays, gateways and hosts, and who lags
+    Status(operator::status::Args),
+    /// Wait until a change is live everywhere
+    Wait(operator::wait::Args),
+    /// Explain, step by step, what would happen to a packet
+    Trace(operator::trace::Args),
+    /// List a port's connections
+    Flows(operator::flows::Args),
+    /// Record a port's frames as pcap
+    Capture(operator::capture::Args),
+    /// Move every port off some hosts or a rack
+    Evacuate(operator::evacuate::Args),
+    /// Remove a host or gateway for good
+    Retire(operator::retire::Args),
     /// Make a process's certificates, and register a host or gateway
     Enrol(operator::enrol::Args),
 
@@ -60,6 +78,15 @@ impl Command {
         Ok(match self {
             Self::Up(args) => cluster::up(args).await?.into(),
             Self::Down(args) => cluster::down(args).await?.into(),
+            Self::Demo => meshgate_demo::play().await?.into(),
+            Self::Guest(args) => cluster::guest(args).await?.into(),
+            Self::Status(args) => operator::status::run(args).await?.into(),
+            Self::Wait(args) => operator::wait::run(args).await?.into(),
+            Self::Trace(args) => operator::trace::run(args).await?.into(),
+            Self::Flows(args) => operator::flows::run(args).await?.into(),
+            Self::Capture(args) => operator::capture::run(args).await?.into(),
+            Self::Evacuate(args) => operator::evacuate::run(args).await?.into(),
+            Self::Retire(args) => operator::retire::run(args).await?.into(),
             Self::Enrol(args) => operator::enrol::run(args).await?.into(),
             Self::Backup(args) => meshgate_store::backup(args).await?.into(),
             Self::Restore(args) => meshgate_store::restore(args).await?.into(),

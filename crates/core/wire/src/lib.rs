@@ -6,6 +6,7 @@ pub mod admin;
 pub mod offload;
 pub mod operator;
 pub mod packet;
+pub mod pcap;
 pub mod stream;
 pub mod tunnel;
 pub mod vm;

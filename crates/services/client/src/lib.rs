@@ -5,6 +5,7 @@
 //! success or an error.
 
 mod client;
+mod fleet;
 mod message;
 mod ports;
 mod transport;

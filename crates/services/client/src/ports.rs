@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::{Client, Error, Reply, Request};
@@ -54,8 +54,16 @@ impl Client {
 
     /// The ports whose `field` has this value.
     pub async fn ports_with(&self, field: &str, value: &str) -> Result<Vec<Port>, Error> {
-        let query = form_urlencoded::Serializer::new(String::new()).append_pair(field, value).finish();
+        let query =
+            form_urlencoded::Serializer::new(String::new()).append_pair(field, value).finish();
         self.call(Request::get(format!("/v2.0/ports?{query}"))).await?.field("ports")
+    }
+
+    /// The floating IP that leads to a port.
+    pub async fn floating_ip_of(&self, port: Uuid) -> Result<Option<IpAddr>, Error> {
+        let reply = self.call(Request::get(format!("/v2.0/floatingips?port_id={port}"))).await?;
+        let found: Value = reply.field("floatingips")?;
+        Ok(found[0]["floating_ip_address"].as_str().and_then(|address| address.parse().ok()))
     }
 
     /// Makes an inactive binding, so that `host` loads the tenant and copies the port's flows.
@@ -66,7 +74,8 @@ impl Client {
 
     /// Moves the port to the host of a prepared binding.
     pub async fn activate_binding(&self, port: Uuid, host: &str) -> Result<Reply, Error> {
-        self.call(Request::put(format!("/v2.0/ports/{port}/bindings/{host}/activate"), &json!({}))).await
+        self.call(Request::put(format!("/v2.0/ports/{port}/bindings/{host}/activate"), &json!({})))
+            .await
     }
 
     /// Removes the binding that a move left behind.

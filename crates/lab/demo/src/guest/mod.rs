@@ -84,7 +84,8 @@ impl Guest {
         let request = self.shared.stack.lock().link.attach.clone();
         for _ in 0..PATIENCE.div_duration_f32(RETRY) as u32 {
             self.shared.socket.send_to(&request, agent).await?;
-            let echo = self.shared.until(|stack| stack.link.attached_to.take_if(|from| *from == agent));
+            let echo =
+                self.shared.until(|stack| stack.link.attached_to.take_if(|from| *from == agent));
             if timeout(RETRY, echo).await.is_ok() {
                 return Ok(());
             }
@@ -132,12 +133,23 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Closes it, and waits a moment for the other end to agree.
+    pub async fn close(self) {
+        self.shared.change(|stack| stack.socket(self.handle).close());
+        let closed =
+            self.shared.until(|stack| (!stack.socket(self.handle).is_open()).then_some(()));
+        let _ = timeout(RETRY, closed).await;
+    }
+
     /// Sends a line, and waits for the answer.
     pub async fn greet(&mut self) -> Result<Greeting> {
         self.shared.change(|stack| stack.socket(self.handle).send_slice(b"hello\n"))?;
         let mut line = Vec::new();
         let complete = self.shared.until(|stack| {
-            match stack.socket(self.handle).recv(|bytes| (bytes.len(), line.extend_from_slice(bytes))) {
+            match stack
+                .socket(self.handle)
+                .recv(|bytes| (bytes.len(), line.extend_from_slice(bytes)))
+            {
                 Ok(()) => line.ends_with(b"\n").then_some(Ok(())),
                 Err(_) => Some(Err(anyhow!("the connection was reset"))),
             }

@@ -51,13 +51,15 @@ impl Stack {
     pub fn start_dhcp(&mut self) {
         let mut client = dhcpv4::Socket::new();
         let mut retry = client.get_retry_config();
-        (retry.discover_timeout, retry.initial_request_timeout) = (DHCP_RETRY.into(), DHCP_RETRY.into());
+        (retry.discover_timeout, retry.initial_request_timeout) =
+            (DHCP_RETRY.into(), DHCP_RETRY.into());
         client.set_retry_config(retry);
         self.dhcp = Some(self.sockets.add(client));
     }
 
     pub fn set_address(&mut self, address: Ipv4Cidr, router: Option<Ipv4Addr>) {
-        self.interface.update_ip_addrs(|addresses| *addresses = [address.into()].into_iter().collect());
+        self.interface
+            .update_ip_addrs(|addresses| *addresses = [address.into()].into_iter().collect());
         if let Some(router) = router {
             let _ = self.interface.routes_mut().add_default_ipv4_route(router);
         }
@@ -94,8 +96,10 @@ impl Stack {
         self.take_lease();
         self.answer_callers();
         for handles in [&mut self.servers, &mut self.closing] {
-            let is_over = |sockets: &SocketSet, handle| !sockets.get::<tcp::Socket>(handle).is_open();
-            let (over, open): (Vec<_>, _) = handles.iter().partition(|&&h| is_over(&self.sockets, h));
+            let is_over =
+                |sockets: &SocketSet, handle| !sockets.get::<tcp::Socket>(handle).is_open();
+            let (over, open): (Vec<_>, _) =
+                handles.iter().partition(|&&h| is_over(&self.sockets, h));
             *handles = open;
             over.into_iter().for_each(|handle| drop(self.sockets.remove(handle)));
         }
@@ -112,8 +116,10 @@ impl Stack {
 
     fn refill_backlog(&mut self) {
         for &port in &self.served_ports {
-            let servers = self.servers.iter().map(|&handle| self.sockets.get::<tcp::Socket>(handle));
-            let waiting = servers.filter(|s| s.is_listening() && s.listen_endpoint().port == port).count();
+            let servers =
+                self.servers.iter().map(|&handle| self.sockets.get::<tcp::Socket>(handle));
+            let waiting =
+                servers.filter(|s| s.is_listening() && s.listen_endpoint().port == port).count();
             for _ in waiting..BACKLOG {
                 let mut socket = new_socket();
                 socket.set_timeout(Some(SERVER_TIMEOUT.into()));
@@ -127,10 +133,12 @@ impl Stack {
     fn answer_callers(&mut self) {
         for &handle in &self.servers {
             let socket = self.sockets.get_mut::<tcp::Socket>(handle);
-            let lines = socket.recv(|bytes| (bytes.len(), bytes.iter().filter(|&&b| b == b'\n').count()));
+            let lines =
+                socket.recv(|bytes| (bytes.len(), bytes.iter().filter(|&&b| b == b'\n').count()));
             match (lines, socket.remote_endpoint()) {
                 (Ok(lines), Some(caller)) => {
-                    let _ = socket.send_slice(format!("{caller} {}\n", self.name).repeat(lines).as_bytes());
+                    let _ = socket
+                        .send_slice(format!("{caller} {}\n", self.name).repeat(lines).as_bytes());
                 }
                 (Err(tcp::RecvError::Finished), _) => socket.close(),
                 _ => {}
@@ -141,5 +149,7 @@ impl Stack {
 
 fn new_socket() -> tcp::Socket<'static> {
     let buffer = || tcp::SocketBuffer::new(vec![0; SOCKET_BUFFER_BYTES]);
-    tcp::Socket::new(buffer(), buffer())
+    let mut socket = tcp::Socket::new(buffer(), buffer());
+    socket.set_ack_delay(None);
+    socket
 }

@@ -33,7 +33,9 @@ pub async fn play() -> Result<()> {
     let cluster = Cluster::start(Options::new(layout, dir.path(), secret)?).await?;
     took("13 processes are up, talking mutual TLS", began);
     if let Err(error) = tell(&cluster).await {
-        return Err(error.context(format!("the demo failed (logs in {}/logs)", dir.keep().display())));
+        return Err(
+            error.context(format!("the demo failed (logs in {}/logs)", dir.keep().display()))
+        );
     }
     drop(cluster);
     println!("\nAll of that took {:.1?}, and nothing is left behind.", began.elapsed());
@@ -92,7 +94,8 @@ async fn boot(tenant: &Tenant<'_>, spec: &VmSpec) -> Result<Vm> {
 
 async fn route_and_deny(red: &Shop<'_>, blue: &Shop<'_>) -> Result<Vm> {
     println!("\n2. A routed connection: red puts a database on a second network");
-    let (network, group) = (red.tenant.network("10.0.2.0/24").await?, red.tenant.group("db").await?);
+    let (network, group) =
+        (red.tenant.network("10.0.2.0/24").await?, red.tenant.group("db").await?);
     let spec = VmSpec { name: "database", host: 2, network, group, address: *DATABASE.ip() };
     let database = boot(&red.tenant, &spec).await?;
     database.guest.serve(DATABASE.port());
@@ -111,7 +114,8 @@ async fn route_and_deny(red: &Shop<'_>, blue: &Shop<'_>) -> Result<Vm> {
 
 async fn go_outside(cluster: &Cluster, red: &Shop<'_>) -> Result<(Connection, Guest)> {
     println!("\n4. Out through NAT");
-    let gateways: Vec<_> = cluster.layout().of_role(Role::Gateway).iter().map(|g| g.edge()).collect();
+    let gateways: Vec<_> =
+        cluster.layout().of_role(Role::Gateway).iter().map(|g| g.edge()).collect();
     let server = Guest::outside("a server outside", *INTERNET.ip(), &gateways).await?;
     server.serve(INTERNET.port());
     let (public_network, began) = (cluster.public_network().await?, Instant::now());
@@ -164,7 +168,10 @@ async fn expect_silence(from: &Guest, to: SocketAddrV4) -> Result<()> {
 /// Waits until a write is live on every host.
 async fn settle(cluster: &Cluster, write: &Reply) -> Result<()> {
     let revision = write.stamp.map(|stamp| stamp.revision);
-    ensure!(cluster.admin().wait(revision, PATIENCE).await?.live, "a change did not reach every host");
+    ensure!(
+        cluster.admin().wait(revision, PATIENCE).await?.done,
+        "a change did not reach every host"
+    );
     Ok(())
 }
 

@@ -72,10 +72,12 @@ impl<'a> Tenant<'a> {
         let id = create(&self.api, "port", port).await?;
         let host = self.cluster.layout().place(Role::Host.at(spec.host)).context("no such host")?;
         let binding = json!({"port": {"binding:host_id": host.id.to_string()}});
-        let bound = self.cluster.admin().call(Request::put(format!("/v2.0/ports/{id}"), &binding)).await?;
+        let bound =
+            self.cluster.admin().call(Request::put(format!("/v2.0/ports/{id}"), &binding)).await?;
         super::settle(self.cluster, &bound).await?;
         let port: Port = bound.field("port")?;
-        let guest = Guest::boot(&format!("{}'s {}", self.name, spec.name), &port, host.edge()).await?;
+        let guest =
+            Guest::boot(&format!("{}'s {}", self.name, spec.name), &port, host.edge()).await?;
         Ok(Vm { port, guest })
     }
 }

@@ -1,0 +1,158 @@
+//! `meshgate evacuate`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use meshgate_client::{Client, Error, StatusCode};
+use meshgate_model::HostRole;
+use meshgate_wire::operator::Agent;
+use serde::Serialize;
+use uuid::Uuid;
+
+use super::Connection;
+use super::output::{Output, count, table};
+
+const EXAMPLES: &str = "\
+Each port is moved as in a live migration: a prepared binding, then its activation. Its
+connections survive. This moves bindings only; the VMs must be moved by their hypervisor.
+It exits with 1 if a port could not be moved. Running it again finishes the job.
+
+Examples:
+  meshgate evacuate host-7
+  meshgate evacuate 'rack12-*' --to 'rack13-*,rack14-*'
+  meshgate evacuate --rack 2 --dry-run";
+
+/// Promise 1: by then every connected host has the prepared binding.
+const PREPARE_PATIENCE: Duration = Duration::from_secs(3);
+const BAR: &str = "{bar:40} {pos}/{len} ports, {elapsed} (about {eta} left)";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The hosts to empty. A `*` at the end stands for any rest of a name
+    #[arg(value_name = "HOST", required_unless_present = "rack", conflicts_with = "rack")]
+    hosts: Vec<String>,
+    /// Empty this rack, from 0, where hosts were enrolled rack by rack
+    #[arg(long, value_name = "N")]
+    rack: Option<usize>,
+    /// The size of a rack
+    #[arg(long, value_name = "N", default_value_t = 40, value_parser = clap::value_parser!(u16).range(1..))]
+    hosts_per_rack: u16,
+    /// The hosts to fill, in turn [default: all others that are connected]
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    to: Vec<String>,
+    /// How many ports move at once
+    #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
+    parallel: u16,
+    /// Only list the moves
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct Move {
+    port: Uuid,
+    name: String,
+    from: String,
+    to: String,
+    error: Option<String>,
+}
+
+pub async fn run(args: Args) -> Result<bool> {
+    let (client, began) = (args.connection.client()?, Instant::now());
+    let mut moves = plan(&client, &args).await?;
+    if args.dry_run {
+        args.output.print(&moves, |moves| listing(moves.iter()))?;
+        return Ok(true);
+    }
+    let bar = ProgressBar::new(moves.len() as u64).with_style(ProgressStyle::with_template(BAR)?);
+    let carry_out = async |one: &mut Move| {
+        one.error = migrate(&client, one).await.err().map(|error| format!("{error:#}"));
+        bar.inc(1);
+    };
+    stream::iter(&mut moves)
+        .for_each_concurrent(usize::from(args.parallel), |one| carry_out(one))
+        .await;
+    bar.finish_and_clear();
+    let failed: Vec<_> = moves.iter().filter(|one| one.error.is_some()).collect();
+    args.output.print(&moves, |moves| {
+        let (moved, all) = (moves.len() - failed.len(), count(moves.len(), "port"));
+        let failures =
+            if failed.is_empty() { String::new() } else { listing(failed.iter().copied()) };
+        format!("{failures}Moved {moved} of {all} in {:.1?}.", began.elapsed())
+    })?;
+    Ok(failed.is_empty())
+}
+
+async fn plan(client: &Client, args: &Args) -> Result<Vec<Move>> {
+    let mut hosts = client.agents().await?;
+    hosts.retain(|agent| agent.role == HostRole::Host);
+    let sources = match args.rack {
+        Some(rack) => {
+            let members = hosts.chunks(args.hosts_per_rack.into()).nth(rack);
+            members.with_context(|| format!("there is no rack {rack}"))?.iter().collect()
+        }
+        None => matching(&hosts, &args.hosts)?,
+    };
+    let mut targets =
+        if args.to.is_empty() { hosts.iter().collect() } else { matching(&hosts, &args.to)? };
+    targets
+        .retain(|target| target.connected && sources.iter().all(|source| source.id != target.id));
+    ensure!(!targets.is_empty(), "no other host is connected, so there is nowhere to move to");
+
+    let (mut moves, mut targets) = (Vec::new(), targets.iter().cycle());
+    for source in sources {
+        let ports = client.ports_with("binding:host_id", &source.name).await?;
+        moves.extend(ports.into_iter().zip(&mut targets).map(|(port, target)| Move {
+            port: port.id,
+            name: port.name,
+            from: source.name.clone(),
+            to: target.name.clone(),
+            error: None,
+        }));
+    }
+    Ok(moves)
+}
+
+fn matching<'a>(hosts: &'a [Agent], patterns: &[String]) -> Result<Vec<&'a Agent>> {
+    let matches = |pattern: &str, host: &Agent| match pattern.strip_suffix('*') {
+        Some(prefix) => host.name.starts_with(prefix),
+        None => host.name == pattern,
+    };
+    for pattern in patterns {
+        let known = hosts.iter().any(|host| matches(pattern, host));
+        ensure!(known, "no host is named {pattern:?}; `meshgate status --all` lists them");
+    }
+    Ok(hosts.iter().filter(|host| patterns.iter().any(|pattern| matches(pattern, host))).collect())
+}
+
+async fn migrate(client: &Client, Move { port, from, to, .. }: &Move) -> Result<()> {
+    let prepared = match client.prepare_binding(*port, to).await {
+        // An interrupted run has prepared it. If the conflict is another, activation fails.
+        Err(Error::Refused { status: StatusCode::CONFLICT, .. }) => None,
+        reply => reply?.stamp,
+    };
+    client.wait(prepared.map(|stamp| stamp.revision), PREPARE_PATIENCE).await?;
+    client.activate_binding(*port, to).await?;
+    client.delete_binding(*port, from).await.context("moved, but its old binding remains")?;
+    Ok(())
+}
+
+fn listing<'a>(moves: impl Iterator<Item = &'a Move>) -> String {
+    let rows = moves.map(|Move { port, name, from, to, error }| {
+        [
+            port.to_string(),
+            name.clone(),
+            from.clone(),
+            to.clone(),
+            error.clone().unwrap_or_default(),
+        ]
+    });
+    table(["PORT", "NAME", "FROM", "TO", ""], rows)
+}

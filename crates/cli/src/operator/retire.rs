@@ -1,0 +1,30 @@
+//! `meshgate retire`.
+
+use anyhow::{Context, Result};
+use meshgate_client::Request;
+
+use super::Connection;
+
+const EXAMPLES: &str = "\
+Evacuate a host first. Make sure that a gateway is stopped, or cut off from the outside:
+public addresses no longer wait for it before they get new owners.
+
+Example:
+  meshgate retire gateway-2";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The host or gateway
+    name: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(Args { name, connection }: Args) -> Result<()> {
+    let removed =
+        connection.client()?.call(Request::delete(format!("/meshgate/v1/hosts/{name}"))).await;
+    removed.with_context(|| format!("cannot retire {name}"))?;
+    println!("Retired {name}. Relays no longer serve it.");
+    Ok(())
+}

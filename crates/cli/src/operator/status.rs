@@ -1,0 +1,121 @@
+//! `meshgate status`.
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use meshgate_wire::operator::{Agent, MemberStatus, Relay, Status};
+
+use super::Connection;
+use super::output::{Output, count, table};
+
+const EXAMPLES: &str = "\
+It exits with 1 if anything is wrong. Revisions are written EPOCH.NUMBER.
+
+Examples:
+  meshgate status --dir /tmp/cloud
+  meshgate status --json | jq -r '.hosts[] | select(.connected | not) | .name'";
+
+/// A larger fleet shows only its worst hosts.
+const HOSTS_SHOWN: usize = 12;
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// List every host, not only the dozen that lag most
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> Result<bool> {
+    let status = args.connection.client()?.status().await?;
+    args.output.print(&status, |status| render(status, args.all))?;
+    Ok(status.problems.is_empty())
+}
+
+fn render(status: &Status, all: bool) -> String {
+    let parts = [
+        table(["STORE", "STATE", "APPLIED", "SIZE", "ETCD"], status.store.iter().map(member)),
+        table(["RELAY", "STATE", "REVISION", "STALE", "AGENTS"], status.relays.iter().map(relay)),
+        agents("GATEWAY", &status.gateways),
+        hosts(&status.hosts, if all { usize::MAX } else { HOSTS_SHOWN }),
+        verdict(status),
+    ];
+    parts.join("\n")
+}
+
+fn member(member: &MemberStatus) -> [String; 5] {
+    let role = if member.leader { "leader" } else { "follower" };
+    let state = if member.healthy { role } else { "DOWN" };
+    let size = format!("{:.1} MiB", member.size_bytes as f64 / f64::from(1 << 20));
+    let [applied, size] =
+        known(!member.version.is_empty(), [member.applied_index.to_string(), size]);
+    [member.address.clone(), state.to_owned(), applied, size, member.version.clone()]
+}
+
+fn relay(relay: &Relay) -> [String; 5] {
+    let figures =
+        [relay.revision.to_string(), format!("{} ms", relay.stale_ms), relay.agents.to_string()];
+    let [revision, stale, agents] = known(relay.connected, figures);
+    [relay.address.clone(), state(relay.connected), revision, stale, agents]
+}
+
+fn hosts(hosts: &[Agent], most: usize) -> String {
+    if hosts.len() <= most {
+        return agents("HOST", hosts);
+    }
+    let mut worst = hosts.to_vec();
+    worst.sort_by_key(|host| (host.connected, Reverse(host.lag_ms)));
+    let rest = hosts.len() - most;
+    format!(
+        "{}... and {rest} more that lag no further (--all lists them)\n",
+        agents("HOST", &worst[..most])
+    )
+}
+
+/// A table of hosts or gateways.
+pub(super) fn agents(title: &str, agents: &[Agent]) -> String {
+    let rows = agents.iter().map(|agent| {
+        let relay = agent.relay.clone().unwrap_or_default();
+        let figures = [
+            agent.applied.to_string(),
+            format!("{} ms", agent.lag_ms),
+            agent.tenants.to_string(),
+            relay,
+        ];
+        let [applied, lag, tenants, relay] = known(agent.connected, figures);
+        [
+            agent.name.clone(),
+            state(agent.connected),
+            applied,
+            lag,
+            tenants,
+            agent.tunnel.to_string(),
+            relay,
+        ]
+    });
+    table([title, "STATE", "APPLIED", "LAG", "TENANTS", "TUNNEL", "RELAY"], rows)
+}
+
+fn verdict(status: &Status) -> String {
+    let connected = status.hosts.iter().filter(|host| host.connected).count();
+    let (hosts, tenants) = (count(status.hosts.len(), "host"), count(status.tenants, "tenant"));
+    let (saved, live) = (status.revision, status.live_revision);
+    let problems: String =
+        status.problems.iter().flat_map(|problem| ["PROBLEM: ", problem, "\n"]).collect();
+    let problems = if problems.is_empty() { "All is well." } else { &problems };
+    format!(
+        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{problems}"
+    )
+}
+
+fn state(connected: bool) -> String {
+    if connected { "up" } else { "DOWN" }.to_owned()
+}
+
+fn known<const N: usize>(is_known: bool, cells: [String; N]) -> [String; N] {
+    cells.map(|cell| if is_known { cell } else { "-".to_owned() })
+}

@@ -1,0 +1,188 @@
+//! `meshgate trace`.
+
+use std::fmt::Write;
+use std::net::IpAddr;
+
+use anyhow::{Context, Result, bail};
+use meshgate_client::{Client, Port};
+use meshgate_model::HostRole;
+use meshgate_wire::admin::{Answer, Query, Trace, TraceEntry, TraceOutcome, TraceQuery};
+use meshgate_wire::operator::Agent;
+use serde::Serialize;
+
+use super::output::{Output, protocol};
+use super::{Connection, lookup};
+
+const EXAMPLES: &str = "\
+Each agent on the way is asked what it would do with the first packet of such a connection.
+Nothing is sent, and nothing changes. It exits with 1 if the packet is dropped.
+
+Examples:
+  meshgate trace client web --tcp 443
+  meshgate trace client 203.0.113.10 --udp 53
+  meshgate trace 203.0.113.10 web --icmp";
+
+/// Host, gateway, host, and a VM's old host on each trip; more would be a loop.
+const MAX_HOPS: usize = 8;
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// A port's name or id, or an IP address outside the cloud
+    from: String,
+    /// A port's name or id, or an IP address. From another tenant or the outside, a port stands
+    /// for its floating IP
+    to: String,
+    #[command(flatten)]
+    service: Service,
+    /// The caller's TCP or UDP port
+    #[arg(long, value_name = "PORT", default_value_t = 50_000)]
+    source_port: u16,
+    /// The caller's address, if not its port's first
+    #[arg(long, value_name = "IP")]
+    source: Option<IpAddr>,
+    #[command(flatten)]
+    output: Output,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Service {
+    /// Trace a SYN to this port
+    #[arg(long, value_name = "PORT")]
+    tcp: Option<u16>,
+    /// Trace a UDP datagram to this port
+    #[arg(long, value_name = "PORT")]
+    udp: Option<u16>,
+    /// Trace a ping
+    #[arg(long)]
+    icmp: bool,
+}
+
+#[derive(Serialize)]
+struct Trip {
+    /// Whether it ends anywhere but in a drop.
+    arrives: bool,
+    hops: Vec<Hop>,
+}
+
+#[derive(Serialize)]
+struct Hop {
+    agent: String,
+    packet: TraceQuery,
+    #[serde(flatten)]
+    trace: Trace,
+}
+
+pub async fn run(args: Args) -> Result<bool> {
+    let client = args.connection.client()?;
+    let agents = client.status().await.map(|status| [status.gateways, status.hosts].concat())?;
+    let (first, packet) = first_packet(&client, &agents, &args).await?;
+    let hops = follow(&client, &agents, first, packet).await?;
+    let last = hops.last().map(|hop| &hop.trace.outcome);
+    let trip = Trip { arrives: !matches!(last, Some(TraceOutcome::Dropped { .. })), hops };
+    args.output.print(&trip, |trip| render(trip, &args.from))?;
+    Ok(trip.arrives)
+}
+
+async fn first_packet(
+    client: &Client,
+    agents: &[Agent],
+    args: &Args,
+) -> Result<(String, TraceQuery)> {
+    let (agent, entry, source, caller) = if let Ok(outside) = args.from.parse() {
+        let gateway =
+            agents.iter().find(|agent| agent.role == HostRole::Gateway && agent.connected);
+        (
+            gateway.context("no gateway is connected")?.name.clone(),
+            TraceEntry::Outside,
+            Some(outside),
+            None,
+        )
+    } else {
+        let port = lookup::port(client, &args.from).await?;
+        let (host, source) = (lookup::host_of(&port)?.to_owned(), args.source.or(port.address()));
+        (host, TraceEntry::Vm { port: port.id }, source, Some(port))
+    };
+    let destination = destination(client, &args.to, caller.as_ref()).await?;
+    let (protocol, destination_port) = match (args.service.tcp, args.service.udp) {
+        (Some(port), _) => (6, port),
+        (_, Some(port)) => (17, port),
+        (None, None) => (1, 0),
+    };
+    let source_port = args.source_port;
+    Ok((agent, TraceQuery { entry, protocol, source, source_port, destination, destination_port }))
+}
+
+async fn destination(client: &Client, to: &str, caller: Option<&Port>) -> Result<IpAddr> {
+    if let Ok(address) = to.parse() {
+        return Ok(address);
+    }
+    let port = lookup::port(client, to).await?;
+    if caller.is_some_and(|caller| caller.project_id == port.project_id) {
+        return port.address().with_context(|| format!("{to} has no address"));
+    }
+    let floating = client.floating_ip_of(port.id).await?;
+    floating
+        .with_context(|| format!("{to} has no floating IP, so only its own tenant can reach it"))
+}
+
+async fn follow(
+    client: &Client,
+    agents: &[Agent],
+    first: String,
+    packet: TraceQuery,
+) -> Result<Vec<Hop>> {
+    let (mut hops, mut next) = (Vec::new(), Some((first, packet)));
+    while let Some((agent, packet)) = next.take() {
+        let Answer::Trace(trace) = lookup::ask(client, &agent, &Query::Trace(packet)).await? else {
+            bail!("{agent} did not answer with a trace")
+        };
+        if let TraceOutcome::Tunnelled { host, next: packet } = trace.outcome {
+            let receiver = agents.iter().find(|agent| agent.id == host);
+            let receiver =
+                receiver.with_context(|| format!("{agent} sends it to a retired host"))?;
+            next = Some((receiver.name.clone(), packet));
+        }
+        hops.push(Hop { agent, packet, trace });
+        if hops.len() > MAX_HOPS {
+            bail!("the packet is still travelling after {MAX_HOPS} agents");
+        }
+    }
+    Ok(hops)
+}
+
+fn render(Trip { hops, .. }: &Trip, from: &str) -> String {
+    let mut text = String::new();
+    for (nth, Hop { agent, packet, trace }) in hops.iter().enumerate() {
+        let version =
+            trace.version.map_or_else(|| "none".to_owned(), |version| version.to_string());
+        let _ = writeln!(text, "{agent} (tenant version {version}): {}", describe(packet, from));
+        for step in &trace.steps {
+            let object = step.object.map_or_else(String::new, |id| format!("  [{id}]"));
+            let _ = writeln!(text, "  {:<12}{}{object}", step.stage, step.detail);
+        }
+        let _ = match &trace.outcome {
+            TraceOutcome::Tunnelled { .. } => {
+                let receiver = hops.get(nth + 1).map_or("", |hop| &hop.agent);
+                writeln!(text, "  {:<12}to {receiver}\n", "tunnel")
+            }
+            TraceOutcome::Delivered { port } => writeln!(text, "\nDelivered to port {port}."),
+            TraceOutcome::Outside => writeln!(text, "\nSent to the outside."),
+            TraceOutcome::Answered => writeln!(text, "\nAnswered by {agent} itself."),
+            TraceOutcome::Dropped { reason } => writeln!(text, "\nDROPPED on {agent}: {reason}"),
+        };
+    }
+    text
+}
+
+fn describe(packet: &TraceQuery, from: &str) -> String {
+    let source = packet.source.map_or_else(|| from.to_owned(), |source| source.to_string());
+    let TraceQuery { source_port, destination, destination_port, .. } = packet;
+    match protocol(packet.protocol).as_str() {
+        "icmp" => format!("ping {source} -> {destination}"),
+        name => format!("{name} {source}:{source_port} -> {destination}:{destination_port}"),
+    }
+}

@@ -1,0 +1,50 @@
+//! The operator's endpoints: hosts, how far they have got, and questions to their agents.
+
+use std::time::{Duration, Instant};
+
+use meshgate_model::Revision;
+use meshgate_wire::admin::{Answer, Query};
+use meshgate_wire::operator::{Agent, Hosts, Status, Wait};
+
+use crate::{Client, Error, Request};
+
+/// A long wait is made of short ones, so that a frozen server is noticed.
+const WAIT_SLICE: Duration = Duration::from_secs(3);
+
+impl Client {
+    /// The state of every part.
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.call(Request::get("/meshgate/v1/status")).await?.json()
+    }
+
+    /// Every host and gateway.
+    pub async fn agents(&self) -> Result<Vec<Agent>, Error> {
+        Ok(self.call(Request::get("/meshgate/v1/hosts")).await?.json::<Hosts>()?.hosts)
+    }
+
+    /// Waits until every connected agent has applied `revision`, or else all that is saved now.
+    pub async fn wait(
+        &self,
+        mut revision: Option<Revision>,
+        patience: Duration,
+    ) -> Result<Wait, Error> {
+        let began = Instant::now();
+        loop {
+            let slice = patience.saturating_sub(began.elapsed()).min(WAIT_SLICE).as_millis();
+            let which =
+                revision.map_or_else(String::new, |revision| format!("&revision={}", revision.0));
+            let request = Request::get(format!("/meshgate/v1/wait?timeout_ms={slice}{which}"));
+            let wait: Wait = self.call(request).await?.json()?;
+            if wait.done || began.elapsed() >= patience {
+                return Ok(wait);
+            }
+            revision = Some(wait.revision);
+        }
+    }
+
+    /// Asks an agent, through its relay.
+    pub async fn query(&self, agent: &str, query: &Query) -> Result<Answer, Error> {
+        let body = serde_json::to_value(query).map_err(Error::Malformed)?;
+        self.call(Request::post(format!("/meshgate/v1/hosts/{agent}/query"), &body)).await?.json()
+    }
+}
