@@ -76,9 +76,7 @@ pub async fn run(args: Args) -> Result<bool> {
         one.error = migrate(&client, one).await.err().map(|error| format!("{error:#}"));
         bar.inc(1);
     };
-    stream::iter(&mut moves)
-        .for_each_concurrent(usize::from(args.parallel), |one| carry_out(one))
-        .await;
+    stream::iter(&mut moves).for_each_concurrent(usize::from(args.parallel), carry_out).await;
     bar.finish_and_clear();
     let failed: Vec<_> = moves.iter().filter(|one| one.error.is_some()).collect();
     args.output.print(&moves, |moves| {

@@ -17,13 +17,18 @@ Example:
 pub struct Args {
     /// The host or gateway
     name: String,
+    /// Even if it is still connected, or has ports
+    #[arg(long)]
+    force: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
-pub async fn run(Args { name, connection }: Args) -> Result<()> {
-    let removed =
-        connection.client()?.call(Request::delete(format!("/meshgate/v1/hosts/{name}"))).await;
+pub async fn run(Args { name, force, connection }: Args) -> Result<()> {
+    let removed = connection
+        .client()?
+        .call(Request::delete(format!("/meshgate/v1/hosts/{name}?force={force}")))
+        .await;
     removed.with_context(|| format!("cannot retire {name}"))?;
     println!("Retired {name}. Relays no longer serve it.");
     Ok(())

@@ -62,7 +62,8 @@ impl User {
 pub(super) fn users_file(secret: &Secret) -> Result<String, toml::ser::Error> {
     #[derive(Serialize)]
     struct File {
+        token_secret: String,
         user: [User; 4],
     }
-    toml::to_string(&File { user: User::all(secret) })
+    toml::to_string(&File { token_secret: secret.token("key of tokens"), user: User::all(secret) })
 }

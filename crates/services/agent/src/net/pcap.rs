@@ -13,14 +13,12 @@ use std::{
 use anyhow::Context;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, IPV4_BYTES, Ipv4Header, UDP_BYTES, protocol},
+    pcap,
     tunnel::{Kind, Sealed},
 };
 
 /// The longest inner headers, and 64 bytes after them.
 const KEPT_PAYLOAD_BYTES: usize = ETHERNET_BYTES + 60 + 60 + 64;
-
-/// Microsecond times, version 2.4, no time zone, the longest record, and LINKTYPE_RAW.
-const FILE_HEADER: [u32; 6] = [0xa1b2_c3d4, 4 << 16 | 2, 0, 0, 65_535, 101];
 
 pub struct TunnelCapture {
     file: File,
@@ -35,7 +33,7 @@ impl TunnelCapture {
         let open = || {
             let mut file = OpenOptions::new().create(true).append(true).mode(0o600).open(path)?;
             if file.metadata()?.len() == 0 {
-                file.write_all(FILE_HEADER.map(u32::to_le_bytes).as_flattened())?;
+                file.write_all(&pcap::file_header(pcap::LinkType::Raw))?;
             }
             io::Result::Ok(file)
         };
@@ -62,12 +60,10 @@ impl TunnelCapture {
         let whole_len = IPV4_BYTES + udp_len;
         let kept_len = whole_len - payload.len() + kept.len();
         let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let record =
-            [time.as_secs() as u32, time.subsec_micros(), kept_len as u32, whole_len as u32];
         let (source, destination) = (as_v4(self.from), as_v4(to));
         let ip = Ipv4Header { source, destination, protocol: protocol::UDP, ttl: 64 };
         let udp = [self.from.port(), to.port(), udp_len as u16, 0];
-        self.pending.extend(record.map(u32::to_le_bytes).as_flattened());
+        self.pending.extend(pcap::record_header(time.as_micros() as u64, kept_len, whole_len));
         self.pending.extend(ip.to_bytes(udp_len));
         self.pending.extend(udp.map(u16::to_be_bytes).as_flattened());
         self.pending.extend(header);
