@@ -174,14 +174,16 @@ impl Facts {
 
     /// Whether a version that would cut the call, or did not yet allow it, may have been held.
     pub(super) fn change_explains(&self, call: &Call, span: Span) -> Option<Excuse> {
-        let is_deleted = |vm| {
-            let mut switches = self.switches(Subject::Vm(vm));
-            switches.any(|(change, exists)| !exists && self.was_sent(change, span.until))
-        };
-        if call.vms().any(is_deleted) {
+        if self.is_deleted(call, span.until) {
             return Some(Excuse::Deleted);
         }
         (self.may_deny(call, span) || self.may_lose_address(call, span)).then_some(Excuse::Change)
+    }
+
+    /// Whether the deletion of one of its VMs had been sent by then.
+    pub fn is_deleted(&self, call: &Call, by: Time) -> bool {
+        let mut switches = call.vms().flat_map(|vm| self.switches(Subject::Vm(vm)));
+        switches.any(|(change, exists)| !exists && self.was_sent(change, by))
     }
 
     /// A call to the outside relies on its VM's floating IP, if that has one.

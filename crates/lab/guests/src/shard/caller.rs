@@ -34,8 +34,9 @@ impl Shard {
         purpose: Purpose,
         scheduled: Time,
     ) -> Option<Connection> {
-        let port = self.connections.free_port(&call)?;
-        let local = SocketAddrV4::new(self.world.address(call.caller), port);
+        let port = self.connections.free_port(&call);
+        self.oracle.tally.work.out_of_ports += u64::from(port.is_none());
+        let local = SocketAddrV4::new(self.world.address(call.caller), port?);
         Some(Connection::new(call, role, purpose, local, scheduled))
     }
 

@@ -297,6 +297,8 @@ impl Shard {
         let Some(started) = prober.started else { return };
         let micros = |time: Time| time.max(0) as Micros;
         let (effect, opens) = (prober.effect(), prober.action.opens());
+        // A deleted VM answers nothing, which would pass for an early effect.
+        let is_deaf = self.oracle.facts.is_deleted(&prober.call, effect.unwrap_or(NEVER));
         let passed = prober.attempts.iter().filter_map(|it| Some((it.sent, it.answered?)));
         let (sent, answered): (Vec<_>, Vec<_>) = passed.unzip();
         self.oracle.tally.probes.push(ProbeResult {
@@ -304,7 +306,7 @@ impl Shard {
             probe: id.probe,
             reversed: id.reversed,
             effect_at: effect.map(micros),
-            overtaken: overtaken && effect.is_none(),
+            overtaken: overtaken && effect.is_none() || !opens && is_deaf,
             sent_at: micros(started),
             saved_at: self.oracle.facts.outcome(id.change).saved.map(micros),
             decider: self.decider(id.change, &prober.call, started),

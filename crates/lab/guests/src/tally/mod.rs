@@ -100,6 +100,8 @@ pub struct Work {
     pub probes_sent: u64,
     /// Standing connections that were opened, replacements included.
     pub standing_opened: u64,
+    /// Connections that could not start, since their caller had no port left for that callee.
+    pub out_of_ports: u64,
     /// Frames that arrived with a wrong checksum or length, or with no mark.
     pub frames_damaged: u64,
     /// Frames that a host delivered to a VM which had already left it. They are lost.
@@ -116,6 +118,7 @@ impl Work {
         self.frames_received += other.frames_received;
         self.probes_sent += other.probes_sent;
         self.standing_opened += other.standing_opened;
+        self.out_of_ports += other.out_of_ports;
         self.frames_damaged += other.frames_damaged;
         self.frames_stranded += other.frames_stranded;
         self.socket_drops += other.socket_drops;

@@ -50,7 +50,9 @@ fn a_sound_cluster_passes_and_every_kind_of_change_is_timed() {
     assert_clean(&tally);
     assert!(pushes > 30 && tally.standing_gap.count() > 1000, "{pushes}");
     assert!((7600..8400).contains(&tally.connections.offered), "{}", tally.connections.offered);
-    assert!(tally.excuses[&Excuse::Paused] > 0 && tally.connections.excused < 800);
+    // In so small a fleet, a tenth of the connections touch a VM that is less than 3 s old.
+    let excuses = &tally.excuses;
+    assert!(excuses[&Excuse::Paused] > 0 && tally.connections.excused < 1600, "{excuses:?}");
     assert_eq!(tally.out_of_order(&plan, 0).count, 0);
 
     let mut kinds = BTreeMap::<_, u32>::new();
