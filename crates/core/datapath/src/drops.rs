@@ -73,6 +73,10 @@ reasons! {
     TableFull = "table_full",
     /// The VM has no free NAT port for this destination.
     NatExhausted = "nat_exhausted",
+    /// The VM has no floating IP, and its router offers no source NAT.
+    NoPublicAddress = "no_public_address",
+    /// Once translated, it would have the tuple of another of the VM's connections.
+    TupleTaken = "tuple_taken",
     /// The port does not own the public address or port.
     NotOwner = "not_owner",
     /// A gateway will not carry it to or from the underlay, the control plane or a special address.

@@ -46,8 +46,8 @@ impl FlowMemory {
     /// The usual size of the table.
     pub const TABLE_BYTES: usize = 64 << 20;
 
-    /// The size of the witness.
-    pub const WITNESS_BYTES: usize = 64 << 10;
+    /// The usual size of the witness. It has 256 bytes for each local port.
+    pub const WITNESS_BYTES: usize = 1 << 20;
 
     /// Zeroed words on the heap. Keep a clone to restart a host on them.
     pub fn heap_words(bytes: usize) -> Arc<[AtomicU64]> {

@@ -2,11 +2,16 @@
 //!
 //! A [`Host`] takes frames, config and the time, and hands what it decides to a [`Sink`].
 
+mod config;
 mod drops;
+mod flows;
 pub mod gateway;
+mod handoff;
 mod host;
 mod io;
 pub mod local;
+mod pipeline;
+mod table;
 
 pub use drops::{DropCounts, DropReason};
 pub use host::{ApplyError, Host, Settings, Stats};

@@ -1,15 +1,45 @@
-//! The host role.
+//! The host role: it carries out the pipeline's decisions, and looks after its ports.
 
-use std::time::Duration;
+mod answers;
+mod apply;
+mod custody;
+mod gateways;
+mod hold;
+mod inspect;
+mod moves;
+mod outlet;
+mod ports;
+mod ranges;
+mod receive;
+mod record;
+mod send;
+mod trace;
 
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+pub use apply::ApplyError;
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
-use meshgate_wire::{
-    admin::{Counters, Flows, Trace, TraceOutcome, TraceQuery},
-    stream::Frame,
-    tunnel::Peers,
+use meshgate_wire::tunnel::Peers;
+pub use outlet::Stats;
+
+use self::{
+    gateways::Gateways,
+    hold::{Entry, Held},
+    outlet::Outlet,
+    ports::LocalPorts,
+};
+use crate::{
+    FlowMemory, Sink,
+    config::{Fleet, Hosts, Tenant},
+    flows::{DATAGRAM_IDLE, FlowTable, Millis},
+    pipeline::Fragments,
 };
 
-use crate::{DropCounts, FlowMemory, Sink};
+/// Where a new host's clock starts, so that any age that another host reports is in its past.
+const CLOCK_START: Millis = 1 << 32;
+
+/// How often the clock is written to the witness.
+const CLOCK_STEP: Millis = 1_000;
 
 /// What a host is told when it starts.
 #[derive(Clone, Debug)]
@@ -20,65 +50,60 @@ pub struct Settings {
     pub seed: u64,
 }
 
-/// A frame was refused, and changed nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ApplyError {
-    /// It does not build on the version held.
-    #[error("a frame does not build on version {held} of tenant {tenant}; resume the stream")]
-    Gap {
-        /// Whose.
-        tenant: TenantId,
-        /// The version held, or zero.
-        held: Version,
-    },
-}
-
-/// Counters since the start, and present sizes.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the names say it")]
-pub struct Stats {
-    pub drops: DropCounts,
-    pub from_vms: u64,
-    pub from_tunnels: u64,
-    pub delivered: u64,
-    pub tunnelled: u64,
-    pub passed_on: u64,
-    pub held: u64,
-    pub flows_opened: u64,
-    pub state_messages_sent: u64,
-    pub handoffs_completed: u64,
-    pub state_losses: u64,
-    pub flows: u64,
-    pub nat_flows: u64,
-    pub nat_ports: u64,
-    pub local_ports: u64,
-    pub known_ports: u64,
-    pub tenants: u64,
-}
-
 /// One host's datapath.
 ///
-/// Every `now` is the time since the machine booted (`CLOCK_MONOTONIC`), so that it runs on across
-/// a restart. After any call, ask [`next_deadline`](Self::next_deadline) again; it is cheap.
+/// Every `now` is the time since any fixed instant, and never goes back. After any call, ask
+/// [`next_deadline`](Self::next_deadline) again; it is cheap.
 pub struct Host {
-    stats: Stats,
+    settings: Settings,
+    fleet: Fleet,
+    hosts: Hosts,
+    tenants: BTreeMap<TenantId, Box<Tenant>>,
+    ports: LocalPorts,
+    flows: FlowTable,
+    fragments: Fragments,
+    held: Held,
+    gateways: Gateways,
+    outlet: Outlet,
+    /// The shell's time at the start, and this host's.
+    origin: (Duration, Millis),
+    now: Millis,
+    clock_saved: Millis,
+    /// Until the first packet or timer, frames are history from the log, and start no handoff.
+    started: bool,
+    /// No port needs attention before this.
+    ports_due: Millis,
+    /// A port that is first seen before this may have been in a witness that could not be read.
+    suspect_until: Millis,
+    /// A number that no earlier life of this host has used.
+    serial: u64,
 }
 
-#[allow(unused_variables)]
 impl Host {
     /// Starts on whatever `memory` holds. Apply the logged frames next, then pass packets.
     pub fn new(settings: Settings, memory: FlowMemory, peers: Peers, now: Duration) -> Self {
-        Self { stats: Stats::default() }
-    }
-
-    /// Applies one tenant's step. In a batch, apply the fleet's frame first.
-    pub fn apply(
-        &mut self,
-        frame: &Frame<'_>,
-        now: Duration,
-        sink: &mut impl Sink,
-    ) -> Result<(), ApplyError> {
-        Ok(())
+        let (flows, is_unreadable) = FlowTable::open(memory, settings.seed);
+        let clock = (flows.witness.clock() + CLOCK_STEP).max(CLOCK_START);
+        flows.witness.set_clock(clock);
+        Self {
+            fleet: Fleet::default(),
+            hosts: Hosts::default(),
+            tenants: BTreeMap::new(),
+            ports: LocalPorts::restore(&flows, settings.seed),
+            flows,
+            fragments: Fragments::default(),
+            held: Held::default(),
+            gateways: Gateways::new(settings.seed),
+            outlet: Outlet::new(peers),
+            origin: (now, clock),
+            now: clock,
+            clock_saved: clock,
+            started: false,
+            ports_due: clock,
+            suspect_until: if is_unreadable { clock + DATAGRAM_IDLE } else { 0 },
+            serial: settings.seed,
+            settings,
+        }
     }
 
     /// An Ethernet frame from a VM. It is rewritten in place.
@@ -89,53 +114,77 @@ impl Host {
         now: Duration,
         sink: &mut impl Sink,
     ) {
+        self.wake(now, sink);
+        self.outlet.stats.from_vms += 1;
+        self.process(Entry::Vm { port, relayed: false }, frame, self.now, sink);
     }
 
     /// A UDP datagram from another agent. It is rewritten in place.
     pub fn from_tunnel(
         &mut self,
-        from: std::net::SocketAddr,
+        from: SocketAddr,
         datagram: &mut [u8],
         now: Duration,
         sink: &mut impl Sink,
     ) {
+        self.wake(now, sink);
+        self.outlet.stats.from_tunnels += 1;
+        self.process(Entry::Sealed { from }, datagram, self.now, sink);
     }
 
     /// Does what was due by `now`.
-    pub fn on_timer(&mut self, now: Duration, sink: &mut impl Sink) {}
+    pub fn on_timer(&mut self, now: Duration, sink: &mut impl Sink) {
+        self.wake(now, sink);
+        if self.now >= self.ports_due {
+            self.tend_all(sink);
+        }
+        self.probe_gateways(sink);
+    }
 
     /// When to call [`on_timer`](Self::on_timer). `None` on a quiet host.
     pub fn next_deadline(&self) -> Option<Duration> {
-        None
+        let due = self.ports_due.min(self.gateways.probe_at);
+        let (start, clock) = self.origin;
+        (due != Millis::MAX).then(|| start + Duration::from_millis(due.saturating_sub(clock)))
+    }
+
+    /// Its id in the fleet, once it has been told.
+    pub fn id(&self) -> Option<HostId> {
+        self.fleet.me.map(|me| me.id)
     }
 
     /// The tenants held, in order of id.
     pub fn versions(&self) -> impl Iterator<Item = (TenantId, Version)> + '_ {
-        std::iter::empty()
+        let fleet = self.fleet.version.map(|version| (TenantId::FLEET, version));
+        let held = self.tenants.iter().filter(|(_, tenant)| !tenant.left);
+        fleet.into_iter().chain(held.map(|(&id, tenant)| (id, tenant.version)))
     }
 
-    /// Its id, once it has been told.
-    pub fn id(&self) -> Option<HostId> {
-        None
+    fn wake(&mut self, now: Duration, sink: &mut dyn Sink) {
+        self.set_time(now);
+        if !self.started {
+            self.started = true;
+            self.tend_all(sink);
+        }
     }
 
-    /// Follows an imagined packet.
-    pub fn trace(&self, query: &TraceQuery, now: Duration) -> Trace {
-        Trace { version: None, steps: Vec::new(), outcome: TraceOutcome::Answered }
+    fn set_time(&mut self, now: Duration) {
+        self.now = self.clock_at(now);
+        if self.now >= self.clock_saved + CLOCK_STEP {
+            self.clock_saved = self.now;
+            self.flows.witness.set_clock(self.now);
+        }
+        self.held.expire(self.now, &mut self.outlet.stats.drops);
     }
 
-    /// A port's connections.
-    pub fn flows(&self, port: ObjectRef, limit: usize, now: Duration) -> Flows {
-        Flows::default()
+    fn clock_at(&self, now: Duration) -> Millis {
+        let (start, clock) = self.origin;
+        self.now.max(clock + now.saturating_sub(start).as_millis() as Millis)
     }
 
-    /// The figures for operators.
-    pub fn counters(&self, now: Duration) -> Counters {
-        Counters::default()
-    }
-
-    /// Counters and sizes.
-    pub fn stats(&self) -> Stats {
-        self.stats.clone()
+    /// Far enough from the last that the rounds of one handoff can count up from it.
+    fn next_serial(&mut self) -> u64 {
+        self.serial = self.serial.wrapping_add(1 << 32);
+        self.serial
     }
 }

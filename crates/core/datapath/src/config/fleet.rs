@@ -1,0 +1,64 @@
+//! Other agents: the gateways, and the hosts that bindings have named.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use meshgate_model::{HostId, HostRef, HostRole, Id, Object, Secret, Version};
+use meshgate_wire::stream::{Frame, FrameKind};
+
+use crate::table::{Slot, Table};
+
+/// This host's view of the fleet's own tenant.
+#[derive(Debug, Default)]
+pub struct Fleet {
+    pub version: Option<Version>,
+    pub secret: Option<Secret>,
+    pub me: Option<HostRef>,
+    pub gateways: BTreeMap<HostId, SocketAddr>,
+}
+
+impl Fleet {
+    /// `name` is this host's own.
+    pub fn apply(&mut self, frame: &Frame<'_>, name: &str) {
+        if !matches!(frame.kind, FrameKind::Delta(_)) {
+            *self = Self::default();
+        }
+        self.version = (frame.kind != FrameKind::Leave).then_some(frame.version);
+        for entry in frame.entries() {
+            let id = HostId::from(entry.id);
+            self.gateways.remove(&id);
+            self.me.take_if(|me| me.id == id);
+            match entry.object() {
+                Some(Object::Secret(secret)) if entry.id == Id::SECRET => {
+                    self.secret = Some(secret)
+                }
+                Some(Object::Host(host)) if host.role == HostRole::Gateway => {
+                    self.gateways.insert(id, host.tunnel);
+                }
+                Some(Object::Host(host)) if host.name == name => {
+                    self.me = Some(HostRef { id, tunnel: host.tunnel });
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Every host that a binding has named, once for all tenants. A fleet's hosts are few and change
+/// slowly, so none is ever removed.
+#[derive(Debug, Default)]
+pub struct Hosts(Table<HostId, SocketAddr>);
+
+impl Hosts {
+    pub fn intern(&mut self, host: HostRef) -> Slot {
+        self.0.insert(host.id, host.tunnel)
+    }
+
+    pub fn slot_of(&self, host: HostId) -> Option<Slot> {
+        self.0.slot_of(&host)
+    }
+
+    pub fn get(&self, slot: Slot) -> HostRef {
+        let &(id, tunnel) = self.0.at(slot);
+        HostRef { id, tunnel }
+    }
+}

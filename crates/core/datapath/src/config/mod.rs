@@ -1,0 +1,38 @@
+//! What a host holds of each tenant, in the shape that packets look it up.
+
+mod fleet;
+mod interfaces;
+mod ports;
+mod routing;
+mod rules;
+mod tenant;
+
+use std::net::{IpAddr, Ipv4Addr};
+
+pub use fleet::{Fleet, Hosts};
+pub use interfaces::Interface;
+use ipnet::{IpNet, Ipv4Net};
+pub use ports::Neighbour;
+pub use routing::{Destination, Hop, Start, Stop, Trip, Walk};
+pub use rules::{Caller, Service};
+pub use tenant::{Tenant, Touched};
+
+/// The datapath is IPv4 for now. Whatever is IPv6 allows nothing.
+pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {
+    match address {
+        IpAddr::V4(address) => Some(address),
+        IpAddr::V6(_) => None,
+    }
+}
+
+fn v4_net(net: IpNet) -> Option<Ipv4Net> {
+    match net {
+        IpNet::V4(net) => Some(net.trunc()),
+        IpNet::V6(_) => None,
+    }
+}
+
+/// The first `length` bits of an address.
+fn prefix(address: Ipv4Addr, length: u8) -> u32 {
+    address.to_bits() & (u64::MAX << (32 - length.min(32))) as u32
+}

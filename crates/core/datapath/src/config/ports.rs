@@ -1,0 +1,307 @@
+//! Every VM port of a tenant, at 32 bytes a row and two indexes.
+//!
+//! What many ports share is interned in a [`Class`]: their groups, their flags, and the high
+//! halves of their ids. What few ports have (more addresses, address pairs) is kept aside.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::Ipv4Addr,
+};
+
+use ipnet::Ipv4Net;
+use meshgate_model::{Binding, Id, Mac, Port};
+use smallvec::SmallVec;
+
+use super::{Hosts, v4, v4_net};
+use crate::table::{Index, Slab, Slot, Table};
+
+const UNBOUND: Slot = Slot::MAX;
+
+#[derive(Clone, Copy, Debug)]
+struct Row {
+    id_low: u32,
+    network_low: u32,
+    generation_low: u32,
+    /// Unspecified if it has none.
+    address: Ipv4Addr,
+    host: Slot,
+    class: Slot,
+    mac: Mac,
+}
+
+const _: () = assert!(size_of::<Row>() <= 32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Class {
+    id_high: u32,
+    network_high: u32,
+    generation_high: u32,
+    up: bool,
+    groups: SmallVec<[Id; 2]>,
+}
+
+#[derive(Debug)]
+struct Extras {
+    addresses: Vec<Ipv4Addr>,
+    macs: Vec<Mac>,
+}
+
+/// A port, as the other ports of its tenant see it.
+#[derive(Clone, Copy, Debug)]
+pub struct Neighbour<'a> {
+    row: &'a Row,
+    class: &'a Class,
+}
+
+impl<'a> Neighbour<'a> {
+    pub fn id(self) -> Id {
+        Id(join(self.class.id_high, self.row.id_low))
+    }
+
+    pub fn mac(self) -> Mac {
+        self.row.mac
+    }
+
+    pub fn is_up(self) -> bool {
+        self.class.up
+    }
+
+    pub fn groups(self) -> &'a [Id] {
+        &self.class.groups
+    }
+
+    /// Zero if it is not bound.
+    pub fn generation(self) -> u64 {
+        join(self.class.generation_high, self.row.generation_low)
+    }
+
+    pub fn binding(self, hosts: &Hosts) -> Option<Binding> {
+        self.is_bound()
+            .then(|| Binding { host: hosts.get(self.row.host), generation: self.generation() })
+    }
+
+    fn is_bound(self) -> bool {
+        self.row.host != UNBOUND
+    }
+
+    fn network(self) -> Id {
+        Id(join(self.class.network_high, self.row.network_low))
+    }
+}
+
+#[derive(Debug)]
+pub struct Ports {
+    rows: Slab<Row>,
+    /// Each with the number of its rows.
+    classes: Table<Class, u32>,
+    by_id: Index,
+    by_address: Index,
+    extras: BTreeMap<Slot, Extras>,
+    by_extra_address: BTreeSet<(Id, Ipv4Addr, Slot)>,
+    /// Only ports that may use an address that is not theirs. The rest are found by address.
+    by_mac: BTreeSet<(Id, Mac, Slot)>,
+    /// By network and port.
+    pairs: BTreeMap<(Id, Id), Vec<(Ipv4Net, Mac)>>,
+}
+
+impl Ports {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            rows: Slab::default(),
+            classes: Table::default(),
+            by_id: Index::default(),
+            by_address: Index::seeded(seed),
+            extras: BTreeMap::new(),
+            by_extra_address: BTreeSet::new(),
+            by_mac: BTreeSet::new(),
+            pairs: BTreeMap::new(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn get(&self, id: Id) -> Option<Neighbour<'_>> {
+        self.slot_of(id).map(|slot| self.at(slot))
+    }
+
+    /// The bound port whose fixed IP this is.
+    pub fn with_address(&self, network: Id, address: Ipv4Addr) -> Option<Neighbour<'_>> {
+        let is_first = |slot| self.rows[slot].address == address && self.is_on(slot, network);
+        let slot = self.by_address.find(address_key(network.0 as u32, address), is_first);
+        let slot = slot.or_else(|| {
+            let others = (network, address, 0)..=(network, address, Slot::MAX);
+            self.by_extra_address.range(others).map(|&(.., slot)| slot).next()
+        });
+        slot.map(|slot| self.at(slot)).filter(|port| port.is_bound())
+    }
+
+    /// Who answers ARP for an address, and with which MAC: its port, or else the oldest port with
+    /// an address pair for it. A pair as wide as the subnet lets a port forward, and claims nothing.
+    pub fn resolve(
+        &self,
+        network: Id,
+        address: Ipv4Addr,
+        subnet_length: u8,
+    ) -> Option<(Neighbour<'_>, Mac)> {
+        if let Some(port) = self.with_address(network, address) {
+            return Some((port, port.mac()));
+        }
+        self.pairs.range((network, Id(0))..=(network, Id(u64::MAX))).find_map(|(key, pairs)| {
+            let claims = |net: &Ipv4Net| net.prefix_len() > subnet_length && net.contains(&address);
+            let &(_, mac) = pairs.iter().find(|(net, _)| claims(net))?;
+            Some((self.get(key.1).filter(|port| port.is_bound() && port.is_up())?, mac))
+        })
+    }
+
+    /// The bound port that takes a frame with these destinations.
+    pub fn switch(&self, network: Id, mac: Mac, address: Ipv4Addr) -> Option<Neighbour<'_>> {
+        self.with_address(network, address).filter(|port| port.mac() == mac).or_else(|| {
+            let sharing = self.by_mac.range((network, mac, 0)..=(network, mac, Slot::MAX));
+            let sharing = sharing.map(|&(.., slot)| self.at(slot));
+            sharing.filter(|port| port.is_bound() && port.is_up()).min_by_key(|port| port.id())
+        })
+    }
+
+    /// Makes room for a snapshot in one step.
+    pub fn reserve(&mut self, ports: usize) {
+        let rows = &mut self.rows;
+        rows.reserve(ports);
+        self.by_id.reserve(ports, |slot| rows[slot].id_low);
+        self.by_address.reserve(ports, |slot| rows[slot].address_key());
+    }
+
+    pub fn shrink_to_fit(&mut self) {
+        let rows = &mut self.rows;
+        rows.shrink_to_fit();
+        self.by_id.shrink_to_fit(|slot| rows[slot].id_low);
+        self.by_address.shrink_to_fit(|slot| rows[slot].address_key());
+    }
+
+    pub fn put(&mut self, id: Id, port: &Port, hosts: &mut Hosts) {
+        let mut placement = port.binding.map(|b| (hosts.intern(b.host), b.generation));
+        if let Some(slot) = self.slot_of(id) {
+            // A packet may have shown a newer placement than this entry.
+            let known = (self.rows[slot].host, self.at(slot).generation());
+            placement = placement.map(|given| if known.1 > given.1 { known } else { given });
+            self.remove_at(slot);
+        }
+        let (host, generation) = placement.unwrap_or((UNBOUND, 0));
+        let class = self.intern(Class {
+            id_high: high(id.0),
+            network_high: high(port.network.0),
+            generation_high: high(generation),
+            up: port.up,
+            groups: SmallVec::from_slice(&port.groups),
+        });
+        let mut addresses = port.fixed_ips.iter().filter_map(|ip| v4(ip.address));
+        let slot = self.rows.insert(Row {
+            id_low: id.0 as u32,
+            network_low: port.network.0 as u32,
+            generation_low: generation as u32,
+            address: addresses.next().unwrap_or(Ipv4Addr::UNSPECIFIED),
+            host,
+            class,
+            mac: port.mac,
+        });
+        let rows = &self.rows;
+        self.by_id.insert(slot, |slot| rows[slot].id_low);
+        if !rows[slot].address.is_unspecified() {
+            self.by_address.insert(slot, |slot| rows[slot].address_key());
+        }
+        if port.fixed_ips.len() > 1 || !port.port_security || !port.address_pairs.is_empty() {
+            self.put_extras(slot, id, port, addresses.collect());
+        }
+    }
+
+    /// Returns whether it was there.
+    pub fn remove(&mut self, id: Id) -> bool {
+        self.slot_of(id).map(|slot| self.remove_at(slot)).is_some()
+    }
+
+    /// Takes a placement from a packet, ahead of the config that will say the same.
+    pub fn place(&mut self, id: Id, host: Slot, generation: u64) {
+        let Some(slot) = self.slot_of(id) else { return };
+        let class = Class { generation_high: high(generation), ..self.at(slot).class.clone() };
+        let class = self.intern(class);
+        let old = self.rows[slot];
+        self.rows[slot] = Row { host, class, generation_low: generation as u32, ..old };
+        self.release_class(old.class);
+    }
+
+    fn put_extras(&mut self, slot: Slot, id: Id, port: &Port, addresses: Vec<Ipv4Addr>) {
+        let pairs = port.address_pairs.iter().filter_map(|p| Some((v4_net(p.cidr)?, p.mac)));
+        let pairs: Vec<_> = pairs.collect();
+        let own_mac = (!port.port_security || !pairs.is_empty()).then_some(port.mac);
+        let macs: Vec<_> = pairs.iter().map(|&(_, mac)| mac).chain(own_mac).collect();
+        self.by_mac.extend(macs.iter().map(|&mac| (port.network, mac, slot)));
+        self.by_extra_address.extend(addresses.iter().map(|&ip| (port.network, ip, slot)));
+        self.extras.insert(slot, Extras { addresses, macs });
+        if !pairs.is_empty() {
+            self.pairs.insert((port.network, id), pairs);
+        }
+    }
+
+    fn remove_at(&mut self, slot: Slot) {
+        let (row, id, network) = (self.rows[slot], self.at(slot).id(), self.at(slot).network());
+        if let Some(extras) = self.extras.remove(&slot) {
+            for address in extras.addresses {
+                self.by_extra_address.remove(&(network, address, slot));
+            }
+            for mac in extras.macs {
+                self.by_mac.remove(&(network, mac, slot));
+            }
+            self.pairs.remove(&(network, id));
+        }
+        self.by_id.remove(slot, row.id_low);
+        self.by_address.remove(slot, row.address_key());
+        self.release_class(row.class);
+        self.rows.release(slot);
+    }
+
+    fn intern(&mut self, class: Class) -> Slot {
+        let slot = self.classes.slot_of(&class).unwrap_or_else(|| self.classes.insert(class, 0));
+        *self.classes.value_mut(slot) += 1;
+        slot
+    }
+
+    fn release_class(&mut self, slot: Slot) {
+        let rows = self.classes.value_mut(slot);
+        *rows -= 1;
+        if *rows == 0 {
+            self.classes.remove_at(slot);
+        }
+    }
+
+    fn slot_of(&self, id: Id) -> Option<Slot> {
+        self.by_id.find(id.0 as u32, |slot| self.at(slot).id() == id)
+    }
+
+    fn is_on(&self, slot: Slot, network: Id) -> bool {
+        self.at(slot).network() == network
+    }
+
+    fn at(&self, slot: Slot) -> Neighbour<'_> {
+        let row = &self.rows[slot];
+        Neighbour { row, class: &self.classes.at(row.class).0 }
+    }
+}
+
+impl Row {
+    fn address_key(&self) -> u64 {
+        address_key(self.network_low, self.address)
+    }
+}
+
+fn address_key(network_low: u32, address: Ipv4Addr) -> u64 {
+    join(network_low, address.to_bits())
+}
+
+fn high(word: u64) -> u32 {
+    (word >> 32) as u32
+}
+
+fn join(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
+}

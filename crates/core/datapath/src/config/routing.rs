@@ -1,0 +1,258 @@
+//! A packet's whole trip through a tenant's switches and routers, from one version.
+//!
+//! Every packet takes the walk. It costs a few lookups, and leaves no cache to invalidate.
+
+use std::net::Ipv4Addr;
+
+use meshgate_model::{self as model, Id, Mac};
+use meshgate_wire::{packet::Ethernet, tunnel::End};
+
+use super::{Interface, Neighbour, Tenant, prefix, v4, v4_net};
+use crate::{DropReason, local::IcmpError};
+
+/// A walk through more routers than this is a loop, whatever its time to live.
+const MAX_HOPS: u8 = 32;
+
+const ANY_LENGTH: u64 = u64::MAX;
+
+#[derive(Debug)]
+pub(super) struct Router {
+    up: bool,
+    external: bool,
+    snat: bool,
+    /// Bit `n` is set if a static route has length `n`.
+    lengths: u64,
+    /// Length, prefix and next hop, sorted.
+    routes: Box<[(u8, u32, Ipv4Addr)]>,
+}
+
+impl Router {
+    pub fn new(router: &model::Router) -> Self {
+        let routes = router.routes.iter().filter_map(|route| {
+            let net = v4_net(route.destination)?;
+            Some((net.prefix_len(), net.network().to_bits(), v4(route.nexthop)?))
+        });
+        let mut routes: Box<[_]> = routes.collect();
+        routes.sort_unstable();
+        let lengths = routes.iter().fold(0, |lengths, route| lengths | 1 << route.0);
+        Self { up: router.up, external: router.external, snat: router.snat, lengths, routes }
+    }
+
+    fn next_hop(&self, address: Ipv4Addr, length: u8) -> Option<Ipv4Addr> {
+        if self.lengths & 1 << length == 0 {
+            return None;
+        }
+        let key = (length, prefix(address, length));
+        let at = self.routes.partition_point(|route| (route.0, route.1) < key);
+        self.routes.get(at).filter(|route| (route.0, route.1) == key).map(|route| route.2)
+    }
+}
+
+/// A packet, as far as its trip depends on it.
+#[derive(Clone, Copy, Debug)]
+pub struct Walk {
+    pub start: Start,
+    pub destination: Ipv4Addr,
+    pub ttl: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Start {
+    /// A VM sends it on this network, to this MAC.
+    Network(Id, Mac),
+    /// It comes from the outside, through this router.
+    Outside(Id),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Trip<'a> {
+    pub destination: Destination<'a>,
+    /// The header that the last router gives it. A switched frame keeps its own.
+    pub link: Option<Ethernet>,
+    pub hops: u8,
+    /// The least of the networks that routers put it on.
+    pub mtu: u16,
+}
+
+impl<'a> Trip<'a> {
+    /// Through no router.
+    pub fn direct(destination: Destination<'a>) -> Self {
+        Self { destination, link: None, hops: 0, mtu: u16::MAX }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Destination<'a> {
+    Port(Neighbour<'a>),
+    Outside {
+        router: Id,
+        snat: bool,
+    },
+    /// One of a router's own addresses.
+    Router,
+}
+
+impl Destination<'_> {
+    /// What a flow records of it.
+    pub fn peer(self) -> Option<Id> {
+        match self {
+            Self::Port(port) => Some(port.id()),
+            Self::Outside { .. } => Some(End::OUTSIDE.port),
+            Self::Router => None,
+        }
+    }
+}
+
+/// Why a walk ended early.
+#[derive(Clone, Copy, Debug)]
+pub enum Stop {
+    /// Something on the way is down.
+    Down,
+    /// No bound port has this address, yet.
+    Nobody(Ipv4Addr),
+    /// A router, met at this address, has no route.
+    NoRoute(Ipv4Addr),
+    /// A router, met at this address, saw its time run out.
+    Expired(Ipv4Addr),
+}
+
+impl Stop {
+    pub fn reason(self) -> DropReason {
+        match self {
+            Self::Down => DropReason::AdminDown,
+            Self::Nobody(_) => DropReason::NoSuchAddress,
+            Self::NoRoute(_) => DropReason::NoRoute,
+            Self::Expired(_) => DropReason::TtlExpired,
+        }
+    }
+
+    /// Who tells the sender, and what.
+    pub fn report(self) -> Option<(Ipv4Addr, IcmpError)> {
+        match self {
+            Self::NoRoute(from) => Some((from, IcmpError::NetworkUnreachable)),
+            Self::Expired(from) => Some((from, IcmpError::TimeExceeded)),
+            // A VM that is booting would make its callers give up.
+            Self::Down | Self::Nobody(_) => None,
+        }
+    }
+}
+
+/// One router's decision, for `trace`.
+#[derive(Clone, Copy, Debug)]
+pub struct Hop {
+    pub router: Id,
+    /// The length of the route that matched and its next hop; `None` for the way outside.
+    pub route: Option<(u8, Ipv4Addr)>,
+}
+
+impl Tenant {
+    pub fn walk(&self, walk: Walk, seen: &mut impl FnMut(Hop)) -> Result<Trip<'_>, Stop> {
+        self.walk_by(walk, ANY_LENGTH, seen)
+    }
+
+    /// The trip of a connection with `peer`. While the route that it was opened by exists, a more
+    /// specific one added to its first router does not take it away.
+    pub fn walk_to(&self, walk: Walk, peer: Id) -> Result<Trip<'_>, Stop> {
+        let arrives =
+            |trip: &Result<Trip, _>| trip.is_ok_and(|t| t.destination.peer() == Some(peer));
+        let best = self.walk(walk, &mut |_| ());
+        if arrives(&best) {
+            return best;
+        }
+        let mut lengths = ANY_LENGTH;
+        loop {
+            let mut first = None;
+            let trip = self.walk_by(walk, lengths, &mut |hop| _ = first.get_or_insert(hop));
+            match first.and_then(|hop| hop.route) {
+                _ if arrives(&trip) => return trip,
+                Some((length, _)) => lengths = (1 << length) - 1,
+                None => return best,
+            }
+        }
+    }
+
+    /// Whether a router has a way outside, and if so whether it offers source NAT.
+    pub fn outside_of(&self, router: Id) -> Option<bool> {
+        self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
+    }
+
+    /// The first router uses only routes whose length is among `lengths`.
+    fn walk_by(
+        &self,
+        walk: Walk,
+        mut lengths: u64,
+        seen: &mut impl FnMut(Hop),
+    ) -> Result<Trip<'_>, Stop> {
+        let mut trip = Trip::direct(Destination::Router);
+        let (mut id, mut met_at) = match walk.start {
+            Start::Outside(router) => (router, Ipv4Addr::UNSPECIFIED),
+            Start::Network(network, mac) => match self.interfaces.on(network, |i| i.mac == mac) {
+                Some(interface) => enter(interface)?,
+                None => {
+                    let port = self.ports.switch(network, mac, walk.destination);
+                    return arrive(trip, port.ok_or(Stop::Nobody(walk.destination))?);
+                }
+            },
+        };
+        loop {
+            let router = self.routers.get(&id).filter(|router| router.up).ok_or(Stop::Down)?;
+            let route = self.route(id, router, walk.destination, lengths);
+            seen(Hop { router: id, route: route.map(|(length, next, _)| (length, next)) });
+            if route.is_some_and(|(_, _, out)| out.address == walk.destination) {
+                return Ok(trip);
+            }
+            trip.hops += 1;
+            if walk.ttl <= trip.hops || trip.hops > MAX_HOPS {
+                return Err(Stop::Expired(met_at));
+            }
+            let Some((_, next, out)) = route else {
+                let destination = Destination::Outside { router: id, snat: router.snat };
+                let way_out = router.external.then_some(Trip { destination, ..trip });
+                return way_out.ok_or(Stop::NoRoute(met_at));
+            };
+            trip.mtu = trip.mtu.min(self.mtu(out.network).filter(|_| out.up).ok_or(Stop::Down)?);
+            if let Some((port, mac)) = self.ports.resolve(out.network, next, out.length) {
+                return arrive(Trip { link: Some(Ethernet::ipv4(out.mac, mac)), ..trip }, port);
+            }
+            let interface = self.interfaces.on(out.network, |other| other.address == next);
+            (id, met_at) = enter(interface.ok_or(Stop::Nobody(next))?)?;
+            lengths = ANY_LENGTH;
+        }
+    }
+
+    /// The longest match: its length, the next hop and the interface that leads there.
+    fn route(
+        &self,
+        id: Id,
+        router: &Router,
+        address: Ipv4Addr,
+        lengths: u64,
+    ) -> Option<(u8, Ipv4Addr, &Interface)> {
+        longest_first((router.lengths | self.interfaces.lengths) & lengths).find_map(|length| {
+            if let Some(out) = self.interfaces.connected(id, address, length) {
+                return Some((length, address, out));
+            }
+            let next = router.next_hop(address, length)?;
+            let out = longest_first(self.interfaces.lengths)
+                .find_map(|length| self.interfaces.connected(id, next, length))?;
+            Some((length, next, out))
+        })
+    }
+}
+
+fn enter(interface: &Interface) -> Result<(Id, Ipv4Addr), Stop> {
+    interface.up.then_some((interface.router, interface.address)).ok_or(Stop::Down)
+}
+
+fn arrive<'a>(trip: Trip<'a>, port: Neighbour<'a>) -> Result<Trip<'a>, Stop> {
+    port.is_up().then_some(Trip { destination: Destination::Port(port), ..trip }).ok_or(Stop::Down)
+}
+
+/// The set bits, from the top.
+fn longest_first(mut lengths: u64) -> impl Iterator<Item = u8> {
+    std::iter::from_fn(move || {
+        let length = lengths.checked_ilog2()?;
+        lengths ^= 1 << length;
+        Some(length as u8)
+    })
+}

@@ -1,0 +1,159 @@
+//! One tenant's tables, and how a frame changes them.
+
+use std::{collections::BTreeMap, net::Ipv4Addr};
+
+use ipnet::Ipv4Net;
+use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
+use meshgate_wire::stream::Frame;
+
+use super::{
+    Hosts, Interface, interfaces::Interfaces, ports::Ports, routing::Router, rules::Rules, v4,
+    v4_net,
+};
+use crate::table::Table;
+
+#[derive(Debug)]
+pub struct Tenant {
+    pub version: Version,
+    pub secret: Option<Secret>,
+    /// The relay no longer sends it. Only its secret is kept, to finish a handoff.
+    pub left: bool,
+    pub ports: Ports,
+    pub rules: Rules,
+    pub interfaces: Interfaces,
+    pub(super) routers: Table<Id, Router>,
+    networks: Table<Id, Network>,
+    subnets: Table<Id, CompactSubnet>,
+}
+
+/// Most subnets are no more than a range and a gateway.
+#[derive(Debug)]
+struct CompactSubnet {
+    cidr: Ipv4Net,
+    gateway: Option<Ipv4Addr>,
+    dhcp: bool,
+    whole: Option<Box<Subnet>>,
+}
+
+/// What a frame did to a port.
+pub enum Touched {
+    Written(Port),
+    Deleted,
+}
+
+impl Tenant {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            version: Version::ZERO,
+            secret: None,
+            left: false,
+            ports: Ports::new(seed),
+            rules: Rules::default(),
+            interfaces: Interfaces::default(),
+            routers: Table::default(),
+            networks: Table::default(),
+            subnets: Table::default(),
+        }
+    }
+
+    /// Applies the entries, and tells `touched` of each VM port that they write or delete.
+    pub fn apply(
+        &mut self,
+        frame: &Frame<'_>,
+        hosts: &mut Hosts,
+        mut touched: impl FnMut(Id, Touched),
+    ) {
+        // An interface takes its length from its subnet, which may come later in the frame.
+        let mut interfaces = BTreeMap::new();
+        for entry in frame.entries() {
+            let id = entry.id;
+            match entry.object() {
+                Some(Object::Port(port)) if port.router.is_some() => {
+                    if self.ports.remove(id) {
+                        touched(id, Touched::Deleted);
+                    }
+                    interfaces.insert(id, Self::addresses_of(id, &port).collect::<Vec<_>>());
+                }
+                Some(Object::Port(port)) => {
+                    interfaces.remove(&id);
+                    self.interfaces.remove(id);
+                    self.ports.put(id, &port, hosts);
+                    touched(id, Touched::Written(port));
+                }
+                Some(object) => self.put(id, object),
+                None => {
+                    interfaces.remove(&id);
+                    self.remove(id);
+                    touched(id, Touched::Deleted);
+                }
+            }
+        }
+        for (port, addresses) in interfaces {
+            self.interfaces.remove(port);
+            for (subnet, interface) in addresses {
+                if let Some(cidr) = self.cidr(subnet) {
+                    self.interfaces.add(Interface { length: cidr.prefix_len(), ..interface });
+                }
+            }
+        }
+        self.version = frame.version;
+    }
+
+    /// `None` unless it exists and is up.
+    pub fn mtu(&self, network: Id) -> Option<u16> {
+        self.networks.get(&network).filter(|network| network.up).map(|network| network.mtu)
+    }
+
+    pub fn cidr(&self, subnet: Id) -> Option<Ipv4Net> {
+        self.subnets.get(&subnet).map(|subnet| subnet.cidr)
+    }
+
+    /// The whole of a subnet on `network`, for DHCP.
+    pub fn subnet(&self, subnet: Id, network: Id) -> Option<Subnet> {
+        let compact = self.subnets.get(&subnet)?;
+        Some(compact.whole.as_deref().cloned().unwrap_or(Subnet {
+            network,
+            cidr: compact.cidr.into(),
+            gateway: compact.gateway.map(Into::into),
+            dhcp: compact.dhcp,
+            ..Subnet::default()
+        }))
+    }
+
+    /// Each with its subnet, and without a length yet.
+    fn addresses_of(id: Id, port: &Port) -> impl Iterator<Item = (Id, Interface)> {
+        port.fixed_ips.iter().filter_map(move |ip| {
+            let (router, address) = (port.router?, v4(ip.address)?);
+            let Port { network, mac, up, .. } = *port;
+            Some((ip.subnet, Interface { port: id, router, network, address, length: 0, mac, up }))
+        })
+    }
+
+    fn put(&mut self, id: Id, object: Object) {
+        match object {
+            Object::Network(network) => _ = self.networks.insert(id, network),
+            Object::Router(router) => _ = self.routers.insert(id, Router::new(&router)),
+            Object::Rule(rule) => self.rules.put(id, rule),
+            Object::Secret(secret) if id == Id::SECRET => self.secret = Some(secret),
+            Object::Subnet(subnet) => {
+                let Some(cidr) = v4_net(subnet.cidr) else { return };
+                let (gateway, dhcp) = (subnet.gateway.and_then(v4), subnet.dhcp);
+                let is_plain = subnet.dns.is_empty() && subnet.host_routes.is_empty();
+                let whole = (!is_plain).then(|| Box::new(subnet));
+                self.subnets.insert(id, CompactSubnet { cidr, gateway, dhcp, whole });
+            }
+            Object::Port(_) | Object::Secret(_) | Object::Host(_) => {}
+        }
+    }
+
+    fn remove(&mut self, id: Id) {
+        if self.ports.remove(id) {
+            return;
+        }
+        self.interfaces.remove(id);
+        self.rules.remove(id);
+        self.routers.remove(&id);
+        self.networks.remove(&id);
+        self.subnets.remove(&id);
+    }
+}

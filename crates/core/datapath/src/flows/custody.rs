@@ -1,0 +1,68 @@
+//! What a host must never forget about a port, even if it loses its data folder.
+
+use meshgate_model::{Binding, Id, ObjectRef, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{DATAGRAM_IDLE, Millis};
+
+/// Whose turn it is to hold a port's connections, as far as this host knows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Custody {
+    pub port: ObjectRef,
+    /// The port existed at this version, so a later one without it means that it was deleted.
+    pub known_at: Version,
+    /// The generation of the binding whose flows are in the table, or zero.
+    pub holds: u64,
+    /// No earlier host has anything to add to them.
+    pub settled: bool,
+    /// Some of them were translated, so losing them is not harmless.
+    pub translated: bool,
+    /// The newest binding on another host. No older one may become active here: this is the freeze.
+    pub successor: Option<Binding>,
+    pub doubt: Doubt,
+    /// A range that is being given back, and must not be used again.
+    pub retiring: Option<Id>,
+}
+
+impl Custody {
+    /// The least generation that may be active here.
+    pub fn fence(&self) -> u64 {
+        self.holds.max(self.successor.map_or(0, |binding| binding.generation))
+    }
+}
+
+/// What follows from lost state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    /// When packets first came again after the loss, or [`Doubt::NOT_YET`].
+    pub since: Option<Millis>,
+    pub rotation: Rotation,
+    /// The newest spare range that may ever have carried a connection.
+    pub spare: Id,
+}
+
+/// The step from ranges that may carry forgotten connections to one that cannot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rotation {
+    /// The active ranges are safe.
+    #[default]
+    Done,
+    /// Only [`Doubt::spare`] is safe, until the config shows it active.
+    UsingSpare,
+    /// Nothing is safe but a spare that is newer than [`Doubt::spare`].
+    NeedsSpare,
+}
+
+impl Doubt {
+    /// The port has not been active since, so no tuple could be seen.
+    pub const NOT_YET: Millis = Millis::MAX;
+
+    pub fn lose_state(&mut self) {
+        (self.since, self.rotation) = (Some(Self::NOT_YET), Rotation::NeedsSpare);
+    }
+
+    /// Whether a datagram with no flow may belong to a connection that was forgotten.
+    pub fn is_fresh(&self, now: Millis) -> bool {
+        self.since.is_some_and(|since| now.saturating_sub(since) <= DATAGRAM_IDLE)
+    }
+}

@@ -1,0 +1,176 @@
+//! One connection of one local port, and its seven words.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use meshgate_model::{Direction, Id, Version};
+use meshgate_wire::packet::{Tuple, protocol};
+
+use super::{Millis, Owner, Progress, Side, State};
+use crate::config::Service;
+
+/// A flow in the table and in a state message. Changing the layout changes both formats.
+///
+/// ```text
+/// 0  local address, remote address                                     never change
+/// 1  local port, remote port, public port, protocol, flags
+/// 2  the peer's port id
+/// 3  public address, owner, ICMP type and code
+/// 4  the version that judged it                                        change in place
+/// 5  when it changed (40 bits), seconds until it was last seen (12), progress (12)
+/// 6  where each FIN ends
+/// ```
+///
+/// Flag bit 7 is kept for IPv6, whose flows will put their addresses in a second record.
+pub type Packed = [u64; 7];
+
+/// How many of the words never change.
+pub(super) const FIXED_WORDS: usize = 4;
+
+const TIME_BITS: u32 = 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flow {
+    pub owner: Owner,
+    /// As the VM sends it.
+    pub tuple: Tuple,
+    /// The port at the other end, or the outside's.
+    pub peer: Id,
+    pub opener: Side,
+    /// The type and code that opened it, if it is ICMP.
+    pub icmp: u16,
+    pub nat: Option<Nat>,
+    pub judged: Version,
+    /// When its progress last changed, or its timer was last renewed. A move copies again only
+    /// what has changed, so a packet renews the timer only once a sixteenth of it has run.
+    pub changed: Millis,
+    /// When its last packet came, to the second.
+    pub seen: Millis,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Nat {
+    pub kind: NatKind,
+    /// The VM's end, as the outside sees it.
+    pub public: SocketAddrV4,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NatKind {
+    Source = 1,
+    Floating = 2,
+    Forward = 3,
+    /// It may have had a translation that was lost, so it gets no other.
+    Unknown = 4,
+}
+
+impl Nat {
+    pub const UNKNOWN: Self =
+        Self { kind: NatKind::Unknown, public: SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0) };
+
+    /// What the outside sees of a packet that the VM sends.
+    pub fn apply(self, tuple: Tuple) -> Tuple {
+        Tuple { source: *self.public.ip(), source_port: self.public.port(), ..tuple }
+    }
+}
+
+impl Flow {
+    pub fn state(&self) -> State {
+        self.progress.state()
+    }
+
+    pub fn nat_kind(&self) -> Option<NatKind> {
+        self.nat.map(|nat| nat.kind)
+    }
+
+    /// As the outside sees what the VM sends, if it is translated.
+    pub fn public_tuple(&self) -> Option<Tuple> {
+        self.nat.filter(|nat| nat.kind != NatKind::Unknown).map(|nat| nat.apply(self.tuple))
+    }
+
+    /// Which rules judge it, and as what.
+    pub fn asked_for(&self) -> (Direction, Service) {
+        let (direction, port) = match self.opener {
+            Side::Vm => (Direction::Egress, self.tuple.destination_port),
+            Side::Peer => (Direction::Ingress, self.tuple.source_port),
+        };
+        let port = if self.tuple.protocol == protocol::ICMP { self.icmp } else { port };
+        (direction, Service::new(self.tuple.protocol, port))
+    }
+
+    pub fn is_expired(&self, now: Millis) -> bool {
+        let limit = self.progress.idle_limit(self.tuple.protocol);
+        now.saturating_sub(self.changed) > limit + limit / 16
+    }
+
+    /// Notes a packet, which took its progress to `progress`.
+    pub fn see(&mut self, progress: Progress, now: Millis) {
+        let is_due =
+            now.saturating_sub(self.changed) > progress.idle_limit(self.tuple.protocol) / 16;
+        if is_due || progress.bits != self.progress.bits {
+            self.changed = now;
+        }
+        (self.progress, self.seen) = (progress, now);
+    }
+
+    /// Whether both describe the same connection, perhaps at different times.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.pack()[..FIXED_WORDS] == other.pack()[..FIXED_WORDS]
+    }
+
+    pub fn pack(&self) -> Packed {
+        let Tuple { protocol, source, source_port, destination, destination_port } = self.tuple;
+        let public = self.nat.unwrap_or(Nat::UNKNOWN).public;
+        let flags = self.nat.map_or(0, |nat| nat.kind as u64) << 1 | self.opener as u64;
+        let quiet_s = (self.seen.saturating_sub(self.changed) / 1000).min(0xfff);
+        let ports = u64::from(source_port) << 32
+            | u64::from(destination_port) << 16
+            | u64::from(public.port());
+        [
+            halves(source.to_bits(), destination.to_bits()),
+            ports << 16 | u64::from(protocol) << 8 | flags,
+            self.peer.0,
+            halves(public.ip().to_bits(), u32::from(self.owner.0) << 16 | u32::from(self.icmp)),
+            self.judged.0,
+            self.changed << (64 - TIME_BITS) | quiet_s << 12 | u64::from(self.progress.bits),
+            halves(self.progress.ends[0], self.progress.ends[1]),
+        ]
+    }
+
+    pub fn unpack([addresses, ports, peer, public, judged, time, ends]: Packed) -> Self {
+        let kind = match ports >> 1 & 7 {
+            0 => None,
+            1 => Some(NatKind::Source),
+            2 => Some(NatKind::Floating),
+            3 => Some(NatKind::Forward),
+            _ => Some(NatKind::Unknown),
+        };
+        let address = SocketAddrV4::new(((public >> 32) as u32).into(), (ports >> 16) as u16);
+        let changed = time >> (64 - TIME_BITS);
+        Self {
+            owner: Owner((public >> 16) as u16),
+            tuple: Tuple {
+                protocol: (ports >> 8) as u8,
+                source: ((addresses >> 32) as u32).into(),
+                source_port: (ports >> 48) as u16,
+                destination: (addresses as u32).into(),
+                destination_port: (ports >> 32) as u16,
+            },
+            peer: Id(peer),
+            opener: if ports & 1 == 0 { Side::Vm } else { Side::Peer },
+            icmp: public as u16,
+            nat: kind.map(|kind| Nat { kind, public: address }),
+            judged: Version(judged),
+            changed,
+            seen: changed + (time >> 12 & 0xfff) * 1000,
+            progress: Progress {
+                bits: (time & 0xfff) as u16,
+                ends: [(ends >> 32) as u32, ends as u32],
+            },
+        }
+    }
+}
+
+fn halves(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
+}

@@ -1,0 +1,146 @@
+//! The mapped file: one cache line for each flow, filled from the start so that few pages are used.
+//!
+//! A record counts once its check word is stored, and until that is cleared. The words that change
+//! in place are each valid alone. So a kill between any two stores leaves a valid table.
+
+use std::sync::atomic::AtomicU64;
+
+use super::{
+    Packed,
+    flow::FIXED_WORDS,
+    witness::{Witness, load, store},
+};
+use crate::{Words, table::Slot};
+
+const RECORD_WORDS: usize = 8;
+
+pub struct Slots {
+    words: Words,
+    /// A bit for each slot, set if it is in use.
+    used: Vec<u64>,
+    /// No earlier word of `used` has a clear bit.
+    first_free: usize,
+    len: usize,
+}
+
+impl Slots {
+    /// Also returns whether the file is the one that the witness last saw. If it is not, it counts
+    /// as empty, and the caller must record the loss and then call [`reset`](Self::reset).
+    pub fn open(words: Words, witness: &Witness) -> (Self, bool) {
+        let mut slots = Self { words, used: Vec::new(), first_free: 0, len: 0 };
+        let is_current = slots.scan(witness.slots()).is_some_and(|digest| {
+            let is_current = witness.vouches_for(digest);
+            if is_current {
+                witness.set_digest(digest);
+            }
+            is_current
+        });
+        if !is_current {
+            (slots.used, slots.len) = (Vec::new(), 0);
+        }
+        (slots, is_current)
+    }
+
+    pub fn reset(witness: &Witness) {
+        witness.set_slots(0);
+        witness.set_digest(0);
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn capacity(&self) -> usize {
+        (self.words.len() / RECORD_WORDS).min(Slot::MAX as usize)
+    }
+
+    /// The first slot in use from `slot` on.
+    pub fn next_used(&self, slot: Slot) -> Option<Slot> {
+        let (start, skip) = (slot as usize / 64, slot % 64);
+        self.used.get(start..)?.iter().zip(start..).find_map(|(&word, at)| {
+            let word = if at == start { word >> skip << skip } else { word };
+            (word != 0).then(|| at as Slot * 64 + word.trailing_zeros())
+        })
+    }
+
+    pub fn read(&self, slot: Slot) -> Packed {
+        let record = self.record(slot);
+        std::array::from_fn(|index| load(&record[1 + index]))
+    }
+
+    /// Stores the words that may change.
+    pub fn update(&self, slot: Slot, packed: &Packed) {
+        // Backwards, so that progress is stored after the sequence numbers that it relies on.
+        for (word, &value) in self.record(slot)[1..].iter().zip(packed).skip(FIXED_WORDS).rev() {
+            if load(word) != value {
+                store(word, value);
+            }
+        }
+    }
+
+    /// Takes the lowest free slot. `None` if the file is full.
+    pub fn insert(&mut self, packed: &Packed, witness: &Witness) -> Option<Slot> {
+        while self.used.get(self.first_free) == Some(&u64::MAX) {
+            self.first_free += 1;
+        }
+        let bit = self.used.get(self.first_free).map_or(0, |word| word.trailing_ones());
+        let slot = self.first_free as Slot * 64 + bit;
+        if slot as usize >= self.capacity() {
+            return None;
+        }
+        let record = self.record(slot);
+        if u64::from(slot) >= witness.slots() {
+            // A table that was refused may have left anything here.
+            store(&record[0], 0);
+            witness.set_slots(u64::from(slot) + 1);
+        }
+        record[1..].iter().zip(packed).for_each(|(word, &value)| store(word, value));
+        let check = check(slot, packed);
+        witness.toggle(check, || store(&record[0], check));
+        self.mark_used(slot);
+        Some(slot)
+    }
+
+    pub fn remove(&mut self, slot: Slot, witness: &Witness) {
+        let check = &self.record(slot)[0];
+        witness.toggle(load(check), || store(check, 0));
+        self.used[slot as usize / 64] &= !(1 << (slot % 64));
+        self.first_free = self.first_free.min(slot as usize / 64);
+        self.len -= 1;
+    }
+
+    /// The digest of the first `count` slots, unless one is damaged or missing.
+    fn scan(&mut self, count: u64) -> Option<u64> {
+        let count = (count <= self.capacity() as u64).then_some(count as Slot)?;
+        let mut digest = 0;
+        for slot in 0..count {
+            match load(&self.record(slot)[0]) {
+                0 => continue,
+                stored if stored == check(slot, &self.read(slot)) => digest ^= stored,
+                _ => return None,
+            }
+            self.mark_used(slot);
+        }
+        Some(digest)
+    }
+
+    fn mark_used(&mut self, slot: Slot) {
+        let at = slot as usize / 64;
+        self.used.resize(self.used.len().max(at + 1), 0);
+        self.used[at] |= 1 << (slot % 64);
+        self.len += 1;
+    }
+
+    fn record(&self, slot: Slot) -> &[AtomicU64; RECORD_WORDS] {
+        &self.words.as_chunks().0[slot as usize]
+    }
+}
+
+/// Never zero. It is part of the file format, so it is not left to a library that may change it.
+fn check(slot: Slot, packed: &Packed) -> u64 {
+    let mix = |sum: u64, word: &u64| {
+        let product = (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        product ^ product >> 29
+    };
+    packed[..FIXED_WORDS].iter().fold(mix(1, &u64::from(slot)), mix).max(1)
+}

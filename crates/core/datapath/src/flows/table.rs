@@ -1,0 +1,351 @@
+//! The flow table: the mapped records, and indexes that are rebuilt from them at each start.
+//!
+//! No timer expires flows. A lookup ignores one that has expired, and each new flow sweeps a few.
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use meshgate_wire::packet::Tuple;
+
+use super::{Custody, Flow, Millis, NatKind, Owner, Side, State, slots::Slots, witness::Witness};
+use crate::{
+    DropReason, FlowMemory,
+    table::{Index, Slot},
+};
+
+/// The most flows that one VM may have.
+pub const FLOWS_PER_VM: u32 = 262_144;
+
+/// The most unanswered connections that a VM may have opened. More are refused.
+pub const HALF_OPEN_OUT_PER_VM: u32 = 32_768;
+
+/// The most unfinished handshakes towards a VM. One more replaces an old one, so that a flood
+/// does not lock out honest callers.
+pub const HALF_OPEN_IN_PER_VM: u32 = 16_384;
+
+/// The last eighth of the table is kept for VMs with fewer flows than this.
+const MODEST_FLOWS: u32 = 2_048;
+
+/// How many flows each new one looks at. With 3, about a sixth of the table is waiting to go.
+const SWEEP_PER_INSERT: usize = 3;
+
+/// How often pressure may cause a sweep of the whole table.
+const FULL_SWEEP_GAP: Millis = 1_000;
+
+/// A flow and where it is.
+#[derive(Clone, Copy, Debug)]
+pub struct Found {
+    pub slot: Slot,
+    pub flow: Flow,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Usage {
+    flows: u32,
+    /// By opener.
+    half_open: [u32; 2],
+    /// Where the search for a half-open flow to replace goes on.
+    hand: Slot,
+}
+
+pub struct FlowTable {
+    slots: Slots,
+    pub witness: Witness,
+    by_private: Index,
+    by_public: Index,
+    usage: Vec<Usage>,
+    /// How many source NAT ports each VM uses towards each destination.
+    nat_usage: HashMap<Key, u32, FixedState>,
+    hand: Slot,
+    swept: Millis,
+    pub opened: u64,
+    pub losses: u64,
+}
+
+type Key = (u64, u64);
+
+fn key(owner: Owner, tuple: Tuple) -> Key {
+    let ports = u64::from(tuple.source_port) << 16 | u64::from(tuple.destination_port);
+    (
+        u64::from(tuple.source.to_bits()) << 32 | u64::from(tuple.destination.to_bits()),
+        ports << 24 | u64::from(tuple.protocol) << 16 | u64::from(owner.0),
+    )
+}
+
+fn destination_key(owner: Owner, tuple: Tuple) -> Key {
+    key(owner, Tuple { source: 0.into(), source_port: 0, ..tuple })
+}
+
+fn private_key(flow: &Flow) -> Key {
+    key(flow.owner, flow.tuple)
+}
+
+fn public_key(flow: &Flow) -> Option<Key> {
+    flow.public_tuple().map(|tuple| key(flow.owner, tuple))
+}
+
+impl FlowTable {
+    /// Takes up what the memory holds, or refuses it and records which ports that harms.
+    /// Also returns whether the witness was unreadable, so that it could be any of them.
+    pub fn open(memory: FlowMemory, seed: u64) -> (Self, bool) {
+        let (witness, is_unreadable) = Witness::open(memory.witness);
+        let (slots, is_current) = Slots::open(memory.table, &witness);
+        let mut table = Self {
+            slots,
+            witness,
+            by_private: Index::seeded(seed),
+            by_public: Index::seeded(seed),
+            usage: Vec::new(),
+            nat_usage: HashMap::with_hasher(FixedState::with_seed(seed)),
+            hand: 0,
+            swept: 0,
+            opened: 0,
+            losses: 0,
+        };
+        if !is_current {
+            table.record_loss();
+        }
+        table.reserve(table.slots.len());
+        table.visit(|table, found| table.index(found));
+        (table, is_unreadable)
+    }
+
+    pub fn capacity(&self) -> usize {
+        self.slots.capacity()
+    }
+
+    /// Makes room in the index for many flows in one step.
+    pub fn reserve(&mut self, flows: usize) {
+        self.by_private.reserve(flows, |slot| private_key(&Flow::unpack(self.slots.read(slot))));
+    }
+
+    /// The flow of a packet that the VM sends, or of the reverse of one that it is sent.
+    pub fn find(&self, owner: Owner, tuple: Tuple, now: Millis) -> Option<Found> {
+        self.lookup_private(key(owner, tuple)).filter(|found| !found.flow.is_expired(now))
+    }
+
+    /// The same, by the tuple that the outside sees.
+    pub fn find_public(&self, owner: Owner, tuple: Tuple, now: Millis) -> Option<Found> {
+        self.lookup_public(key(owner, tuple)).filter(|found| !found.flow.is_expired(now))
+    }
+
+    /// How many source NAT ports are taken towards the tuple's destination. It may count some that
+    /// have expired.
+    pub fn nat_ports_towards(&self, owner: Owner, tuple: Tuple) -> u32 {
+        self.nat_usage.get(&destination_key(owner, tuple)).copied().unwrap_or(0)
+    }
+
+    /// The flows in slots from `first` on, expired ones too.
+    pub fn iter_from(&self, first: Slot) -> impl Iterator<Item = Found> {
+        std::iter::successors(self.slots.next_used(first), |slot| self.slots.next_used(slot + 1))
+            .map(|slot| self.at(slot))
+    }
+
+    /// A port's live flows.
+    pub fn of(&self, owner: Owner, now: Millis) -> impl Iterator<Item = Flow> {
+        let flows = self.iter_from(0).map(|found| found.flow);
+        flows.filter(move |flow| flow.owner == owner && !flow.is_expired(now))
+    }
+
+    /// Whether the port may have one more flow.
+    pub fn check_quota(&self, owner: Owner, opener: Side) -> Result<(), DropReason> {
+        let usage = self.usage.get(owner.index()).copied().unwrap_or_default();
+        let capacity = self.slots.capacity();
+        let limit = if usage.flows < MODEST_FLOWS { capacity } else { capacity - capacity / 8 };
+        if opener == Side::Vm && usage.half_open[Side::Vm as usize] >= HALF_OPEN_OUT_PER_VM {
+            Err(DropReason::HalfOpenQuota)
+        } else if usage.flows >= FLOWS_PER_VM {
+            Err(DropReason::FlowQuota)
+        } else if self.slots.len() >= limit {
+            Err(DropReason::TableFull)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Records a new connection, within its VM's quotas. It replaces any that shares a tuple.
+    pub fn open_flow(&mut self, flow: &Flow, now: Millis) -> Result<(), DropReason> {
+        self.sweep(SWEEP_PER_INSERT, now);
+        if flow.opener == Side::Peer {
+            self.make_room_for_caller(flow.owner);
+        }
+        if self.check_quota(flow.owner, flow.opener).is_err() {
+            self.sweep_all(now);
+            self.check_quota(flow.owner, flow.opener)?;
+        }
+        self.conflicts(flow).for_each(|found| self.remove(found));
+        self.insert(flow)?;
+        self.opened += 1;
+        Ok(())
+    }
+
+    /// Takes in a flow from another host. Of two that share a tuple, the later one stays.
+    pub fn import(&mut self, flow: &Flow) -> Result<(), DropReason> {
+        let rank = |flow: &Flow| (flow.nat_kind() != Some(NatKind::Unknown), flow.changed);
+        let conflicts = self.conflicts(flow);
+        for found in conflicts.clone() {
+            let held = found.flow;
+            // A tuple can be used again, and then the old progress is not the new connection's.
+            if held.is_same(flow) && held.state() != State::Closed && flow.state() != State::Closed
+            {
+                let mut merged = Flow { changed: held.changed.max(flow.changed), ..held };
+                merged.progress.merge(flow.progress);
+                self.update(found, &merged);
+                return Ok(());
+            }
+            if rank(&held) > rank(flow) {
+                return Ok(());
+            }
+        }
+        conflicts.for_each(|found| self.remove(found));
+        self.insert(flow)
+    }
+
+    /// Stores a flow's new version, times and progress.
+    pub fn update(&mut self, old: Found, new: &Flow) {
+        self.slots.update(old.slot, &new.pack());
+        if old.flow.state() != new.state() {
+            self.count(&old.flow, -1);
+            self.count(new, 1);
+        }
+    }
+
+    pub fn remove_all(&mut self, owner: Owner) {
+        if self.usage.get(owner.index()).is_some_and(|usage| usage.flows > 0) {
+            self.remove_where(|flow| flow.owner == owner);
+        }
+    }
+
+    pub fn remove_where(&mut self, unwanted: impl Fn(&Flow) -> bool) {
+        self.visit(|table, found| {
+            if unwanted(&found.flow) {
+                table.remove(found);
+            }
+        });
+    }
+
+    /// Removes all that has expired, unless that was done a moment ago.
+    pub fn sweep_all(&mut self, now: Millis) {
+        if now >= self.swept + FULL_SWEEP_GAP {
+            self.swept = now;
+            self.remove_where(|flow| flow.is_expired(now));
+        }
+    }
+
+    fn sweep(&mut self, count: usize, now: Millis) {
+        for _ in 0..count {
+            let Some(found) = self.next_round(self.hand) else { return };
+            self.hand = found.slot + 1;
+            if found.flow.is_expired(now) {
+                self.remove(found);
+            }
+        }
+    }
+
+    /// The new flow takes the freed slot, behind the hand, so each lives for a whole round.
+    fn make_room_for_caller(&mut self, owner: Owner) {
+        let Some(&Usage { half_open, mut hand, .. }) = self.usage.get(owner.index()) else {
+            return;
+        };
+        if half_open[Side::Peer as usize] < HALF_OPEN_IN_PER_VM {
+            return;
+        }
+        while let Some(found @ Found { slot, flow }) = self.next_round(hand) {
+            hand = slot + 1;
+            if (flow.owner, flow.opener, flow.state()) == (owner, Side::Peer, State::HalfOpen) {
+                self.usage[owner.index()].hand = hand;
+                return self.remove(found);
+            }
+        }
+    }
+
+    fn record_loss(&mut self) {
+        for (owner, custody) in self.witness.custodies().filter(|(_, custody)| custody.translated) {
+            // Nothing that an earlier host still sends can make up for it.
+            let mut custody = Custody { settled: true, ..custody };
+            custody.doubt.lose_state();
+            self.witness.write(owner, &custody);
+        }
+        self.losses += 1;
+        Slots::reset(&self.witness);
+    }
+
+    fn conflicts(&self, flow: &Flow) -> impl Iterator<Item = Found> + Clone + use<> {
+        let private = self.lookup_private(private_key(flow));
+        let public = public_key(flow).and_then(|key| self.lookup_public(key));
+        let is_another = |public: &Found| private.is_none_or(|found| found.slot != public.slot);
+        [private, public.filter(is_another)].into_iter().flatten()
+    }
+
+    fn insert(&mut self, flow: &Flow) -> Result<(), DropReason> {
+        let slot = self.slots.insert(&flow.pack(), &self.witness).ok_or(DropReason::TableFull)?;
+        self.index(Found { slot, flow: *flow });
+        Ok(())
+    }
+
+    fn index(&mut self, Found { slot, flow }: Found) {
+        let read = |slot| Flow::unpack(self.slots.read(slot));
+        self.by_private.insert(slot, |slot| private_key(&read(slot)));
+        if flow.public_tuple().is_some() {
+            self.by_public.insert(slot, |slot| public_key(&read(slot)).unwrap_or_default());
+        }
+        if flow.nat_kind() == Some(NatKind::Source) {
+            *self.nat_usage.entry(destination_key(flow.owner, flow.tuple)).or_default() += 1;
+        }
+        self.count(&flow, 1);
+    }
+
+    fn remove(&mut self, Found { slot, flow }: Found) {
+        self.slots.remove(slot, &self.witness);
+        self.by_private.remove(slot, private_key(&flow));
+        if let Some(key) = public_key(&flow) {
+            self.by_public.remove(slot, key);
+        }
+        if flow.nat_kind() == Some(NatKind::Source) {
+            let entry = self.nat_usage.entry(destination_key(flow.owner, flow.tuple));
+            entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
+        }
+        self.count(&flow, -1);
+    }
+
+    fn count(&mut self, flow: &Flow, change: i32) {
+        if self.usage.len() <= flow.owner.index() {
+            self.usage.resize(flow.owner.index() + 1, Usage::default());
+        }
+        let usage = &mut self.usage[flow.owner.index()];
+        usage.flows = usage.flows.saturating_add_signed(change);
+        if flow.state() == State::HalfOpen {
+            let half_open = &mut usage.half_open[flow.opener as usize];
+            *half_open = half_open.saturating_add_signed(change);
+        }
+    }
+
+    fn visit(&mut self, mut each: impl FnMut(&mut Self, Found)) {
+        let mut next = 0;
+        while let Some(slot) = self.slots.next_used(next) {
+            each(self, self.at(slot));
+            next = slot + 1;
+        }
+    }
+
+    fn next_round(&self, hand: Slot) -> Option<Found> {
+        self.slots.next_used(hand).or_else(|| self.slots.next_used(0)).map(|slot| self.at(slot))
+    }
+
+    fn lookup_private(&self, key: Key) -> Option<Found> {
+        let mut found = self.by_private.candidates(key).map(|slot| self.at(slot));
+        found.find(|found| private_key(&found.flow) == key)
+    }
+
+    fn lookup_public(&self, key: Key) -> Option<Found> {
+        let mut found = self.by_public.candidates(key).map(|slot| self.at(slot));
+        found.find(|found| public_key(&found.flow) == Some(key))
+    }
+
+    fn at(&self, slot: Slot) -> Found {
+        Found { slot, flow: Flow::unpack(self.slots.read(slot)) }
+    }
+}
+
+#[cfg(test)]
+#[path = "table_tests.rs"]
+pub(super) mod tests;

@@ -1,0 +1,1 @@
+pub fn before_store() {}

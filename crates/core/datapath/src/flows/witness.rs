@@ -1,0 +1,198 @@
+//! The small file that says which flow table is current, and what each local port is owed.
+//!
+//! A counter would tell an old copy of the table from a current one. A digest of its records also
+//! catches a copy that is part old and part new, or has lost a page.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::{Custody, Millis};
+use crate::Words;
+
+/// "mgflow", and the format of both files. Raise it when either changes.
+const FORMAT: u64 = u64::from_be_bytes(*b"mgflow\0\x01");
+
+const FORMAT_AT: usize = 0;
+const DIGEST_AT: usize = 1;
+const NEXT_DIGEST_AT: usize = 2;
+const SLOTS_AT: usize = 3;
+const CLOCK_AT: usize = 4;
+const OWNERS_AT: usize = 5;
+
+/// The header takes one block and so does each port: a selector, and two copies to write in turn.
+const BLOCK_WORDS: usize = 32;
+const COPY_WORDS: usize = 15;
+
+/// A local port's number, in the witness and in its flows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Owner(pub u16);
+
+impl Owner {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+pub(super) fn load(word: &AtomicU64) -> u64 {
+    word.load(Ordering::Relaxed)
+}
+
+/// No earlier store may be moved past this one, so a kill leaves a prefix of them.
+pub(super) fn store(word: &AtomicU64, value: u64) {
+    #[cfg(test)]
+    super::table::tests::before_store();
+    word.store(value, Ordering::Release);
+}
+
+pub struct Witness(Words);
+
+impl Witness {
+    /// Also returns whether it held something unreadable, so that any port may have lost state.
+    pub fn open(words: Words) -> (Self, bool) {
+        let witness = Self(words);
+        let format = witness.get(FORMAT_AT);
+        let is_readable = format == FORMAT
+            && witness
+                .owners()
+                .all(|owner| witness.is_free(owner) || witness.read(owner).is_some());
+        if !is_readable {
+            for at in [DIGEST_AT, NEXT_DIGEST_AT, SLOTS_AT, CLOCK_AT, OWNERS_AT] {
+                witness.set(at, 0);
+            }
+            witness.set(FORMAT_AT, FORMAT);
+        }
+        (witness, !is_readable && format != 0)
+    }
+
+    /// How many slots of the table have been used.
+    pub fn slots(&self) -> u64 {
+        self.get(SLOTS_AT)
+    }
+
+    pub fn set_slots(&self, slots: u64) {
+        self.set(SLOTS_AT, slots);
+    }
+
+    pub fn clock(&self) -> Millis {
+        self.get(CLOCK_AT)
+    }
+
+    pub fn set_clock(&self, now: Millis) {
+        self.set(CLOCK_AT, now);
+    }
+
+    pub fn vouches_for(&self, digest: u64) -> bool {
+        [DIGEST_AT, NEXT_DIGEST_AT].iter().any(|&at| self.get(at) == digest)
+    }
+
+    pub fn set_digest(&self, digest: u64) {
+        self.set(NEXT_DIGEST_AT, digest);
+        self.set(DIGEST_AT, digest);
+    }
+
+    /// Lets `commit` add or remove the record with this check. Meanwhile both digests are right.
+    pub fn toggle(&self, check: u64, commit: impl FnOnce()) {
+        let digest = self.get(DIGEST_AT) ^ check;
+        self.set(NEXT_DIGEST_AT, digest);
+        commit();
+        self.set(DIGEST_AT, digest);
+    }
+
+    pub fn custodies(&self) -> impl Iterator<Item = (Owner, Custody)> {
+        self.owners().filter_map(|owner| Some((owner, self.read(owner)?)))
+    }
+
+    /// `None` if there is no room.
+    pub fn add(&self, custody: &Custody) -> Option<Owner> {
+        let owner = self.owners().find(|&owner| self.is_free(owner)).or_else(|| {
+            let count = self.owners().count();
+            let owner = (count < self.capacity()).then_some(Owner(count as u16))?;
+            self.remove(owner);
+            self.set(OWNERS_AT, count as u64 + 1);
+            Some(owner)
+        })?;
+        self.write(owner, custody);
+        Some(owner)
+    }
+
+    pub fn write(&self, owner: Owner, custody: &Custody) {
+        let mut bytes = [0; COPY_WORDS * 8];
+        // The largest custody fits; a test says so.
+        let _ = postcard::to_slice(custody, &mut bytes);
+        let copy = if self.get(block(owner)) == 1 { 2 } else { 1 };
+        for (at, word) in (copy_at(owner, copy)..).zip(bytes.as_chunks().0) {
+            self.set(at, u64::from_le_bytes(*word));
+        }
+        self.set(block(owner), copy);
+    }
+
+    pub fn remove(&self, owner: Owner) {
+        self.set(block(owner), 0);
+    }
+
+    fn read(&self, owner: Owner) -> Option<Custody> {
+        let copy = Some(self.get(block(owner))).filter(|copy| matches!(copy, 1 | 2))?;
+        let words: [_; COPY_WORDS] =
+            std::array::from_fn(|index| self.get(copy_at(owner, copy) + index).to_le_bytes());
+        postcard::from_bytes(words.as_flattened()).ok()
+    }
+
+    fn is_free(&self, owner: Owner) -> bool {
+        self.get(block(owner)) == 0
+    }
+
+    fn owners(&self) -> impl Iterator<Item = Owner> + use<> {
+        (0..self.get(OWNERS_AT).min(self.capacity() as u64) as u16).map(Owner)
+    }
+
+    fn capacity(&self) -> usize {
+        (self.0.len() / BLOCK_WORDS).saturating_sub(1).min(u16::MAX.into())
+    }
+
+    fn get(&self, at: usize) -> u64 {
+        self.0.get(at).map_or(0, load)
+    }
+
+    fn set(&self, at: usize, value: u64) {
+        if let Some(word) = self.0.get(at) {
+            store(word, value);
+        }
+    }
+}
+
+fn block(owner: Owner) -> usize {
+    (owner.index() + 1) * BLOCK_WORDS
+}
+
+fn copy_at(owner: Owner, copy: u64) -> usize {
+    block(owner) + 1 + (copy as usize - 1) * COPY_WORDS
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Binding, HostId, HostRef, Id, ObjectRef, TenantId};
+
+    use super::*;
+    use crate::{
+        FlowMemory,
+        flows::{Doubt, Rotation},
+    };
+
+    #[test]
+    fn the_largest_custody_fits() {
+        let (max, id) = (u64::MAX, Id(u64::MAX));
+        let host = HostRef { id: HostId(max), tunnel: "[ffff::ffff]:65535".parse().unwrap() };
+        let custody = Custody {
+            port: ObjectRef { tenant: TenantId(max), id },
+            known_at: meshgate_model::Version(max),
+            holds: max,
+            settled: true,
+            translated: true,
+            successor: Some(Binding { host, generation: max }),
+            doubt: Doubt { since: Some(max), rotation: Rotation::NeedsSpare, spare: id },
+            retiring: Some(id),
+        };
+        let (witness, _) = Witness::open(Box::new(FlowMemory::heap_words(4096)));
+        let owner = witness.add(&custody).unwrap();
+        assert_eq!(witness.custodies().collect::<Vec<_>>(), [(owner, custody)]);
+    }
+}

@@ -1,0 +1,65 @@
+//! The old host's side: the chunks that answer a pull.
+
+use std::mem;
+
+use super::{
+    Holding, Mark, Pull, Record,
+    message::{Chunk, Run},
+};
+use crate::flows::{FlowTable, Found, Owner};
+
+/// The most chunks for one pull. They fit in the asker's socket buffer.
+const BURST_CHUNKS: usize = 48;
+
+/// Keeps a chunk, with its headers, within a 1,500-byte underlay.
+const RUNS_BYTES: usize = 1_200;
+const CHANGED_BYTES: usize = 60;
+const UNCHANGED_BYTES: usize = 8;
+
+/// `held` is the port's number and holding, if this host has the binding that `pull` asks for.
+pub fn answer(
+    pull: &Pull,
+    held: Option<(Owner, Holding)>,
+    flows: &FlowTable,
+    mark: Mark,
+) -> Vec<Chunk> {
+    let now = mark.time;
+    let since = pull.since.filter(|since| since.era == mark.era).map_or(0, |since| since.time);
+    let holding = held.map(|(_, holding)| holding.flipped(now));
+    let start =
+        |slots| Chunk { round: pull.round, mark, holding, slots, runs: Vec::new(), pause: false };
+    let mut chunks = Vec::new();
+    'burst: for wanted in pull.slots.iter().take(BURST_CHUNKS) {
+        let (mut chunk, mut bytes) = (start(wanted.clone()), 0);
+        let within = held.iter().flat_map(|&(owner, _)| {
+            let within = flows.iter_from(wanted.start).take_while(|found| found.slot < wanted.end);
+            within.filter(move |found| found.flow.owner == owner && !found.flow.is_expired(now))
+        });
+        for Found { slot, flow } in within {
+            if bytes >= RUNS_BYTES {
+                chunk.slots.end = slot;
+                chunks.push(mem::replace(&mut chunk, start(slot..wanted.end)));
+                bytes = 0;
+                if chunks.len() >= BURST_CHUNKS {
+                    break 'burst;
+                }
+            }
+            match chunk.runs.last_mut() {
+                _ if flow.changed >= since => {
+                    chunk.runs.push((slot, Run::Changed(Record::new(&flow, now))));
+                    bytes += CHANGED_BYTES;
+                }
+                Some((first, Run::Unchanged(count))) if *first + *count == slot => *count += 1,
+                _ => {
+                    chunk.runs.push((slot, Run::Unchanged(1)));
+                    bytes += UNCHANGED_BYTES;
+                }
+            }
+        }
+        chunks.push(chunk);
+    }
+    if let Some(last) = chunks.last_mut() {
+        last.pause = true;
+    }
+    chunks
+}

@@ -1,0 +1,135 @@
+//! State messages: the payload of a [`Kind::State`](meshgate_wire::tunnel::Kind::State) packet.
+//!
+//! The tunnel header authenticates one and names its port. Hosts share no clock, so times travel
+//! as ages.
+
+use std::ops::Range;
+
+use meshgate_model::{Binding, HostRef};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    flows::{Custody, Doubt, Flow, Millis, Owner},
+    table::Slot,
+};
+
+/// The first byte of every message. Raise it when one changes, or a flow's layout does.
+const STATE_FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Pull(Pull),
+    Chunk(Chunk),
+    /// The flows of this generation are safe on a later host.
+    Done {
+        generation: u64,
+    },
+    /// A flow that changed after the freeze, by a packet that the VM had sent before it left.
+    Late(Record),
+    /// Such a packet, which needs a translation that only the new host may make.
+    Straggler(Vec<u8>),
+    /// A packet named a port that is gone at the version in this message's header.
+    Behind,
+}
+
+/// Asks a host for the flows of one of a port's bindings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    pub asker: HostRef,
+    /// Of the binding whose flows it wants.
+    pub generation: u64,
+    /// The asker's own generation, once it is active. The port is frozen before the answer.
+    pub freeze: Option<u64>,
+    pub round: u64,
+    /// When the round that the asker last completed began.
+    pub since: Option<Mark>,
+    pub slots: Vec<Range<Slot>>,
+}
+
+/// A reading of the old host's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Changes whenever that host restarts or takes in flows, after which it must send them all.
+    pub era: u64,
+    pub time: Millis,
+}
+
+/// All the port's flows in a range of slots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chunk {
+    pub round: u64,
+    pub mark: Mark,
+    /// `None` if the host has nothing of that binding.
+    pub holding: Option<Holding>,
+    pub slots: Range<Slot>,
+    /// In order, each with its first slot.
+    pub runs: Vec<(Slot, Run)>,
+    /// No more follow without another pull.
+    pub pause: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Run {
+    /// This many slots are as the asker has them.
+    Unchanged(u32),
+    Changed(Record),
+}
+
+/// What goes with a binding's flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub settled: bool,
+    pub translated: bool,
+    pub doubt: Doubt,
+}
+
+impl Holding {
+    pub fn of(custody: &Custody) -> Self {
+        Self { settled: custody.settled, translated: custody.translated, doubt: custody.doubt }
+    }
+
+    /// Turns its time into an age, or back.
+    #[must_use]
+    pub fn flipped(mut self, now: Millis) -> Self {
+        self.doubt.since = self.doubt.since.map(|since| now.saturating_sub(since));
+        self
+    }
+}
+
+/// A flow on the wire.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record([[u8; 8]; 7]);
+
+impl Record {
+    pub fn new(flow: &Flow, now: Millis) -> Self {
+        Self(flipped(flow, Owner::default(), now).pack().map(u64::to_le_bytes))
+    }
+
+    pub fn flow(&self, owner: Owner, now: Millis) -> Flow {
+        flipped(&Flow::unpack(self.0.map(u64::from_le_bytes)), owner, now)
+    }
+}
+
+/// Turns a flow's time into an age, or back.
+fn flipped(flow: &Flow, owner: Owner, now: Millis) -> Flow {
+    let changed = now.saturating_sub(flow.changed);
+    Flow { owner, changed, seen: changed + flow.seen.saturating_sub(flow.changed), ..*flow }
+}
+
+impl Pull {
+    /// The binding that it freezes the port for.
+    pub fn successor(&self) -> Option<Binding> {
+        self.freeze.map(|generation| Binding { host: self.asker, generation })
+    }
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        // Writing these types to a vector has no way to fail.
+        postcard::to_extend(self, vec![STATE_FORMAT]).unwrap_or_default()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[STATE_FORMAT])?).ok()
+    }
+}

@@ -1,0 +1,14 @@
+//! How a port's flows follow its VM to another host.
+//!
+//! The new host pulls, and the old one only answers, so the old one keeps no state about a transfer
+//! and any message may be lost, repeated or overtaken. Flows are named by their slots in the old
+//! host's table. A round covers every slot once, and sends in full only what has changed since the
+//! round before. The last round's pulls also freeze the port.
+
+mod arrival;
+mod departure;
+mod message;
+
+pub use arrival::{Arrival, Conclusion};
+pub use departure::answer;
+pub use message::{Holding, Mark, Message, Pull, Record};

@@ -1,0 +1,124 @@
+//! Taking in config.
+
+use std::time::Duration;
+
+use meshgate_model::{ObjectRef, TenantId, Version};
+use meshgate_wire::stream::{Frame, FrameKind};
+
+use super::Host;
+use crate::{
+    Sink,
+    config::{Tenant, Touched},
+    flows::{Custody, Owner},
+};
+
+/// A frame was refused, and changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    /// It does not build on the version held, or would take it back.
+    #[error("a frame does not build on version {held} of tenant {tenant}; resume the stream")]
+    Gap {
+        /// Whose.
+        tenant: TenantId,
+        /// The version held, or zero.
+        held: Version,
+    },
+}
+
+impl Host {
+    /// Applies one tenant's step. In a batch, apply the fleet's frame first.
+    pub fn apply(
+        &mut self,
+        frame: &Frame<'_>,
+        now: Duration,
+        sink: &mut impl Sink,
+    ) -> Result<(), ApplyError> {
+        self.check_order(frame)?;
+        self.set_time(now);
+        let touched = if frame.tenant == TenantId::FLEET {
+            self.fleet.apply(frame, &self.settings.name);
+            self.gateways.replace(&self.fleet.gateways);
+            self.ports.iter().map(|(owner, _)| owner).collect()
+        } else {
+            self.apply_tenant(frame)
+        };
+        if self.started {
+            touched.into_iter().for_each(|owner| self.tend(owner, sink));
+            self.retry_tenant(frame.tenant, sink);
+        }
+        Ok(())
+    }
+
+    fn check_order(&self, frame: &Frame<'_>) -> Result<(), ApplyError> {
+        let held = match frame.tenant {
+            TenantId::FLEET => self.fleet.version,
+            id => self.tenants.get(&id).filter(|tenant| !tenant.left).map(|tenant| tenant.version),
+        };
+        let follows = match frame.kind {
+            FrameKind::Snapshot => held <= Some(frame.version),
+            FrameKind::Delta(from) => held == Some(from) && from <= frame.version,
+            FrameKind::Leave => true,
+        };
+        let gap = ApplyError::Gap { tenant: frame.tenant, held: held.unwrap_or_default() };
+        if follows { Ok(()) } else { Err(gap) }
+    }
+
+    /// Returns the local ports that it changed.
+    fn apply_tenant(&mut self, frame: &Frame<'_>) -> Vec<Owner> {
+        let is_delta = matches!(frame.kind, FrameKind::Delta(_));
+        let mut touched = if is_delta { Vec::new() } else { self.clear_tenant(frame) };
+        let (me, seed) = (self.id(), self.next_serial());
+        let Some(tenant) = self.tenants.get_mut(&frame.tenant).filter(|t| !t.left) else {
+            return touched;
+        };
+        let (ports, flows) = (&mut self.ports, &self.flows);
+        tenant.apply(frame, &mut self.hosts, |id, change| {
+            let port = ObjectRef { tenant: frame.tenant, id };
+            let config = match change {
+                Touched::Written(config) => Some(config),
+                Touched::Deleted => None,
+            };
+            // Only a port's own hosts get its detail, which is the best sign until the id is known.
+            let is_mine = config.as_ref().is_some_and(|config| match me {
+                Some(me) => config.placed_on().any(|host| host == me),
+                None => config.detail.is_some(),
+            });
+            let custody = || Custody { port, known_at: frame.version, ..Custody::default() };
+            let owner =
+                if is_mine { ports.adopt(custody(), flows, seed) } else { ports.owner_of(port) };
+            if let Some((owner, local)) =
+                owner.and_then(|owner| Some((owner, ports.get_mut(owner)?)))
+            {
+                local.config = config;
+                touched.push(owner);
+            }
+        });
+        if !is_delta {
+            tenant.ports.shrink_to_fit();
+        }
+        touched.sort_unstable();
+        touched.dedup();
+        touched
+    }
+
+    /// Empties a tenant for a snapshot or for good. Its ports keep their flows.
+    fn clear_tenant(&mut self, frame: &Frame<'_>) -> Vec<Owner> {
+        let owners: Vec<_> = self.ports.of_tenant(frame.tenant).collect();
+        for &owner in &owners {
+            if let Some(port) = self.ports.get_mut(owner) {
+                port.config = None;
+            }
+        }
+        let old = self.tenants.remove(&frame.tenant).map(|old| (old.version, old.secret));
+        let mut tenant = Box::new(Tenant::new(self.settings.seed));
+        match (frame.kind, old) {
+            (FrameKind::Leave, Some(old)) if !owners.is_empty() => {
+                (tenant.version, tenant.secret, tenant.left) = (old.0, old.1, true);
+            }
+            (FrameKind::Leave, _) => return owners,
+            _ => tenant.ports.reserve(frame.entries().count()),
+        }
+        self.tenants.insert(frame.tenant, tenant);
+        owners
+    }
+}

@@ -1,0 +1,171 @@
+//! A local port's life: from its config and its custody to its phase.
+//!
+//! [`Host::tend`] is the only way that a phase changes. It can be called at any time and any number
+//! of times, so a restart needs no path of its own.
+
+use meshgate_model::{Binding, HostRef};
+
+use super::{
+    Host,
+    moves::STRAGGLER_TIME,
+    ports::{LocalPort, Phase},
+};
+use crate::{
+    Sink,
+    flows::{Custody, Doubt, Millis, Owner},
+    handoff::Arrival,
+};
+
+/// How long a port that has left the config is kept for a new host that has yet to ask.
+const ORPHAN_TIME: Millis = 600_000;
+
+impl Host {
+    pub(super) fn tend_all(&mut self, sink: &mut dyn Sink) {
+        self.ports_due = Millis::MAX;
+        let owners: Vec<_> = self.ports.iter().map(|(owner, _)| owner).collect();
+        owners.into_iter().for_each(|owner| self.tend(owner, sink));
+    }
+
+    pub(super) fn tend(&mut self, owner: Owner, sink: &mut dyn Sink) {
+        let me = self.fleet.me;
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        let (id, was_active) = (port.custody.port, port.phase == Phase::Active);
+        let mut placed_on = port.config.iter().flat_map(|config| config.placed_on());
+        let is_placed = placed_on.any(|host| me.is_some_and(|me| me.id == host));
+        if std::mem::replace(&mut port.present, is_placed) != is_placed {
+            sink.port_present(id, is_placed);
+        }
+        let fence = port.custody.fence();
+        let binding = port.config.as_ref().and_then(|config| config.binding);
+        match (binding.filter(|binding| binding.generation >= fence), me) {
+            (Some(binding), Some(me)) if binding.host.id == me.id => self.settle_in(owner, binding),
+            (Some(later), Some(_)) if later.generation > fence => {
+                self.amend(owner, |custody| custody.successor = Some(later));
+                self.stand_by(owner, me);
+            }
+            _ => self.stand_by(owner, me),
+        }
+        self.pursue_arrival(owner, sink);
+        match self.ports.get(owner).map(|port| port.phase) {
+            Some(Phase::Active) => {
+                let now = self.now;
+                self.amend(owner, |custody| {
+                    if custody.doubt.since == Some(Doubt::NOT_YET) {
+                        custody.doubt.since = Some(now);
+                    }
+                });
+                self.tend_ranges(owner, sink);
+                if !was_active {
+                    self.retry_port(id, sink);
+                }
+            }
+            Some(Phase::Away(since)) if me.is_some() => self.let_go(owner, since),
+            _ => {}
+        }
+    }
+
+    pub(super) fn wake_ports_at(&mut self, time: Millis) {
+        self.ports_due = self.ports_due.min(time);
+    }
+
+    /// The port is bound here.
+    fn settle_in(&mut self, owner: Owner, binding: Binding) {
+        let (seed, now) = (self.next_serial(), self.now);
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        let detail = port.config.as_ref().and_then(|config| config.detail.as_ref());
+        let previous = detail.map_or(&[][..], |detail| &detail.previous);
+        let is_held = port.custody.holds == binding.generation;
+        port.phase = if is_held || previous.is_empty() { Phase::Active } else { Phase::Arriving };
+        port.handed_over = false;
+        if !is_held && previous.is_empty() {
+            port.arrival = None;
+            return self.start_afresh(owner, binding);
+        }
+        let is_pulling =
+            port.arrival.as_ref().is_some_and(|a| a.generation == Some(binding.generation));
+        if !(is_pulling || is_held && port.custody.settled) {
+            let earlier = port.arrival.take().map(|arrival| *arrival);
+            let arrival = Arrival::last(binding, previous, &port.custody, earlier, seed, now);
+            port.arrival = Some(Box::new(arrival));
+        }
+    }
+
+    /// The VM has never run anywhere else, and the witness would know if it had run here.
+    fn start_afresh(&mut self, owner: Owner, binding: Binding) {
+        let is_suspect = self.now < self.suspect_until;
+        self.flows.remove_all(owner);
+        self.amend(owner, |custody| {
+            *custody = Custody { holds: binding.generation, settled: true, ..emptied(custody) };
+            if is_suspect {
+                custody.doubt.lose_state();
+            }
+        });
+    }
+
+    /// The port is not bound here. If it is about to be, its flows are copied ahead.
+    fn stand_by(&mut self, owner: Owner, me: Option<HostRef>) {
+        let (seed, now) = (self.next_serial(), self.now);
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        if !matches!(port.phase, Phase::Away(1..)) {
+            port.phase = Phase::Away(now);
+        }
+        let binding = port.config.as_ref().and_then(|config| config.binding);
+        match binding.zip(me).filter(|(from, me)| port.present && from.host.id != me.id) {
+            Some((from, _)) if port.arrival.as_ref().is_some_and(|a| a.copies(from)) => {}
+            Some((from, me)) => port.arrival = Some(Box::new(Arrival::ahead(me, from, seed, now))),
+            None => port.arrival = None,
+        }
+    }
+
+    /// Forgets a port's flows, and then the port, once nobody can need them.
+    fn let_go(&mut self, owner: Owner, away_since: Millis) {
+        let Some(port) = self.ports.get(owner) else { return };
+        let Some(time) = self.keep_for(port).map(|time| away_since + time) else { return };
+        if self.now < time {
+            return self.wake_ports_at(time);
+        }
+        // The freeze may go once the config itself says as much.
+        let fence = port.custody.fence();
+        let is_behind = port.config.iter().flat_map(|c| c.binding).any(|b| b.generation < fence);
+        let (tenant, is_needed) = (port.custody.port.tenant, port.present || is_behind);
+        // In this order, so that a kill in between cannot leave a holding without its flows.
+        self.amend(owner, |custody| *custody = emptied(custody));
+        self.flows.remove_all(owner);
+        if is_needed {
+            return;
+        }
+        self.fragments.forget(owner);
+        self.flows.witness.remove(owner);
+        self.ports.remove(owner);
+        let has_left = self.tenants.get(&tenant).is_some_and(|tenant| tenant.left);
+        if has_left && self.ports.of_tenant(tenant).next().is_none() {
+            self.tenants.remove(&tenant);
+        }
+    }
+
+    /// How long after it went away a port's flows are needed. `None` until something else happens.
+    fn keep_for(&self, port: &LocalPort) -> Option<Millis> {
+        let Custody { port: id, holds, known_at, .. } = port.custody;
+        let tenant = self.tenants.get(&id.tenant);
+        let is_current = tenant.is_some_and(|tenant| !tenant.left && tenant.version >= known_at);
+        match &port.config {
+            None if is_current && tenant.is_some_and(|t| t.ports.get(id.id).is_none()) => Some(0),
+            Some(_) if holds == 0 => Some(0),
+            _ if port.handed_over => Some(STRAGGLER_TIME),
+            // It has moved so often since that no host will ask.
+            Some(config) => (is_current && config.detail.is_none()).then_some(STRAGGLER_TIME),
+            // Otherwise the config may only be missing, while the VM still runs here.
+            None => {
+                let is_gone =
+                    port.successor().is_some() || tenant.is_some_and(|tenant| tenant.left);
+                (is_gone || holds == 0).then_some(ORPHAN_TIME)
+            }
+        }
+    }
+}
+
+/// The same port, with no flows and nothing owed.
+fn emptied(custody: &Custody) -> Custody {
+    let Custody { port, known_at, successor, .. } = *custody;
+    Custody { port, known_at, successor, ..Custody::default() }
+}

@@ -1,0 +1,131 @@
+//! Which gateway to use.
+//!
+//! Any packet from a gateway shows that it is alive, and a host moves to one that it has heard
+//! when its own falls silent. It probes only when packets that call for an answer got none from
+//! any gateway. So a host that is idle, or is getting answers, sends no probes.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use meshgate_model::{HostId, HostRef, TenantId};
+use meshgate_wire::tunnel::{Header, Kind};
+
+use super::Host;
+use crate::{Sink, flows::Millis};
+
+/// A gateway that has been silent for this long gives way to one that was heard later.
+const SILENCE: Millis = 100;
+
+/// How long an answer may take before gateways are probed. With [`SILENCE`], the switch comes
+/// before a guest's first retransmission.
+const ANSWER_TIME: Millis = 60;
+
+/// How many other gateways are probed along with the one in use.
+const OTHERS_PER_PROBE: usize = 2;
+
+/// How much a packet calls for an answer.
+#[derive(Clone, Copy, Debug)]
+pub enum Expectation {
+    None = 0,
+    /// A reply. If it is lost, the caller repeats itself through a live gateway.
+    Weak = 1,
+    Strong = 2,
+}
+
+#[derive(Debug)]
+pub struct Gateways {
+    /// In order of id, each with when it was last heard.
+    list: Vec<(HostRef, Millis)>,
+    current: usize,
+    latest: usize,
+    next_probed: usize,
+    /// When the first unanswered packet left, and the sum of the expectations since.
+    unanswered: Option<(Millis, u8)>,
+    probes_left: usize,
+    pub probe_at: Millis,
+    seed: u64,
+}
+
+impl Gateways {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            list: Vec::new(),
+            current: 0,
+            latest: 0,
+            next_probed: 0,
+            unanswered: None,
+            probes_left: 0,
+            probe_at: Millis::MAX,
+            seed,
+        }
+    }
+
+    pub fn replace(&mut self, gateways: &BTreeMap<HostId, SocketAddr>) {
+        let list = gateways.iter().map(|(&id, &tunnel)| HostRef { id, tunnel });
+        if !list.clone().eq(self.list.iter().map(|&(host, _)| host)) {
+            let current = self.seed.checked_rem(gateways.len() as u64).unwrap_or(0) as usize;
+            let list = list.map(|host| (host, 0)).collect();
+            *self = Self { list, current, next_probed: current, ..Self::new(self.seed) };
+        }
+    }
+
+    pub fn heard(&mut self, gateway: HostId, now: Millis) {
+        if let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) {
+            (self.list[at].1, self.latest) = (now, at);
+            (self.unanswered, self.probe_at) = (None, Millis::MAX);
+        }
+    }
+
+    /// The gateway that a packet would go to now.
+    pub fn peek(&self, now: Millis) -> Option<HostRef> {
+        self.list.get(self.best(now)).map(|&(host, _)| host)
+    }
+
+    pub fn choose(&mut self, expectation: Expectation, now: Millis) -> Option<HostRef> {
+        self.current = self.best(now);
+        if !matches!(expectation, Expectation::None) {
+            let (since, sum) = self.unanswered.get_or_insert((now, 0));
+            *sum = sum.saturating_add(expectation as u8);
+            if *sum >= Expectation::Strong as u8 {
+                self.probes_left = self.list.len().div_ceil(OTHERS_PER_PROBE) + 1;
+                if self.probe_at == Millis::MAX {
+                    self.probe_at = *since + ANSWER_TIME;
+                }
+            }
+        }
+        self.list.get(self.current).map(|&(host, _)| host)
+    }
+
+    fn best(&self, now: Millis) -> usize {
+        let heard = |at: usize| self.list.get(at).map_or(0, |&(_, heard)| heard);
+        let is_outdone =
+            now >= heard(self.current) + SILENCE && heard(self.latest) > heard(self.current);
+        if is_outdone { self.latest } else { self.current }
+    }
+
+    fn due_for_probe(&mut self, now: Millis) -> Vec<HostRef> {
+        if now < self.probe_at {
+            return Vec::new();
+        }
+        self.probes_left = self.probes_left.saturating_sub(1);
+        self.probe_at = if self.probes_left > 0 { now + ANSWER_TIME } else { Millis::MAX };
+        let count = self.list.len();
+        let others = (1..=count).map(|step| (self.next_probed + step) % count);
+        let mut due: Vec<_> =
+            others.filter(|&at| at != self.current).take(OTHERS_PER_PROBE).collect();
+        self.next_probed = due.last().copied().unwrap_or(0);
+        due.insert(0, self.current);
+        due.iter().filter_map(|&at| self.list.get(at)).map(|&(host, _)| host).collect()
+    }
+}
+
+impl Host {
+    pub(super) fn probe_gateways(&mut self, sink: &mut dyn Sink) {
+        for gateway in self.gateways.due_for_probe(self.now) {
+            let Some((secret, sender)) = self.fleet.secret.zip(self.id()) else { return };
+            let header =
+                Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
+            self.outlet.stats.gateway_probes_sent += 1;
+            self.outlet.tunnel(gateway, header, &secret, &[], sink);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The host's part in a handoff: it sends and answers state messages, and takes the flows in.
+
+use std::net::SocketAddr;
+
+use meshgate_model::{HostRef, ObjectRef, RangeState};
+use meshgate_wire::{
+    stream::Wanted,
+    tunnel::{End, Header, Kind},
+};
+
+use super::{Host, hold::Entry, ports::Phase};
+use crate::{
+    DropReason, Sink,
+    flows::{Custody, Flow, Millis, NatKind, Owner, Rotation},
+    handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull},
+};
+
+/// How long after a freeze the old host still serves what the VM sent before it left.
+pub const STRAGGLER_TIME: Millis = 1_000;
+
+/// The most flows that are kept, from after the freeze, until the rest have come.
+const MAX_LATE_FLOWS: usize = 4_096;
+
+impl Host {
+    pub(super) fn tell(
+        &mut self,
+        to: HostRef,
+        port: ObjectRef,
+        message: &Message,
+        sink: &mut dyn Sink,
+    ) {
+        let Some((tenant, sender)) = self.tenants.get(&port.tenant).zip(self.id()) else { return };
+        let Some(secret) = &tenant.secret else { return };
+        let header = Header {
+            kind: Kind::State,
+            tenant: port.tenant,
+            destination: End { port: port.id, generation: 0 },
+            sender,
+            version: tenant.version,
+            ..Header::default()
+        };
+        let stats = &mut self.outlet.stats;
+        match message {
+            Message::Behind => stats.behind_hints_sent += 1,
+            _ => stats.state_messages_sent += 1,
+        }
+        self.outlet.tunnel(to, header, secret, &message.encode(), sink);
+    }
+
+    pub(super) fn hear(
+        &mut self,
+        header: &Header,
+        payload: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Result<(), DropReason> {
+        let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        let (now, is_behind) = (self.now, self.is_behind(header));
+        let local =
+            self.ports.owner_of(id).and_then(|owner| Some((owner, self.ports.get_mut(owner)?)));
+        match (Message::decode(payload).ok_or(DropReason::MalformedTunnel)?, local) {
+            (Message::Pull(pull), _) => self.answer_pull(header, id, &pull, sink),
+            (Message::Chunk(chunk), Some((owner, port))) => {
+                port.arrival.iter_mut().for_each(|a| a.receive(header.sender, &chunk, owner, now));
+                self.tend(owner, sink);
+            }
+            (Message::Done { generation }, Some((owner, port))) => {
+                port.handed_over |= port.custody.holds == generation && port.successor().is_some();
+                self.tend(owner, sink);
+            }
+            (Message::Late(record), Some((owner, _))) => self.take_late(record.flow(owner, now)),
+            (Message::Straggler(mut frame), _) => {
+                self.process(Entry::Vm { port: id, relayed: true }, &mut frame, now, sink);
+            }
+            (Message::Behind, _) if is_behind => {
+                self.outlet.want(header.tenant, Wanted::Version(header.version), now, sink);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Tells a sender that it named a port that is no longer there.
+    pub(super) fn tell_behind(&mut self, header: &Header, from: SocketAddr, sink: &mut dyn Sink) {
+        let hint = super::outlet::Hint::Behind(header.sender, header.tenant);
+        let is_ahead = self.tenants.get(&header.tenant).is_some_and(|t| t.version > header.version);
+        let is_from_host = !header.forwarded && header.source != End::OUTSIDE;
+        if is_ahead && is_from_host && self.outlet.may_hint(hint, self.now) {
+            let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+            self.tell(HostRef { id: header.sender, tunnel: from }, port, &Message::Behind, sink);
+        }
+    }
+
+    fn answer_pull(&mut self, header: &Header, id: ObjectRef, pull: &Pull, sink: &mut dyn Sink) {
+        if let Some(successor) = pull.successor() {
+            // The port may be bound here in config that has yet to come, so the freeze is kept.
+            let custody = Custody { port: id, known_at: header.version, ..Custody::default() };
+            let seed = self.next_serial();
+            let Some(owner) = self.ports.adopt(custody, &self.flows, seed) else { return };
+            let Some(port) = self.ports.get(owner) else { return };
+            let own = port.arrival.as_ref().and_then(|arrival| arrival.generation);
+            // An asker that has been overtaken gets no answer, lest it think it has the last word.
+            if successor.generation < port.custody.fence().max(own.unwrap_or(0)) {
+                return;
+            }
+            self.amend(owner, |custody| custody.successor = Some(successor));
+            self.tend(owner, sink);
+        }
+        let port = self.ports.find(id).filter(|(_, port)| port.custody.holds == pull.generation);
+        let mark = Mark { era: port.map_or(0, |(_, port)| port.era), time: self.now };
+        let held = port.map(|(owner, port)| (owner, Holding::of(&port.custody)));
+        for chunk in handoff::answer(pull, held, &self.flows, mark) {
+            self.tell(pull.asker, id, &Message::Chunk(chunk), sink);
+        }
+    }
+
+    fn take_late(&mut self, flow: Flow) {
+        let Some(port) = self.ports.get_mut(flow.owner) else { return };
+        match &mut port.arrival {
+            Some(arrival) if port.phase != Phase::Active => {
+                arrival.late.extend((arrival.late.len() < MAX_LATE_FLOWS).then_some(flow));
+            }
+            _ if port.custody.holds != 0 => {
+                self.amend(flow.owner, |custody| custody.translated |= flow.nat.is_some());
+                self.import(&Flow { changed: self.now, ..flow });
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends the pulls that are due, and takes the flows in once they have come or are overdue.
+    pub(super) fn pursue_arrival(&mut self, owner: Owner, sink: &mut dyn Sink) {
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        let Some(mut arrival) = port.arrival.take() else { return };
+        let (id, is_waiting) = (port.custody.port, port.phase == Phase::Arriving);
+        let conclusion = arrival.conclusion(self.now);
+        match conclusion {
+            Conclusion::Complete(_) | Conclusion::Lost => {
+                self.install(owner, &arrival, conclusion);
+                self.outlet.stats.handoffs_completed += 1;
+                let me = self.id();
+                for (from, _) in arrival.holdings().filter(|(from, _)| Some(from.host.id) != me) {
+                    self.tell(from.host, id, &Message::Done { generation: from.generation }, sink);
+                }
+                return;
+            }
+            Conclusion::Overdue if is_waiting => {
+                self.install(owner, &arrival, conclusion);
+                self.outlet.stats.handoffs_overdue += 1;
+            }
+            Conclusion::Overdue | Conclusion::Waiting => {}
+        }
+        let due = arrival.poll(self.now, |to, pull| self.tell(to, id, &Message::Pull(pull), sink));
+        self.wake_ports_at(due);
+        if let Some(port) = self.ports.get_mut(owner) {
+            port.arrival = Some(arrival);
+        }
+    }
+
+    /// Puts what has come into the table and makes the port active. Until the custody is written,
+    /// last, a restart would only pull it all again.
+    fn install(&mut self, owner: Owner, arrival: &Arrival, conclusion: Conclusion) {
+        let (era, me) = (self.next_serial(), self.id());
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        let is_first = port.phase == Phase::Arriving;
+        (port.phase, port.era) = (Phase::Active, era);
+        let ranges = port.config.iter().flat_map(|c| &c.detail).flat_map(|detail| &detail.ranges);
+        let spare = ranges.filter(|range| range.state == RangeState::Spare).map(|r| r.id).max();
+        let mut custody = inherit(port.custody, is_first, arrival, conclusion);
+        if is_first && !matches!(conclusion, Conclusion::Complete(_)) {
+            // A host that cannot be heard may have turned to the spare as well.
+            custody.doubt.lose_state();
+            custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
+        }
+        if is_first && arrival.holdings().all(|(from, _)| Some(from.host.id) != me) {
+            self.amend(owner, |old| old.holds = 0);
+            self.flows.remove_all(owner);
+        }
+        self.amend(owner, |old| old.translated |= custody.translated);
+        self.flows.reserve(arrival.flows().count());
+        arrival.flows().for_each(|flow| self.import(flow));
+        let was_overdue = !is_first || arrival.holdings().any(|(_, holding)| !holding.settled);
+        if was_overdue && custody.doubt.since.is_none() {
+            let is_block = |flow: &Flow| flow.nat_kind() == Some(NatKind::Unknown);
+            self.flows.remove_where(|flow| flow.owner == owner && is_block(flow));
+        }
+        self.amend(owner, |old| *old = custody);
+    }
+
+    fn import(&mut self, flow: &Flow) {
+        if let Err(reason) = self.flows.import(flow) {
+            self.outlet.stats.drops.count(reason);
+        }
+    }
+}
+
+/// The custody that follows from what earlier hosts have said. Unless this `is_first`, the port
+/// has been active on part of that, and `own` counts as the word of one more host.
+fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusion) -> Custody {
+    let earlier = arrival.holdings().map(|(_, holding)| holding);
+    let holdings: Vec<_> = earlier.chain((!is_first).then(|| Holding::of(&own))).collect();
+    let mut doubt = own.doubt;
+    if let Conclusion::Complete(last) = conclusion {
+        // The doubts of hosts that were only waiting are over, but a spare in use is spent.
+        doubt = last.doubt;
+        if holdings.iter().any(|h| !h.settled && h.doubt.rotation == Rotation::UsingSpare) {
+            doubt.rotation = Rotation::UsingSpare;
+        }
+    }
+    doubt.spare = holdings.iter().map(|holding| holding.doubt.spare).fold(doubt.spare, Ord::max);
+    Custody {
+        holds: arrival.generation.unwrap_or_default(),
+        settled: conclusion != Conclusion::Overdue,
+        translated: holdings.iter().any(|holding| holding.translated)
+            || arrival.flows().any(|flow| flow.nat.is_some()),
+        retiring: own.retiring.filter(|_| !is_first),
+        doubt,
+        ..own
+    }
+}

@@ -1,0 +1,93 @@
+//! Everything that leaves the host goes through here, and is counted.
+
+use std::collections::VecDeque;
+
+use meshgate_model::{HostId, HostRef, ObjectRef, Secret, TenantId};
+use meshgate_wire::{
+    stream::{Want, Wanted},
+    tunnel::{Header, Kind, Peers},
+};
+
+use crate::{DropCounts, Sink, flows::Millis};
+
+/// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it.
+const HINT_GAP: Millis = 100;
+const MAX_HINTS: usize = 64;
+
+/// Counters since the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Stats {
+    pub drops: DropCounts,
+    pub from_vms: u64,
+    pub from_tunnels: u64,
+    pub delivered: u64,
+    pub tunnelled: u64,
+    pub passed_on: u64,
+    pub held: u64,
+    pub wants_sent: u64,
+    pub behind_hints_sent: u64,
+    pub gateway_probes_sent: u64,
+    pub range_asks_sent: u64,
+    pub state_messages_sent: u64,
+    pub handoffs_completed: u64,
+    pub handoffs_overdue: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hint {
+    Want(Want),
+    /// Telling a host that it is behind in a tenant.
+    Behind(HostId, TenantId),
+}
+
+pub struct Outlet {
+    pub peers: Peers,
+    pub stats: Stats,
+    recent: VecDeque<(Hint, Millis)>,
+}
+
+impl Outlet {
+    pub fn new(peers: Peers) -> Self {
+        Self { peers, stats: Stats::default(), recent: VecDeque::new() }
+    }
+
+    pub fn deliver(&mut self, port: ObjectRef, frame: &[u8], sink: &mut dyn Sink) {
+        self.stats.delivered += 1;
+        sink.deliver(port, frame);
+    }
+
+    pub fn tunnel(
+        &mut self,
+        to: HostRef,
+        header: Header,
+        secret: &Secret,
+        payload: &[u8],
+        sink: &mut dyn Sink,
+    ) {
+        self.stats.tunnelled += u64::from(header.kind == Kind::Data);
+        let header = Header { sequence: self.peers.next_sequence(to.id), ..header };
+        sink.tunnel(to.tunnel, &header.seal(secret, to.id, payload), payload);
+    }
+
+    pub fn want(&mut self, tenant: TenantId, what: Wanted, now: Millis, sink: &mut dyn Sink) {
+        let want = Want { tenant, what };
+        if self.may_hint(Hint::Want(want), now) {
+            self.stats.wants_sent += 1;
+            sink.want(want);
+        }
+    }
+
+    /// Says yes once for each hint that should be sent.
+    pub fn may_hint(&mut self, hint: Hint, now: Millis) -> bool {
+        while self.recent.pop_front_if(|(_, at)| now >= *at + HINT_GAP).is_some() {}
+        // A VM that scans for addresses must not crowd out the hints that other packets wait for.
+        let is_search = matches!(hint, Hint::Want(Want { what: Wanted::Address(_), .. }));
+        let room = if is_search { MAX_HINTS / 2 } else { MAX_HINTS };
+        let is_new = self.recent.len() < room && self.recent.iter().all(|(sent, _)| *sent != hint);
+        if is_new {
+            self.recent.push_back((hint, now));
+        }
+        is_new
+    }
+}

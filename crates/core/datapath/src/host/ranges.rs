@@ -1,0 +1,178 @@
+//! Asking for NAT ranges ahead of need, turning to the spare, and giving back what lies idle.
+
+use meshgate_model::{Id, NatRange, RangeAsk, RangeNeed, RangeState};
+use meshgate_wire::packet::Tuple;
+
+use super::{Host, ports::LocalPort};
+use crate::{
+    Sink,
+    flows::{ESTABLISHED_IDLE, Millis, NatKind, Owner, Rotation},
+    pipeline::Pool,
+};
+
+/// The least that a port asks for.
+const LEAST_GROWTH: u32 = 64;
+
+/// A request with no result is repeated after this, and then half as often each time.
+const FIRST_REPEAT: Millis = 100;
+const LAST_REPEAT: Millis = 2_000;
+
+/// How often a port that has grown looks for a range to give back.
+const REVIEW_GAP: Millis = 10_000;
+
+/// What a port knows of its own need for NAT ports. None of it matters after a restart.
+#[derive(Debug, Default)]
+pub struct Demand {
+    /// See [`Pool::turn`].
+    pub turn: u32,
+    /// A range that takes no new connections, in the hope that it empties.
+    pub draining: Option<Id>,
+    /// The most ports in use towards one destination since the last review.
+    peak: u32,
+    review_at: Option<Millis>,
+    /// The last request, when it may be repeated, and the wait before that.
+    asked: Option<(RangeNeed, Millis, Millis)>,
+}
+
+impl Demand {
+    pub fn new(turn: u32) -> Self {
+        Self { turn, ..Self::default() }
+    }
+}
+
+fn ranges(port: &LocalPort) -> impl Iterator<Item = &NatRange> + Clone {
+    port.config.iter().flat_map(|config| &config.detail).flat_map(|detail| &detail.ranges)
+}
+
+fn usable_ports(port: &LocalPort) -> u32 {
+    port.config.iter().flat_map(|config| port.pool().ranges(config)).map(Pool::size).sum()
+}
+
+impl Host {
+    /// A connection to this tuple's destination took a NAT port, or found none if `is_exhausted`.
+    pub(super) fn note_demand(
+        &mut self,
+        owner: Owner,
+        tuple: Tuple,
+        is_exhausted: bool,
+        sink: &mut dyn Sink,
+    ) {
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        let usable = usable_ports(port);
+        if self.flows.nat_ports_towards(owner, tuple) * 2 >= usable {
+            self.flows.sweep_all(self.now);
+        }
+        let used = self.flows.nat_ports_towards(owner, tuple);
+        let demand = &mut port.demand;
+        (demand.turn, demand.peak) = (demand.turn.wrapping_add(1), demand.peak.max(used));
+        let is_short = is_exhausted || used * 2 >= usable;
+        // Any request makes good a missing spare, without which no rotation can end.
+        let may_grow = port.custody.doubt.rotation == Rotation::Done
+            || ranges(port).all(|range| range.state != RangeState::Spare);
+        if is_short && port.demand.draining.take().is_none() && may_grow {
+            let active = ranges(port).filter(|range| range.state == RangeState::Active);
+            let ports = active.map(Pool::size).sum::<u32>() + usable.max(LEAST_GROWTH);
+            self.ask(owner, RangeNeed::Grow { ports }, sink);
+        }
+    }
+
+    /// For an active port.
+    pub(super) fn tend_ranges(&mut self, owner: Owner, sink: &mut dyn Sink) {
+        let Some(port) = self.ports.get(owner) else { return };
+        let mut doubt = port.custody.doubt;
+        let spares = ranges(port).filter(|range| range.state == RangeState::Spare);
+        let spare = spares.map(|range| range.id).max();
+        if let Some(fresh) =
+            spare.filter(|&id| doubt.rotation == Rotation::NeedsSpare && id > doubt.spare)
+        {
+            (doubt.rotation, doubt.spare) = (Rotation::UsingSpare, fresh);
+        }
+        // Config from an old disk may have neither that spare nor anything after it.
+        let has_rotated = ranges(port).any(|range| range.id >= doubt.spare)
+            && !ranges(port)
+                .any(|range| range.id == doubt.spare && range.state == RangeState::Spare);
+        if doubt.rotation == Rotation::UsingSpare && has_rotated {
+            doubt.rotation = Rotation::Done;
+        }
+        self.amend(owner, |custody| custody.doubt = doubt);
+        match (doubt.rotation, spare) {
+            (Rotation::Done, _) => self.review(owner, sink),
+            (_, Some(spare)) => {
+                let again = self.ask(owner, RangeNeed::Rotate { spare }, sink);
+                self.wake_ports_at(again);
+            }
+            (_, None) => {}
+        }
+    }
+
+    /// Gives back one range at a time, and never the oldest active one.
+    fn review(&mut self, owner: Owner, sink: &mut dyn Sink) {
+        let now = self.now;
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        if ranges(port).filter(|range| range.state != RangeState::Spare).count() <= 1 {
+            (port.demand.review_at, port.demand.draining) = (None, None);
+            return;
+        }
+        let review_at = *port.demand.review_at.get_or_insert(now + REVIEW_GAP);
+        if now < review_at {
+            return self.wake_ports_at(review_at);
+        }
+        (port.demand.review_at, port.demand.draining) = (Some(now + REVIEW_GAP), None);
+        let peak = std::mem::take(&mut port.demand.peak);
+        let pending = port.custody.retiring.filter(|&id| ranges(port).any(|range| range.id == id));
+        self.wake_ports_at(now + REVIEW_GAP);
+        match pending.map(|range| (0, range)).or_else(|| self.least_used(owner, peak)) {
+            Some((0, range)) => {
+                self.amend(owner, |custody| custody.retiring = Some(range));
+                self.ask(owner, RangeNeed::Release { range }, sink);
+            }
+            Some((_, range)) => self.ports.get_mut(owner).into_iter().for_each(|port| {
+                port.demand.draining = Some(range);
+            }),
+            None => {}
+        }
+    }
+
+    /// Of the ranges that the port could do without, the one with fewest flows, and how many.
+    fn least_used(&self, owner: Owner, peak: u32) -> Option<(usize, Id)> {
+        let port = self.ports.get(owner)?;
+        let usable = usable_ports(port);
+        let since = port.custody.doubt.since;
+        let has_rested = port.custody.settled
+            && since.is_none_or(|since| self.now.saturating_sub(since) > ESTABLISHED_IDLE);
+        let active = ranges(port).filter(|range| range.state == RangeState::Active);
+        let oldest = active.map(|range| range.id).min();
+        let spared = ranges(port).filter(|range| match range.state {
+            RangeState::Active => {
+                Some(range.id) != oldest && usable.saturating_sub(Pool::size(range)) >= peak * 4
+            }
+            RangeState::Resting => has_rested,
+            RangeState::Spare => false,
+        });
+        let mut counts: Vec<_> = spared.map(|range| (0, range)).collect();
+        if !counts.is_empty() {
+            let nats = self.flows.of(owner, self.now).filter_map(|flow| flow.nat);
+            for nat in nats.filter(|nat| nat.kind == NatKind::Source) {
+                let holder = counts.iter_mut().find(|(_, range)| Pool::holds(range, nat.public));
+                holder.into_iter().for_each(|(count, _)| *count += 1);
+            }
+        }
+        counts.iter().rev().map(|(count, range)| (*count, range.id)).min_by_key(|&(count, _)| count)
+    }
+
+    /// Asks, unless the same was asked a moment ago. Returns when it may be asked again.
+    fn ask(&mut self, owner: Owner, need: RangeNeed, sink: &mut dyn Sink) -> Millis {
+        let Some(port) = self.ports.get_mut(owner) else { return Millis::MAX };
+        let gap = match port.demand.asked {
+            Some((asked, again, _)) if asked == need && self.now < again => return again,
+            Some((asked, _, gap)) if asked == need => (gap * 2).min(LAST_REPEAT),
+            _ => FIRST_REPEAT,
+        };
+        port.demand.asked = Some((need, self.now + gap, gap));
+        let (port, generation) = (port.custody.port, port.custody.holds);
+        let seen = self.tenants.get(&port.tenant).map(|tenant| tenant.version).unwrap_or_default();
+        self.outlet.stats.range_asks_sent += 1;
+        sink.ask_ranges(RangeAsk { port, generation, seen, need });
+        self.now + gap
+    }
+}

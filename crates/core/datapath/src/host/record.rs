@@ -1,0 +1,86 @@
+//! What a packet leaves behind in the flow table, before it goes on.
+
+use meshgate_model::{Id, Version};
+use meshgate_wire::packet::{Fragment, Ipv4};
+
+use super::Host;
+use crate::{
+    DropReason, Sink,
+    flows::{Flow, Found, NatKind, Owner, Side},
+    pipeline::Admission,
+};
+
+/// A packet that a port has admitted.
+#[derive(Clone, Copy)]
+pub struct Passage {
+    pub owner: Owner,
+    pub side: Side,
+    pub peer: Id,
+    pub admission: Admission,
+    /// The version that admitted it.
+    pub version: Version,
+}
+
+impl Host {
+    /// Returns its flow, if that is new or has progressed.
+    pub(super) fn record(
+        &mut self,
+        passage: Passage,
+        packet: &Ipv4<&[u8]>,
+        sink: &mut dyn Sink,
+    ) -> Result<Option<Flow>, DropReason> {
+        let changed = match passage.admission {
+            Admission::New(flow) => {
+                self.open_flow(&flow)?;
+                if flow.nat_kind() == Some(NatKind::Source) {
+                    self.note_demand(flow.owner, flow.tuple, false, sink);
+                }
+                Some(flow)
+            }
+            Admission::Known(found) => {
+                let mut flow =
+                    Flow { judged: found.flow.judged.max(passage.version), ..found.flow };
+                let mut progress = flow.progress;
+                progress.set_cut(false);
+                progress.advance(passage.side, packet.transport());
+                flow.see(progress, self.now);
+                self.flows.update(found, &flow);
+                (progress != found.flow.progress).then_some(flow)
+            }
+            Admission::Untracked | Admission::Related(_) | Admission::Fragment(_) => None,
+        };
+        if is_first_fragment(packet) {
+            let flow = passage.admission.flow();
+            let address = match passage.side {
+                Side::Vm => {
+                    flow.and_then(|f| f.public_tuple()).map_or(packet.source(), |t| t.source)
+                }
+                Side::Peer => flow.map_or(packet.destination(), |flow| flow.tuple.source),
+            };
+            let sender = (passage.owner, passage.side);
+            self.fragments.remember(sender, packet, (passage.peer, address), self.now);
+        }
+        Ok(changed)
+    }
+
+    pub(super) fn open_flow(&mut self, flow: &Flow) -> Result<(), DropReason> {
+        if flow.nat.is_some() {
+            self.amend(flow.owner, |custody| custody.translated = true);
+        }
+        self.flows.open_flow(flow, self.now)
+    }
+
+    /// A refused flow stays while its VM keeps trying, so that it gets no second translation.
+    pub(super) fn cut(&mut self, found: Found, side: Side) {
+        let (mut flow, mut progress) = (found.flow, found.flow.progress);
+        if side == Side::Vm || !progress.is_cut() {
+            progress.set_cut(true);
+            flow.see(progress, self.now);
+            self.flows.update(found, &flow);
+        }
+    }
+}
+
+pub fn is_first_fragment(packet: &Ipv4<&[u8]>) -> bool {
+    matches!(packet.fragment(), Some(Fragment { offset: 0, .. }))
+}

@@ -1,0 +1,232 @@
+//! The way of a frame from a VM.
+
+use meshgate_model::{Binding, HostRef, ObjectRef};
+use meshgate_wire::{
+    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, TcpFlags, Transport},
+    stream::Wanted,
+    tunnel::{End, Header},
+};
+
+use super::{
+    Host,
+    gateways::Expectation,
+    hold::{Entry, Halt, Wait},
+    moves::STRAGGLER_TIME,
+    ports::{LocalPort, Phase},
+    record::{Passage, is_first_fragment},
+};
+use crate::{
+    DropReason, Sink,
+    config::Destination,
+    flows::{Owner, Side},
+    handoff::{Message, Record},
+    local::dhcp,
+    pipeline::{Admission, Refusal, Remedy, Rewrite},
+};
+
+/// The port that a frame came from.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub id: ObjectRef,
+    pub owner: Owner,
+    /// Where it has gone, if it is frozen and the frame was sent before it left.
+    successor: Option<Binding>,
+}
+
+/// A decision that no longer borrows the tables.
+struct Departure {
+    passage: Passage,
+    rewrite: Rewrite,
+    header: Header,
+    /// `None` for a gateway.
+    to: Option<HostRef>,
+}
+
+impl Host {
+    pub(super) fn send(
+        &mut self,
+        id: ObjectRef,
+        relayed: bool,
+        frame: &mut [u8],
+        sink: &mut dyn Sink,
+    ) -> Result<(), Halt> {
+        let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
+        // The VM may be here before its binding or its flows are.
+        let early = Halt::wait(DropReason::NotHere, Wait::Handoff, id);
+        let (owner, local) = self.ports.find(id).ok_or(early)?;
+        let successor = match local.phase {
+            Phase::Active => None,
+            Phase::Away(since) if !relayed && self.now < since + STRAGGLER_TIME => {
+                Some(self.left_for(local).ok_or(early)?)
+            }
+            Phase::Away(_) | Phase::Arriving => return Err(early),
+        };
+        let sender = Sender { id, owner, successor };
+        match link.ether_type {
+            EtherType::IPV4 => self.send_ipv4(sender, link, frame, sink),
+            EtherType::ARP => self.answer_arp(sender, link, &frame[ETHERNET_BYTES..], sink),
+            _ => Err(DropReason::Unsupported.into()),
+        }
+    }
+
+    /// Where a frozen port went, unless it is expected back, when a frame may as well be early.
+    fn left_for(&self, port: &LocalPort) -> Option<Binding> {
+        let detail = port.config.as_ref()?.detail.as_ref();
+        let is_expected =
+            detail.and_then(|detail| detail.prepared).map(|host| host.id) == self.id();
+        port.successor().filter(|_| port.custody.holds != 0 && !is_expected)
+    }
+
+    fn send_ipv4(
+        &mut self,
+        sender: Sender,
+        link: Ethernet,
+        frame: &mut [u8],
+        sink: &mut dyn Sink,
+    ) -> Result<(), Halt> {
+        let mut packet =
+            Ipv4::parse(&mut frame[ETHERNET_BYTES..]).map_err(|_| DropReason::Malformed)?;
+        if let Some(request) = dhcp::Request::parse(&packet) {
+            return Ok(self.answer_dhcp(sender, link, &request, sink)?);
+        }
+        let decision = self.decide(sender, link, &packet.view());
+        if let Some(successor) = sender.successor.filter(|_| needs_translation(&decision)) {
+            self.tell(successor.host, sender.id, &Message::Straggler(frame.to_vec()), sink);
+            return Ok(());
+        }
+        let Departure { passage, rewrite, header, to } = match decision {
+            Ok(Some(departure)) => departure,
+            Ok(None) => return Ok(self.answer_for_router(sender.id, link, packet.view(), sink)?),
+            Err(refusal) => return Err(self.refuse(sender, link, packet.view(), refusal, sink)),
+        };
+        let gateway = || self.gateways.choose(expectation(passage, &packet.view()), self.now);
+        let to = to.or_else(gateway).ok_or(DropReason::NoGateway)?;
+        let changed = self.record(passage, &packet.view(), sink)?;
+        if let Some((successor, flow)) = sender.successor.zip(changed) {
+            self.tell(
+                successor.host,
+                sender.id,
+                &Message::Late(Record::new(&flow, self.now)),
+                sink,
+            );
+        }
+        let is_first = is_first_fragment(&packet.view());
+        rewrite.translate(&mut packet, Side::Vm);
+        let length = ETHERNET_BYTES + packet.bytes().len();
+        rewrite.emit(&mut frame[..length], |frame| self.dispatch(to, header, frame, sink));
+        if is_first {
+            self.retry_fragments(sender.id, sink);
+        }
+        Ok(())
+    }
+
+    /// `None` if a router answers it.
+    fn decide(
+        &self,
+        sender: Sender,
+        link: Ethernet,
+        packet: &Ipv4<&[u8]>,
+    ) -> Result<Option<Departure>, Refusal> {
+        let (local, me) = self.ports.get(sender.owner).zip(self.id()).ok_or(DropReason::NotHere)?;
+        let view = self.view(sender.owner, local)?;
+        let plan = view.egress(link, packet)?;
+        let (to, destination) = match plan.trip.destination {
+            Destination::Router => return Ok(None),
+            Destination::Outside { .. } => (None, End::OUTSIDE),
+            Destination::Port(port) => {
+                let Binding { host, generation } =
+                    port.binding(&self.hosts).ok_or(DropReason::NoSuchAddress)?;
+                (Some(host), End { port: port.id(), generation })
+            }
+        };
+        let (tenant, version, source) = (sender.id.tenant, view.tenant.version, local.end());
+        let (owner, peer, admission) = (sender.owner, destination.port, plan.admission);
+        Ok(Some(Departure {
+            passage: Passage { owner, side: Side::Vm, peer, admission, version },
+            rewrite: plan.rewrite(),
+            header: Header {
+                tenant,
+                source,
+                destination,
+                sender: me,
+                version,
+                ..Header::default()
+            },
+            to,
+        }))
+    }
+
+    fn refuse(
+        &mut self,
+        sender: Sender,
+        link: Ethernet,
+        packet: Ipv4<&[u8]>,
+        Refusal { reason, remedy }: Refusal,
+        sink: &mut dyn Sink,
+    ) -> Halt {
+        match remedy {
+            Remedy::Find(address) => {
+                self.outlet.want(sender.id.tenant, Wanted::Address(address.into()), self.now, sink);
+            }
+            Remedy::Grow => self.note_demand(sender.owner, packet.tuple(), true, sink),
+            Remedy::Cut(found) => self.cut(found, Side::Vm),
+            Remedy::Block(flow) => _ = self.open_flow(&flow),
+            Remedy::Report(from, error) => {
+                _ = self.report_to_vm(sender.id, link, from, error, packet, sink)
+            }
+            Remedy::None => {}
+        }
+        match reason {
+            DropReason::NoSuchAddress | DropReason::NatExhausted | DropReason::OrphanFragment => {
+                Halt::wait(reason, Wait::News, sender.id)
+            }
+            // The VM may have come back already, with connections that it opened elsewhere.
+            DropReason::NoFlow if sender.successor.is_some() => {
+                Halt::wait(reason, Wait::Handoff, sender.id)
+            }
+            _ => reason.into(),
+        }
+    }
+
+    /// Hands a frame to the host or gateway of its destination, which may be this host.
+    pub(super) fn dispatch(
+        &mut self,
+        to: HostRef,
+        header: Header,
+        frame: &mut [u8],
+        sink: &mut dyn Sink,
+    ) {
+        if Some(to.id) == self.id() {
+            return self.process(Entry::Opened { header, from: to.tunnel }, frame, self.now, sink);
+        }
+        match self.tenants.get(&header.tenant).and_then(|tenant| tenant.secret.as_ref()) {
+            Some(secret) => self.outlet.tunnel(to, header, secret, frame, sink),
+            None => self.outlet.stats.drops.count(DropReason::UnknownTenant),
+        }
+    }
+}
+
+fn needs_translation(decision: &Result<Option<Departure>, Refusal>) -> bool {
+    match decision {
+        Ok(Some(Departure {
+            passage: Passage { admission: Admission::New(flow), .. }, ..
+        })) => flow.nat.is_some(),
+        Err(refusal) => matches!(refusal.remedy, Remedy::Grow | Remedy::Block(_)),
+        Ok(_) => false,
+    }
+}
+
+fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {
+    let is_bare = match packet.transport() {
+        Transport::Tcp(tcp) => {
+            tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN)
+        }
+        Transport::IcmpError { .. } | Transport::LaterFragment => true,
+        Transport::Udp | Transport::Icmp { .. } | Transport::Other => false,
+    };
+    match passage.admission.flow().map(|flow| flow.opener) {
+        _ if is_bare => Expectation::None,
+        Some(Side::Vm) => Expectation::Strong,
+        _ => Expectation::Weak,
+    }
+}

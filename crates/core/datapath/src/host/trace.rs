@@ -1,0 +1,228 @@
+//! Explains what the pipeline would do with an imagined packet. It takes `&self`.
+
+use std::{net::Ipv4Addr, time::Duration};
+
+use ipnet::Ipv4Net;
+use meshgate_model::{Binding, Id, Mac, ObjectRef};
+use meshgate_wire::{
+    admin::{Trace, TraceEntry, TraceOutcome, TraceQuery, TraceStep},
+    packet::{Ethernet, Ipv4, Ipv4Header, TCP_BYTES, TcpFlags, Tuple, icmp, protocol},
+    tunnel::End,
+};
+
+use super::{Host, answers::resolve, ports::Phase};
+use crate::{
+    DropReason,
+    config::{Destination, Hop, Start, Walk, v4},
+    flows::{NatKind, Side},
+    pipeline::{Admission, Plan, Refusal, View},
+};
+
+const TTL: u8 = 64;
+
+/// The steps so far, for one port.
+struct Story {
+    port: ObjectRef,
+    steps: Vec<TraceStep>,
+}
+
+impl Host {
+    /// What this host would do with a packet.
+    pub fn trace(&self, query: &TraceQuery, now: Duration) -> Trace {
+        let (port, source) = match query.entry {
+            TraceEntry::Vm { port } => (Some(port), None),
+            TraceEntry::Tunnel { source, destination } => (destination, source),
+            TraceEntry::Outside => (None, None),
+        };
+        let port = port.and_then(ObjectRef::from_uuid).unwrap_or_default();
+        let mut story = Story { port, steps: Vec::new() };
+        let outcome = match (query.entry, source.map(ObjectRef::from_uuid)) {
+            (TraceEntry::Vm { .. }, _) => self.trace_egress(query, now, &mut story),
+            (_, None) => self.trace_ingress(query, End::OUTSIDE.port, now, &mut story),
+            (_, Some(Some(source))) if source.tenant == port.tenant => {
+                self.trace_ingress(query, source.id, now, &mut story)
+            }
+            _ => Err(DropReason::UnknownSource),
+        };
+        let dropped =
+            |reason: DropReason| TraceOutcome::Dropped { reason: reason.name().to_owned() };
+        Trace {
+            version: self.versions().find(|&(tenant, _)| tenant == port.tenant).map(|held| held.1),
+            steps: story.steps,
+            outcome: outcome.unwrap_or_else(dropped),
+        }
+    }
+
+    fn active_view(&self, port: ObjectRef, now: Duration) -> Result<View<'_>, DropReason> {
+        let active = self.ports.find(port).filter(|(_, port)| port.phase == Phase::Active);
+        let (owner, local) = active.ok_or(DropReason::NotHere)?;
+        Ok(View { now: self.clock_at(now), ..self.view(owner, local)? })
+    }
+
+    fn trace_egress(
+        &self,
+        query: &TraceQuery,
+        now: Duration,
+        story: &mut Story,
+    ) -> Result<TraceOutcome, DropReason> {
+        let view = self.active_view(story.port, now)?;
+        let own = view.port.fixed_ips.first().map(|ip| ip.address);
+        let mut bytes = imagine(&TraceQuery { source: query.source.or(own), ..*query })?;
+        let mut packet = Ipv4::parse(&mut bytes[..]).map_err(|_| DropReason::Malformed)?;
+        let link = Ethernet::ipv4(view.port.mac, story.first_hop(&view, packet.destination())?);
+        let start = Start::Network(view.port.network, link.destination);
+        story.routes(&view, Walk { start, destination: packet.destination(), ttl: TTL });
+        let plan = story.verdict(&view, Side::Vm, view.egress(link, &packet.view()))?;
+        plan.rewrite().translate(&mut packet, Side::Vm);
+        let (host, destination) = match plan.trip.destination {
+            Destination::Router => return Ok(TraceOutcome::Answered),
+            Destination::Outside { .. } => {
+                (self.gateways.peek(view.now).ok_or(DropReason::NoGateway)?, None)
+            }
+            Destination::Port(port) => {
+                let id = ObjectRef { id: port.id(), ..story.port };
+                story.add(
+                    "switch",
+                    format!("the port with MAC {} takes it", port.mac()),
+                    Some(id.id),
+                );
+                (self.whereabouts(id).ok_or(DropReason::NoSuchAddress)?.host, Some(id))
+            }
+        };
+        let Tuple { protocol, source, source_port, destination: to, destination_port } =
+            packet.tuple();
+        let entry = TraceEntry::Tunnel {
+            source: Some(story.port.uuid()),
+            destination: destination.map(ObjectRef::uuid),
+        };
+        let (source, to) = (Some(source.into()), to.into());
+        let next =
+            TraceQuery { entry, protocol, source, source_port, destination: to, destination_port };
+        match destination.filter(|_| Some(host.id) == self.id()) {
+            Some(port) => {
+                story.port = port;
+                self.trace_ingress(&next, view.id, now, story)
+            }
+            None => Ok(TraceOutcome::Tunnelled { host: host.id, next }),
+        }
+    }
+
+    fn trace_ingress(
+        &self,
+        query: &TraceQuery,
+        source: Id,
+        now: Duration,
+        story: &mut Story,
+    ) -> Result<TraceOutcome, DropReason> {
+        let moved = self.whereabouts(story.port).filter(|b| Some(b.host.id) != self.id());
+        if let Some(Binding { host, .. }) = moved {
+            story.add("pass on", "the port has moved".to_owned(), Some(story.port.id));
+            return Ok(TraceOutcome::Tunnelled { host: host.id, next: *query });
+        }
+        let view = self.active_view(story.port, now)?;
+        let bytes = imagine(query)?;
+        let packet = Ipv4::parse(&bytes[..]).map_err(|_| DropReason::Malformed)?;
+        story.verdict(&view, Side::Peer, view.ingress(source, &packet))?;
+        Ok(TraceOutcome::Delivered { port: story.port.uuid() })
+    }
+}
+
+impl Story {
+    fn add(&mut self, stage: &str, detail: String, object: Option<Id>) {
+        let object = object.map(|id| ObjectRef { id, ..self.port }.uuid());
+        self.steps.push(TraceStep { stage: stage.to_owned(), detail, object });
+    }
+
+    /// The MAC that a guest would send to, if it took its routes from DHCP.
+    fn first_hop(&mut self, view: &View<'_>, destination: Ipv4Addr) -> Result<Mac, DropReason> {
+        let subnets = view.port.fixed_ips.iter();
+        let subnets = subnets.filter_map(|ip| view.tenant.subnet(ip.subnet, view.port.network));
+        let routes = subnets.flat_map(|subnet| {
+            let default = subnet.gateway.map(|gateway| (Default::default(), gateway));
+            let given =
+                subnet.host_routes.into_iter().map(|route| (route.destination, route.nexthop));
+            default.into_iter().chain(given).chain([(subnet.cidr, destination.into())])
+        });
+        let routes = routes.filter(|(net, _)| net.contains(&std::net::IpAddr::V4(destination)));
+        let next = routes.max_by_key(|(net, _)| net.prefix_len()).and_then(|(_, next)| v4(next));
+        let next = next.ok_or(DropReason::NoRoute)?;
+        let mac = resolve(view, next);
+        let detail = match mac {
+            Some(mac) => format!("{next} is at {mac}"),
+            None => format!("no router and no bound port has {next}"),
+        };
+        self.add("arp", detail, Some(view.port.network));
+        mac.ok_or(DropReason::NoSuchAddress)
+    }
+
+    fn routes(&mut self, view: &View<'_>, walk: Walk) {
+        let _ = view.tenant.walk(walk, &mut |Hop { router, route }| {
+            let net = |length| Ipv4Net::new(walk.destination, length).unwrap_or_default().trunc();
+            let detail = match route {
+                Some((length, next)) if next == walk.destination => {
+                    format!("{} is connected", net(length))
+                }
+                Some((length, next)) => format!("{} via {next}", net(length)),
+                None if view.tenant.outside_of(router).is_some() => {
+                    "by default, to the outside".to_owned()
+                }
+                None => "no route matches, and it has no external gateway".to_owned(),
+            };
+            self.add("route", detail, Some(router));
+        });
+    }
+
+    fn verdict<'a>(
+        &mut self,
+        view: &View<'_>,
+        side: Side,
+        decision: Result<Plan<'a>, Refusal>,
+    ) -> Result<Plan<'a>, DropReason> {
+        let stage = if side == Side::Vm { "egress" } else { "ingress" };
+        let plan = decision.map_err(|refusal| refusal.reason).inspect_err(|reason| {
+            if matches!(reason, DropReason::EgressDenied | DropReason::IngressDenied) {
+                self.add(stage, "no rule of the port's groups allows it".to_owned(), Some(view.id));
+            }
+        })?;
+        let flow = plan.admission.flow();
+        let rule = flow.and_then(|flow| view.rule_for(&flow));
+        let (detail, object) = match plan.admission {
+            _ if !view.port.port_security => ("port security is off", Some(view.id)),
+            Admission::Known(_) => ("it belongs to a connection that a rule allows", rule),
+            _ => ("a rule allows it", rule),
+        };
+        self.add(stage, detail.to_owned(), object);
+        if let Some((flow, nat)) = flow.and_then(|flow| Some((flow, flow.nat?))) {
+            let kind = match nat.kind {
+                NatKind::Floating => "floating IP",
+                NatKind::Forward => "port forwarding",
+                NatKind::Source | NatKind::Unknown => "source NAT",
+            };
+            let Tuple { source, source_port, .. } = flow.tuple;
+            self.add(
+                "nat",
+                format!("{source}:{source_port} is {} outside, by {kind}", nat.public),
+                None,
+            );
+        }
+        match plan.admission {
+            Admission::New(flow) => view.flows.check_quota(flow.owner, flow.opener).map(|()| plan),
+            _ => Ok(plan),
+        }
+    }
+}
+
+/// The packet that a query describes. Nothing reads a transport checksum, so it has none.
+fn imagine(query: &TraceQuery) -> Result<Vec<u8>, DropReason> {
+    let addresses = query.source.and_then(v4).zip(v4(query.destination));
+    let (source, destination) = addresses.ok_or(DropReason::Unsupported)?;
+    let ([a, b], [c, d]) = (query.source_port.to_be_bytes(), query.destination_port.to_be_bytes());
+    let mut body = [0; TCP_BYTES];
+    body[..6].copy_from_slice(&match query.protocol {
+        protocol::ICMP => [icmp::ECHO_REQUEST, 0, 0, 0, a, b],
+        _ => [a, b, c, d, 0, TCP_BYTES as u8],
+    });
+    body[12..14].copy_from_slice(&[(TCP_BYTES as u8 / 4) << 4, TcpFlags::SYN.0]);
+    let header = Ipv4Header { source, destination, protocol: query.protocol, ttl: TTL };
+    Ok([header.to_bytes(TCP_BYTES), body].concat())
+}

@@ -1,0 +1,123 @@
+//! A packet that a VM sends: anti-spoofing, the walk, egress rules, source NAT.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use meshgate_model::Mac;
+use meshgate_wire::packet::{Ethernet, Ipv4, Transport, protocol};
+
+use super::{Admission, Plan, Refusal, Remedy, View, check_mtu, tracking::Sighting};
+use crate::{
+    DropReason,
+    config::{Destination, Start, Stop, Trip, Walk},
+    flows::{Flow, Found, Side},
+};
+
+impl<'a> View<'a> {
+    pub fn egress(&self, link: Ethernet, packet: &Ipv4<&[u8]>) -> Result<Plan<'a>, Refusal> {
+        let destination = packet.destination();
+        if !link.destination.is_unicast()
+            || destination.is_multicast()
+            || destination.is_broadcast()
+        {
+            return Err(DropReason::NotUnicast.into());
+        }
+        if !self.may_send_as(link.source, packet.source()) {
+            return Err(DropReason::Spoofed.into());
+        }
+        let start = Start::Network(self.port.network, link.destination);
+        let walk = Walk { start, destination, ttl: packet.ttl() };
+        let (trip, admission) = if packet.transport() == Transport::LaterFragment {
+            self.egress_fragment(walk, packet)?
+        } else {
+            self.egress_whole(walk, Sighting::of(Side::Vm, packet)?)?
+        };
+        if packet.bytes().len() > trip.mtu.into() {
+            check_mtu(packet, trip.mtu, self.first_router(link))?;
+        }
+        Ok(Plan { admission, trip })
+    }
+
+    /// Whether the port may use these source addresses together.
+    pub fn may_send_as(&self, mac: Mac, address: Ipv4Addr) -> bool {
+        let (port, address) = (self.port, IpAddr::V4(address));
+        !port.port_security
+            || mac == port.mac && port.fixed_ips.iter().any(|ip| ip.address == address)
+            || port.address_pairs.iter().any(|pair| pair.mac == mac && pair.cidr.contains(&address))
+    }
+
+    fn egress_whole(
+        &self,
+        walk: Walk,
+        mut seen: Sighting<'a>,
+    ) -> Result<(Trip<'a>, Admission), Refusal> {
+        let found = self.flows.find(self.owner, seen.tuple, self.now);
+        let found = found.filter(|found| !seen.reopens(&found.flow));
+        // A TCP connection cannot follow a new route to another peer, but a datagram can.
+        let trip = match found.filter(|_| seen.tuple.protocol == protocol::TCP && !seen.can_open())
+        {
+            Some(found) => self.tenant.walk_to(walk, found.flow.peer),
+            None => self.tenant.walk(walk, &mut |_| ()),
+        };
+        let trip = trip.map_err(|stop| self.stopped(stop, found, &seen))?;
+        match trip.destination {
+            Destination::Port(_) if !self.port.port_security => {
+                return Ok((trip, Admission::Untracked));
+            }
+            Destination::Port(port) => (seen.peer, seen.groups) = (port.id(), port.groups()),
+            Destination::Router => {
+                self.propose(&seen)?;
+                return Ok((trip, Admission::Untracked));
+            }
+            Destination::Outside { .. } => {}
+        }
+        let admission = match found {
+            Some(found) if found.flow.peer == seen.peer || !seen.can_open() => {
+                self.resume(found, &seen)?
+            }
+            _ => Admission::New(self.open(&seen, trip.destination)?),
+        };
+        Ok((trip, admission))
+    }
+
+    fn open(&self, seen: &Sighting, destination: Destination) -> Result<Flow, Refusal> {
+        let flow = self.propose(seen)?;
+        match destination {
+            Destination::Outside { router, snat } => {
+                self.translate(flow, seen.transport, router, snat)
+            }
+            _ => Ok(flow),
+        }
+    }
+
+    fn egress_fragment(
+        &self,
+        walk: Walk,
+        packet: &Ipv4<&[u8]>,
+    ) -> Result<(Trip<'a>, Admission), Refusal> {
+        let Some(first) = self.fragments.find(self.owner, Side::Vm, packet, self.now) else {
+            return Err(DropReason::OrphanFragment.into());
+        };
+        let trip = self.tenant.walk_to(walk, first.peer).map_err(Stop::reason)?;
+        if trip.destination.peer() != Some(first.peer) {
+            return Err(DropReason::FlowCut.into());
+        }
+        Ok((trip, Admission::Fragment(first.address)))
+    }
+
+    fn stopped(&self, stop: Stop, found: Option<Found>, seen: &Sighting) -> Refusal {
+        // A router answers only what the firewall would have let out.
+        let is_allowed =
+            || found.is_some() || !self.port.port_security || self.propose(seen).is_ok();
+        let remedy = match (stop, stop.report()) {
+            (Stop::Nobody(address), _) => Remedy::Find(address),
+            (_, Some((from, error))) if is_allowed() => Remedy::Report(from, error),
+            _ => Remedy::None,
+        };
+        Refusal { reason: stop.reason(), remedy }
+    }
+
+    fn first_router(&self, link: Ethernet) -> Ipv4Addr {
+        let interface = self.tenant.interfaces.on(self.port.network, |i| i.mac == link.destination);
+        interface.map_or(Ipv4Addr::UNSPECIFIED, |interface| interface.address)
+    }
+}

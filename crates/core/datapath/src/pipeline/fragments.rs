@@ -1,0 +1,77 @@
+//! Later fragments have no ports, so they follow the verdict on their first. Nothing is reassembled.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    net::Ipv4Addr,
+};
+
+use meshgate_model::Id;
+use meshgate_wire::packet::Ipv4;
+
+use crate::flows::{Millis, Owner, Side};
+
+/// The most datagrams remembered. One more replaces the oldest.
+const MAX_DATAGRAMS: usize = 1_024;
+
+/// How long after its first fragment a datagram's others may come.
+const FRAGMENT_LIFE: Millis = 2_000;
+
+type Key = (Owner, bool, Ipv4Addr, Ipv4Addr, u8, u16);
+
+/// What was decided for a first fragment.
+#[derive(Clone, Copy, Debug)]
+pub struct First {
+    pub peer: Id,
+    /// The VM's address, after any translation.
+    pub address: Ipv4Addr,
+    at: Millis,
+}
+
+#[derive(Debug, Default)]
+pub struct Fragments {
+    firsts: BTreeMap<Key, First>,
+    order: VecDeque<Key>,
+}
+
+impl Fragments {
+    /// `packet` is not yet translated, and `address` is what the VM's address will become.
+    pub fn remember(
+        &mut self,
+        (owner, side): (Owner, Side),
+        packet: &Ipv4<&[u8]>,
+        (peer, address): (Id, Ipv4Addr),
+        now: Millis,
+    ) {
+        let key = key(owner, side, packet);
+        if self.firsts.insert(key, First { peer, address, at: now }).is_none() {
+            self.order.push_back(key);
+        }
+        if self.order.len() > MAX_DATAGRAMS
+            && let Some(oldest) = self.order.pop_front()
+        {
+            self.firsts.remove(&oldest);
+        }
+    }
+
+    pub fn find(
+        &self,
+        owner: Owner,
+        side: Side,
+        packet: &Ipv4<&[u8]>,
+        now: Millis,
+    ) -> Option<First> {
+        let first = self.firsts.get(&key(owner, side, packet));
+        first.filter(|first| now <= first.at + FRAGMENT_LIFE).copied()
+    }
+
+    /// Before an owner's number goes to another port.
+    pub fn forget(&mut self, owner: Owner) {
+        self.firsts.retain(|key, _| key.0 != owner);
+        self.order.retain(|key| key.0 != owner);
+    }
+}
+
+fn key(owner: Owner, side: Side, packet: &Ipv4<&[u8]>) -> Key {
+    let (source, destination) = (packet.source(), packet.destination());
+    (owner, side == Side::Vm, source, destination, packet.protocol(), packet.identification())
+}

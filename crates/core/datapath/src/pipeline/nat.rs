@@ -1,0 +1,171 @@
+//! Which public address and port a connection gets, and whether its port still owns them.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+
+use meshgate_model::{Floating, Forward, Id, NatRange, Port, RangeState};
+use meshgate_wire::packet::{Transport, Tuple, icmp, protocol};
+
+use super::{Refusal, Remedy, View};
+use crate::{
+    DropReason,
+    config::v4,
+    flows::{Doubt, Flow, Nat, NatKind, Rotation},
+};
+
+/// How many ports a new connection tries. At nine tenths full, all fail once in 10^11 times.
+const MAX_PROBES: u64 = 256;
+
+/// Primes above any number of ports, so that stepping by either visits each port once.
+const TURN_STEP: u64 = 2_654_435_761;
+const PROBE_STEP: u64 = 1_000_000_007;
+
+/// The source NAT ports that a VM's new connections may take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pool {
+    pub doubt: Doubt,
+    /// Ranges on their way back to the router.
+    pub leaving: [Option<Id>; 2],
+    /// Counts connections. It spreads them, so that a port rests as long as it can between two.
+    pub turn: u32,
+}
+
+impl Pool {
+    pub fn ranges(self, port: &Port) -> impl Iterator<Item = &NatRange> + Clone {
+        let ranges = port.detail.iter().flat_map(|detail| &detail.ranges);
+        ranges.filter(move |range| match self.doubt.rotation {
+            _ if self.leaving.contains(&Some(range.id)) || range.first > range.last => false,
+            Rotation::Done => range.state == RangeState::Active,
+            Rotation::UsingSpare => range.id == self.doubt.spare,
+            Rotation::NeedsSpare => false,
+        })
+    }
+
+    pub fn size(range: &NatRange) -> u32 {
+        u32::from(range.last.saturating_sub(range.first)) + 1
+    }
+
+    pub fn holds(range: &NatRange, public: SocketAddrV4) -> bool {
+        range.address == IpAddr::V4(*public.ip())
+            && (range.first..=range.last).contains(&public.port())
+    }
+}
+
+impl View<'_> {
+    /// Gives a new flow that leaves by `router` its translation.
+    pub(super) fn translate(
+        &self,
+        flow: Flow,
+        transport: Transport,
+        router: Id,
+        snat: bool,
+    ) -> Result<Flow, Refusal> {
+        let tuple = flow.tuple;
+        let floating = self.floating().find(|f| f.router == router && f.private == tuple.source);
+        if floating.is_none() && !snat {
+            return Err(DropReason::NoPublicAddress.into());
+        }
+        if tuple.protocol != protocol::TCP && self.pool.doubt.is_fresh(self.now) {
+            let remedy = Remedy::Block(Flow { nat: Some(Nat::UNKNOWN), ..flow });
+            return Err(Refusal { reason: DropReason::Unconfirmed, remedy });
+        }
+        let nat = match (floating.and_then(|floating| v4(floating.public)), transport) {
+            (Some(address), _) => Nat {
+                kind: NatKind::Floating,
+                public: SocketAddrV4::new(address, tuple.source_port),
+            },
+            (
+                _,
+                Transport::Tcp(_)
+                | Transport::Udp
+                | Transport::Icmp { kind: icmp::ECHO_REQUEST, .. },
+            ) => {
+                let exhausted = Refusal { reason: DropReason::NatExhausted, remedy: Remedy::Grow };
+                self.free_port(tuple, router).ok_or(exhausted)?
+            }
+            _ => return Err(DropReason::Unsupported.into()),
+        };
+        Ok(Flow { nat: Some(nat), ..flow })
+    }
+
+    /// The private tuple and the translation of a connection that the outside opens.
+    pub(super) fn invitation(&self, public: Tuple) -> Option<(Tuple, Nat)> {
+        let forwarded = self.forwards().find_map(|forward| {
+            Some((&forward.via, forwarded_port(forward, public)?, NatKind::Forward))
+        });
+        let (via, source_port, kind) = forwarded.or_else(|| {
+            let floating = self.floating().find(|floating| floating.public == public.source)?;
+            Some((floating, public.source_port, NatKind::Floating))
+        })?;
+        let nat = Nat { kind, public: SocketAddrV4::new(public.source, public.source_port) };
+        Some((Tuple { source: v4(via.private)?, source_port, ..public }, nat))
+    }
+
+    /// The router that a flow's translation goes through, unless the port has lost either.
+    pub(super) fn router_of(&self, flow: &Flow) -> Option<Id> {
+        let (nat, private) = (flow.nat?, flow.tuple);
+        let maps = |via: &Floating| via.public == *nat.public.ip() && via.private == private.source;
+        let router = match nat.kind {
+            NatKind::Source => self.ranges().find(|range| Pool::holds(range, nat.public))?.router,
+            NatKind::Floating => self.floating().find(|via| maps(via))?.router,
+            NatKind::Forward => {
+                let port = |forward| forwarded_port(forward, nat.apply(private));
+                let mut forwards = self.forwards();
+                forwards.find(|&f| maps(&f.via) && port(f) == Some(private.source_port))?.via.router
+            }
+            NatKind::Unknown => return None,
+        };
+        let snat = self.tenant.outside_of(router)?;
+        (snat || nat.kind != NatKind::Source).then_some(router)
+    }
+
+    /// The router of a public address that leads to this port.
+    pub(super) fn router_with(&self, public: Ipv4Addr) -> Option<Id> {
+        let vias = self.floating().chain(self.forwards().map(|forward| &forward.via));
+        let ranges = self.ranges().map(|range| (range.address, range.router));
+        let mut addresses = vias.map(|via| (via.public, via.router)).chain(ranges);
+        addresses.find(|(address, _)| *address == public).map(|(_, router)| router)
+    }
+
+    /// A port serves many destinations, so it need be free only towards this one.
+    fn free_port(&self, tuple: Tuple, router: Id) -> Option<Nat> {
+        let ranges = self.pool.ranges(self.port).filter(|range| range.router == router);
+        let total: u64 = ranges.clone().map(|range| u64::from(Pool::size(range))).sum();
+        let start = u64::from(self.pool.turn) * TURN_STEP;
+        (0..total.min(MAX_PROBES)).find_map(|probe| {
+            let public = nth_port(ranges.clone(), ((start + probe * PROBE_STEP) % total) as u32)?;
+            let nat = Nat { kind: NatKind::Source, public };
+            self.flows.find_public(self.owner, nat.apply(tuple), self.now).is_none().then_some(nat)
+        })
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = &NatRange> {
+        self.port.detail.iter().flat_map(|detail| &detail.ranges)
+    }
+
+    fn floating(&self) -> impl Iterator<Item = &Floating> {
+        self.port.detail.iter().flat_map(|detail| &detail.floating)
+    }
+
+    fn forwards(&self) -> impl Iterator<Item = &Forward> {
+        self.port.detail.iter().flat_map(|detail| &detail.forwards)
+    }
+}
+
+fn nth_port<'a>(ranges: impl Iterator<Item = &'a NatRange>, mut n: u32) -> Option<SocketAddrV4> {
+    for range in ranges {
+        match n.checked_sub(Pool::size(range)) {
+            Some(rest) => n = rest,
+            None => return Some(SocketAddrV4::new(v4(range.address)?, range.first + n as u16)),
+        }
+    }
+    None
+}
+
+/// The private port, if `forward` covers the source of this public tuple.
+fn forwarded_port(forward: &Forward, public: Tuple) -> Option<u16> {
+    let ((first, last), (low, high)) = (forward.public_ports, forward.private_ports);
+    let covers = forward.via.public == public.source
+        && forward.protocol == public.protocol
+        && (first..=last).contains(&public.source_port);
+    covers.then(|| low.saturating_add(public.source_port - first).min(high))
+}

@@ -1,0 +1,162 @@
+//! The stateful firewall: which connection a packet belongs to, and whether it may open one.
+
+use std::net::Ipv4Addr;
+
+use meshgate_model::{Direction, Id};
+use meshgate_wire::{
+    packet::{Ipv4, Transport, Tuple, icmp},
+    tunnel::End,
+};
+
+use super::{Refusal, Remedy, View};
+use crate::{
+    DropReason,
+    config::Caller,
+    flows::{Flow, Found, Nat, NatKind, Progress, Side, State},
+};
+
+/// On what grounds a packet passes.
+#[derive(Clone, Copy, Debug)]
+pub enum Admission {
+    /// Nothing about it needs remembering.
+    Untracked,
+    Known(Found),
+    /// It opens this flow, which must be recorded before it leaves.
+    New(Flow),
+    /// It is an ICMP error about this flow.
+    Related(Flow),
+    /// Its first fragment passed, with this as the VM's address on the far side of NAT.
+    Fragment(Ipv4Addr),
+}
+
+impl Admission {
+    pub fn flow(self) -> Option<Flow> {
+        match self {
+            Self::Known(Found { flow, .. }) | Self::New(flow) | Self::Related(flow) => Some(flow),
+            Self::Untracked | Self::Fragment(_) => None,
+        }
+    }
+}
+
+/// A packet, as the firewall of one port sees it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sighting<'a> {
+    pub side: Side,
+    /// Of its connection, as the VM sends it.
+    pub tuple: Tuple,
+    pub transport: Transport,
+    pub peer: Id,
+    /// The peer's.
+    pub groups: &'a [Id],
+}
+
+impl Sighting<'_> {
+    /// With the outside as its peer, until the caller knows better.
+    pub fn of(side: Side, packet: &Ipv4<&[u8]>) -> Result<Self, DropReason> {
+        let transport = packet.transport();
+        let sent = match transport {
+            Transport::IcmpError { quoted, .. } if quoted.source == packet.destination() => {
+                quoted.reversed()
+            }
+            Transport::IcmpError { .. } => return Err(DropReason::Malformed),
+            _ => packet.tuple(),
+        };
+        let tuple = if side == Side::Vm { sent } else { sent.reversed() };
+        Ok(Self { side, tuple, transport, peer: End::OUTSIDE.port, groups: &[] })
+    }
+
+    pub fn can_open(&self) -> bool {
+        match self.transport {
+            Transport::Tcp(tcp) => tcp.flags.is_opening(),
+            Transport::Icmp { kind, .. } => kind != icmp::ECHO_REPLY,
+            Transport::Udp | Transport::Other => true,
+            Transport::IcmpError { .. } | Transport::LaterFragment => false,
+        }
+    }
+
+    /// Whether it starts another connection on the tuple of `flow`.
+    pub fn reopens(&self, flow: &Flow) -> bool {
+        match self.transport {
+            Transport::Tcp(tcp) if tcp.flags.is_opening() => {
+                let is_over = flow.state() == State::Closed || flow.progress.is_cut();
+                // Only the VM is believed when it says that its own connection is gone.
+                let vm_gave_up = self.side == Side::Vm
+                    && (flow.opener == Side::Peer || flow.state() == State::HalfClosed);
+                is_over || vm_gave_up || flow.progress.has_finished(self.side)
+            }
+            Transport::Icmp { .. } => self.side == flow.opener && self.icmp() != flow.icmp,
+            _ => false,
+        }
+    }
+
+    fn icmp(&self) -> u16 {
+        match self.transport {
+            Transport::Icmp { kind, code } => u16::from_be_bytes([kind, code]),
+            _ => 0,
+        }
+    }
+}
+
+impl View<'_> {
+    /// Lets a packet go on with its flow, if all that the flow relies on is still there.
+    pub(super) fn resume(&self, found: Found, seen: &Sighting) -> Result<Admission, Refusal> {
+        let flow = found.flow;
+        let is_error = matches!(seen.transport, Transport::IcmpError { .. });
+        let verdict = match flow.nat {
+            // Another port with the same address is no news about this connection.
+            _ if flow.peer != seen.peer => return Err(DropReason::FlowCut.into()),
+            Some(Nat { kind: NatKind::Unknown, .. }) => Err(DropReason::Unconfirmed),
+            Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
+            _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
+            _ => Ok(()),
+        };
+        match verdict {
+            Ok(()) if is_error => Ok(Admission::Related(flow)),
+            Ok(()) => Ok(Admission::Known(found)),
+            Err(reason) => Err(Refusal { reason, remedy: Remedy::Cut(found) }),
+        }
+    }
+
+    /// The flow that a packet opens, without its translation, if the rules allow it.
+    pub(super) fn propose(&self, seen: &Sighting) -> Result<Flow, DropReason> {
+        if !seen.can_open() {
+            return Err(DropReason::NoFlow);
+        }
+        let mut progress = Progress::default();
+        progress.advance(seen.side, seen.transport);
+        let flow = Flow {
+            owner: self.owner,
+            tuple: seen.tuple,
+            peer: seen.peer,
+            opener: seen.side,
+            icmp: seen.icmp(),
+            nat: None,
+            judged: self.tenant.version,
+            changed: self.now,
+            seen: self.now,
+            progress,
+        };
+        self.judge(&flow, seen.groups).map(|()| flow)
+    }
+
+    /// The rule that allows a flow, for `trace`.
+    pub fn rule_for(&self, flow: &Flow) -> Option<Id> {
+        let groups = self.tenant.ports.get(flow.peer).map_or(&[][..], |peer| peer.groups());
+        let (direction, service) = flow.asked_for();
+        let other = Caller { address: flow.tuple.destination, groups };
+        self.tenant.rules.explain(&self.port.groups, direction, other, service)
+    }
+
+    fn judge(&self, flow: &Flow, groups: &[Id]) -> Result<(), DropReason> {
+        let (direction, service) = flow.asked_for();
+        let other = Caller { address: flow.tuple.destination, groups };
+        let rules = &self.tenant.rules;
+        if !self.port.port_security || rules.allow(&self.port.groups, direction, other, service) {
+            return Ok(());
+        }
+        Err(match direction {
+            Direction::Egress => DropReason::EgressDenied,
+            Direction::Ingress => DropReason::IngressDenied,
+        })
+    }
+}
