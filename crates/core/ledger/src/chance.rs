@@ -16,6 +16,10 @@ impl Chance {
         Self { hasher: SipHasher24::new_with_key(&seed), drawn: Cell::new(0) }
     }
 
+    pub(crate) fn draw_u64(&self) -> u64 {
+        self.draw() as u64
+    }
+
     pub(crate) fn draw(&self) -> u128 {
         let count = self.drawn.replace(self.drawn.get() + 1);
         self.hasher.hash(&count.to_le_bytes()).as_u128()

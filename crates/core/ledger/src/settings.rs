@@ -8,7 +8,7 @@ use meshgate_neutron::{Quotas, ranges::RangeSizes};
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Tells this process from the other API servers. Draw it at random.
-    pub server: u32,
+    pub server: u64,
     /// How many writes a second one tenant may make here, and in one burst. Admins are exempt.
     pub writes_per_second: u32,
     /// How long a released address or range rests after the last gateway has confirmed it.

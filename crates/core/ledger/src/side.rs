@@ -18,9 +18,9 @@ pub(crate) enum SideKey {
     Ticket,
     /// The latest epoch that every gateway has confirmed.
     ConfirmedEpoch,
-    /// The writer of the latest claim. Whoever relies on a subnet being unused guards it.
+    /// Changes with every claim. Whoever relies on a subnet being unused guards it.
     LastClaim,
-    /// The writer of the latest edit to an external network. Whoever claims an address guards it.
+    /// Changes with every edit to an external network. Whoever claims an address guards it.
     LastPoolEdit,
 }
 
@@ -81,14 +81,9 @@ pub(crate) enum Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ticket {
     pub tenant: TenantId,
-    pub server: u32,
+    pub server: u64,
     /// Any later change by that server uses the ticket up.
     pub since: Version,
-}
-
-/// The server that made the attempt named in [`Head::writer`](meshgate_model::Head::writer).
-pub(crate) fn server_of(writer: u64) -> u32 {
-    (writer >> 32) as u32
 }
 
 /// Stands for an `Idempotency-Key` and the project that sent it.

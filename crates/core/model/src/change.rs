@@ -16,7 +16,7 @@ pub struct Head {
     pub last_id: Id,
     /// The OpenStack project that the tenant is.
     pub project: String,
-    /// Names the attempt that wrote it, so that no two attempts at one version look alike.
+    /// The API server that wrote it. Servers that compete for a tenant take turns by this.
     pub writer: u64,
 }
 

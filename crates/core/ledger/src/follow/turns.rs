@@ -8,10 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::{Change, TenantId, Version};
 
-use crate::{
-    View,
-    side::{Ticket, server_of},
-};
+use crate::{View, side::Ticket};
 
 /// How long the first in line may take. It may have died, or found nothing to write.
 const TURN_TIME: Duration = Duration::from_millis(100);
@@ -23,14 +20,14 @@ pub(super) struct Turns(BTreeMap<TenantId, Contest>);
 struct Contest {
     turn_began: Duration,
     /// Each server's latest change, because its ticket may arrive after it.
-    served: BTreeMap<u32, Version>,
+    served: BTreeMap<u64, Version>,
 }
 
 impl Turns {
     pub fn on_ticket(&mut self, view: &mut View, ticket: Ticket, now: Duration) {
         let contest = self.0.entry(ticket.tenant).or_default();
         if let Some(head) = view.tenant(ticket.tenant).map(|tenant| tenant.head()) {
-            contest.served.insert(server_of(head.writer), head.version);
+            contest.served.insert(head.writer, head.version);
         }
         if contest.served.get(&ticket.server).is_some_and(|&served| served > ticket.since) {
             return;
@@ -46,7 +43,7 @@ impl Turns {
 
     pub fn on_change(&mut self, view: &mut View, change: &Change, now: Duration) {
         let Some(contest) = self.0.get_mut(&change.tenant) else { return };
-        let server = server_of(change.head.writer);
+        let server = change.head.writer;
         contest.served.insert(server, change.head.version);
         let Some(line) = view.lines.get_mut(&change.tenant) else { return };
         if line.first().is_some_and(|first| first.server == server) {

@@ -44,13 +44,13 @@ impl<'a> Addresses<'a> {
     fn find_free(&self, subnet: &PublicSubnet) -> Option<Ipv4Addr> {
         let pools = || subnet.pools.iter().map(|pool| pool.start..=pool.end);
         let size: usize = pools().map(|pool| pool.size_hint().0).sum();
-        let start = (self.scene.chance.draw() as usize).checked_rem(size)?;
+        let start = (self.scene.chance.draw_u64() as usize).checked_rem(size)?;
         let all = || pools().flatten();
         all().skip(start).chain(all().take(start)).find(|&address| self.is_free(address))
     }
 
     /// Adds the writes, and guards on all that was assumed.
-    pub fn finish(self, writer: u64, transaction: &mut Transaction) {
+    pub fn finish(self, transaction: &mut Transaction) {
         let view = self.scene.view;
         for (&address, edited) in &self.edits {
             let key = SideKey::Address(address);
@@ -60,7 +60,7 @@ impl<'a> Addresses<'a> {
             }
         }
         if self.edits.values().any(|edited| edited.taken) {
-            transaction.side.push(SideKey::LastClaim.holding(Some(&writer)));
+            transaction.side.push(SideKey::LastClaim.holding(Some(&self.scene.chance.draw_u64())));
             let pools_unchanged = SideKey::LastPoolEdit.holding(view.last_pool_edit.as_ref());
             transaction.side_guards.push(pools_unchanged);
         }

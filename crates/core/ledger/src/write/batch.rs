@@ -82,18 +82,17 @@ impl<'a> Batch<'a> {
     pub fn seal(self) -> Sealed {
         let Self { scene, base, edits, addresses, receipts } = self;
         let (id, version) = (base.id(), edits.version());
-        let writer = u64::from(scene.settings.server) << 32 | u64::from(scene.chance.draw() as u32);
         let (mut tenant, change) = edits.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
-        let head = Head { version, writer, ..tenant.head().clone() };
+        let head = Head { version, writer: scene.settings.server, ..tenant.head().clone() };
         // A change without records has nothing to fail on.
         let _ = tenant.apply(&Change { tenant: id, head: head.clone(), records: Vec::new() });
         let change = Change { tenant: id, head, records };
 
         let mut transaction = Transaction { basis: scene.view.revision, ..Transaction::default() };
-        addresses.finish(writer, &mut transaction);
+        addresses.finish(&mut transaction);
         if edits_a_pool(&base, &change) {
-            transaction.side.push(SideKey::LastPoolEdit.holding(Some(&writer)));
+            transaction.side.push(SideKey::LastPoolEdit.holding(Some(&scene.chance.draw_u64())));
         }
         if !receipts.is_empty() {
             transaction.side.push(SideKey::Receipts(id, version).holding(Some(&receipts)));
