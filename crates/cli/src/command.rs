@@ -65,6 +65,14 @@ pub enum Command {
     /// Run a relay
     Relay(meshgate_relay::Args),
 
+    /// Start a cluster, play a workload file against it, and report
+    #[command(
+        after_help = "Example:\n  meshgate bench workloads/corvale.toml --scale 0.05 --out /tmp/run"
+    )]
+    Bench(meshgate_bench::BenchArgs),
+    /// Make one report from the result files of a benchmark's machines
+    Merge(meshgate_bench::MergeArgs),
+
     /// Print a script that completes commands and flags
     #[command(after_help = "Example:\n  source <(meshgate completion bash)")]
     Completion {
@@ -94,6 +102,8 @@ impl Command {
             Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
+            Self::Bench(args) => meshgate_bench::bench(args).await?.into(),
+            Self::Merge(args) => meshgate_bench::merge(args).await?.into(),
             Self::Completion { shell } => print_completion(shell)?.into(),
         })
     }

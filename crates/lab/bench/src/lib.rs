@@ -1,5 +1,35 @@
 //! Plays a workload against a cluster and reports on it.
+//!
+//! Every machine of a run starts its own share of the cluster, and plays its own guests and
+//! faults. Machine 0 also conducts. A run on one machine is the same, with nobody else.
+//!
+//! | folder | job |
+//! |---|---|
+//! | `machine` | one machine's processes, guests, faults and measurements |
+//! | `conductor` | the steps of a run, and the news of each change |
+//! | `tenancy` | the API's clients, and the check of its history |
+//! | `link` | the star between the conductor and the machines |
+//! | `results` | from each machine's result to the [`report`] |
 
+/// A function that takes from one kind of message, and gives `None` for the others.
+macro_rules! pick {
+    ($kind:pat => $taken:expr) => {
+        |message| if let $kind = message { Some($taken) } else { None }
+    };
+}
+
+mod args;
+mod clock;
+mod conductor;
 pub mod html;
+mod link;
+mod machine;
 pub mod report;
+mod results;
+mod run;
+mod site;
 pub mod summary;
+mod tenancy;
+
+pub use args::{BenchArgs, MergeArgs};
+pub use run::{bench, merge};

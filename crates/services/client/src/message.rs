@@ -6,6 +6,9 @@ use meshgate_model::{Revision, TenantId, Version};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+/// How the reply that stands in for an unreachable server begins.
+pub(crate) const CANNOT_CONNECT: &str = "cannot connect to";
+
 /// One request. A write gets its own idempotency key, which its clones share.
 #[derive(Clone, Debug)]
 pub struct Request {
@@ -116,6 +119,11 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    /// Whether no server saw the request, because none could be connected to.
+    pub fn was_never_sent(&self) -> bool {
+        matches!(self, Self::Refused(reply) if reply.body.starts_with(CANNOT_CONNECT.as_bytes()))
+    }
+
     /// The reply of a saved write, or an error.
     pub fn into_result(self) -> Result<Reply, Error> {
         match self {

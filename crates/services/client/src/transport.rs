@@ -11,7 +11,7 @@ use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::TokioExecutor;
 use rustls::ClientConfig;
 
-use crate::{Outcome, Reply, Request, Stamp};
+use crate::{Outcome, Reply, Request, Stamp, message::CANNOT_CONNECT};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -49,7 +49,7 @@ impl Transport {
         let (head, body) = match self.0.request(request).await {
             Ok(response) => response.into_parts(),
             Err(error) if error.is_connect() => {
-                let reason = format!("cannot connect to {url}: {}", root_cause(&error));
+                let reason = format!("{CANNOT_CONNECT} {url}: {}", root_cause(&error));
                 return unsent(StatusCode::SERVICE_UNAVAILABLE, reason);
             }
             Err(error) => return Outcome::Unknown(format!("{url}: {}", root_cause(&error))),

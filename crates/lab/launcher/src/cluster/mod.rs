@@ -175,6 +175,6 @@ mod tests {
         send(Cluster::start(cluster.options().clone()));
         send((cluster.begin(fault), cluster.copy_disks(Vec::new()), cluster.stop()));
         send((cluster.counters(), cluster.cpu_time(), cluster.pss_bytes()));
-        send((cluster.store_leader(), cluster.control_metric(crate::Role::Relay, "")));
+        send((cluster.store_leader(), cluster.metric_of(&cluster.layout().places()[0], "")));
     }
 }

@@ -70,11 +70,9 @@ impl Cluster {
         members.into_iter().map(|(_, watches)| watches as u64).sum()
     }
 
-    /// A metric of the relays or API servers, summed over its labels and over all that answer.
-    pub async fn control_metric(&self, role: Role, name: &str) -> f64 {
-        let places = self.layout().of_role(role).iter();
-        let scrapes = places.map(|place| self.scrape(format!("http://{}", place.metrics()), name));
-        join_all(scrapes).await.into_iter().flatten().sum()
+    /// A metric of a relay or API server, summed over its labels. `None` if it does not answer.
+    pub async fn metric_of(&self, place: &crate::Place, name: &str) -> Option<f64> {
+        self.scrape(format!("http://{}", place.metrics()), name).await
     }
 
     async fn etcd_metric(&self, name: &str) -> Vec<(ProcessId, f64)> {

@@ -46,7 +46,7 @@ pub fn route_of(address: Ipv4Addr) -> Option<u16> {
     u16::try_from(offset >> (32 - ROUTE_PREFIX)).ok()
 }
 
-/// The MAC of the VM or router port with this address. So MACs are reused when addresses are.
+/// The MAC of the VM with this address. So MACs are reused when addresses are.
 pub fn mac_of(address: Ipv4Addr) -> [u8; 6] {
     let [_, b, c, d] = address.octets();
     [0xfa, 0x16, 0x3e, b, c, d]
@@ -81,7 +81,7 @@ impl Tenant {
 pub struct Network {
     /// The subnet.
     pub cidr: Ipv4Net,
-    /// The router's address on it. Its MAC is [`mac_of`] that.
+    /// The router's address on it.
     pub gateway: Ipv4Addr,
 }
 

@@ -48,20 +48,32 @@ pub(super) struct TenantState {
     pub switches: Switches,
 }
 
+#[derive(Default)]
 pub(super) struct VmState {
     /// `None` once deleted.
     pub host: Option<HostIx>,
     pub came_from: Option<HostIx>,
     pub floating: Option<FloatingIx>,
-    /// Its latest change, floating IPs included.
-    pub latest: Option<ChangeIx>,
+    /// Its latest boot or move.
+    pub placed_by: Option<ChangeIx>,
+    /// The latest claim or release of its floating IP.
+    pub floated_by: Option<ChangeIx>,
     /// An event needs it, so churn leaves it alone.
     pub cast: bool,
 }
 
 impl VmState {
     pub fn on(host: HostIx) -> Self {
-        Self { host: Some(host), came_from: None, floating: None, latest: None, cast: false }
+        Self { host: Some(host), ..Self::default() }
+    }
+
+    /// Notes a change, and returns those that it waits for. A claim can be refused for seconds,
+    /// which must not hold up a move.
+    fn note(&mut self, action: Action, change: ChangeIx) -> [Option<ChangeIx>; 2] {
+        match action {
+            Action::Boot { .. } | Action::Move { .. } => [self.placed_by.replace(change), None],
+            _ => [self.placed_by, self.floated_by.replace(change)],
+        }
     }
 }
 
@@ -136,7 +148,8 @@ impl<'a> Script<'a> {
         after: impl IntoIterator<Item = ChangeIx>,
     ) -> ChangeIx {
         let index = self.plan.changes.len() as ChangeIx;
-        let of_vm = action.vm().and_then(|vm| self.vms[vm as usize].latest.replace(index));
+        let of_vm = action.vm().map(|vm| self.vms[vm as usize].note(action, index));
+        let of_vm = of_vm.into_iter().flatten().flatten();
         let created_by = self.tenants[tenant as usize].created_by;
         let after: Vec<_> = after.into_iter().chain(of_vm).chain(created_by).collect();
         let waited = after.iter().map(|&change| self.plan.change(change).at);
@@ -167,7 +180,8 @@ impl<'a> Script<'a> {
         for _ in 0..DRAWS {
             let vm = *self.tenants[tenant as usize].live.choose(self.random)?;
             if suits(self, vm) {
-                if self.has_rested(self.vms[vm as usize].latest) {
+                let state = &self.vms[vm as usize];
+                if self.has_rested(state.placed_by.max(state.floated_by)) {
                     return Some(vm);
                 }
                 tired = Some(vm);

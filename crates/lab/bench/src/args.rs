@@ -1,0 +1,60 @@
+//! The command lines of `meshgate bench` and `meshgate merge`.
+
+use std::path::PathBuf;
+
+use meshgate_launcher::PortRange;
+
+/// Starts a cluster, plays a workload file against it, and reports.
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchArgs {
+    /// The workload (see workloads/FORMAT.md)
+    pub file: PathBuf,
+    /// Multiplies the fleet, the rates and the size of each event
+    #[arg(long, value_name = "F", default_value_t = 1.0)]
+    pub scale: f64,
+    /// Overrides a key after scaling, such as traffic.connections_per_s=50000 or event.0.vms=10
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub sets: Vec<String>,
+    /// The folder for report.json, report.html and this machine's result file
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+    /// Where the store's disks lie during the run [default: in the --out folder]
+    #[arg(long, value_name = "DIR")]
+    pub work_dir: Option<PathBuf>,
+    /// How many API servers to run
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub api_servers: Option<u16>,
+    /// How many relays to run [default: by the number of hosts]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub relays: Option<u16>,
+    /// How many threads play this machine's guests [default: by cores and load]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=32))]
+    pub threads: Option<u32>,
+
+    /// Every machine's name or address, in the same order on each; `=CORES` gives it a larger share
+    #[arg(long, value_name = "HOST[=CORES],...", value_delimiter = ',', requires = "machine")]
+    #[arg(help_heading = MANY)]
+    pub machines: Vec<String>,
+    /// This machine's place in that list, from 0
+    #[arg(long, value_name = "INDEX", requires = "machines", help_heading = MANY)]
+    pub machine: Option<usize>,
+    /// The ports that each machine may use
+    #[arg(long, value_name = "FIRST-LAST", default_value_t, help_heading = MANY)]
+    pub ports: PortRange,
+    /// What the cluster's keys are made from. Without it, whoever knows the command line has them
+    #[arg(long, env = "MESHGATE_SECRET", hide_env_values = true, help_heading = MANY)]
+    pub secret: Option<String>,
+}
+
+const MANY: &str = "Many machines";
+
+/// Makes one report from the result files of a run's machines.
+#[derive(Clone, Debug, clap::Args)]
+pub struct MergeArgs {
+    /// Each machine's `machine-N.result`, or folders to search for them
+    #[arg(required = true, value_name = "PATH")]
+    pub paths: Vec<PathBuf>,
+    /// The folder for report.json and report.html
+    #[arg(long, value_name = "DIR")]
+    pub out: PathBuf,
+}

@@ -1,0 +1,106 @@
+//! Watches each fault, to tell the players whom it hits and when it is over. The machines inflict
+//! it themselves.
+
+use std::{cmp::Reverse, ops::Range, time::Duration};
+
+use meshgate_guests::Notice;
+use meshgate_workload::{Fault, Harm, HostIx, Micros, Plan, SECOND, Victims, spec::Target};
+
+use super::Stage;
+use crate::link::{Down, Sighting, Span};
+
+/// How long before a fault its victims are named.
+const FORESIGHT: Micros = SECOND * 3 / 10;
+/// How long an election is waited for, if the store has no leader when one is to be hit.
+const ELECTION_PATIENCE: Micros = 5 * SECOND;
+/// An outage that outlasts its fault by this much is held against the system.
+const RECOVERY_PATIENCE: Micros = 60 * SECOND;
+const POLL: Duration = Duration::from_millis(20);
+
+pub(super) struct Watch<'a> {
+    pub stage: &'a Stage<'a>,
+    pub fault: u32,
+}
+
+impl Watch<'_> {
+    /// Returns when no host had a path to a store majority, if the fault does that.
+    pub async fn keep(self) -> Option<Span> {
+        let (Stage { site, herald, board, clock, .. }, fault) = (self.stage, self.fault);
+        let planned = &site.plan.faults[fault as usize];
+        clock.until(planned.at.saturating_sub(FORESIGHT)).await;
+        let agents = self.name_victims(planned).await;
+        board.send_modify(|board| board.victims[fault as usize] = agents.clone());
+        herald.tell_all(Notice::FaultBegan { fault, agents, at: planned.at });
+
+        let mut news = board.subscribe();
+        let mut over = news
+            .wait_for(|board| board.fault_over(fault).is_some())
+            .await
+            .ok()?
+            .fault_over(fault)?;
+        let outage = is_outage(&site.plan, planned);
+        if outage {
+            while !self.stage.tenancy.can_read().await && clock.now() < over + RECOVERY_PATIENCE {
+                tokio::time::sleep(POLL).await;
+            }
+            over = clock.now();
+        }
+        herald.tell_all(Notice::FaultEnded { fault, at: over });
+        outage.then_some((planned.at, over))
+    }
+
+    async fn name_victims(&self, planned: &Fault) -> Vec<HostIx> {
+        let tell = |seen| self.stage.hub.tell_all(Down::Sighting { fault: self.fault, seen });
+        match &planned.victims {
+            Victims::Agents(agents) => return agents.clone(),
+            Victims::Busiest { among, count } => {
+                let agents = self.busiest(planned, among.clone(), *count as usize);
+                tell(Sighting::Busiest(agents.clone()));
+                return agents;
+            }
+            Victims::Control(Target::StoreLeader) => {
+                tell(Sighting::Leader(self.leader(planned).await))
+            }
+            Victims::Control(_) => {}
+        }
+        Vec::new()
+    }
+
+    /// Leaves out those that another fault holds.
+    fn busiest(&self, planned: &Fault, among: Range<HostIx>, count: usize) -> Vec<HostIx> {
+        let board = self.stage.board.borrow();
+        let faults = self.stage.site.plan.faults.iter().zip(&board.victims);
+        let others = faults
+            .filter(|(other, _)| other.until > planned.at && !matches!(other.harm, Harm::Lose(_)));
+        let held: Vec<_> = others.flat_map(|(_, victims)| victims).collect();
+        let connections = board.connections_by_agent();
+        let mut agents: Vec<_> = among.filter(|agent| !held.contains(&agent)).collect();
+        agents.sort_by_key(|agent| Reverse(connections.get(agent)));
+        agents.truncate(count);
+        agents
+    }
+
+    async fn leader(&self, planned: &Fault) -> usize {
+        while self.stage.clock.now() < planned.at + ELECTION_PATIENCE {
+            if let Some(leader) = self.stage.cluster.store_leader().await {
+                return leader.index;
+            }
+            tokio::time::sleep(POLL).await;
+        }
+        0
+    }
+}
+
+/// Whether this fault, with any that it overlaps, leaves no path to a store majority.
+fn is_outage(plan: &Plan, fault: &Fault) -> bool {
+    let replicas = plan.spec.fleet.store_replicas;
+    let members = |fault: &Fault| match fault.victims {
+        Victims::Control(Target::StoreLeader) => 1,
+        Victims::Control(Target::StoreMinority) => replicas / 2,
+        Victims::Control(Target::StoreMajority | Target::StoreAll | Target::ControlAll) => replicas,
+        _ => 0,
+    };
+    let meanwhile =
+        plan.faults.iter().filter(|other| other.at <= fault.at && fault.at <= other.until);
+    members(fault) > 0 && meanwhile.map(members).sum::<u32>() > replicas / 2
+}

@@ -1,0 +1,173 @@
+//! The one part of a run that is not shared out. On machine 0 it loads the objects, sets the time,
+//! makes the changes, and tells every machine what the API answered.
+
+mod faults;
+mod herald;
+mod progress;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use meshgate_guests::{Seating, lead_time};
+use meshgate_launcher::{Cluster, Role};
+use meshgate_workload::{Micros, SECOND};
+use tokio::sync::{SetOnce, watch};
+
+use self::{faults::Watch, herald::Herald, progress::Board};
+use crate::{
+    clock::Clock,
+    link::{Down, Ending, Hub, Reports, Up},
+    machine::seating,
+    results::{ConductorResult, MachineResult},
+    site::Site,
+    tenancy::Tenancy,
+};
+
+/// For the news of the start to reach every machine.
+const START_MARGIN: Duration = Duration::from_millis(500);
+/// After the last acknowledgement: the lawful 3 s, and the probers' last check.
+const SETTLE: Micros = 7 * SECOND / 2;
+const RELAY_BYTES: &str = "meshgate_relay_sent_bytes_total";
+
+/// Conducts a whole run, and returns every machine's result. `cluster` is machine 0's share.
+pub(crate) async fn conduct(
+    site: &Site,
+    hub: &Arc<Hub>,
+    mut reports: Reports,
+    cluster: &SetOnce<Cluster>,
+) -> Result<Vec<MachineResult>> {
+    let mut steps = Steps { since: hub.epoch, taken: Vec::new() };
+    let (plan, fleet) = (&site.plan, &site.plan.spec.fleet);
+    eprintln!("starting {} hosts and {} gateways", fleet.hosts, fleet.gateways);
+    let threads = reports.gather("started", pick!(Up::Started { threads } => threads)).await?;
+    steps.done("processes started");
+
+    let cluster = cluster.wait().await;
+    let tenancy = Arc::new(Tenancy::new(
+        plan.clone(),
+        cluster.admin().clone(),
+        cluster.public_network().await?,
+    ));
+    tenancy.load().await?;
+    steps.done("objects loaded");
+    tenancy.await_hosts().await?;
+    steps.done("hosts caught up");
+    let start_and_load_s = hub.epoch.elapsed().as_secs_f64();
+
+    let seating = seating(site, &threads);
+    tell_ports(site, hub, &tenancy, &seating, &threads);
+    reports.gather("attached its guests", pick!(Up::Attached => ())).await?;
+    steps.done("guests attached");
+
+    let origin = hub.epoch.elapsed() + lead_time(plan) + START_MARGIN;
+    hub.tell_all(Down::Origin(origin.as_micros() as Micros));
+    let clock = Clock::starting_at(hub.epoch + origin);
+    let herald = Arc::new(Herald::new(hub.clone(), plan.clone(), seating, clock));
+    let board = watch::Sender::new(Board::new(site));
+    let stage =
+        Stage { site, hub, cluster, tenancy: &tenancy, herald: &herald, board: &board, clock };
+    let (outages, costs) = tokio::select! {
+        played = stage.play() => played,
+        error = progress::follow(&mut reports, &board) => return Err(error),
+        never = herald.keep_up() => match never {},
+        never = progress::show(&stage) => match never {},
+    };
+
+    eprintln!("checking the API's history and the agents' logs");
+    let acks = tenancy.journal.lock().acks.clone();
+    hub.tell_all(Down::Ended(Ending { acks, outages }));
+    tenancy.check_history().await;
+    let mut results =
+        reports.gather("sent its result", pick!(Up::Result(result) => *result)).await?;
+    results[0].conductor = Some(ConductorResult {
+        workload: site.workload.clone(),
+        journal: std::mem::take(&mut tenancy.journal.lock()),
+        start_and_load_s,
+        start_steps_s: steps.taken,
+        control_bytes: costs.control_bytes,
+        store_watches: costs.store_watches,
+    });
+    Ok(results)
+}
+
+/// Times and announces the steps of starting.
+struct Steps {
+    since: Instant,
+    taken: Vec<(String, f64)>,
+}
+
+impl Steps {
+    fn done(&mut self, step: &str) {
+        let seconds = std::mem::replace(&mut self.since, Instant::now()).elapsed().as_secs_f64();
+        eprintln!("{step} in {seconds:.1} s");
+        self.taken.push((step.to_owned(), seconds));
+    }
+}
+
+fn tell_ports(site: &Site, hub: &Hub, tenancy: &Tenancy, seating: &Seating, threads: &[u32]) {
+    let mut ports = vec![Vec::new(); site.machines()];
+    for vm in 0..site.plan.spec.tenants.vms {
+        let player = seating.player_of_vm(&site.plan, vm);
+        ports[player as usize].extend(tenancy.port(vm).map(|port| (vm, port)));
+    }
+    for (machine, ports) in ports.into_iter().enumerate() {
+        hub.tell(machine, Down::Loaded { threads: threads.to_vec(), ports });
+    }
+}
+
+/// All that the conductor has at hand while the timeline runs.
+struct Stage<'a> {
+    site: &'a Site,
+    hub: &'a Hub,
+    cluster: &'a Cluster,
+    tenancy: &'a Arc<Tenancy>,
+    herald: &'a Arc<Herald>,
+    board: &'a watch::Sender<Board>,
+    clock: Clock,
+}
+
+struct ControlCosts {
+    control_bytes: u64,
+    store_watches: u64,
+}
+
+impl Stage<'_> {
+    /// Returns, with the times of the outages, when nothing is in flight anywhere.
+    async fn play(&self) -> (Vec<crate::link::Span>, ControlCosts) {
+        let faults = (0..self.site.plan.faults.len() as u32)
+            .map(|fault| Watch { stage: self, fault }.keep());
+        let changes = self.tenancy.play(self.clock, self.herald.clone());
+        let ((), outages, costs) = tokio::join!(changes, join_all(faults), self.control_costs());
+        let outages: Vec<_> = outages.into_iter().flatten().collect();
+        let last_ack = self.tenancy.journal.lock().acks.last().map(|ack| ack.at);
+        let last = last_ack.max(self.board.borrow().last_fault_over());
+        let last = last.max(outages.iter().map(|&(_, until)| until).max());
+        self.clock.until(last.unwrap_or_default() + SETTLE).await;
+        let _ = self.board.subscribe().wait_for(Board::all_idle).await;
+        (outages, costs)
+    }
+
+    /// Adds up each second's rise, since a relay that is killed starts again from zero.
+    async fn control_costs(&self) -> ControlCosts {
+        let plan = &self.site.plan;
+        let relays = self.site.layout.of_role(Role::Relay);
+        let mut seen = vec![None; relays.len()];
+        let mut control_bytes = 0;
+        for at in (plan.warm_at..plan.end_at).step_by(SECOND as usize).chain([plan.end_at]) {
+            self.clock.until(at).await;
+            let readings = relays.iter().map(|relay| self.cluster.metric_of(relay, RELAY_BYTES));
+            for (seen, sent) in seen.iter_mut().zip(join_all(readings).await) {
+                if let Some(sent) = sent.map(|sent| sent as u64) {
+                    control_bytes += seen
+                        .replace(sent)
+                        .map_or(0, |before| sent.checked_sub(before).unwrap_or(sent));
+                }
+            }
+        }
+        ControlCosts { control_bytes, store_watches: self.cluster.store_watches().await }
+    }
+}

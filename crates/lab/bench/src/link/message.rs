@@ -1,0 +1,94 @@
+//! What is said on the link, in the order in which a run says it.
+
+use meshgate_guests::Notice;
+use meshgate_model::{TenantId, Version};
+use meshgate_workload::{HostIx, Micros, VmIx};
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::results::MachineResult;
+
+/// From a machine to the conductor.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Up {
+    /// The first message on a connection.
+    Hello { machine: usize, fingerprint: u64 },
+    /// Its agents are in service, and it will play its guests on this many threads.
+    Started { threads: u32 },
+    /// What time is it?
+    Ping,
+    /// Its guests are attached, and it knows the time.
+    Attached,
+    /// How it is doing.
+    Pulse(Pulse),
+    /// It has undone its part of a fault.
+    FaultOver { fault: u32, at: Micros },
+    /// What it found.
+    Result(Box<MachineResult>),
+    /// It cannot go on.
+    Failed(String),
+}
+
+/// From the conductor to a machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Down {
+    /// Every object exists. These are all machines' threads, and the ports of this one's VMs.
+    Loaded { threads: Vec<u32>, ports: Vec<(VmIx, Uuid)> },
+    /// The conductor's time, since the link opened.
+    Pong(Micros),
+    /// The warm-up starts at this time of the conductor's.
+    Origin(Micros),
+    /// What became of changes and faults.
+    Notices(Vec<Notice>),
+    /// What a fault's description refers to.
+    Sighting { fault: u32, seen: Sighting },
+    /// Nothing is in flight anywhere.
+    Ended(Ending),
+    /// Whether the merged results show every promise kept.
+    Verdict { passed: bool },
+    /// The run cannot go on.
+    Failed(String),
+}
+
+/// A machine's running totals.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub offered: u64,
+    pub completed: u64,
+    pub retried: u64,
+    pub violations: u64,
+    /// It is past the end, with nothing in flight.
+    pub idle: bool,
+    /// Connections so far. Sent only shortly before a fault that hits the busiest.
+    pub by_agent: Vec<(HostIx, u64)>,
+}
+
+/// What only the running fleet can tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Sighting {
+    /// These agents have carried the most connections.
+    Busiest(Vec<HostIx>),
+    /// This member leads the store.
+    Leader(usize),
+}
+
+/// What the agents' apply logs are checked against.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ending {
+    pub acks: Vec<Ack>,
+    /// When no host had a path to a store majority.
+    pub outages: Vec<Span>,
+}
+
+/// From one time until another.
+pub(crate) type Span = (Micros, Micros);
+
+/// A write that was acknowledged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub tenant: TenantId,
+    pub version: Version,
+    pub at: Micros,
+    /// A host that must hold the tenant because of it, even if it did not before.
+    pub needed_by: Option<HostIx>,
+}

@@ -1,0 +1,158 @@
+//! A machine's end of the link.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use meshgate_guests::Player;
+use tokio::{
+    io::BufReader,
+    net::TcpStream,
+    sync::{Mutex, mpsc, watch},
+};
+
+use super::{Down, Sighting, Up, encode, receive, spawn_writer};
+use crate::site::Site;
+
+/// How long machine 0 may take to be started.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(300);
+const CONNECT_PAUSE: Duration = Duration::from_millis(250);
+/// The quickest of this many round trips sets the clock.
+const PINGS: usize = 32;
+
+/// Sorts what the conductor says by who waits for it.
+pub(crate) struct Inbox {
+    player: OnceLock<Arc<Player>>,
+    sightings: watch::Sender<BTreeMap<u32, Sighting>>,
+    failure: watch::Sender<Option<String>>,
+    steps: mpsc::UnboundedSender<Down>,
+}
+
+impl Inbox {
+    pub(super) fn deliver(&self, message: Down) {
+        match message {
+            Down::Notices(notices) => {
+                if let Some(player) = self.player.get() {
+                    notices.iter().for_each(|notice| player.notify(notice));
+                }
+            }
+            Down::Sighting { fault, seen } => {
+                self.sightings.send_modify(|all| _ = all.insert(fault, seen));
+            }
+            Down::Failed(reason) => _ = self.failure.send_replace(Some(reason)),
+            step => _ = self.steps.send(step),
+        }
+    }
+}
+
+/// Speaks to the conductor.
+pub(crate) struct Spoke {
+    pub(super) inbox: Arc<Inbox>,
+    steps: Mutex<mpsc::UnboundedReceiver<Down>>,
+    send: Box<dyn Fn(Up) + Send + Sync>,
+    /// Known without asking on machine 0.
+    epoch: Option<Instant>,
+}
+
+/// When the conductor's clock read 0, on this machine's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Epoch {
+    pub at: Instant,
+    /// How far off that may be, either way.
+    pub error: Duration,
+}
+
+impl Spoke {
+    fn new(send: impl Fn(Up) + Send + Sync + 'static, epoch: Option<Instant>) -> Self {
+        let (steps, queue) = mpsc::unbounded_channel();
+        let (sightings, failure) = Default::default();
+        let inbox = Arc::new(Inbox { player: OnceLock::new(), sightings, failure, steps });
+        Self { inbox, steps: Mutex::new(queue), send: Box::new(send), epoch }
+    }
+
+    pub(super) fn beside_hub(reports: mpsc::UnboundedSender<(usize, Up)>, epoch: Instant) -> Self {
+        Self::new(move |message| _ = reports.send((0, message)), Some(epoch))
+    }
+
+    /// Machines may be started in any order, so this waits for machine 0.
+    pub async fn connect(site: &Site) -> Result<Self> {
+        let (address, deadline) = (site.hub_address()?, Instant::now() + CONNECT_PATIENCE);
+        let stream = loop {
+            match TcpStream::connect(address).await {
+                Ok(stream) => break stream,
+                Err(error) if Instant::now() > deadline => {
+                    bail!("machine 0 does not answer at {address} ({error}); start it too")
+                }
+                Err(_) => tokio::time::sleep(CONNECT_PAUSE).await,
+            }
+        };
+        stream.set_nodelay(true)?;
+        let (reader, writer) = stream.into_split();
+        let (mut reader, writer) = (BufReader::new(reader), spawn_writer(writer));
+        let spoke = Self::new(move |message| _ = writer.send(encode(&message)), None);
+        spoke.say(Up::Hello { machine: site.machine, fingerprint: site.fingerprint });
+        let inbox = spoke.inbox.clone();
+        tokio::spawn(async move {
+            loop {
+                let message = receive(&mut reader).await;
+                let message = message
+                    .unwrap_or_else(|error| Down::Failed(format!("lost machine 0: {error:#}")));
+                let last = matches!(message, Down::Failed(_) | Down::Verdict { .. });
+                inbox.deliver(message);
+                if last {
+                    return;
+                }
+            }
+        });
+        Ok(spoke)
+    }
+
+    pub fn say(&self, message: Up) {
+        (self.send)(message);
+    }
+
+    /// From now on notices go straight to `player`.
+    pub fn seat(&self, player: Arc<Player>) {
+        let _ = self.inbox.player.set(player);
+    }
+
+    /// Waits for the next step of the run, which must be one that `pick` takes.
+    pub async fn expect<T>(&self, pick: impl FnOnce(Down) -> Option<T>) -> Result<T> {
+        let step = self.steps.lock().await.recv().await;
+        step.and_then(pick).context("machine 0 spoke out of turn; run one release on all machines")
+    }
+
+    /// Waits to hear what a fault's description refers to.
+    pub async fn sighting(&self, fault: u32) -> Option<Sighting> {
+        let mut sightings = self.inbox.sightings.subscribe();
+        sightings.wait_for(|all| all.contains_key(&fault)).await.ok()?.get(&fault).cloned()
+    }
+
+    /// Waits until the run has failed elsewhere, and says why.
+    pub async fn failure(&self) -> String {
+        let mut failure = self.inbox.failure.subscribe();
+        let reason = failure.wait_for(Option::is_some).await.ok();
+        reason.and_then(|reason| reason.clone()).unwrap_or_default()
+    }
+
+    /// Compares the clocks, as NTP does.
+    pub async fn measure_epoch(&self) -> Result<Epoch> {
+        if let Some(at) = self.epoch {
+            return Ok(Epoch { at, error: Duration::ZERO });
+        }
+        let mut best = Epoch { at: Instant::now(), error: Duration::MAX };
+        for _ in 0..PINGS {
+            let sent = Instant::now();
+            self.say(Up::Ping);
+            let theirs = self.expect(pick!(Down::Pong(time) => time)).await?;
+            let error = sent.elapsed() / 2;
+            if error < best.error {
+                best = Epoch { at: sent + error - Duration::from_micros(theirs), error };
+            }
+        }
+        Ok(best)
+    }
+}

@@ -1,0 +1,228 @@
+//! Holds the agents' apply logs against the API's acknowledgements.
+
+use std::collections::{BTreeMap, HashMap};
+
+use meshgate_guests::Findings;
+use meshgate_launcher::ApplyRecord;
+use meshgate_model::{TenantId, Version};
+use meshgate_workload::{HostIx, Micros, SECOND};
+use serde::{Deserialize, Serialize};
+
+use super::faults::Downtime;
+use crate::{
+    clock::seconds,
+    link::{Ack, Ending, Span},
+};
+
+/// How long a host may lawfully lag, while it has a path to a store majority.
+const LAWFUL_LAG: Micros = 3 * SECOND;
+
+/// How one acknowledged write reached some agents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Applied {
+    /// How long the last connected one took; `Micros::MAX` if it never applied it.
+    pub took: Micros,
+    pub last: HostIx,
+    /// How many had to apply it.
+    pub holders: u32,
+}
+
+impl Applied {
+    fn merge(&mut self, other: Self) {
+        (self.took, self.last) = (self.took, self.last).max((other.took, other.last));
+        self.holders += other.holders;
+    }
+}
+
+/// What some agents' logs show.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Applies {
+    /// By index into the acknowledgements.
+    pub by_ack: BTreeMap<u32, Applied>,
+    pub late: Findings,
+    pub out_of_order: Findings,
+}
+
+impl Applies {
+    pub fn merge(&mut self, other: Self) {
+        for (ack, applied) in other.by_ack {
+            self.by_ack.entry(ack).or_default().merge(applied);
+        }
+        self.late.merge(other.late);
+        self.out_of_order.merge(other.out_of_order);
+    }
+}
+
+pub(super) struct Checker<'a> {
+    ending: &'a Ending,
+    /// When the logs were read.
+    ended_at: Micros,
+    /// Indices into the acknowledgements, by version.
+    by_tenant: HashMap<TenantId, Vec<usize>>,
+    by_needy_host: HashMap<HostIx, Vec<usize>>,
+    applied: Vec<Applied>,
+    found: Applies,
+}
+
+/// One agent, part of the way through its log.
+struct Agent<'a> {
+    index: HostIx,
+    name: &'a str,
+    /// When it was down or cut off.
+    own_stops: Vec<Span>,
+    /// Those, and the outages, in order.
+    stops: Vec<Span>,
+    holds: HashMap<TenantId, Version>,
+    /// The highest versions that its present disk has seen.
+    highest: HashMap<TenantId, Version>,
+    /// When it last started on another disk, and so owed everything afresh.
+    reborn_at: Micros,
+    /// Acknowledgements that made it a holder, and that it has not reached.
+    needs: Vec<usize>,
+}
+
+impl<'a> Checker<'a> {
+    pub fn new(ending: &'a Ending, ended_at: Micros) -> Self {
+        let mut by_tenant = HashMap::<_, Vec<_>>::new();
+        let mut by_needy_host = HashMap::<_, Vec<_>>::new();
+        for (index, ack) in ending.acks.iter().enumerate() {
+            by_tenant.entry(ack.tenant).or_default().push(index);
+            ack.needed_by
+                .into_iter()
+                .for_each(|host| by_needy_host.entry(host).or_default().push(index));
+        }
+        by_tenant.values_mut().for_each(|acks| acks.sort_by_key(|&ack| ending.acks[ack].version));
+        let applied = vec![Applied::default(); ending.acks.len()];
+        Self { ending, ended_at, by_tenant, by_needy_host, applied, found: Applies::default() }
+    }
+
+    /// `plan_time` converts the log's times.
+    pub fn check(
+        &mut self,
+        index: HostIx,
+        name: &str,
+        log: &[ApplyRecord],
+        downtime: &[&Downtime],
+        plan_time: impl Fn(u64) -> Micros,
+    ) {
+        let own_stops: Vec<_> = downtime.iter().map(|down| down.span).collect();
+        let mut stops = [&own_stops[..], &self.ending.outages].concat();
+        stops.sort_unstable();
+        let mut needs = self.by_needy_host.remove(&index).unwrap_or_default();
+        // A VM may come and go unseen while its host is away.
+        needs.retain(|&ack| stopped(&stops, self.ack(ack).at, self.ack(ack).at + LAWFUL_LAG) == 0);
+        let (holds, highest) = Default::default();
+        let mut agent =
+            Agent { index, name, own_stops, stops, holds, highest, reborn_at: 0, needs };
+        for record in log {
+            match *record {
+                ApplyRecord::Started { unix_us, .. } => {
+                    let at = plan_time(unix_us);
+                    agent.holds.clear();
+                    if downtime
+                        .iter()
+                        .any(|down| down.lost_disk && (agent.reborn_at..at).contains(&down.span.0))
+                    {
+                        agent.highest.clear();
+                        agent.reborn_at = at;
+                    }
+                }
+                ApplyRecord::Applied { tenant, to: Version::ZERO, unix_us, .. } => {
+                    self.leave(&mut agent, tenant, plan_time(unix_us));
+                }
+                ApplyRecord::Applied { tenant, to, unix_us, .. } => {
+                    self.advance(&mut agent, tenant, to, plan_time(unix_us));
+                }
+            }
+        }
+        let lacking = agent
+            .holds
+            .iter()
+            .flat_map(|(&tenant, &held)| self.between(tenant, held, Version(u64::MAX)));
+        let unheld =
+            agent.needs.iter().filter(|&&ack| !agent.holds.contains_key(&self.ack(ack).tenant));
+        for ack in lacking.chain(unheld).copied().collect::<Vec<_>>() {
+            self.count(&agent, ack, None);
+        }
+    }
+
+    pub fn finish(self) -> Applies {
+        let by_ack = (0..).zip(self.applied).filter(|(_, applied)| applied.holders > 0).collect();
+        Applies { by_ack, ..self.found }
+    }
+
+    fn advance(&mut self, agent: &mut Agent<'_>, tenant: TenantId, to: Version, at: Micros) {
+        let highest = agent.highest.entry(tenant).or_default();
+        if to < *highest {
+            let (name, at) = (agent.name, seconds(at));
+            let describe =
+                || format!("{name} took tenant {tenant} from {highest} back to {to} at {at:.3} s");
+            self.found.out_of_order.add(describe);
+        }
+        *highest = to.max(*highest);
+        let reached =
+            |ack: &mut usize| self.ack(*ack).tenant == tenant && self.ack(*ack).version <= to;
+        let needed: Vec<_> = agent.needs.extract_if(.., reached).collect();
+        let acks = match agent.holds.insert(tenant, to) {
+            Some(held) => self.between(tenant, held, to).to_vec(),
+            None => needed,
+        };
+        acks.into_iter().for_each(|ack| self.count(agent, ack, Some(at)));
+    }
+
+    /// Letting go of a tenant ends its lag as well as catching up does.
+    fn leave(&mut self, agent: &mut Agent<'_>, tenant: TenantId, at: Micros) {
+        let Some(held) = agent.holds.remove(&tenant) else { return };
+        let later = self.between(tenant, held, Version(u64::MAX)).iter().copied();
+        for ack in later.filter(|&ack| self.ack(ack).at < at).collect::<Vec<_>>() {
+            self.count(agent, ack, Some(at));
+        }
+    }
+
+    fn count(&mut self, agent: &Agent<'_>, index: usize, applied_at: Option<Micros>) {
+        let ack = self.ack(index);
+        let (since, until) = (ack.at.max(agent.reborn_at), applied_at.unwrap_or(self.ended_at));
+        let lag = until.saturating_sub(since).saturating_sub(stopped(&agent.stops, since, until));
+        if lag > LAWFUL_LAG {
+            let when = applied_at.map_or("never".into(), |at| format!("at {:.3} s", seconds(at)));
+            let (name, acked) = (agent.name, seconds(ack.at));
+            self.found.late.add(|| {
+                format!(
+                    "{name} applied version {} of tenant {}, acknowledged at {acked:.3} s, {when}",
+                    ack.version, ack.tenant
+                )
+            });
+        }
+        let connected = !agent.own_stops.iter().any(|&(from, to)| from <= until && ack.at <= to);
+        let took = if applied_at.is_none() && lag > LAWFUL_LAG { Micros::MAX } else { lag };
+        self.applied[index].merge(Applied {
+            took: if connected { took } else { 0 },
+            last: agent.index,
+            holders: 1,
+        });
+    }
+
+    /// The tenant's acknowledgements after `held`, up to and with `to`.
+    fn between(&self, tenant: TenantId, held: Version, to: Version) -> &[usize] {
+        let acks = self.by_tenant.get(&tenant).map_or(&[][..], Vec::as_slice);
+        let count_to = |version| acks.partition_point(|&ack| self.ack(ack).version <= version);
+        &acks[count_to(held.min(to))..count_to(to)]
+    }
+
+    fn ack(&self, index: usize) -> &'a Ack {
+        &self.ending.acks[index]
+    }
+}
+
+/// How much of the time from `since` to `until` lies in any of `stops`, which are in order.
+fn stopped(stops: &[Span], mut since: Micros, until: Micros) -> Micros {
+    let mut total = 0;
+    for &(from, to) in stops {
+        total += to.min(until).saturating_sub(from.max(since));
+        since = since.max(to);
+    }
+    total
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,102 @@
+//! This machine's part in each fault of the plan.
+
+use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
+use meshgate_launcher::{self as launcher, Cluster, ProcessId, Role};
+use meshgate_workload::{
+    Fault, Harm, Victims,
+    spec::{Disk, Target},
+};
+
+use crate::{
+    clock::Clock,
+    link::{Sighting, Span, Spoke, Up},
+    site::Site,
+};
+
+/// A time when some processes were down or cut off.
+pub(super) struct Downtime {
+    pub victims: Vec<ProcessId>,
+    pub span: Span,
+    pub lost_disk: bool,
+}
+
+pub(super) async fn inflict_all(
+    site: &Site,
+    cluster: &Cluster,
+    spoke: &Spoke,
+    clock: Clock,
+) -> Result<Vec<Downtime>> {
+    let faults = &site.plan.faults;
+    let aged = faults.iter().filter(|fault| fault.harm == Harm::Kill(Disk::Old));
+    let mut aged: Vec<_> = aged.flat_map(|fault| possible_victims(site, &fault.victims)).collect();
+    aged.sort();
+    aged.dedup();
+    clock.until(site.plan.warm_at).await;
+    cluster.copy_disks(aged).await.context("cannot copy the disks that are to come back old")?;
+
+    let inflict = async |(index, planned): (u32, &Fault)| {
+        clock.until(planned.at).await;
+        let victims = victims(site, spoke, index, &planned.victims).await;
+        let fault = in_launchers_terms(planned.harm, victims.clone());
+        let began = clock.now();
+        cluster.begin(&fault).await.with_context(|| format!("cannot begin fault {index}"))?;
+        clock.until(planned.until).await;
+        cluster.end(&fault).await.with_context(|| format!("cannot end fault {index}"))?;
+        let ended = clock.now();
+        spoke.say(Up::FaultOver { fault: index, at: ended });
+        let victims = if matches!(planned.harm, Harm::Lose(_)) { Vec::new() } else { victims };
+        let lost_disk = matches!(planned.harm, Harm::Kill(Disk::Empty | Disk::Old));
+        Ok(Downtime { victims, span: (began, ended), lost_disk })
+    };
+    try_join_all((0..).zip(faults).map(&inflict)).await
+}
+
+async fn victims(site: &Site, spoke: &Spoke, fault: u32, planned: &Victims) -> Vec<ProcessId> {
+    if !matches!(planned, Victims::Busiest { .. } | Victims::Control(Target::StoreLeader)) {
+        return possible_victims(site, planned);
+    }
+    match spoke.sighting(fault).await {
+        Some(Sighting::Busiest(agents)) => {
+            agents.into_iter().map(|agent| site.process_of(agent)).collect()
+        }
+        Some(Sighting::Leader(member)) => vec![Role::Store.at(member)],
+        None => Vec::new(),
+    }
+}
+
+/// Exact, except where only the running fleet can tell.
+fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
+    let all = |role| site.layout.of_role(role).iter().map(|place| place.id);
+    let minority = site.layout.shape().store_replicas / 2;
+    match planned {
+        Victims::Agents(agents) => agents.iter().map(|&agent| site.process_of(agent)).collect(),
+        Victims::Busiest { among, .. } => {
+            among.clone().map(|agent| site.process_of(agent)).collect()
+        }
+        Victims::Control(Target::StoreMinority) => all(Role::Store).take(minority).collect(),
+        Victims::Control(Target::StoreMajority) => all(Role::Store).skip(minority).collect(),
+        Victims::Control(Target::StoreAll | Target::StoreLeader) => all(Role::Store).collect(),
+        Victims::Control(Target::ControlHalf) => {
+            all(Role::Api).chain(all(Role::Relay)).filter(|id| id.index % 2 == 1).collect()
+        }
+        Victims::Control(Target::ControlAll) => all(Role::Api).chain(all(Role::Relay)).collect(),
+        Victims::Control(Target::Hosts | Target::Gateways) => Vec::new(),
+    }
+}
+
+fn in_launchers_terms(harm: Harm, victims: Vec<ProcessId>) -> launcher::Fault {
+    match harm {
+        Harm::Kill(disk) => {
+            let disk = match disk {
+                Disk::Kept => launcher::Disk::Kept,
+                Disk::Empty => launcher::Disk::Empty,
+                Disk::Old => launcher::Disk::Old,
+            };
+            launcher::Fault::Kill { victims, disk }
+        }
+        Harm::Pause => launcher::Fault::Pause { victims },
+        Harm::Cut => launcher::Fault::Cut { victims },
+        Harm::Lose(share) => launcher::Fault::Lose { share },
+    }
+}

@@ -1,0 +1,160 @@
+//! One machine's share of a run: its processes, its guests, its part in each fault, and its result.
+
+mod applies;
+mod faults;
+mod meter;
+mod share;
+
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+pub(crate) use applies::{Applied, Applies};
+use meshgate_guests::{Config, Crossings, Player, PlayerIx, Seating};
+use meshgate_launcher::{Cluster, Role};
+use meshgate_workload::{Micros, SECOND, Victims};
+pub(crate) use meter::{CpuUse, GENERATOR};
+pub(crate) use share::tidy;
+use tokio::{sync::SetOnce, task::spawn_blocking};
+
+use self::faults::Downtime;
+use crate::{
+    clock::Clock,
+    link::{Down, Ending, Pulse, Spoke, Up},
+    results::MachineResult,
+    site::Site,
+};
+
+const PULSE_PERIOD: Duration = Duration::from_millis(500);
+/// How long before a fault that hits the busiest a pulse says who is busy.
+const BUSIEST_NOTICE: Micros = 2 * SECOND;
+
+/// Who plays which guest, given each machine's number of threads.
+pub(crate) fn seating(site: &Site, threads: &[u32]) -> Seating {
+    let hosts = site.layout.of_role(Role::Host).iter();
+    let players: Vec<_> = hosts.map(|place| place.machine as PlayerIx).collect();
+    Seating::new(&site.plan, &players, threads)
+}
+
+/// Plays this machine's share. `cluster` is set as soon as its processes run.
+pub(crate) async fn play(
+    site: &Arc<Site>,
+    spoke: &Spoke,
+    cluster: &SetOnce<Cluster>,
+) -> Result<MachineResult> {
+    let _ = cluster.set(share::start(site).await?);
+    let cluster = cluster.wait().await;
+    spoke.say(Up::Started { threads: share::threads(site) });
+    let player = attach_guests(site, spoke).await?;
+    let counters_before = meter::counters(cluster).await;
+    let epoch = spoke.measure_epoch().await?;
+    spoke.say(Up::Attached);
+
+    let origin = spoke.expect(pick!(Down::Origin(origin) => origin)).await?;
+    let clock = Clock::starting_at(epoch.at + Duration::from_micros(origin));
+    player.begin(clock.origin);
+    let timeline = async {
+        let downtime = faults::inflict_all(site, cluster, spoke, clock);
+        let (downtime, cpu) =
+            tokio::try_join!(downtime, meter::cpu_use(&site.plan, cluster, clock))?;
+        anyhow::Ok((downtime, cpu, spoke.expect(pick!(Down::Ended(ending) => ending)).await?))
+    };
+    let (downtime, cpu, ending) = tokio::select! {
+        played = timeline => played?,
+        never = send_pulses(site, spoke, &player, clock) => match never {},
+    };
+
+    let tally = spawn_blocking(move || player.finish()).await?;
+    let (applies, crossings) = read_logs(site, cluster, clock, ending, downtime).await?;
+    let later = spoke.measure_epoch().await?;
+    let drift = later.at.max(epoch.at) - later.at.min(epoch.at);
+    let pss = cluster.pss_bytes().await?.into_iter().filter(|(id, _)| id.role.is_agent());
+    Ok(MachineResult {
+        run: site.fingerprint ^ origin,
+        index: site.machine,
+        machines: site.machines(),
+        size: share::size(site),
+        processes: share::processes(site),
+        clock_error: epoch.error.max(later.error + drift).as_micros() as Micros,
+        agent_pss_bytes: pss.map(|(_, bytes)| bytes).collect(),
+        counters: meter::counters(cluster).await.since(&counters_before),
+        crashes: cluster.crashes(),
+        conductor: None,
+        tally,
+        crossings,
+        applies,
+        cpu,
+    })
+}
+
+async fn attach_guests(site: &Site, spoke: &Spoke) -> Result<Arc<Player>> {
+    let (threads, ports) =
+        spoke.expect(pick!(Down::Loaded { threads, ports } => (threads, ports))).await?;
+    let config = Config {
+        plan: site.plan.clone(),
+        seating: seating(site, &threads),
+        player: site.machine as PlayerIx,
+        listen: (0..share::threads(site))
+            .map(|nth| site.guests_address(nth))
+            .collect::<Result<_>>()?,
+        agents: site.agents().map(|place| place.edge()).collect(),
+        ports,
+    };
+    let player = Arc::new(spawn_blocking(|| Player::start(config)).await??);
+    spoke.seat(player.clone());
+    Ok(player)
+}
+
+async fn send_pulses(site: &Site, spoke: &Spoke, player: &Player, clock: Clock) -> Infallible {
+    let mut next = Instant::now();
+    loop {
+        next += PULSE_PERIOD;
+        tokio::time::sleep_until(next.into()).await;
+        let soon = clock.now()..clock.now() + BUSIEST_NOTICE;
+        let mut faults = site.plan.faults.iter().filter(|fault| soon.contains(&fault.at));
+        let ranking_due = faults.any(|fault| matches!(fault.victims, Victims::Busiest { .. }));
+        let progress = player.progress();
+        spoke.say(Up::Pulse(Pulse {
+            offered: progress.offered,
+            completed: progress.completed,
+            retried: progress.retried,
+            violations: progress.violations,
+            idle: progress.idle,
+            by_agent: if ranking_due { progress.by_agent } else { Vec::new() },
+        }));
+    }
+}
+
+/// Reads each agent's apply log and capture of tunnel packets.
+async fn read_logs(
+    site: &Arc<Site>,
+    cluster: &Cluster,
+    clock: Clock,
+    ending: Ending,
+    downtime: Vec<Downtime>,
+) -> Result<(Applies, Crossings)> {
+    let (site, cluster, ended_at) = (site.clone(), cluster.clone(), clock.now());
+    let read = move || {
+        let mut checker = applies::Checker::new(&ending, ended_at);
+        let mut crossings = Crossings::default();
+        let tunnels: Vec<_> = site.agents().map(|place| place.address).collect();
+        for (agent, id) in site.own_agents() {
+            let downtime: Vec<_> =
+                downtime.iter().filter(|down| down.victims.contains(&id)).collect();
+            checker.check(agent, &id.to_string(), &cluster.apply_log(id)?, &downtime, |unix| {
+                clock.at_unix(unix)
+            });
+            if let Some(capture) =
+                cluster.launch(id).and_then(|launch| launch.tunnel_capture.as_ref())
+            {
+                let read = crossings.read(capture, agent, &tunnels);
+                read.with_context(|| format!("cannot read {}", capture.display()))?;
+            }
+        }
+        Ok((checker.finish(), crossings))
+    };
+    spawn_blocking(read).await?
+}

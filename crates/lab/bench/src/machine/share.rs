@@ -1,0 +1,95 @@
+//! Starting and describing this machine's share of the cluster, and clearing up after it.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use meshgate_guests::Seating;
+use meshgate_launcher::{Cluster, Options, Role};
+use meshgate_workload::{Harm, Plan, Victims};
+
+use crate::{report, site::Site};
+
+/// About how many tunnel packets the whole fleet captures, to look for loops in.
+const CAPTURED_PACKETS: f64 = 300_000.0;
+const PACKETS_PER_CONNECTION: f64 = 7.0;
+/// Packets are sampled by a 16-bit field.
+const SPARSEST_SAMPLE: u32 = 1 << 14;
+/// Each thread takes one of the lab's ports.
+const MAX_THREADS: u32 = 32;
+
+pub(super) async fn start(site: &Site) -> Result<Cluster> {
+    let dir = folder(site);
+    if dir.exists() {
+        fs::remove_dir_all(&dir).with_context(|| format!("cannot clear {}", dir.display()))?;
+    }
+    let mut cuts = site.plan.faults.iter().filter(|fault| fault.harm == Harm::Cut);
+    let options = Options {
+        machine: site.machine,
+        apply_logs: true,
+        capture_sample: Some(capture_sample(&site.plan)),
+        agent_faults: !site.plan.faults.is_empty(),
+        control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
+        ..Options::new(site.layout.clone(), dir, site.secret())?
+    };
+    Cluster::start(options).await
+}
+
+/// Removes the store's disks and the keys. What the processes logged is kept.
+pub(crate) fn tidy(site: &Site) {
+    let dir = folder(site);
+    let entries = |dir| fs::read_dir(dir).into_iter().flatten().flatten();
+    for entry in entries(dir.clone()).filter(|entry| entry.file_name() != "logs") {
+        let _ = fs::remove_dir_all(entry.path()).or_else(|_| fs::remove_file(entry.path()));
+    }
+    for log in entries(dir.join("logs")) {
+        if log.metadata().is_ok_and(|about| about.len() == 0) {
+            let _ = fs::remove_file(log.path());
+        }
+    }
+}
+
+fn folder(site: &Site) -> PathBuf {
+    let parent = site.args.work_dir.as_ref().unwrap_or(&site.args.out);
+    parent.join(format!("machine-{}.cluster", site.machine))
+}
+
+fn capture_sample(plan: &Plan) -> u32 {
+    let (spec, traffic) = (&plan.spec, &plan.spec.traffic);
+    let standing = f64::from(traffic.standing_connections) * 3000.0 / traffic.standing_interval_ms;
+    let floods: f64 = plan.floods.iter().map(|flood| flood.packets_per_s).sum();
+    let per_s = traffic.connections_per_s * PACKETS_PER_CONNECTION + standing + floods;
+    let one_in = per_s * (spec.warmup_s + spec.duration_s) / CAPTURED_PACKETS;
+    (one_in as u32).min(SPARSEST_SAMPLE).next_power_of_two()
+}
+
+/// How many threads play this machine's guests.
+pub(super) fn threads(site: &Site) -> u32 {
+    let own = site.layout.on_machine(site.machine).filter(|place| place.id.role == Role::Host);
+    let share = own.count() as f64 / f64::from(site.plan.spec.fleet.hosts);
+    let surge = site.plan.surges.iter().map(|surge| surge.factor).fold(1.0, f64::max);
+    let usual =
+        Seating::threads_for(cores(), site.plan.spec.traffic.connections_per_s * surge * share);
+    site.args.threads.unwrap_or(usual).min(MAX_THREADS)
+}
+
+/// A store member is two: its keeper and etcd.
+pub(super) fn processes(site: &Site) -> u32 {
+    let places = site.layout.on_machine(site.machine);
+    places.map(|place| if place.id.role == Role::Store { 2 } else { 1 }).sum()
+}
+
+pub(super) fn size(site: &Site) -> report::Machine {
+    let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let total_kib = meminfo.split_whitespace().nth(1).and_then(|kib| kib.parse::<u64>().ok());
+    report::Machine {
+        address: site.layout.machines()[site.machine].address.to_string(),
+        cores: cores() as u32,
+        memory_mib: total_kib.unwrap_or_default() / 1024,
+        agents: site.own_agents().count() as u32,
+        busy_cores: 0.0,
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,329 @@
+//! From the machines' results to the report.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use anyhow::{Context, Result, bail, ensure};
+use meshgate_guests::{Findings, FirstTries, Histogram, Violation};
+use meshgate_workload::{Micros, Plan, SECOND, spec::Event};
+use serde::Serialize;
+use serde_json::Value;
+
+use super::{ConductorResult, MachineResult, add, times::Times};
+use crate::{
+    clock::{millis, seconds},
+    machine::GENERATOR,
+    report::{self, Connections, Cost, Details, Fleet, Report, Second, Spread},
+};
+
+const MIB: f64 = 1024.0 * 1024.0;
+/// A generator that lags more than this adds noticeably to the times that it reports.
+const NOTABLE_LAG_MS: f64 = 20.0;
+const SEEN_IN_FRAMES: [Violation; 9] = [
+    Violation::Leaked,
+    Violation::WronglyAllowed,
+    Violation::Mistranslated,
+    Violation::Looped,
+    Violation::Duplicated,
+    Violation::BrokenConnections,
+    Violation::OutOfOrder,
+    Violation::AppliedLate,
+    Violation::WronglyDropped,
+];
+
+/// Needs each machine's result once, in any order.
+pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
+    results.sort_by_key(|result| result.index);
+    check_complete(&results)?;
+    let conductor = results[0].conductor.take().context("machine 0's result lacks its own part")?;
+    let plan = conductor.workload.plan()?;
+    let machines = results.iter().map(|result| report::Machine {
+        busy_cores: seconds(result.cpu.measured.values().sum()) / plan.spec.duration_s,
+        ..result.size.clone()
+    });
+    let machines = machines.collect();
+    let sum = results.into_iter().reduce(MachineResult::plus).context("there are no results")?;
+    let times = Times::new(&plan, &conductor.journal, &sum.tally, &sum.applies);
+    let measured = plan.warm_at..Micros::MAX;
+    Ok(Run { plan: &plan, conductor: &conductor, sum: &sum, times, measured }.report(machines))
+}
+
+fn check_complete(results: &[MachineResult]) -> Result<()> {
+    let first = results.first().context("found no machine-N.result; name the --out folders")?;
+    ensure!(
+        results.iter().all(|result| result.run == first.run),
+        "these results are of different runs"
+    );
+    for index in 0..first.machines.max(results.len()) {
+        match results.get(index).map(|result| result.index) {
+            Some(found) if found == index => {}
+            Some(found) if found < index => bail!("machine {found}'s result is there twice"),
+            _ => bail!("machine {index}'s result is missing, of {}", first.machines),
+        }
+    }
+    Ok(())
+}
+
+impl MachineResult {
+    fn plus(mut self, other: Self) -> Self {
+        self.processes += other.processes;
+        self.clock_error = self.clock_error.max(other.clock_error);
+        self.tally.merge(other.tally);
+        self.crossings.merge(other.crossings);
+        self.applies.merge(other.applies);
+        add(&mut self.cpu.measured, other.cpu.measured);
+        self.cpu
+            .seconds
+            .iter_mut()
+            .zip(other.cpu.seconds)
+            .for_each(|(mine, theirs)| add(mine, theirs));
+        self.agent_pss_bytes.extend(other.agent_pss_bytes);
+        self.counters.merge(other.counters);
+        self.crashes.extend(other.crashes);
+        self
+    }
+}
+
+struct Run<'a> {
+    plan: &'a Plan,
+    conductor: &'a ConductorResult,
+    /// All machines together.
+    sum: &'a MachineResult,
+    times: Times<'a>,
+    measured: Range<Micros>,
+}
+
+impl Run<'_> {
+    fn report(&self, machines: Vec<report::Machine>) -> Report {
+        let (spec, violations) = (&self.plan.spec, self.violations());
+        Report {
+            name: spec.name.clone(),
+            seed: spec.seed,
+            scale: self.conductor.workload.scale,
+            sets: self.conductor.workload.sets.clone(),
+            warmup_s: spec.warmup_s,
+            duration_s: spec.duration_s,
+            start_and_load_s: self.conductor.start_and_load_s,
+            clock_error_ms: millis(self.clock_error()),
+            fleet: Fleet {
+                hosts: spec.fleet.hosts,
+                gateways: spec.fleet.gateways,
+                vms: spec.tenants.vms,
+                networks: spec.tenants.networks,
+                tenants: spec.tenants.count,
+                processes: self.sum.processes,
+                machines: machines.len() as u32,
+            },
+            effect_ms: self.times.effects(&self.measured),
+            apply_ms: self.times.applies(&self.measured),
+            writes: self.times.writes(&self.measured),
+            connections: self.connections(),
+            cost: self.cost(),
+            violations: violations
+                .iter()
+                .map(|(name, found)| (name.clone(), found.count))
+                .collect(),
+            warnings: self.warnings(),
+            machines,
+            events: self.events(),
+            series: (0..self.sum.cpu.seconds.len()).map(|second| self.second(second)).collect(),
+            details: self.details(violations),
+        }
+    }
+
+    /// Between any two machines, each of which may be off from the conductor.
+    fn clock_error(&self) -> Micros {
+        2 * self.sum.clock_error
+    }
+
+    fn violations(&self) -> BTreeMap<String, Findings> {
+        let (sum, history) = (self.sum, &self.conductor.journal.contradictions);
+        let mut all = BTreeMap::<_, Findings>::new();
+        let mut note = |name: String, found: Findings| all.entry(name).or_default().merge(found);
+        for kind in SEEN_IN_FRAMES {
+            note(name_of(kind), sum.tally.violations.get(&kind).cloned().unwrap_or_default());
+        }
+        note(name_of(Violation::Looped), sum.crossings.loops(self.plan));
+        note(name_of(Violation::OutOfOrder), sum.tally.out_of_order(self.plan, self.clock_error()));
+        note(name_of(Violation::OutOfOrder), sum.applies.out_of_order.clone());
+        note(name_of(Violation::AppliedLate), sum.applies.late.clone());
+        note("lost_writes".into(), history.lost_writes.clone());
+        note("refused_but_applied".into(), history.refused_but_applied.clone());
+        note(
+            "crashed".into(),
+            Findings { count: sum.crashes.len() as u64, examples: sum.crashes.clone() },
+        );
+        all
+    }
+
+    fn connections(&self) -> Connections {
+        let (tally, all) = (&self.sum.tally, &self.sum.tally.connections);
+        let mut small = FirstTries::default();
+        for (&tenant, tries) in &tally.tenants {
+            if self.plan.tenant(tenant).rank >= self.plan.spec.tenants.count / 2 {
+                small.judged += tries.judged;
+                small.first_try += tries.first_try;
+            }
+        }
+        Connections {
+            offered_per_s: self.per_s(all.offered),
+            completed_per_s: self.per_s(all.completed),
+            first_try_share: all.first_try_share(),
+            excused_share: ratio(all.excused, all.allowed),
+            setup_p50_ms: all.setup.quantile_ms(0.5),
+            setup_p99_ms: all.setup.quantile_ms(0.99),
+            small_tenants_first_try_share: small.share(),
+            worst_tenant_first_try_share: tally
+                .tenants
+                .values()
+                .map(|tries| tries.share())
+                .fold(1.0, f64::min),
+            standing_gap_max_ms: tally.standing_gap.max_ms(),
+            standing_gap_p99_ms: tally.standing_gap.quantile_ms(0.99),
+            excused: tally
+                .excuses
+                .iter()
+                .map(|(excuse, &count)| (name_of(excuse), count))
+                .collect(),
+            excused_gap_ms: tally
+                .excused_gap
+                .iter()
+                .map(|(excuse, gaps)| (name_of(excuse), spread(gaps)))
+                .collect(),
+        }
+    }
+
+    fn cost(&self) -> Cost {
+        let (sum, tally) = (self.sum, &self.sum.tally);
+        let mut cpu = sum.cpu.measured.clone();
+        let generator = cpu.remove(GENERATOR).unwrap_or_default();
+        let pss = Spread::of(sum.agent_pss_bytes.iter().map(|&bytes| bytes as f64 / MIB));
+        let control_bytes = self.conductor.control_bytes;
+        let state_messages = sum.counters.counters.get("state_messages_sent").copied();
+        // The agents' counters take in the warm-up.
+        let connections = tally.seconds.iter().map(|second| second.offered).sum();
+        Cost {
+            cpu_us_per_connection: ratio(cpu.values().sum(), tally.connections.completed),
+            generator_cores: self.per_s(generator) / 1e6,
+            generator_lag_p99_ms: tally.lag.quantile_ms(0.99),
+            probes_per_s: self.per_s(tally.work.probes_sent),
+            agent_pss_mib_p50: pss.p50,
+            agent_pss_mib_max: pss.max,
+            store_watches: self.conductor.store_watches,
+            control_bytes_per_change: ratio(control_bytes, self.times.writes(&self.measured).saved),
+            control_bytes_per_change_per_host: ratio(
+                control_bytes,
+                self.times.deliveries(&self.measured),
+            ),
+            state_messages_per_connection: ratio(state_messages.unwrap_or_default(), connections),
+            cores_by_role: cpu
+                .into_iter()
+                .map(|(role, time)| (role, self.per_s(time) / 1e6))
+                .collect(),
+        }
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let (tally, journal) = (&self.sum.tally, &self.conductor.journal);
+        let (drops, damaged) = (tally.work.socket_drops, tally.work.frames_damaged);
+        let (lag, rejected) = (tally.lag.quantile_ms(0.99), journal.rejected);
+        let warnings = [
+            (
+                drops > 0,
+                format!(
+                    "the generator's own sockets lost {drops} datagrams; give it more --threads"
+                ),
+            ),
+            (
+                lag > NOTABLE_LAG_MS,
+                format!("the generator ran {lag:.0} ms late (p99), which every time includes"),
+            ),
+            (damaged > 0, format!("{damaged} frames arrived damaged")),
+            (
+                rejected > 0,
+                format!("the API rejected {rejected} writes for good; see details.unsaved_writes"),
+            ),
+        ];
+        warnings.into_iter().filter_map(|(holds, warning)| holds.then_some(warning)).collect()
+    }
+
+    fn events(&self) -> Vec<report::Event> {
+        let spec = &self.plan.spec;
+        let played = spec.events.iter().filter(|event| event.at_s() < spec.duration_s);
+        let event = |event: &Event| report::Event {
+            at_s: event.at_s(),
+            for_s: event.length_s().min(spec.duration_s - event.at_s()),
+            label: event.label(),
+            is_fault: matches!(
+                event,
+                Event::Kill(_) | Event::Pause(_) | Event::Cut(_) | Event::Lose { .. }
+            ),
+        };
+        played.map(event).collect()
+    }
+
+    fn second(&self, second: usize) -> Second {
+        let during = second as Micros * SECOND..(second as Micros + 1) * SECOND;
+        let connections = self.sum.tally.seconds.get(second).cloned().unwrap_or_default();
+        let cpu = self.sum.cpu.seconds[second].iter();
+        Second {
+            at_s: second as f64 - self.plan.spec.warmup_s,
+            offered: connections.offered,
+            completed: connections.completed,
+            excused: connections.excused,
+            first_try_share: connections.first_try_share(),
+            setup_p50_ms: connections.setup.quantile_ms(0.5),
+            setup_p99_ms: connections.setup.quantile_ms(0.99),
+            effect_ms: self.times.effects(&during).all,
+            apply_ms: self.times.applies(&during),
+            writes: self.times.writes(&during),
+            cores: cpu.map(|(role, &time)| (role.clone(), seconds(time))).collect(),
+        }
+    }
+
+    fn details(&self, violations: BTreeMap<String, Findings>) -> Details {
+        let (sum, journal) = (self.sum, &self.conductor.journal);
+        let violations = violations.into_iter().filter(|(_, found)| found.count > 0);
+        let work = serde_json::to_value(sum.tally.work).and_then(serde_json::from_value);
+        let mut generator: BTreeMap<String, u64> = work.unwrap_or_default();
+        generator.insert("changes_planned".into(), self.plan.changes.len() as u64);
+        generator.insert("changes_skipped".into(), journal.skipped);
+        generator.insert("tunnel_packets_captured".into(), sum.crossings.len() as u64);
+        Details {
+            violations: violations.map(|(name, found)| (name, found.examples)).collect(),
+            slowest_effects: self.times.slowest_effects(&self.measured),
+            slowest_applies: self.times.slowest_applies(&self.measured),
+            retried_connections: sum.tally.retried.examples.clone(),
+            unsaved_writes: journal.unsaved.examples.clone(),
+            start_steps_s: self.conductor.start_steps_s.clone(),
+            agent_counters: sum.counters.counters.clone(),
+            agent_drops: sum.counters.drops.clone(),
+            generator,
+        }
+    }
+
+    fn per_s(&self, count: u64) -> f64 {
+        count as f64 / self.plan.spec.duration_s
+    }
+}
+
+/// 0 if there is nothing to divide by.
+fn ratio(part: u64, whole: u64) -> f64 {
+    if whole == 0 { 0.0 } else { part as f64 / whole as f64 }
+}
+
+fn spread(times: &Histogram) -> Spread {
+    Spread {
+        p50: times.quantile_ms(0.5),
+        p99: times.quantile_ms(0.99),
+        max: times.max_ms(),
+        count: times.count(),
+    }
+}
+
+/// A unit variant's name in JSON.
+fn name_of(variant: impl Serialize) -> String {
+    match serde_json::to_value(variant) {
+        Ok(Value::String(name)) => name,
+        _ => String::new(),
+    }
+}

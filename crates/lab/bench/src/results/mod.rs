@@ -1,0 +1,124 @@
+//! Each machine's result, its file, and the report that all of them make together.
+
+mod merge;
+mod times;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+pub(crate) use merge::merge;
+use meshgate_guests::{Crossings, Tally};
+use meshgate_workload::Micros;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    machine::{Applies, CpuUse},
+    report::{self, Report},
+    site::Workload,
+    tenancy::Journal,
+};
+
+const EXTENSION: &str = "result";
+/// Raise the number when any type in the file changes.
+const MAGIC: &[u8] = b"meshgate result 1\n";
+
+/// What one machine found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MachineResult {
+    /// The same for all machines of one run, and for no other.
+    pub run: u64,
+    pub index: usize,
+    pub machines: usize,
+    pub size: report::Machine,
+    pub processes: u32,
+    /// How far its clock may have been from the conductor's.
+    pub clock_error: Micros,
+    pub tally: Tally,
+    pub crossings: Crossings,
+    pub applies: Applies,
+    pub cpu: CpuUse,
+    pub agent_pss_bytes: Vec<u64>,
+    pub counters: Counters,
+    /// Processes that ended when no fault asked them to.
+    pub crashes: Vec<String>,
+    /// On machine 0.
+    pub conductor: Option<ConductorResult>,
+}
+
+/// What only the conductor knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ConductorResult {
+    pub workload: Workload,
+    pub journal: Journal,
+    pub start_and_load_s: f64,
+    pub start_steps_s: Vec<(String, f64)>,
+    /// Sent by relays to agents after the warm-up, heartbeats included.
+    pub control_bytes: u64,
+    pub store_watches: u64,
+}
+
+/// Agents' totals, from when the guests attached.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub counters: BTreeMap<String, u64>,
+    pub drops: BTreeMap<String, u64>,
+}
+
+impl Counters {
+    pub fn merge(&mut self, other: Self) {
+        add(&mut self.counters, other.counters);
+        add(&mut self.drops, other.drops);
+    }
+}
+
+fn add(sums: &mut BTreeMap<String, u64>, more: BTreeMap<String, u64>) {
+    more.into_iter().for_each(|(name, count)| *sums.entry(name).or_default() += count);
+}
+
+impl MachineResult {
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        let bytes = postcard::to_extend(self, MAGIC.to_vec())?;
+        write(&folder.join(format!("machine-{}.{EXTENSION}", self.index)), &bytes)
+    }
+
+    /// Reads every result file at or under `paths`.
+    pub fn find(paths: &[PathBuf]) -> Result<Vec<Self>> {
+        let mut found = Vec::new();
+        for path in paths {
+            let failed = || format!("cannot read {}", path.display());
+            if path.is_dir() {
+                let entries = fs::read_dir(path).with_context(failed)?.flatten();
+                let wanted = entries.filter(|entry| {
+                    entry.file_type().is_ok_and(|kind| kind.is_dir())
+                        || entry.path().extension().is_some_and(|extension| extension == EXTENSION)
+                });
+                found.extend(Self::find(&wanted.map(|entry| entry.path()).collect::<Vec<_>>())?);
+            } else {
+                let bytes = fs::read(path).with_context(failed)?;
+                let result =
+                    bytes.strip_prefix(MAGIC).and_then(|body| postcard::from_bytes(body).ok());
+                found.push(result.with_context(|| {
+                    format!("{} is not a result file of this release", path.display())
+                })?);
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Writes `report.json` and `report.html`, and prints the summary.
+pub(crate) fn publish(report: &Report, folder: &Path) -> Result<()> {
+    write(&folder.join("report.json"), &serde_json::to_vec_pretty(report)?)?;
+    write(&folder.join("report.html"), crate::html::render(report).as_bytes())?;
+    println!("{}", crate::summary::render(report));
+    println!("Full report: {0}/report.html and {0}/report.json", folder.display());
+    Ok(())
+}
+
+fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,96 @@
+//! The two commands.
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail};
+use meshgate_launcher::Cluster;
+use tokio::sync::SetOnce;
+
+use crate::{
+    BenchArgs, MergeArgs, conductor,
+    link::{Down, Hub, Spoke, Up},
+    machine,
+    results::{self, MachineResult},
+    site::Site,
+};
+
+/// For a last message to leave before the process ends.
+const FAREWELL: Duration = Duration::from_millis(300);
+
+/// Plays this machine's share of a workload. Returns whether every promise was kept.
+pub async fn bench(args: BenchArgs) -> Result<bool> {
+    let site = Arc::new(Site::new(args)?);
+    create(&site.args.out)?;
+    let cluster = SetOnce::new();
+    let run = async {
+        if site.machine == 0 { lead(&site, &cluster).await } else { follow(&site, &cluster).await }
+    };
+    let passed = tokio::select! {
+        passed = run => passed,
+        _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+    };
+    if let Some(cluster) = cluster.get() {
+        cluster.crashes().iter().for_each(|crash| eprintln!("{crash}"));
+        cluster.stop().await?;
+    }
+    machine::tidy(&site);
+    if site.machines() > 1 {
+        tokio::time::sleep(FAREWELL).await;
+    }
+    // Only the words are passed on: a broken pipe here is not a reader that has had enough.
+    passed.map_err(|error| anyhow!("{error:#}"))
+}
+
+/// Makes the report from result files. Returns whether every promise was kept.
+pub async fn merge(args: MergeArgs) -> Result<bool> {
+    let report = results::merge(MachineResult::find(&args.paths)?)?;
+    create(&args.out)?;
+    results::publish(&report, &args.out)?;
+    Ok(report.passed())
+}
+
+/// Machine 0 conducts as well as plays, and writes the report.
+async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<bool> {
+    let (hub, reports, spoke) = Hub::open(site)?;
+    let play = async {
+        spoke.say(Up::Result(Box::new(machine::play(site, &spoke, cluster).await?)));
+        Ok(())
+    };
+    let run = async {
+        let (results, ()) =
+            tokio::try_join!(conductor::conduct(site, &hub, reports, cluster), play)?;
+        results[0].save(&site.args.out)?;
+        let report = results::merge(results)?;
+        results::publish(&report, &site.args.out)?;
+        anyhow::Ok(report.passed())
+    };
+    let passed = run.await;
+    hub.tell_all(match &passed {
+        Ok(passed) => Down::Verdict { passed: *passed },
+        Err(error) => Down::Failed(format!("the run failed: {error:#}")),
+    });
+    passed
+}
+
+async fn follow(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<bool> {
+    let spoke = Spoke::connect(site).await?;
+    let play = async {
+        let result = machine::play(site, &spoke, cluster).await?;
+        result.save(&site.args.out)?;
+        spoke.say(Up::Result(Box::new(result)));
+        // Until then, machine 0 may still be reading from this machine's store member.
+        spoke.expect(pick!(Down::Verdict { passed } => passed)).await
+    };
+    let passed = tokio::select! {
+        passed = play => passed.inspect_err(|error| spoke.say(Up::Failed(format!("{error:#}"))))?,
+        reason = spoke.failure() => bail!("{reason}"),
+    };
+    let verdict = if passed { "no violations" } else { "violations" };
+    println!("machine {}: the run had {verdict}; machine 0 has the report", site.machine);
+    Ok(passed)
+}
+
+fn create(folder: &Path) -> Result<()> {
+    std::fs::create_dir_all(folder)
+        .with_context(|| format!("cannot make the folder {}", folder.display()))
+}

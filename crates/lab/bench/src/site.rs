@@ -1,0 +1,128 @@
+//! What each machine works out alone from the command line: the plan, and what runs where.
+
+use std::{
+    hash::Hasher,
+    net::{IpAddr, SocketAddr, ToSocketAddrs},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, ensure};
+use meshgate_launcher::{Layout, Loopback, Machine, Place, ProcessId, Role, Secret, Shape};
+use meshgate_workload::{HostIx, Plan, Spec};
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
+
+use crate::BenchArgs;
+
+/// All that it takes to make the plan again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Workload {
+    pub text: String,
+    pub scale: f64,
+    pub sets: Vec<String>,
+}
+
+impl Workload {
+    pub fn plan(&self) -> Result<Plan> {
+        Ok(Plan::new(Spec::load(&self.text, self.scale, &self.sets)?)?)
+    }
+}
+
+/// A run, as one machine sees it.
+pub(crate) struct Site {
+    pub args: BenchArgs,
+    pub workload: Workload,
+    pub plan: Arc<Plan>,
+    pub layout: Layout,
+    /// This machine's index.
+    pub machine: usize,
+    /// Equal on machines that were given the same workload, list and secret.
+    pub fingerprint: u64,
+    /// A run on one machine keeps an address to itself, so that several can run side by side.
+    loopback: Option<Loopback>,
+}
+
+impl Site {
+    pub fn new(args: BenchArgs) -> Result<Self> {
+        let file = args.file.display().to_string();
+        let text =
+            std::fs::read_to_string(&args.file).with_context(|| format!("cannot read {file}"))?;
+        let workload = Workload { text, scale: args.scale, sets: args.sets.clone() };
+        let plan = workload.plan().context(file)?;
+        let loopback = args.machines.is_empty().then(Loopback::any).transpose()?;
+        let machines = match &loopback {
+            Some(loopback) => vec![loopback.machine()],
+            None => args.machines.iter().map(|text| resolve(text)).collect::<Result<_>>()?,
+        };
+        let (machine, count) = (args.machine.unwrap_or_default(), machines.len());
+        ensure!(machine < count, "--machine must be below {count}, the length of --machines");
+        let shape = shape(&plan, &args);
+        let layout = Layout::plan(&shape, &machines, args.ports)?;
+        let mut hasher = SipHasher24::new();
+        let agreed = (&plan.spec, plan.changes.last(), shape, &machines, args.ports, &args.secret);
+        hasher.write(format!("{agreed:?}").as_bytes());
+        let (plan, fingerprint) = (Arc::new(plan), hasher.finish());
+        Ok(Self { args, workload, plan, layout, machine, fingerprint, loopback })
+    }
+
+    pub fn secret(&self) -> Secret {
+        match (&self.args.secret, &self.loopback) {
+            (Some(secret), _) => Secret::new(secret),
+            (None, Some(_)) => Secret::new(&format!("{:x}", rand::random::<u128>())),
+            (None, None) => Secret::new(&format!("{:x}", self.fingerprint)),
+        }
+    }
+
+    pub fn machines(&self) -> usize {
+        self.layout.machines().len()
+    }
+
+    /// Where the conductor listens.
+    pub fn hub_address(&self) -> Result<SocketAddr> {
+        self.layout.lab_address(0, 0).context("--ports is too narrow")
+    }
+
+    /// Where this machine's `nth` thread of guests listens.
+    pub fn guests_address(&self, nth: u32) -> Result<SocketAddr> {
+        self.layout.lab_address(self.machine, 1 + nth as u16).context("--ports is too narrow")
+    }
+
+    /// Every agent, in the plan's order.
+    pub fn agents(&self) -> impl Iterator<Item = &Place> {
+        self.layout.of_role(Role::Host).iter().chain(self.layout.of_role(Role::Gateway))
+    }
+
+    /// The agents on this machine.
+    pub fn own_agents(&self) -> impl Iterator<Item = (HostIx, ProcessId)> {
+        let own = (0..).zip(self.agents()).filter(|(_, place)| place.machine == self.machine);
+        own.map(|(agent, place)| (agent, place.id))
+    }
+
+    pub fn process_of(&self, agent: HostIx) -> ProcessId {
+        match agent.checked_sub(self.plan.spec.fleet.hosts) {
+            None => Role::Host.at(agent as usize),
+            Some(gateway) => Role::Gateway.at(gateway as usize),
+        }
+    }
+}
+
+fn shape(plan: &Plan, args: &BenchArgs) -> Shape {
+    let fleet = &plan.spec.fleet;
+    let usual =
+        Shape::new(fleet.hosts as usize, fleet.gateways as usize, fleet.store_replicas as usize);
+    Shape {
+        api_servers: args.api_servers.map_or(usual.api_servers, usize::from),
+        relays: args.relays.map_or(usual.relays, usize::from),
+        ..usual
+    }
+}
+
+/// Reads `HOST` or `HOST=CORES`.
+fn resolve(text: &str) -> Result<Machine> {
+    let (name, cores) = text.trim().split_once('=').unwrap_or((text.trim(), "1"));
+    let weight = cores.parse().with_context(|| format!("`{text}` is not HOST or HOST=CORES"))?;
+    let found = (name, 0).to_socket_addrs().with_context(|| format!("cannot resolve `{name}`"))?;
+    // Some systems also list a machine's own name under a loopback address.
+    let address = found.map(|found| found.ip()).min_by_key(|ip: &IpAddr| (ip.is_loopback(), *ip));
+    Ok(Machine { address: address.with_context(|| format!("`{name}` has no address"))?, weight })
+}

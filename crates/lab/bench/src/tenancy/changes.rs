@@ -1,0 +1,198 @@
+//! Makes the timeline's changes, open loop: each starts when it is due, whatever became of the
+//! others, and waits only for earlier changes to its own objects.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use meshgate_client::{Outcome, Request};
+use meshgate_guests::{Notice, Step};
+use meshgate_workload::{Action, Change, ChangeIx, HostIx, Micros, PREPARE_LEAD, SECOND, VmIx};
+use serde_json::{Value, json};
+use tokio::{sync::SetOnce, task::JoinSet};
+
+use super::{
+    Tenancy,
+    ledger::Thing,
+    writer::{Errand, Write},
+};
+use crate::clock::Clock;
+
+/// A host need never hear of a VM that stays for less than the lawful 3 s.
+const SHORT_STAY: Micros = 4 * SECOND;
+/// A new port's status is read this often at first, and ever less often.
+const STATUS_PAUSE: Duration = Duration::from_millis(10);
+
+/// Hears what becomes of changes.
+pub(crate) trait Audience: Send + Sync + 'static {
+    /// A step of a change happens now.
+    fn step(&self, change: ChangeIx, step: Step);
+    /// A [`Notice::Port`], for this VM's player.
+    fn port(&self, vm: VmIx, notice: Notice);
+}
+
+impl Tenancy {
+    /// Returns when every change has an outcome, or has been given up.
+    pub async fn play(self: &Arc<Self>, clock: Clock, audience: Arc<dyn Audience>) {
+        let _ = self.clock.set(clock);
+        let finished: Arc<Vec<SetOnce<()>>> =
+            Arc::new(self.plan.changes.iter().map(|_| SetOnce::new()).collect());
+        let mut running = JoinSet::new();
+        for (index, change) in (0..).zip(&self.plan.changes) {
+            clock.until(change.at.saturating_sub(PREPARE_LEAD)).await;
+            let (tenancy, audience, finished) = (self.clone(), audience.clone(), finished.clone());
+            running.spawn(async move {
+                let change = tenancy.plan.change(index);
+                for &earlier in &change.after {
+                    finished[earlier as usize].wait().await;
+                }
+                let turn = Turn { tenancy: &tenancy, audience: &*audience, clock, index, change };
+                let booted = turn.take().await;
+                let _ = finished[index as usize].set(());
+                if let Some(vm) = booted {
+                    turn.await_active(vm).await;
+                }
+            });
+            while running.try_join_next().is_some() {}
+        }
+        running.join_all().await;
+    }
+}
+
+/// One change being made.
+struct Turn<'a> {
+    tenancy: &'a Tenancy,
+    audience: &'a dyn Audience,
+    clock: Clock,
+    index: ChangeIx,
+    change: &'a Change,
+}
+
+impl Turn<'_> {
+    /// Returns the VM, if one has booted.
+    async fn take(&self) -> Option<VmIx> {
+        let (tenancy, tenant) = (self.tenancy, self.change.tenant);
+        if let Action::Move { vm, to } = self.change.action {
+            self.migrate(vm, to).await;
+            return None;
+        }
+        self.clock.until(self.change.at).await;
+        match self.change.action {
+            Action::CreateTenant => _ = tenancy.create_tenant(tenant, self.errand()).await,
+            Action::DeleteTenant => _ = tenancy.delete_tenant(tenant, self.errand()).await,
+            action => match (self.single_write(), action) {
+                (None, _) => tenancy.journal.lock().skipped += 1,
+                (Some(write), Action::Boot { vm }) => {
+                    return self.commit(write).await.then_some(vm);
+                }
+                (Some(write), _) => _ = self.commit(write).await,
+            },
+        }
+        None
+    }
+
+    /// `None` if an earlier refusal has left nothing to do, or no way to do it.
+    fn single_write(&self) -> Option<Write> {
+        let (tenancy, tenant) = (self.tenancy, self.change.tenant);
+        let absent = |thing| tenancy.state(thing).is_none().then_some(thing);
+        let floating_of = |vm| tenancy.port(vm).map(|port| tenancy.ledger.lock().floating_of(port));
+        match self.change.action {
+            Action::Boot { vm } => {
+                let write = Write::create(tenant, vec![tenancy.creation(Thing::Port(vm))?])?;
+                Some(Write { needed_by: self.needed_by(vm, tenancy.plan.vm(vm).host), ..write })
+            }
+            Action::Delete { vm } if floating_of(vm)?.is_none() => {
+                tenancy.deletion(tenant, Thing::Port(vm))
+            }
+            Action::AddRule { rule } => {
+                Write::create(tenant, vec![tenancy.creation(absent(Thing::Rule(tenant, rule))?)?])
+            }
+            Action::RemoveRule { rule } => tenancy.deletion(tenant, Thing::Rule(tenant, rule)),
+            Action::AddRoute { route } => tenancy.routes(tenant, &[route], true),
+            Action::RemoveRoute { route } => tenancy.routes(tenant, &[route], false),
+            Action::Release { floating, vm }
+                if floating_of(vm)? == Some(Thing::Floating(floating)) =>
+            {
+                tenancy.deletion(tenant, Thing::Floating(floating))
+            }
+            Action::Claim { floating, vm } if floating_of(vm)?.is_none() => {
+                absent(Thing::Floating(floating))?;
+                Write::create(tenant, vec![tenancy.claim(floating, vm)?])
+            }
+            _ => None,
+        }
+    }
+
+    /// Nova's calls: prepare a binding, activate it, delete the one that is left over.
+    async fn migrate(&self, vm: VmIx, to: HostIx) {
+        let (tenancy, tenant, new) =
+            (self.tenancy, self.change.tenant, self.tenancy.plan.host_name(to));
+        let old = tenancy.state(Thing::Port(vm)).filter(|old| *old != new);
+        let (Some(port), Some(old)) = (tenancy.port(vm), old) else {
+            return tenancy.journal.lock().skipped += 1;
+        };
+        let bindings = format!("/v2.0/ports/{port}/bindings");
+        let prepare = Request::post(&bindings, &json!({"binding": {"host": new}}));
+        if tenancy.write(Write::new(tenant, prepare, Vec::new()), self.errand()).await.is_err() {
+            return;
+        }
+        let request = Request::put(format!("{bindings}/{new}/activate"), &json!({}));
+        let sets = vec![(Thing::Port(vm), Some(new.clone()))];
+        self.clock.until(self.change.at).await;
+        let moved =
+            self.commit(Write { tenant, request, sets, needed_by: self.needed_by(vm, to) }).await;
+        if moved || Instant::now() < tenancy.deadline() {
+            let tidy = Request::delete(format!("{bindings}/{}", if moved { old } else { new }));
+            let errand = Errand { gives_up: false, ..self.errand() };
+            let _ = tenancy.write(Write::new(tenant, tidy, Vec::new()), errand).await;
+        }
+    }
+
+    /// Makes the write that the guests must hear of. Returns whether it was saved.
+    async fn commit(&self, write: Write) -> bool {
+        let witness = |step| self.audience.step(self.index, step);
+        let errand = Errand { witness: Some(&witness), ..self.errand() };
+        if self.tenancy.write(write, errand).await.is_err() {
+            return false;
+        }
+        if let Action::Boot { vm } = self.change.action
+            && let Some(port) = self.tenancy.port(vm)
+        {
+            self.audience.port(vm, Notice::Port { vm, port });
+        }
+        witness(Step::Saved);
+        true
+    }
+
+    async fn await_active(&self, vm: VmIx) {
+        let (tenancy, since) = (self.tenancy, Instant::now());
+        while let Some(port) = tenancy.port(vm)
+            && Instant::now() < tenancy.deadline()
+        {
+            tokio::time::sleep(STATUS_PAUSE + since.elapsed() / 10).await;
+            let status = Request::get(format!("/v2.0/ports/{port}?fields=status"));
+            if let Outcome::Saved(reply) = tenancy.servers.attempt(vm as usize, &status).await
+                && reply.json::<Value>().is_ok_and(|body| body["port"]["status"] == "ACTIVE")
+            {
+                return self.audience.step(self.index, Step::Active);
+            }
+        }
+    }
+
+    fn errand(&self) -> Errand<'static> {
+        Errand {
+            change: Some(self.index),
+            gives_up: !self.change.of_event,
+            awaits_release: matches!(self.change.action, Action::Claim { .. }),
+            witness: None,
+        }
+    }
+
+    fn needed_by(&self, vm: VmIx, host: HostIx) -> Option<HostIx> {
+        let plan = &self.tenancy.plan;
+        let next = plan.vm(vm).changes.iter().find(|&&change| change > self.index);
+        next.is_none_or(|&next| plan.change(next).at > self.clock.now() + SHORT_STAY)
+            .then_some(host)
+    }
+}

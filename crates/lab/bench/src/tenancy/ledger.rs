@@ -1,0 +1,146 @@
+//! What the API's answers say must exist, and whether what does exist agrees.
+
+use std::collections::{BTreeMap, HashMap};
+
+use meshgate_guests::Findings;
+use meshgate_workload::{FloatingIx, TenantIx, VmIx};
+use uuid::Uuid;
+
+/// An object of the plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Thing {
+    Network(TenantIx, u32),
+    Subnet(TenantIx, u32),
+    Group(TenantIx, u16),
+    Rule(TenantIx, u16),
+    /// One of the two rules that open a group to anyone.
+    OpenRule(TenantIx, u16, u16),
+    Router(TenantIx),
+    Route(TenantIx, u16),
+    Port(VmIx),
+    Floating(FloatingIx),
+}
+
+impl Thing {
+    /// Its description in the API, by which it is known even if its creation was never answered.
+    pub fn label(self) -> String {
+        format!("{self:?}")
+    }
+}
+
+/// `None` is absent. A port's state is its host, a floating IP's is its port, others' is empty.
+pub(super) type State = Option<String>;
+
+/// The state of a thing that merely exists.
+pub(super) const PRESENT: State = Some(String::new());
+
+#[derive(Default)]
+struct Entry {
+    id: Option<Uuid>,
+    /// By the last write that was acknowledged.
+    saved: State,
+    /// What writes since then asked for, whose outcomes are unknown.
+    possible: Vec<State>,
+    /// The same for writes that were refused.
+    refused: Vec<State>,
+}
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    entries: HashMap<Thing, Entry>,
+    /// The floating IP that leads to each port.
+    floating: HashMap<String, Thing>,
+}
+
+/// Where the API contradicts itself.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Contradictions {
+    pub lost_writes: Findings,
+    pub refused_but_applied: Findings,
+}
+
+impl Ledger {
+    pub fn id(&self, thing: Thing) -> Option<Uuid> {
+        self.entries.get(&thing).filter(|entry| entry.saved.is_some())?.id
+    }
+
+    pub fn state(&self, thing: Thing) -> State {
+        self.entries.get(&thing)?.saved.clone()
+    }
+
+    pub fn floating_of(&self, port: Uuid) -> Option<Thing> {
+        self.floating.get(&port.to_string()).copied()
+    }
+
+    /// Whether a write that asked for `state` was refused since the last one that was saved.
+    pub fn was_refused(&self, thing: Thing, state: &State) -> bool {
+        self.entries.get(&thing).is_some_and(|entry| entry.refused.contains(state))
+    }
+
+    /// `id` is given for a creation.
+    pub fn saved(&mut self, thing: Thing, state: State, id: Option<Uuid>) {
+        let entry = self.entries.entry(thing).or_default();
+        if let Thing::Floating(_) = thing {
+            entry.saved.iter().for_each(|port| _ = self.floating.remove(port));
+            self.floating.extend(state.clone().map(|port| (port, thing)));
+        }
+        *entry = Entry { id: id.or(entry.id), saved: state, ..Entry::default() };
+    }
+
+    pub fn refused(&mut self, thing: Thing, state: State) {
+        if !self.was_refused(thing, &state) {
+            self.entries.entry(thing).or_default().refused.push(state);
+        }
+    }
+
+    pub fn unknown(&mut self, thing: Thing, state: State) {
+        self.entries.entry(thing).or_default().possible.push(state);
+    }
+
+    /// Compares every thing with `listed`: the state of each object that exists, by its label.
+    pub fn compare(&self, listed: &BTreeMap<String, Vec<String>>, found: &mut Contradictions) {
+        let mut entries: Vec<_> = self.entries.iter().collect();
+        entries.sort_by_key(|(thing, _)| **thing);
+        for (thing, entry) in entries {
+            let copies = listed.get(&thing.label()).map_or(&[][..], Vec::as_slice);
+            let actual = copies.first().cloned();
+            let describe =
+                || format!("{thing:?} was saved as {:?}, but is {copies:?}", entry.saved);
+            if copies.len() > 1 {
+                found.refused_but_applied.add(describe);
+            } else if actual != entry.saved && !entry.possible.contains(&actual) {
+                match entry.refused.contains(&actual) {
+                    true => found.refused_but_applied.add(describe),
+                    false => found.lost_writes.add(describe),
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn counts(ledger: &Ledger, hosts: &[&str]) -> (u64, u64) {
+        let hosts = hosts.iter().map(|host| host.to_string()).collect();
+        let mut found = Contradictions::default();
+        ledger.compare(&BTreeMap::from([(Thing::Port(7).label(), hosts)]), &mut found);
+        (found.lost_writes.count, found.refused_but_applied.count)
+    }
+
+    #[test]
+    fn only_a_saved_or_unknown_write_may_show() {
+        let mut ledger = Ledger::default();
+        ledger.saved(Thing::Port(7), Some("earlier".into()), None);
+        ledger.saved(Thing::Port(7), Some("saved".into()), None);
+        ledger.refused(Thing::Port(7), Some("refused".into()));
+        ledger.unknown(Thing::Port(7), Some("unknown".into()));
+        assert_eq!(counts(&ledger, &["saved"]), (0, 0));
+        assert_eq!(counts(&ledger, &["unknown"]), (0, 0));
+        assert_eq!(counts(&ledger, &["earlier"]), (1, 0));
+        assert_eq!(counts(&ledger, &[]), (1, 0));
+        assert_eq!(counts(&ledger, &["refused"]), (0, 1));
+        assert_eq!(counts(&ledger, &["saved", "saved"]), (0, 1));
+    }
+}

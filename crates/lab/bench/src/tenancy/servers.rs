@@ -1,0 +1,72 @@
+//! Chooses among the API servers, as a load balancer in front of them would.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use meshgate_client::{Client, Outcome, Request};
+use tokio::sync::{Semaphore, watch};
+
+const CHECK_PAUSE: Duration = Duration::from_millis(200);
+/// A server that takes longer over a page that needs no store is frozen or cut off.
+const CHECK_TIMEOUT: Duration = Duration::from_millis(800);
+/// Each takes a connection. Further calls wait, and the wait counts towards their times.
+const MAX_CALLS_AT_ONCE: usize = 1024;
+
+pub(super) struct Servers {
+    pub client: Client,
+    healthy: watch::Sender<Vec<bool>>,
+    calls: Semaphore,
+}
+
+impl Servers {
+    /// Checks each server's health for as long as the result lives.
+    pub fn watch(client: Client) -> Arc<Self> {
+        let count = client.urls().len();
+        let healthy = watch::Sender::new(vec![true; count]);
+        let servers = Arc::new(Self { client, healthy, calls: Semaphore::new(MAX_CALLS_AT_ONCE) });
+        for server in 0..count {
+            tokio::spawn(check(Arc::downgrade(&servers), server));
+        }
+        servers
+    }
+
+    /// Sends `request` once, to server `preferred` or the next healthy one.
+    pub async fn attempt(&self, preferred: usize, request: &Request) -> Outcome {
+        let _call = self.calls.acquire().await;
+        let count = self.client.urls().len();
+        let mut in_turn: Vec<_> = (0..count).map(|nth| (preferred + nth) % count).collect();
+        in_turn.sort_by_key(|&server| !self.healthy.borrow()[server]);
+        let mut outcome = Outcome::Unknown("there is no API server".into());
+        for server in in_turn {
+            outcome = self.attempt_at(server, request).await;
+            if !outcome.was_never_sent() {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Gives up on a server that has stopped answering, if another has not.
+    async fn attempt_at(&self, server: usize, request: &Request) -> Outcome {
+        let mut healthy = self.healthy.subscribe();
+        let was_healthy = healthy.borrow()[server];
+        let fallen = healthy.wait_for(|all| !all[server] && all.contains(&true));
+        tokio::select! {
+            outcome = self.client.attempt(server, request) => outcome,
+            _ = fallen, if was_healthy => Outcome::Unknown(format!("api-{server} stopped answering")),
+        }
+    }
+}
+
+async fn check(servers: Weak<Servers>, server: usize) {
+    while let Some(servers) = servers.upgrade() {
+        let client = servers.client.with_timeout(CHECK_TIMEOUT);
+        let answers = matches!(client.attempt(server, &Request::get("/")).await, Outcome::Saved(_));
+        servers
+            .healthy
+            .send_if_modified(|all| std::mem::replace(&mut all[server], answers) != answers);
+        tokio::time::sleep(CHECK_PAUSE).await;
+    }
+}

@@ -1,0 +1,136 @@
+//! Making and deleting whole tenants, and loading all that exist at the start.
+
+use anyhow::{Result, anyhow, ensure};
+use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
+use meshgate_client::Request;
+use meshgate_workload::{FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, TenantIx};
+use serde_json::Value;
+
+use super::{
+    Tenancy,
+    ledger::Thing,
+    writer::{Errand, Write},
+};
+
+const TENANTS_AT_ONCE: usize = 192;
+/// A large tenant's writes share transactions only if several are in flight.
+const WRITES_AT_ONCE_PER_TENANT: usize = 16;
+const OBJECTS_PER_REQUEST: usize = 100;
+const WAIT_MS: u32 = 4000;
+
+type Done = Result<(), String>;
+
+impl Tenancy {
+    /// Makes every object that exists at the start.
+    pub async fn load(&self) -> Result<()> {
+        let tenants = self.plan.spec.tenants.count;
+        let mut floating = vec![Vec::new(); tenants as usize];
+        for (index, ip) in (0 as FloatingIx..).zip(&self.plan.floating_ips) {
+            floating[self.plan.vm(ip.vm).tenant as usize].push(Thing::Floating(index));
+        }
+        let loads =
+            (0..).zip(floating).map(|(tenant, floating)| self.load_tenant(tenant, floating));
+        let loads: Vec<_> = loads.collect();
+        let loaded =
+            stream::iter(loads).buffer_unordered(TENANTS_AT_ONCE).try_collect::<()>().await;
+        loaded.map_err(|reason| anyhow!("cannot load the tenants: {reason}"))
+    }
+
+    /// Waits until every host has all that was loaded.
+    pub async fn await_hosts(&self) -> Result<()> {
+        let (revision, deadline) = (self.journal.lock().revision.0, self.deadline());
+        let wait =
+            Request::get(format!("/meshgate/v1/wait?revision={revision}&timeout_ms={WAIT_MS}"));
+        loop {
+            let answer: Value = self.servers.client.call(wait.clone()).await?.json()?;
+            if answer["done"] == true {
+                return Ok(());
+            }
+            ensure!(std::time::Instant::now() < deadline, "some hosts do not catch up: {answer}");
+        }
+    }
+
+    async fn load_tenant(&self, tenant: TenantIx, floating: Vec<Thing>) -> Done {
+        let errand = Errand::default();
+        self.create_tenant(tenant, errand).await?;
+        let vms =
+            self.plan.tenant(tenant).vms.iter().filter(|&&vm| vm < self.plan.spec.tenants.vms);
+        self.create_all(tenant, vms.map(|&vm| Thing::Port(vm)).collect(), errand).await?;
+        self.create_all(tenant, floating, errand).await
+    }
+
+    pub(super) async fn create_tenant(&self, tenant: TenantIx, errand: Errand<'_>) -> Done {
+        let topology = async {
+            let networks = 0..self.plan.tenant(tenant).networks.len() as u32;
+            for thing in [Thing::Network, Thing::Subnet] {
+                let things = networks.clone().map(|network| thing(tenant, network)).collect();
+                self.create_all(tenant, things, errand).await?;
+            }
+            self.create_all(tenant, vec![Thing::Router(tenant)], errand).await?;
+            let interfaces =
+                networks.map(|network| self.interface(tenant, network, true)).collect();
+            self.write_all(interfaces, errand).await?;
+            let routes: Vec<_> = (0..self.plan.tenant(tenant).initial_routes).collect();
+            self.write_all(vec![self.routes(tenant, &routes, true)], errand).await
+        };
+        let firewall = async {
+            let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
+            let things = groups.map(|group| Thing::Group(tenant, group)).collect();
+            self.create_all(tenant, things, errand).await?;
+            self.create_all(tenant, self.rules(tenant, true), errand).await
+        };
+        try_join(topology, firewall).await.map(|_| ())
+    }
+
+    pub(super) async fn delete_tenant(&self, tenant: TenantIx, errand: Errand<'_>) -> Done {
+        let edited = self.plan.changes.iter().filter(|change| change.tenant == tenant).count();
+        let routes = usize::from(self.plan.tenant(tenant).initial_routes) + edited;
+        let routes: Vec<_> = (0..=u16::MAX).take(routes).collect();
+        self.write_all(vec![self.routes(tenant, &routes, false)], errand).await?;
+        let networks = 0..self.plan.tenant(tenant).networks.len() as u32;
+        let interfaces = networks.clone().map(|network| self.interface(tenant, network, false));
+        self.write_all(interfaces.collect(), errand).await?;
+        let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
+        for things in [
+            vec![Thing::Router(tenant)],
+            networks.clone().map(|network| Thing::Subnet(tenant, network)).collect(),
+            networks.map(|network| Thing::Network(tenant, network)).collect(),
+            self.rules(tenant, false),
+            groups.map(|group| Thing::Group(tenant, group)).collect(),
+        ] {
+            let deletions = things.into_iter().map(|thing| self.deletion(tenant, thing)).collect();
+            self.write_all(deletions, errand).await?;
+        }
+        Ok(())
+    }
+
+    fn rules(&self, tenant: TenantIx, only_initial: bool) -> Vec<Thing> {
+        let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
+        let open = groups.flat_map(|group| {
+            [OPEN_TCP_PORT, OPEN_UDP_PORT].map(|port| Thing::OpenRule(tenant, group, port))
+        });
+        let rules = (0..).zip(&self.plan.tenant(tenant).rules);
+        let rules = rules.filter(|(_, rule)| rule.initial || !only_initial);
+        open.chain(rules.map(|(rule, _)| Thing::Rule(tenant, rule))).collect()
+    }
+
+    /// Makes things of one kind, in bulk.
+    async fn create_all(&self, tenant: TenantIx, things: Vec<Thing>, errand: Errand<'_>) -> Done {
+        let create = |things: &[Thing]| {
+            let objects: Option<_> = things.iter().map(|&thing| self.creation(thing)).collect();
+            let write = objects.and_then(|objects| Write::create(tenant, objects));
+            write
+                .map(Some)
+                .ok_or_else(|| format!("the API gave no id for what {:?} needs", things[0]))
+        };
+        let writes: Result<_, _> = things.chunks(OBJECTS_PER_REQUEST).map(create).collect();
+        self.write_all(writes?, errand).await
+    }
+
+    /// A `None` is a write that has nothing to do.
+    async fn write_all(&self, writes: Vec<Option<Write>>, errand: Errand<'_>) -> Done {
+        let writes: Vec<_> =
+            writes.into_iter().flatten().map(|write| self.write(write, errand)).collect();
+        stream::iter(writes).buffer_unordered(WRITES_AT_ONCE_PER_TENANT).try_collect().await
+    }
+}

@@ -1,0 +1,251 @@
+//! Takes one write to its outcome, and keeps the record of it.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::{Duration, Instant},
+};
+
+use meshgate_client::{Outcome, Reply, Request, StatusCode};
+use meshgate_guests::{Findings, Step};
+use meshgate_model::{Revision, Version};
+use meshgate_workload::{ChangeIx, HostIx, Micros, SECOND, TenantIx};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use uuid::Uuid;
+
+use super::{
+    Tenancy,
+    ledger::{Contradictions, State, Thing},
+};
+use crate::link::Ack;
+
+/// How long after the end a write is still repeated.
+const GRACE: Micros = 20 * SECOND;
+/// How long one is while loading.
+const LOAD_PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+/// A request, with what it means.
+pub(super) struct Write {
+    pub tenant: TenantIx,
+    pub request: Request,
+    /// What it makes of each thing. For a creation, in the order of the reply's objects.
+    pub sets: Vec<(Thing, State)>,
+    /// See [`Ack::needed_by`].
+    pub needed_by: Option<HostIx>,
+}
+
+/// On whose behalf, and how stubbornly, writes are made.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Errand<'a> {
+    /// None while loading.
+    pub change: Option<ChangeIx>,
+    /// Whether a write that is refused for now (503 or 429) is given up.
+    pub gives_up: bool,
+    /// Whether a 409 only means that a released address is not free yet.
+    pub awaits_release: bool,
+    /// Told whenever the write is sent or refused.
+    pub witness: Option<&'a (dyn Fn(Step) + Sync)>,
+}
+
+/// What became of one attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Fate {
+    Saved,
+    Refused,
+    Unknown,
+}
+
+/// One call that writes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub sent_at: Micros,
+    pub took: Micros,
+    pub fate: Fate,
+}
+
+/// What the API answered, from the start of the warm-up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Journal {
+    pub attempts: Vec<Attempt>,
+    pub acks: Vec<Ack>,
+    /// The change that each of `acks` was part of.
+    pub acked: Vec<ChangeIx>,
+    /// Claims whose time runs from this attempt, because the one before it got a 409.
+    pub timed_from: BTreeMap<ChangeIx, Micros>,
+    pub unsaved: Findings,
+    /// Writes that were refused for good, which none should be unless an earlier one failed.
+    pub rejected: u64,
+    /// Changes that were not tried, because an earlier one had failed.
+    pub skipped: u64,
+    pub contradictions: Contradictions,
+    /// The latest write, loading included.
+    pub revision: Revision,
+    #[serde(skip)]
+    versions: HashMap<TenantIx, Version>,
+}
+
+impl Tenancy {
+    /// Repeats `write` as the errand says. The error says why it was not saved.
+    pub(super) async fn write(&self, mut write: Write, errand: Errand<'_>) -> Result<(), String> {
+        let deadline = self.deadline();
+        let tell = |step| errand.witness.iter().for_each(|witness| witness(step));
+        for pause in pauses() {
+            let known = self.journal.lock().versions.get(&write.tenant).copied();
+            tell(Step::Sent);
+            let reply = match self.settle(&write, errand, deadline).await {
+                Outcome::Saved(reply) => {
+                    self.note_saved(write, &reply, known, errand);
+                    return Ok(());
+                }
+                Outcome::Unknown(reason) => {
+                    let mut ledger = self.ledger.lock();
+                    write
+                        .sets
+                        .iter()
+                        .for_each(|(thing, state)| ledger.unknown(*thing, state.clone()));
+                    return Err(describe(&write, &reason));
+                }
+                Outcome::Refused(reply) => reply,
+            };
+            tell(Step::Refused);
+            let held_down = errand.awaits_release && reply.status == StatusCode::CONFLICT;
+            self.note_refused(&write, &reply, held_down);
+            let again = held_down || (is_for_now(&reply) && !errand.gives_up);
+            if !again || Instant::now() > deadline {
+                return Err(describe(&write, &format!("{} ({})", reply.message(), reply.status)));
+            }
+            tokio::time::sleep(pause).await;
+            if let (true, Some(change), Some(clock)) = (held_down, errand.change, self.clock.get())
+            {
+                self.journal.lock().timed_from.insert(change, clock.now());
+            }
+            // Under the old key, a refused attempt that did take effect would be hidden.
+            write.request = write.request.with_new_key();
+        }
+        Ok(())
+    }
+
+    /// When to stop repeating a call that starts now.
+    pub(super) fn deadline(&self) -> Instant {
+        let end = self.clock.get().map(|clock| clock.instant(self.plan.end_at + GRACE));
+        end.unwrap_or_else(|| Instant::now() + LOAD_PATIENCE)
+    }
+
+    /// Sends a request until its outcome is known. "Not now" speaks only for its own attempt.
+    async fn settle(&self, write: &Write, errand: Errand<'_>, deadline: Instant) -> Outcome {
+        let mut doubt = None;
+        for (turn, pause) in pauses().enumerate() {
+            let sent = Instant::now();
+            // A tenant's writes go to one server, where they can share a transaction.
+            let outcome = self.servers.attempt(write.tenant as usize + turn, &write.request).await;
+            self.note_attempt(write, sent, &outcome, errand);
+            match outcome {
+                Outcome::Unknown(reason) => doubt = Some(reason),
+                Outcome::Refused(reply) if doubt.is_some() && is_for_now(&reply) => {}
+                known => return known,
+            }
+            if Instant::now() > deadline {
+                break;
+            }
+            tokio::time::sleep(pause).await;
+        }
+        Outcome::Unknown(doubt.unwrap_or_default())
+    }
+
+    fn note_attempt(&self, write: &Write, sent: Instant, outcome: &Outcome, errand: Errand<'_>) {
+        let Some(clock) = self.clock.get() else { return };
+        let (fate, reason) = match outcome {
+            Outcome::Saved(_) => (Fate::Saved, None),
+            Outcome::Refused(reply)
+                if errand.awaits_release && reply.status == StatusCode::CONFLICT =>
+            {
+                return;
+            }
+            Outcome::Refused(reply) => {
+                (Fate::Refused, Some(format!("{} ({})", reply.message(), reply.status)))
+            }
+            Outcome::Unknown(reason) => (Fate::Unknown, Some(reason.clone())),
+        };
+        let (sent_at, took) = (clock.at(sent), sent.elapsed().as_micros() as Micros);
+        let mut journal = self.journal.lock();
+        journal.attempts.push(Attempt { sent_at, took, fate });
+        if let Some(reason) = reason {
+            let at = crate::clock::seconds(sent_at);
+            journal.unsaved.add(|| format!("at {at:.3} s, {fate:?}: {}", describe(write, &reason)));
+        }
+    }
+
+    /// `known` is the tenant's highest version that had been acknowledged before the write left.
+    fn note_saved(&self, write: Write, reply: &Reply, known: Option<Version>, errand: Errand<'_>) {
+        let at = self.clock.get().map(|clock| clock.now());
+        if let Some(stamp) = reply.stamp {
+            let mut journal = self.journal.lock();
+            if let Some(known) = known.filter(|&known| stamp.version <= known) {
+                let reason =
+                    format!("it made version {}, after {known} was acknowledged", stamp.version);
+                journal.contradictions.lost_writes.add(|| describe(&write, &reason));
+            }
+            let highest = journal.versions.entry(write.tenant).or_default();
+            *highest = stamp.version.max(*highest);
+            journal.revision = journal.revision.max(stamp.revision);
+            if let (Some(at), Some(change)) = (at, errand.change) {
+                let (tenant, version, needed_by) = (stamp.tenant, stamp.version, write.needed_by);
+                journal.acks.push(Ack { tenant, version, at, needed_by });
+                journal.acked.push(change);
+            }
+        }
+        let mut ids = created_ids(reply).into_iter();
+        let mut ledger = self.ledger.lock();
+        write.sets.into_iter().for_each(|(thing, state)| ledger.saved(thing, state, ids.next()));
+    }
+
+    /// Requests name only objects that were saved, and make only ones that were not.
+    fn note_refused(&self, write: &Write, reply: &Reply, held_down: bool) {
+        let mut ledger = self.ledger.lock();
+        if is_for_now(reply) || held_down {
+            return write
+                .sets
+                .iter()
+                .for_each(|(thing, state)| ledger.refused(*thing, state.clone()));
+        }
+        let repeated = write.sets.iter().any(|(thing, state)| ledger.was_refused(*thing, state));
+        drop(ledger);
+        let mut journal = self.journal.lock();
+        journal.rejected += 1;
+        let case = || describe(write, &reply.message());
+        match reply.status {
+            StatusCode::CONFLICT | StatusCode::NOT_FOUND if repeated => {
+                journal.contradictions.refused_but_applied.add(case);
+            }
+            StatusCode::NOT_FOUND => journal.contradictions.lost_writes.add(case),
+            _ => {}
+        }
+    }
+}
+
+fn pauses() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(FIRST_PAUSE), |pause| Some((*pause * 2).min(LONGEST_PAUSE)))
+}
+
+fn is_for_now(reply: &Reply) -> bool {
+    matches!(reply.status, StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS)
+}
+
+fn describe(write: &Write, reason: &str) -> String {
+    format!("{} {} for tenant {}: {reason}", write.request.method, write.request.path, write.tenant)
+}
+
+/// The ids in `{"port": {...}}` or `{"ports": [...]}`, if that answers a creation.
+fn created_ids(reply: &Reply) -> Vec<Uuid> {
+    if reply.status != StatusCode::CREATED {
+        return Vec::new();
+    }
+    let body: BTreeMap<String, Value> = reply.json().unwrap_or_default();
+    let objects = body.values().flat_map(|value| match value {
+        Value::Array(objects) => objects.as_slice(),
+        object => std::slice::from_ref(object),
+    });
+    objects.filter_map(|object| object["id"].as_str()?.parse().ok()).collect()
+}
