@@ -1,0 +1,169 @@
+//! A cluster of three hosts and two gateways, joined to a small internet.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Write},
+    net::Ipv4Addr,
+    os::unix::net::UnixStream,
+    path::Path,
+    process::{Child, Command, Stdio},
+    thread,
+};
+
+use meshgate_client::{Client, Request, Transport};
+use meshgate_pki::client_config_trusting;
+use meshgate_sys::die_with_parent;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::{PATIENCE, eventually, namespace::Namespace};
+
+/// The internet's one server, and the router before it.
+pub const SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
+pub const BORDER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+
+pub struct Cloud {
+    launcher: Child,
+    restarted: BTreeMap<String, Child>,
+    pub manifest: Value,
+    client: Client,
+    runtime: Runtime,
+    pub internet: Namespace,
+    pub fleet: Namespace,
+    pub dir: TempDir,
+}
+
+impl Cloud {
+    /// Moves the test's thread into the fleet's namespace. `None` if the test must be skipped.
+    pub fn start() -> Option<Self> {
+        let Some(fleet) = File::open("/dev/net/tun").ok().and_then(|_| Namespace::try_new()) else {
+            // Not `eprintln`, which the harness hides for a test that passes.
+            let test = thread::current().name().unwrap_or_default().to_owned();
+            writeln!(io::stderr(), "SKIPPED {test}: it needs root, `ip` and /dev/net/tun").unwrap();
+            return None;
+        };
+        fleet.enter();
+        let dir = tempfile::tempdir().unwrap();
+        let mut up = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+        up.args("up --hosts 3 --store-replicas 1 --taps --outside-tun outside --dir".split(' '));
+        let mut launcher =
+            die_with_parent(up.arg(dir.path()).stdout(Stdio::null())).spawn().unwrap();
+        let manifest = dir.path().join("cluster.json");
+        eventually("the cluster is up", || {
+            manifest.exists() || launcher.try_wait().unwrap().is_some()
+        });
+        let manifest: Value = serde_json::from_slice(&fs::read(manifest).unwrap()).unwrap();
+        let cloud = Self {
+            launcher,
+            restarted: BTreeMap::new(),
+            client: admin(&manifest),
+            manifest,
+            runtime: tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(),
+            internet: Namespace::new(),
+            fleet,
+            dir,
+        };
+        cloud.join_the_internet();
+        Some(cloud)
+    }
+
+    /// A TUN has no carrier while its gateway is dead, and the kernel then takes the other.
+    fn join_the_internet(&self) {
+        self.fleet.run(&format!(
+            "echo 1 > /proc/sys/net/ipv4/ip_forward
+             echo 1 > /proc/sys/net/ipv4/conf/all/ignore_routes_with_linkdown
+             for filter in /proc/sys/net/ipv4/conf/*/rp_filter; do echo 0 > $filter; done
+             ip link set outside0 up
+             ip link set outside1 up
+             ip route add 198.18.0.0/15 dev outside0 metric 1
+             ip route add 198.18.0.0/15 dev outside1 metric 2
+             ip link add border up type veth peer eth0 netns {}
+             ip address add {BORDER}/24 dev border",
+            self.internet.name
+        ));
+        self.internet.run(&format!(
+            "ip link set eth0 up
+             ip address add {SERVER}/24 dev eth0
+             ip route add default via {BORDER}"
+        ));
+    }
+
+    /// Calls the API as the admin.
+    pub fn call(&self, request: Request) -> Value {
+        let outcome = self.runtime.block_on(self.client.settle(0, &request, PATIENCE));
+        let reply = outcome.into_result().unwrap_or_else(|error| panic!("{request:?}: {error}"));
+        reply.json().unwrap_or_default()
+    }
+
+    /// Returns once every agent has every change so far.
+    pub fn settle(&self) {
+        let wait = || self.call(Request::get("/meshgate/v1/wait?timeout_ms=1000"));
+        eventually("every agent is current", || wait()["done"] == true);
+    }
+
+    /// An agent's counters, gauges and drops.
+    pub fn counters(&self, agent: &str) -> Option<Value> {
+        let mut socket = UnixStream::connect(self.process(agent)["admin_socket"].as_str()?).ok()?;
+        writeln!(socket, "{}", json!({"query": "counters"})).ok()?;
+        serde_json::from_str(&BufReader::new(socket).lines().next()?.ok()?).ok()
+    }
+
+    /// SIGKILL.
+    pub fn kill(&mut self, agent: &str) {
+        if let Some(mut child) = self.restarted.remove(agent) {
+            child.kill().unwrap();
+            child.wait().unwrap();
+            return;
+        }
+        let pid = self.process(agent)["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
+        let status = || fs::read_to_string(format!("/proc/{pid}/stat"));
+        eventually("the agent is dead", || status().ok().is_none_or(|line| line.contains(") Z ")));
+    }
+
+    pub fn restart(&mut self, agent: &str) {
+        let words: Vec<String> =
+            serde_json::from_value(self.process(agent)["command"].clone()).unwrap();
+        let log = File::create(self.dir.path().join(format!("logs/{agent}-again.log"))).unwrap();
+        let mut command = Command::new(&words[0]);
+        let child = die_with_parent(command.args(&words[1..]).stderr(log)).spawn().unwrap();
+        self.restarted.insert(agent.to_owned(), child);
+    }
+
+    /// A process's entry in `cluster.json`.
+    pub fn process(&self, name: &str) -> &Value {
+        let processes = self.manifest["processes"].as_array().unwrap();
+        processes.iter().find(|process| process["name"] == name).unwrap()
+    }
+
+    fn explain_failure(&self) {
+        for agent in ["host-0", "host-1", "host-2", "gateway-0", "gateway-1"] {
+            let mut drops = self.counters(agent).unwrap_or_default()["drops"].take();
+            drops.as_object_mut().into_iter().for_each(|drops| drops.retain(|_, count| count != 0));
+            eprintln!("{agent} dropped {drops}");
+        }
+    }
+}
+
+fn admin(manifest: &Value) -> Client {
+    let ca_file = Path::new(manifest["ca_file"].as_str().unwrap());
+    let transport = Transport::new(client_config_trusting(ca_file).unwrap());
+    let urls = serde_json::from_value(manifest["api"].clone()).unwrap();
+    Client::new(transport, urls, manifest["tokens"]["admin"].as_str().unwrap())
+}
+
+impl Drop for Cloud {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.explain_failure();
+        }
+        for child in self.restarted.values_mut() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+        let _ = kill_process(Pid::from_child(&self.launcher), Signal::TERM);
+        let _ = self.launcher.wait();
+    }
+}

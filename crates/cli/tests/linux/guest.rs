@@ -1,0 +1,111 @@
+//! A VM: a namespace with a real TCP/IP stack on a port.
+
+use std::{
+    fs::{self, Permissions},
+    io::{self, Read, Write},
+    net::{Ipv4Addr, Shutdown, SocketAddr, TcpListener, TcpStream},
+    ops::Deref,
+    os::unix::fs::PermissionsExt,
+    thread,
+};
+
+use serde_json::Value;
+
+use crate::{
+    PATIENCE,
+    namespace::Namespace,
+    tenant::{OPEN_PORT, id},
+};
+
+/// Takes everything from the lease, so a wrong option fails a test.
+const DHCP_SCRIPT: &str = r#"#!/bin/sh -e
+[ "$1" = bound ] || exit 0
+ip link set "$interface" mtu "$mtu"
+ip address add "$ip/$mask" dev "$interface"
+ip route add default via "$router"
+"#;
+
+pub struct Guest {
+    namespace: Namespace,
+    pub port: Value,
+}
+
+impl Deref for Guest {
+    type Target = Namespace;
+
+    fn deref(&self) -> &Namespace {
+        &self.namespace
+    }
+}
+
+impl Guest {
+    pub fn new(port: Value) -> Self {
+        Self { namespace: Namespace::new(), port }
+    }
+
+    /// The name that Nova would give its device.
+    pub fn device(&self) -> String {
+        format!("tap{:.11}", id(&self.port))
+    }
+
+    pub fn address(&self) -> Ipv4Addr {
+        self.port["fixed_ips"][0]["ip_address"].as_str().unwrap().parse().unwrap()
+    }
+
+    pub fn plug_tap(&self) {
+        self.run(&format!("ip tuntap add {} mode tap", self.device()));
+        self.configure(&self.device());
+    }
+
+    /// Brings a device up with the port's MAC, and asks DHCP for the rest.
+    pub fn configure(&self, device: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        let (script, mac) = (folder.path().join("script"), &self.port["mac_address"]);
+        fs::write(&script, DHCP_SCRIPT).unwrap();
+        fs::set_permissions(&script, Permissions::from_mode(0o700)).unwrap();
+        let addresses = self.run(&format!(
+            "ip link set {device} address {mac} up
+             udhcpc --interface {device} --script {} --foreground --quit --now -t 60 -T 1
+             ip -4 address show {device}",
+            script.display()
+        ));
+        assert!(addresses.contains(&format!("inet {}/24", self.address())), "{addresses}");
+    }
+}
+
+impl Namespace {
+    /// One answered ping, with these further options.
+    #[track_caller]
+    pub fn ping(&self, to: Ipv4Addr, options: &str) -> String {
+        self.run(&format!("ping -n -c 1 -i 0.2 -w {} {options} {to}", PATIENCE.as_secs()))
+    }
+
+    /// Opens a connection to a listener in `callee`, by way of `address`.
+    /// Gives the caller's end, and where the callee sees it come from. The callee echoes.
+    pub fn call(&self, address: Ipv4Addr, callee: &Namespace) -> (TcpStream, SocketAddr) {
+        let listener =
+            callee.inside(|| TcpListener::bind((Ipv4Addr::UNSPECIFIED, OPEN_PORT)).unwrap());
+        let dial = || TcpStream::connect_timeout(&(address, OPEN_PORT).into(), PATIENCE);
+        let caller = self.inside(dial).unwrap_or_else(|error| panic!("calling {address}: {error}"));
+        caller.set_read_timeout(Some(PATIENCE)).unwrap();
+        caller.set_write_timeout(Some(PATIENCE)).unwrap();
+        let (accepted, seen) = listener.accept().unwrap();
+        thread::spawn(move || io::copy(&mut &accepted, &mut &accepted));
+        (caller, seen)
+    }
+
+    /// Sends a megabyte there and back over TCP, and gives the caller's address as seen.
+    pub fn exchange(&self, address: Ipv4Addr, callee: &Namespace) -> String {
+        let (stream, seen) = self.call(address, callee);
+        let (sent, mut echoed): (Vec<_>, _) =
+            ((0..1 << 20).map(|n| (n % 251) as u8).collect(), vec![]);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                (&stream).write_all(&sent).and_then(|()| stream.shutdown(Shutdown::Write))
+            });
+            (&stream).read_to_end(&mut echoed).unwrap();
+        });
+        assert!(echoed == sent, "{address} echoed other bytes");
+        seen.ip().to_string()
+    }
+}

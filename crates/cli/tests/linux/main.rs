@@ -1,0 +1,34 @@
+//! Real Linux guests on a running cluster. These need root, and say so when they are skipped.
+//!
+//! Each test starts its own cluster inside a network namespace, so nothing touches the machine's.
+//!
+//! ```text
+//! guest --TAP-- host ==Geneve== gateway --TUN-- [fleet's kernel, a router] --veth-- internet
+//! ```
+
+#![cfg(test)]
+
+mod cloud;
+mod devices;
+mod faults;
+mod guest;
+mod namespace;
+mod tenant;
+mod traffic;
+
+use std::{
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+/// Far beyond what anything takes, because the machine may be busy.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[track_caller]
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "still waiting until {what}");
+        sleep(Duration::from_millis(10));
+    }
+}

@@ -1,0 +1,134 @@
+//! What a tenant expects of a network.
+
+use std::{
+    io::ErrorKind,
+    net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use meshgate_sys::die_with_parent;
+
+use crate::{
+    cloud::{BORDER, Cloud, SERVER},
+    eventually,
+    namespace::Namespace,
+    tenant::{OPEN_PORT, Tenant},
+};
+
+#[test]
+fn guests_talk_across_hosts_through_a_router_and_past_a_firewall() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let caller = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let routed = tenant.boot(&cloud, "10.2.0.10", "host-2");
+    let callees = [
+        (&tenant.boot(&cloud, "10.1.0.11", "host-0"), "ttl=64"),
+        (&tenant.boot(&cloud, "10.1.0.12", "host-1"), "ttl=64"),
+        (&routed, "ttl=63"),
+    ];
+    // Another tenant with the same address on the same host must not get in the way.
+    let _twin = Tenant::new(&cloud, "b").boot(&cloud, "10.1.0.12", "host-1");
+    for (callee, ttl) in callees {
+        assert!(caller.ping(callee.address(), "").contains(ttl));
+        caller.ping(callee.address(), "-s 5000");
+        assert_eq!(caller.exchange(callee.address(), callee), "10.1.0.10");
+    }
+    caller.ping(Ipv4Addr::new(10, 1, 0, 1), "");
+
+    let closed = (routed.address(), OPEN_PORT + 1).into();
+    let _listener = routed.inside(|| TcpListener::bind(closed).unwrap());
+    let denied = caller.inside(|| TcpStream::connect_timeout(&closed, Duration::from_millis(500)));
+    assert_eq!(denied.unwrap_err().kind(), ErrorKind::TimedOut);
+    eventually("the drop is counted", || {
+        cloud.counters("host-2").unwrap()["drops"]["ingress_denied"] != 0
+    });
+}
+
+#[test]
+fn guests_go_out_through_nat_and_are_reached_by_floating_ip() {
+    let Some(cloud) = Cloud::start() else { return };
+    let (tenant, other) = (Tenant::new(&cloud, "a"), Tenant::new(&cloud, "b"));
+    let private = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    private.ping(SERVER, "");
+    let shared = private.exchange(SERVER, &cloud.internet);
+    assert!(shared.starts_with("198.1"), "{shared}");
+    echo_in_fragments(&private, SERVER, &cloud.internet);
+
+    for tenant in [tenant, other] {
+        let public = tenant.boot(&cloud, "10.2.0.10", "host-1");
+        let floating = tenant.floating_ip(&cloud, &public);
+        cloud.internet.ping(floating, "");
+        assert_eq!(cloud.internet.exchange(floating, &public), SERVER.to_string());
+        echo_in_fragments(&cloud.internet, floating, &public);
+        assert_eq!(public.exchange(SERVER, &cloud.internet), floating.to_string());
+        // A hairpin, and then a call from one tenant to another.
+        assert_eq!(private.exchange(floating, &public), shared);
+    }
+}
+
+fn echo_in_fragments(caller: &Namespace, address: Ipv4Addr, callee: &Namespace) {
+    let [caller, callee] = [(caller, 0), (callee, OPEN_PORT)].map(|(namespace, port)| {
+        let socket = namespace.inside(|| UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).unwrap());
+        socket.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+        socket
+    });
+    let (sent, mut buffer) = ([7; 6000], [0; 8000]);
+    eventually("a large datagram is echoed", || {
+        caller.send_to(&sent, (address, OPEN_PORT)).unwrap();
+        let Ok((length, from)) = callee.recv_from(&mut buffer) else { return false };
+        callee.send_to(&buffer[..length], from).unwrap();
+        caller.recv(&mut buffer).is_ok_and(|length| buffer[..length] == sent)
+    });
+}
+
+#[test]
+fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    guest.ping(SERVER, "");
+    for kind in ["", "--icmp"] {
+        let route = guest.run(&format!("traceroute {kind} -n -q 1 -N 1 -m 3 -w 20,0,0 {SERVER}"));
+        let hops: Vec<_> =
+            route.lines().skip(1).flat_map(|hop| hop.split_whitespace().nth(1)).collect();
+        assert_eq!(hops, ["10.1.0.1".into(), BORDER.to_string(), SERVER.to_string()], "{route}");
+    }
+
+    // A narrow link outside, which only the router there knows about.
+    cloud.fleet.run(&format!("ip route add {SERVER} dev border mtu lock 1000"));
+    guest.exchange(SERVER, &cloud.internet);
+    assert!(guest.run(&format!("ip route get {SERVER}")).contains("mtu 1000"));
+
+    // The tenant's network is the narrow one for a packet that comes in.
+    let floating = tenant.floating_ip(&cloud, &guest);
+    eventually("the server learns the tenant's MTU", || {
+        let _ = cloud.internet.try_run(&format!("ping -c 1 -W 1 -M do -s 1450 {floating}"));
+        cloud.internet.run(&format!("ip route get {floating}")).contains("mtu 1370")
+    });
+}
+
+#[test]
+fn tshark_decodes_the_tunnel_as_geneve() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let caller = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let callee = tenant.boot(&cloud, "10.1.0.11", "host-1");
+    let tunnel = cloud.process("host-1")["addresses"]["tunnel"].as_str().unwrap();
+    let port = tunnel.rsplit(':').next().unwrap();
+    let mut tshark = Command::new("tshark");
+    tshark.args(["-f", &format!("udp dst port {port}"), "-d", &format!("udp.port=={port},geneve")]);
+    tshark.args("-i lo -c 1 -T fields -e frame.protocols -e geneve.option.class".split(' '));
+    tshark
+        .args("-e ip.dst -e _ws.malformed".split(' '))
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null());
+    let mut tshark = die_with_parent(&mut tshark).spawn().expect("tshark is not installed");
+    eventually("tshark has seen a packet", || {
+        caller.ping(callee.address(), "");
+        tshark.try_wait().unwrap().is_some()
+    });
+    let fields = String::from_utf8(tshark.wait_with_output().unwrap().stdout).unwrap();
+    assert!(fields.contains(":udp:geneve:eth:ethertype:ip:icmp"), "{fields}");
+    assert!(fields.contains("ff4d") && fields.trim_end().ends_with(",10.1.0.11"), "{fields}");
+}

@@ -1,0 +1,131 @@
+//! The agent as a process, with no relay to talk to.
+
+#![cfg(test)]
+
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream, UdpSocket},
+    os::unix::net::UnixStream,
+    process::{Child, Command, Stdio},
+    sync::atomic::{AtomicU8, Ordering},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use meshgate_model::ObjectRef;
+use meshgate_pki::{Authority, Secret};
+use meshgate_wire::{admin::Answer, vm};
+use tempfile::TempDir;
+
+const HOST: &str = "--role host --vm-listen @:7002 --metrics-listen @:7003";
+
+/// A folder and a loopback address of one test's own.
+struct Site {
+    dir: TempDir,
+    address: String,
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+impl Site {
+    fn new() -> Self {
+        static COUNT: AtomicU8 = AtomicU8::new(1);
+        let [.., high, low] = std::process::id().to_be_bytes();
+        let address = format!("127.{high}.{low}.{}", COUNT.fetch_add(1, Ordering::Relaxed));
+        let dir = tempfile::tempdir().unwrap();
+        let issued = Authority::fleet(&Secret::new("test")).unwrap().issue_agent("one").unwrap();
+        issued.save(&dir.path().join("keys")).unwrap();
+        Self { dir, address }
+    }
+
+    /// `@` stands for the site's address, and a later flag replaces an earlier one.
+    fn command(&self, flags: &str) -> Command {
+        let usual = "--name one --dir data --witness-dir run --credentials keys --tunnel @:7000 \
+                     --relays @:7001 --admin-socket admin";
+        let words = format!("{usual} {flags}").replace('@', &self.address);
+        let words: Vec<_> = words.split_whitespace().collect();
+        let flags: std::collections::BTreeMap<_, _> = words.chunks(2).map(|f| (f[0], f)).collect();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate-agent"));
+        command.current_dir(self.dir.path()).args(flags.into_values().flatten());
+        command
+    }
+
+    fn start(&self, flags: &str) -> Running {
+        let running = Running(self.command(flags).stderr(Stdio::null()).spawn().unwrap());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while UnixStream::connect(self.dir.path().join("admin")).is_err() {
+            assert!(Instant::now() < deadline, "the agent did not start");
+            sleep(Duration::from_millis(10));
+        }
+        self.ask(r#"{"query":"versions"}"#);
+        running
+    }
+
+    fn ask(&self, query: &str) -> Answer {
+        let mut socket = UnixStream::connect(self.dir.path().join("admin")).unwrap();
+        writeln!(socket, "{query}").unwrap();
+        serde_json::from_str(&BufReader::new(socket).lines().next().unwrap().unwrap()).unwrap()
+    }
+
+    fn get(&self, path: &str) -> String {
+        let (mut stream, mut reply) =
+            (TcpStream::connect((&*self.address, 7003)).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_to_string(&mut reply).unwrap();
+        reply
+    }
+
+    fn refusal(&self, flags: &str) -> String {
+        let output = self.command(flags).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    }
+}
+
+#[test]
+fn a_bad_flag_file_or_port_gets_one_line_that_names_it() {
+    let site = Site::new();
+    let _taken = TcpListener::bind((&*site.address, 7009)).unwrap();
+    let cases = [
+        ("--role host".to_owned(), "--vm-listen"),
+        ("--role gateway".to_owned(), "--outside-tun"),
+        (format!("{HOST} --credentials nowhere"), "nowhere"),
+        (format!("{HOST} --witness-dir data/run"), "--witness-dir"),
+        (format!("{HOST} --tunnel @:7002"), "--tunnel"),
+        (format!("{HOST} --metrics-listen @:7009"), "--metrics-listen"),
+        (format!("{HOST} --admin-socket keys/key.pem"), "--admin-socket"),
+    ];
+    for (flags, named) in cases {
+        let said = site.refusal(&flags);
+        assert!(said.lines().count() == 1 && said.contains(named), "{flags}: {said}");
+    }
+    let _first = site.start(HOST);
+    assert!(site.refusal(HOST).contains("another agent uses"));
+}
+
+#[test]
+fn it_answers_operators_and_vms_and_counts_rubbish() {
+    let site = Site::new();
+    drop(site.start(HOST));
+    let _again = site.start(HOST);
+
+    let socket = UdpSocket::bind((&*site.address, 0)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let (attach, mut echo) = (vm::tag(ObjectRef::default()), [0; vm::TAG_BYTES]);
+    socket.send_to(b"rubbish", (&*site.address, 7002)).unwrap();
+    socket.send_to(&attach, (&*site.address, 7002)).unwrap();
+    socket.recv(&mut echo).unwrap();
+    assert_eq!(echo, attach);
+
+    assert!(site.get("/metrics").contains("meshgate_agent_drops_total{reason=\"malformed\"} 1\n"));
+    assert!(site.get("/healthz").starts_with("HTTP/1.1 503"));
+    for query in ["{", r#"{"query":"cut","on":true}"#, r#"{"query":"lose","share":1}"#] {
+        assert!(matches!(site.ask(query), Answer::Error { .. }), "{query}");
+    }
+}
