@@ -1,0 +1,130 @@
+//! Writes through two servers, and without a store.
+
+use std::collections::BTreeSet;
+
+use reqwest::Method;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+
+use crate::site::*;
+
+async fn keyed(api: &Api, name: &str) -> Reply {
+    let request = api.request("a", Method::POST, "/v2.0/networks").header("Idempotency-Key", name);
+    send(request.json(&json!({"network": {"name": name}}))).await
+}
+
+/// Sends `count` requests at once, to each server in turn.
+async fn race(
+    apis: &[Api],
+    path: &'static str,
+    count: usize,
+    body: impl Fn(usize) -> Value,
+) -> Vec<Reply> {
+    let post = |n: usize| {
+        let (api, body) = (apis[n % apis.len()].clone(), body(n));
+        async move { api.post("admin", path, body).await }
+    };
+    (0..count).map(post).collect::<JoinSet<_>>().join_all().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_one_server_acknowledged_the_other_shows_at_once() {
+    let site = Site::new().await;
+    let apis = [site.server(&[]).await, site.server(&[]).await];
+    for round in 0..50 {
+        let (here, there) = (&apis[round % 2], &apis[1 - round % 2]);
+        let path = format!("/v2.0/networks/{}", here.create("a", "network", json!({})).await);
+        assert_eq!(send(there.request("a", Method::DELETE, &path)).await.status, 204);
+        assert_eq!(here.get("a", &path).await.status, 404);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_claims_never_both_win() {
+    let site = Site::new().await;
+    let apis = [site.server(&[]).await, site.server(&[]).await];
+    let network = async |token, external| {
+        let id = apis[0].create(token, "network", json!({"router:external": external})).await;
+        let subnet = json!({"network_id": id, "cidr": "198.18.0.0/27", "ip_version": 4});
+        apis[0].create(token, "subnet", subnet).await;
+        id
+    };
+    let (public, private) = (network("admin", true).await, network("admin", false).await);
+    let floating = |n: usize| json!({"floatingip": {"floating_network_id": public, "project_id": format!("p{n}")}});
+    let port = |_| json!({"port": {"network_id": private}});
+    let races = [
+        (race(&apis, "/v2.0/floatingips", 60, floating).await, "/floatingip/floating_ip_address"),
+        (race(&apis, "/v2.0/ports", 60, port).await, "/port/fixed_ips/0/ip_address"),
+    ];
+    for (replies, address) in races {
+        let won: Vec<_> =
+            replies.iter().filter_map(|r| r.body.pointer(address)?.as_str()).collect();
+        assert_eq!((won.len(), won.iter().collect::<BTreeSet<_>>().len()), (29, 29));
+        assert_eq!(replies.iter().filter(|reply| reply.status == 409).count(), 31);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_key_sent_to_both_servers_is_one_write() {
+    let site = Site::new().await;
+    let apis = [site.server(&[]).await, site.server(&[]).await];
+    for name in (0..20).map(|n| format!("n{n}")) {
+        let (here, there) = tokio::join!(keyed(&apis[0], &name), keyed(&apis[1], &name));
+        assert_eq!((here.status, &here.body), (201, &there.body));
+        assert_eq!(here.headers["x-meshgate-revision"], there.headers["x-meshgate-revision"]);
+        assert_eq!(apis[0].networks_named(&name).await, 1);
+    }
+    let late = site.server(&[]).await;
+    assert_eq!(keyed(&late, "n0").await.headers["idempotent-replayed"], "true");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn in_an_outage_answers_are_honest_and_retries_settle_them() {
+    let site = Site::new().await;
+    let apis = [site.server(&[]).await, site.server(&[]).await];
+    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
+    kill_process(etcd, Signal::STOP).unwrap();
+    let (first, read) = tokio::join!(keyed(&apis[0], "first"), apis[1].get("a", "/v2.0/networks"));
+    let (later, status) =
+        tokio::join!(keyed(&apis[0], "later"), apis[1].get("admin", "/meshgate/v1/status"));
+    assert_eq!(read.status, 503);
+    assert!(status.body["problems"].to_string().contains("no majority"), "{status:?}");
+    kill_process(etcd, Signal::CONT).unwrap();
+
+    until(async || apis[1].get("a", "/v2.0/networks").await.status == 200).await;
+    for (name, reply) in [("first", first), ("later", later)] {
+        match reply.status {
+            503 => assert_eq!(apis[1].networks_named(name).await, 0),
+            504 => {}
+            _ => panic!("{reply:?}"),
+        }
+        until(async || keyed(&apis[1], name).await.status == 201).await;
+        assert_eq!(apis[1].networks_named(name).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bad_requests_get_neutrons_error_body() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let post = |path: &str, body: Vec<u8>| api.request("admin", Method::POST, path).body(body);
+    let host = br#"{"hosts": [{"name": "a b", "tunnel": "10.0.0.1:1", "role": "host"}]}"#;
+    let cases = [
+        (400, post("/v2.0/networks", b"{".into())),
+        (400, post("/v2.0/networks", br#"{"network": {}}"#.into()).header("Idempotency-Key", "")),
+        (400, post("/meshgate/v1/hosts", b"[]".into())),
+        (400, post("/meshgate/v1/hosts", host.into())),
+        (400, api.request("admin", Method::GET, "/meshgate/v1/wait?revision=x")),
+        (404, post("/meshgate/v1/hosts/%ff/query", b"{}".into())),
+        (404, post("/meshgate/v1/hosts/nobody/query", b"{}".into())),
+        (404, post("/elsewhere", Vec::new())),
+        (405, post("/meshgate/v1/status", Vec::new())),
+        (413, post("/meshgate/v1/hosts/nobody/query", vec![b' '; (64 << 10) + 1])),
+    ];
+    for (status, request) in cases {
+        let reply = send(request).await;
+        assert_eq!(reply.status, status, "{reply:?}");
+        assert!(reply.body["NeutronError"]["message"].is_string(), "{reply:?}");
+    }
+}
