@@ -1,10 +1,12 @@
 //! Making and deleting whole tenants, and loading all that exist at the start.
 
+use std::net::Ipv4Addr;
+
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use meshgate_client::Request;
 use meshgate_workload::{FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, TenantIx};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{
     Tenancy,
@@ -23,6 +25,7 @@ type Done = Result<(), String>;
 impl Tenancy {
     /// Makes every object that exists at the start.
     pub async fn load(&self) -> Result<()> {
+        self.reserve_floating_ips().await?;
         let tenants = self.plan.spec.tenants.count;
         let mut floating = vec![Vec::new(); tenants as usize];
         for (index, ip) in (0 as FloatingIx..).zip(&self.plan.floating_ips) {
@@ -34,6 +37,22 @@ impl Tenancy {
         let loaded =
             stream::iter(loads).buffer_unordered(TENANTS_AT_ONCE).try_collect::<()>().await;
         loaded.map_err(|reason| anyhow!("cannot load the tenants: {reason}"))
+    }
+
+    /// Takes the plan's floating IPs out of the pool from which routers get their addresses.
+    async fn reserve_floating_ips(&self) -> Result<()> {
+        let Some(lowest) = self.plan.floating_ips.iter().map(|ip| ip.address).min() else {
+            return Ok(());
+        };
+        let list = Request::get(format!("/v2.0/subnets?network_id={}", self.public_network));
+        let listed: Value = self.servers.client.call(list).await?.json()?;
+        let subnet = &listed["subnets"][0];
+        let end = Ipv4Addr::from(lowest.to_bits() - 1);
+        let pool = json!({"start": subnet["allocation_pools"][0]["start"], "end": end});
+        let path = format!("/v2.0/subnets/{}", subnet["id"].as_str().unwrap_or_default());
+        let narrow = Request::put(path, &json!({"subnet": {"allocation_pools": [pool]}}));
+        self.servers.client.call(narrow).await?;
+        Ok(())
     }
 
     /// Waits until every host has all that was loaded.
