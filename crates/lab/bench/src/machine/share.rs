@@ -31,6 +31,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
         ..Options::new(site.layout.clone(), dir, site.secret())?
     };
+    meshgate_launcher::go_before_agents();
     Cluster::start(options).await
 }
 
