@@ -24,4 +24,4 @@ pub use chance::Chance;
 pub use follow::{Ledger, RelayState};
 pub use settings::Settings;
 pub use view::{Scene, View};
-pub use write::{ANSWER_TIME, Answer, IdempotencyKey, Lane, Position, Step, Work, Write};
+pub use write::{ANSWER_TIME, Answer, Convoy, IdempotencyKey, Lane, Position, Step, Work, Write};

@@ -45,7 +45,9 @@ async fn main() -> Result<()> {
     run.moves("one tenant, 256 clients, one server", 256, 1, hot).await?;
     run.moves("one tenant, 256 clients, two servers", 256, 2, hot).await?;
     run.moves("all tenants, 256 clients, two servers", 256, 2, any).await?;
-    Run { rounds: 1, ..run }.moves("one tenant, 3,000 at once, two servers", 3000, 2, hot).await?;
+    let once = Run { rounds: 1, ..run };
+    once.moves("3,000 at once, each a new TLS connection", 3000, 2, hot).await?;
+    once.moves("3,000 at once, connections open", 3000, 2, hot).await?;
     tokio::select! {
         done = run.moves("one client beside admin lists, bulk loads", 1, 1, |_, _| small) => done?,
         failed = disturb(&cluster) => failed?,

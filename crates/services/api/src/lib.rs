@@ -52,8 +52,7 @@ struct Server {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let listener = TcpListener::bind(args.listen)
-        .await
+    let listener = http::listen(args.listen)
         .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?;
     let stop = async {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }

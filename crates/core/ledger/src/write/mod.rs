@@ -2,6 +2,7 @@
 
 mod addresses;
 mod batch;
+mod convoy;
 mod hosts;
 mod lane;
 mod receipts;
@@ -9,6 +10,7 @@ mod throttle;
 
 use std::time::Duration;
 
+pub use convoy::Convoy;
 pub use lane::{Lane, Step};
 use meshgate_model::{Host, HostId, RangeAsk, Revision, TenantId, Version};
 use meshgate_neutron::{Error, Request, Response};

@@ -1,6 +1,7 @@
 //! Public addresses: races for them, and the reuse rule.
 
-use meshgate_ledger::{Work, Write};
+use meshgate_ledger::{Convoy, Step, Work, Write};
+use meshgate_model::Outcome;
 use serde_json::{Value, json};
 
 use crate::rig::*;
@@ -35,6 +36,20 @@ fn of_two_racing_claims_one_wins() {
     let steps = [rig.poll(0), rig.poll(1)];
     steps.into_iter().enumerate().for_each(|(server, steps)| rig.execute(server, steps));
     assert_eq!([0, 1].map(|s| rig.finish(s, numbers[s]).response.status), [201, 409]);
+}
+
+#[test]
+fn a_convoy_takes_claims_on_different_addresses_but_not_on_one() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    for (project, address) in [("a", ADDRESS), ("b", ADDRESS), ("c", "198.18.0.6")] {
+        let claim = claim(&rig, project, Some(address));
+        rig.submit(0, claim);
+    }
+    let mut convoy = Convoy::default();
+    let added = |(_, step): &(_, Step)| matches!(step, Step::Commit(next) if convoy.add(next));
+    assert_eq!(rig.poll(0).into_iter().filter(added).count(), 2);
+    assert!(matches!(rig.store.commit(&convoy.finish()), Outcome::Saved(_)));
+    assert_eq!(rig.get("admin", "floatingips").as_array().unwrap().len(), 2);
 }
 
 #[test]

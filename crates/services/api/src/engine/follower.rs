@@ -18,7 +18,7 @@ use tokio::{
     time::{Interval, MissedTickBehavior, interval},
 };
 
-use super::{Effort, Engine, Published, lanes::commit, with_effort};
+use super::{Effort, Engine, Published, with_effort};
 
 const TICK: Duration = Duration::from_millis(50);
 const UPKEEP_TIME: Duration = Duration::from_secs(1);
@@ -147,8 +147,8 @@ impl Follower {
         while self.upkeep.try_join_next().is_some() {}
         if self.loaded && self.upkeep.is_empty() {
             for transaction in self.ledger.upkeep() {
-                let saving = commit(self.engine.clone(), transaction);
-                self.upkeep.spawn(async { drop(saving.await) });
+                let engine = self.engine.clone();
+                self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
             }
         }
         self.measure();

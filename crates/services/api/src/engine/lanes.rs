@@ -3,7 +3,7 @@
 use std::{collections::HashMap, future::pending, pin::Pin, sync::Arc, time::Duration};
 
 use meshgate_ledger::{Answer, Chance, Lane, Step, Write};
-use meshgate_model::{Outcome, Revision, TenantId, Transaction};
+use meshgate_model::{Outcome, Revision, TenantId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -151,13 +151,13 @@ impl Driver {
     fn start(&mut self, step: Step) {
         let engine = self.engine.clone();
         match step {
-            Step::Commit(transaction) => self.commit = Some(Box::pin(commit(engine, transaction))),
+            Step::Commit(transaction) => self.commit = Some(Box::pin(engine.commit(transaction))),
             Step::Confirm => {
                 self.confirm = Some(Box::pin(async move { engine.store.revision().await.ok() }));
             }
             Step::Announce(transaction) => {
                 engine.metrics.turns_asked.inc();
-                tokio::spawn(commit(engine, transaction));
+                tokio::spawn(async move { engine.send(&transaction).await });
             }
         }
     }
@@ -182,18 +182,4 @@ async fn finish<T>(call: &mut Call<T>) -> T {
     let result = future.await;
     *call = None;
     result
-}
-
-pub(super) async fn commit(engine: Arc<Engine>, transaction: Transaction) -> Outcome {
-    let sent = engine.now();
-    let outcome = engine.store.commit(&transaction).await;
-    let name = match outcome {
-        Outcome::Saved(_) => "saved",
-        Outcome::Conflict => "conflict",
-        Outcome::Refused(_) => "refused",
-        Outcome::Unknown => "unknown",
-    };
-    engine.metrics.transactions.get_or_create(&[("outcome", name)]).inc();
-    engine.metrics.transaction_seconds.observe((engine.now() - sent).as_secs_f64());
-    outcome
 }

@@ -4,6 +4,7 @@
 
 mod follower;
 mod lanes;
+mod outbox;
 
 use std::{
     sync::Arc,
@@ -22,7 +23,10 @@ use tokio::{
     time::timeout,
 };
 
-use self::lanes::{Lanes, Submission};
+use self::{
+    lanes::{Lanes, Submission},
+    outbox::Outbox,
+};
 use crate::metrics::Metrics;
 
 const READ_TIME: Duration = Duration::from_millis(4500);
@@ -41,6 +45,7 @@ pub struct Engine {
     settings: Settings,
     views: watch::Receiver<Published>,
     lanes: Lanes,
+    outbox: Outbox,
     started: Instant,
 }
 
@@ -70,8 +75,9 @@ impl Engine {
     ) -> Arc<Self> {
         let (publisher, views) = watch::channel(None);
         let (events, inbox) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let (lanes, started) = (Lanes::default(), Instant::now());
-        let engine = Arc::new(Self { store, metrics, events, settings, views, lanes, started });
+        let (lanes, outbox, started) = (Lanes::default(), Outbox::default(), Instant::now());
+        let engine =
+            Arc::new(Self { store, metrics, events, settings, views, lanes, outbox, started });
         tasks.spawn(follower::run(engine.clone(), inbox, publisher, health));
         engine
     }

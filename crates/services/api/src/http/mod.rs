@@ -16,7 +16,7 @@ use axum::{
     response::Response,
     routing::get,
 };
-pub use listener::serve;
+pub use listener::{listen, serve};
 use meshgate_neutron::Error;
 pub use networking::idempotency_key;
 pub use reply::Reply;

@@ -1,0 +1,93 @@
+//! Sends transactions to the store: at once while it keeps up, and in convoys when it does not.
+
+use std::{sync::Arc, time::Duration};
+
+use meshgate_ledger::Convoy;
+use meshgate_model::{Outcome, Transaction};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    task::JoinSet,
+    time::timeout,
+};
+
+use super::Engine;
+
+/// With this many small transactions in flight, further ones gather.
+const SLOTS: usize = 4;
+/// They gather for no longer than this, so that a stuck transaction holds up no other.
+const GATHER_TIME: Duration = Duration::from_millis(5);
+
+type Rider = (Transaction, oneshot::Sender<Outcome>);
+
+pub struct Outbox {
+    slots: Semaphore,
+    gathered: Mutex<Vec<Rider>>,
+}
+
+impl Default for Outbox {
+    fn default() -> Self {
+        let slots = std::env::var("API_SLOTS").ok().and_then(|s| s.parse().ok()).unwrap_or(SLOTS);
+        Self { slots: Semaphore::new(slots), gathered: Mutex::default() }
+    }
+}
+
+impl Engine {
+    pub(super) async fn commit(self: Arc<Self>, transaction: Transaction) -> Outcome {
+        if !Convoy::suits(&transaction) {
+            return self.send(&transaction).await;
+        }
+        if let Ok(_slot) = self.outbox.slots.try_acquire() {
+            return self.send(&transaction).await;
+        }
+        let (sender, outcome) = oneshot::channel();
+        {
+            let mut gathered = self.outbox.gathered.lock();
+            if gathered.is_empty() {
+                tokio::spawn(self.clone().send_gathered());
+            }
+            gathered.push((transaction, sender));
+        }
+        outcome.await.unwrap_or(Outcome::Unknown)
+    }
+
+    async fn send_gathered(self: Arc<Self>) {
+        let _slot = timeout(GATHER_TIME, self.outbox.slots.acquire()).await;
+        let mut gathered = std::mem::take(&mut *self.outbox.gathered.lock());
+        let mut convoys = JoinSet::new();
+        while !gathered.is_empty() {
+            let mut convoy = Convoy::default();
+            let riders = gathered.extract_if(.., |(next, _)| convoy.add(next)).collect();
+            convoys.spawn(self.clone().send_convoy(convoy.finish(), riders));
+        }
+        convoys.join_all().await;
+    }
+
+    async fn send_convoy(self: Arc<Self>, merged: Transaction, riders: Vec<Rider>) {
+        let outcome = self.send(&merged).await;
+        let is_shared = riders.len() == 1 || Convoy::is_shared(&outcome);
+        for (transaction, sender) in riders {
+            if is_shared {
+                let _ = sender.send(outcome.clone());
+            } else {
+                let engine = self.clone();
+                tokio::spawn(async move { sender.send(engine.send(&transaction).await) });
+            }
+        }
+    }
+
+    /// Sends one transaction now.
+    pub(super) async fn send(&self, transaction: &Transaction) -> Outcome {
+        let sent = self.now();
+        let outcome = self.store.commit(transaction).await;
+        let name = match outcome {
+            Outcome::Saved(_) => "saved",
+            Outcome::Conflict => "conflict",
+            Outcome::Refused(_) => "refused",
+            Outcome::Unknown => "unknown",
+        };
+        self.metrics.transactions.get_or_create(&[("outcome", name)]).inc();
+        self.metrics.transaction_seconds.observe((self.now() - sent).as_secs_f64());
+        outcome
+    }
+}
