@@ -178,7 +178,10 @@ impl Run<'_> {
         let conflicts = r#"meshgate_api_transactions_total{outcome="conflict"}"#;
         let cpu = self.cluster.cpu_time().await?;
         let seconds = |role| cpu.get(&role).map_or(0.0, Duration::as_secs_f64);
-        let conflicts = self.cluster.control_metric(Role::Api, conflicts).await;
+        let servers = self.cluster.layout().of_role(Role::Api).iter();
+        let conflicts =
+            join_all(servers.map(|place| self.cluster.metric_of(place, conflicts))).await;
+        let conflicts = conflicts.into_iter().flatten().sum();
         Ok([conflicts, seconds(Role::Api), seconds(Role::Store)])
     }
 }
