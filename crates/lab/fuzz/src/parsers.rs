@@ -1,0 +1,99 @@
+//! Each parser alone, with every accessor of what it accepts.
+
+use std::hint::black_box;
+
+use meshgate_model::{Head, HostId, Mac, Record, Revision, Secret};
+use meshgate_sync::follow::{
+    Follower,
+    log::{Replay, Witness, header, put_record},
+};
+use meshgate_wire::{
+    admin::{Answer, Query},
+    offload::{Coalescer, Framing, expand},
+    packet::{Arp, Ethernet, Ipv4, Transport, checksum::Sum},
+    stream::{Beacon, FromAgent, FromApi, ToAgent, ToApi, take_message},
+    tunnel::Sealed,
+    vm::{Announcement, VmDatagram},
+};
+use serde::Deserialize;
+
+/// Makes the length and checksum of an IP header right, which a fuzzer would take ages to do.
+pub fn mend(bytes: &mut [u8]) {
+    let (header_len, length) =
+        (bytes.first().map_or(0, |first| first & 15) * 4, bytes.len() as u16);
+    if let Some(header) = bytes.get_mut(..header_len.into()).filter(|header| header.len() >= 20) {
+        // An odd service byte leaves the length as it was given.
+        if header[1] % 2 == 0 {
+            header[2..4].copy_from_slice(&length.to_be_bytes());
+        }
+        header[10..12].fill(0);
+        let checksum = Sum::of(header).checksum();
+        header[10..12].copy_from_slice(&checksum.to_be_bytes());
+    }
+}
+
+pub fn packet(input: &[u8]) {
+    let _ = black_box((Ethernet::parse(input), Arp::parse(input), Ipv4::parse(input)));
+    let mut bytes = input.to_vec();
+    mend(&mut bytes);
+    let Ok(mut packet) = Ipv4::parse(bytes) else { return };
+    black_box((packet.transport_payload(), packet.has_source_route()));
+    let mut pieces = Vec::new();
+    packet.split(input.len() / 2, |_, piece| pieces.extend_from_slice(piece));
+    assert_eq!(pieces, packet.payload());
+
+    if let Transport::IcmpError { quoted, .. } = packet.transport() {
+        packet.set_quoted(quoted.reversed());
+    }
+    packet.set_tuple(packet.tuple().reversed());
+    packet.set_ttl(packet.ttl().wrapping_sub(1));
+    let again = Ipv4::parse(packet.bytes()).map(|again| again.transport());
+    assert_eq!(again, Ok(packet.transport()), "a rewrite spoiled the packet");
+}
+
+pub fn offload(input: &[u8]) {
+    let (mut bytes, mut coalescer) = (input.to_vec(), Coalescer::new(Framing::Ip));
+    mend(bytes.get_mut(10..).unwrap_or_default());
+    let _ = expand(&mut bytes.clone(), Framing::Ethernet, &mut Vec::new(), |_| {});
+    let _ = expand(&mut bytes, Framing::Ip, &mut Vec::new(), |one| coalescer.push(one, |_| {}));
+    coalescer.flush(|_| {});
+}
+
+pub fn datagram(input: &[u8]) {
+    let opened = Sealed::parse(input).and_then(|sealed| sealed.verify(&Secret([9; 16]), HostId(9)));
+    assert!(opened.is_err(), "a tag was forged");
+    black_box((VmDatagram::parse(input), Announcement::parse(input), Beacon::decode(input)));
+}
+
+pub fn stream(input: &[u8]) {
+    fn message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+        Some(take_message(bytes, 1 << 20).ok()??.0)
+    }
+    let framed = [&(input.len() as u32).to_le_bytes(), input].concat();
+    black_box((message::<ToAgent>(input), message::<FromAgent>(&framed)));
+    black_box((message::<FromApi>(&framed), message::<ToApi>(&framed)));
+
+    let mut log = header(1);
+    if let Some(ToAgent::Batch(batch)) = message(&framed) {
+        black_box(Follower::default().check(&batch).is_ok());
+        batch
+            .frames
+            .iter()
+            .flat_map(|frame| frame.entries())
+            .for_each(|entry| drop(entry.object()));
+        put_record(&mut log, &batch);
+    }
+    log.extend(input);
+    let witness = Witness { log: 1, revision: Revision::ZERO };
+    black_box(Replay::read(&log, witness).map(|replay| replay.checkpoint(1)).is_ok());
+}
+
+pub fn stored(input: &[u8]) {
+    let _ = black_box((Head::decode(input), Record::decode(input)));
+}
+
+pub fn admin(input: &[u8]) {
+    let _ = black_box(serde_json::from_slice::<Query>(input));
+    let _ = black_box(serde_json::from_slice::<Answer>(input));
+    let _ = black_box(String::from_utf8_lossy(input).parse::<Mac>());
+}

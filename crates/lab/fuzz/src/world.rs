@@ -1,0 +1,288 @@
+//! The real datapath, driven by a script that the input spells.
+//!
+//! Each step is an [`Action`] byte, a choice byte, a two-byte length and that many bytes. The
+//! fuzzer holds the tenant's secret, so it gets behind the tag as a buggy or hostile peer would.
+
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use meshgate_datapath::{
+    FlowMemory, Host, Settings, Sink,
+    gateway::{Gateway, GatewaySettings, GatewaySink},
+};
+use meshgate_model::{ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_wire::{
+    admin::Query,
+    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
+    stream::{Frame, FrameKind, Want},
+    tunnel::{End, HEADER_BYTES, Header, Kind, Peers, Sealed},
+};
+
+use crate::{
+    config::{self, BYSTANDER, GATEWAY, MOVER, STAYER, TENANT, agent},
+    parsers::mend,
+};
+
+const MAX_STEPS: usize = 32;
+
+/// More datagrams than this from one step means that they go round in a circle.
+const MAX_DATAGRAMS: usize = 20_000;
+
+/// What a step does. Add to the end, so that kept crashes keep their meaning.
+#[derive(Clone, Copy)]
+pub enum Action {
+    FromVm,
+    FromOutside,
+    /// A sealed frame, whose header the choice byte spells.
+    Data,
+    /// A sealed state message.
+    State,
+    /// The bytes are XORed into the next state message that the hosts send each other.
+    Tamper,
+    Wait,
+    Move,
+    /// The bytes are XORed into the flow table or its witness first.
+    Restart,
+    /// The bytes are the entries of a frame.
+    Configure,
+    Trace,
+}
+
+const ACTIONS: [Action; 10] = {
+    use Action::*;
+    [FromVm, FromOutside, Data, State, Tamper, Wait, Move, Restart, Configure, Trace]
+};
+
+pub fn play(mut script: &[u8]) {
+    let mut world = World::new();
+    for _ in 0..MAX_STEPS {
+        let Some((&[action, choice, low, high], rest)) = script.split_first_chunk() else { break };
+        let bytes;
+        (bytes, script) = rest.split_at(rest.len().min(u16::from_le_bytes([low, high]).into()));
+        if let Some(&action) = ACTIONS.get(usize::from(action)) {
+            world.act(action, choice, bytes.to_vec());
+            world.carry();
+        }
+    }
+}
+
+/// Datagrams in flight.
+#[derive(Default)]
+struct Underlay(VecDeque<(SocketAddr, Vec<u8>)>);
+
+impl Sink for Underlay {
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
+        assert_ne!(port.tenant, BYSTANDER, "a frame reached another tenant");
+        if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
+            assert_eq!(Ipv4::parse(&frame[ETHERNET_BYTES..]).err(), None, "a VM got rubbish");
+        }
+    }
+
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.0.push_back((to, [header, payload].concat()));
+    }
+
+    fn want(&mut self, _: Want) {}
+    fn ask_ranges(&mut self, _: RangeAsk) {}
+    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+}
+
+impl GatewaySink for Underlay {
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        Sink::tunnel(self, to, header, payload);
+    }
+
+    fn outside(&mut self, _: Ipv4<&[u8]>) {}
+    fn want(&mut self, _: Want) {}
+}
+
+struct World {
+    hosts: Vec<Host>,
+    /// Each host's flow table and witness.
+    memories: [[Arc<[AtomicU64]>; 2]; 2],
+    gateway: Gateway,
+    underlay: Underlay,
+    now: Duration,
+    generation: u64,
+    version: Version,
+    forged: u64,
+    tampering: Vec<u8>,
+}
+
+impl World {
+    fn new() -> Self {
+        let settings = GatewaySettings { name: GATEWAY.to_string(), ..Default::default() };
+        let mut world = Self {
+            hosts: Vec::new(),
+            memories: [(); 2].map(|()| [2048, 4096].map(FlowMemory::heap_words)),
+            gateway: Gateway::new(settings, Peers::in_memory(8, 0)),
+            underlay: Underlay::default(),
+            now: Duration::ZERO,
+            generation: 1,
+            version: Version(1),
+            forged: 0,
+            tampering: Vec::new(),
+        };
+        world.hosts = vec![world.start_host(0), world.start_host(1)];
+        for (tenant, entries) in world.snapshots() {
+            let frame =
+                Frame { tenant, kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
+            world.gateway.apply(&frame, world.now, &mut world.underlay);
+        }
+        world.gateway.set_current(true);
+        world
+    }
+
+    fn snapshots(&self) -> [(TenantId, Vec<u8>); 3] {
+        let (own, other) = (config::tenant(TENANT, self.generation), config::tenant(BYSTANDER, 1));
+        [(TenantId::FLEET, config::fleet()), (TENANT, own), (BYSTANDER, other)]
+    }
+
+    fn start_host(&mut self, index: usize) -> Host {
+        let [table, witness] = self.memories[index].clone().map(Box::new);
+        let settings = Settings { name: (index + 1).to_string(), seed: index as u64 };
+        let peers = Peers::in_memory(8, self.now.as_nanos() as u64);
+        let mut host = Host::new(settings, FlowMemory { table, witness }, peers, self.now);
+        for (tenant, entries) in self.snapshots() {
+            let frame = Frame {
+                tenant,
+                kind: FrameKind::Snapshot,
+                version: self.version,
+                entries: &entries,
+            };
+            assert_eq!(host.apply(&frame, self.now, &mut self.underlay), Ok(()));
+        }
+        host.on_timer(self.now, &mut self.underlay);
+        host
+    }
+
+    fn act(&mut self, action: Action, choice: u8, mut bytes: Vec<u8>) {
+        self.now += Duration::from_millis(1);
+        let (index, now) = (usize::from(choice & 1), self.now);
+        let port = ObjectRef { tenant: TENANT, id: if choice & 2 == 0 { MOVER } else { STAYER } };
+        match action {
+            Action::FromVm => {
+                mend_frame(&mut bytes);
+                self.hosts[index].from_vm(port, &mut bytes, now, &mut self.underlay);
+            }
+            Action::FromOutside => {
+                mend(&mut bytes);
+                self.gateway.from_outside(&bytes, now, &mut self.underlay);
+            }
+            Action::Data => {
+                mend_frame(&mut bytes);
+                self.forge(Kind::Data, choice, &bytes);
+            }
+            Action::State => self.forge(Kind::State, choice, &bytes),
+            Action::Tamper => self.tampering = bytes,
+            Action::Wait => self.wait(Duration::from_millis(1 << (choice % 24))),
+            Action::Move => {
+                self.generation += 1;
+                self.configure(FrameKind::Snapshot, &config::tenant(TENANT, self.generation));
+            }
+            Action::Restart => {
+                let words = self.memories[index][usize::from(choice >> 1 & 1)].iter();
+                for (word, &noise) in words.zip(bytes.as_chunks().0) {
+                    word.fetch_xor(u64::from_le_bytes(noise), Relaxed);
+                }
+                self.hosts[index] = self.start_host(index);
+            }
+            Action::Configure => self.configure(FrameKind::Delta(self.version), &bytes),
+            Action::Trace => {
+                if let Ok(Query::Trace(query)) = serde_json::from_slice(&bytes) {
+                    drop((self.hosts[index].trace(&query, now), self.gateway.trace(&query)));
+                }
+                drop((self.hosts[index].flows(port, 10, now), self.hosts[index].counters(now)));
+            }
+        }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.now += time;
+        self.gateway.on_timer(self.now);
+        self.hosts.iter_mut().for_each(|host| host.on_timer(self.now, &mut self.underlay));
+    }
+
+    fn configure(&mut self, kind: FrameKind, entries: &[u8]) {
+        self.version.0 += 1;
+        let frame = Frame { tenant: TENANT, kind, version: self.version, entries };
+        self.gateway.apply(&frame, self.now, &mut self.underlay);
+        for host in &mut self.hosts {
+            assert_eq!(host.apply(&frame, self.now, &mut self.underlay), Ok(()));
+        }
+    }
+
+    /// It comes from a fourth agent, so that it spoils no real one's replay window.
+    fn forge(&mut self, kind: Kind, choice: u8, payload: &[u8]) {
+        let bit = |n: u8| u64::from(choice >> n & 1);
+        let mover = End { port: MOVER, generation: self.generation + bit(2) - bit(3) };
+        let stayer = End { port: STAYER, generation: 2 };
+        let (to, source, destination) = match choice & 3 {
+            0 => (GATEWAY, mover, End::OUTSIDE),
+            1 => (1, [stayer, End::OUTSIDE][bit(4) as usize], mover),
+            2 => (2, [stayer, End::OUTSIDE][bit(4) as usize], mover),
+            _ => (2, [mover, End::OUTSIDE][bit(4) as usize], stayer),
+        };
+        self.forged += 1;
+        let header = Header {
+            kind,
+            forwarded: bit(5) == 1,
+            marks: 0,
+            tenant: TENANT,
+            source,
+            destination,
+            sender: agent(4).id,
+            version: Version(self.version.0 + bit(6)),
+            sequence: self.forged,
+        };
+        let sealed = header.seal(&config::secret(TENANT), agent(to).id, payload);
+        Sink::tunnel(&mut self.underlay, agent(to).tunnel, &sealed, payload);
+    }
+
+    /// Delivers datagrams until none is left.
+    fn carry(&mut self) {
+        for _ in 0..MAX_DATAGRAMS {
+            let Some((to, mut datagram)) = self.underlay.0.pop_front() else { return };
+            let Some(number) = (1..=GATEWAY).find(|&n| agent(n).tunnel == to) else { continue };
+            let Ok(header) = Sealed::parse(&datagram).map(|sealed| *sealed.claimed()) else {
+                continue;
+            };
+            if header.kind == Kind::State && !self.tampering.is_empty() {
+                self.tamper(header, number, &mut datagram);
+            }
+            let from = agent(header.sender.0 as u8).tunnel;
+            match self.hosts.get_mut(usize::from(number) - 1) {
+                Some(host) => host.from_tunnel(from, &mut datagram, self.now, &mut self.underlay),
+                None => self.gateway.from_tunnel(from, &datagram, self.now, &mut self.underlay),
+            }
+        }
+        assert!(self.underlay.0.is_empty(), "datagrams go round in a circle");
+    }
+
+    /// Its first byte counts the messages to leave alone first.
+    fn tamper(&mut self, header: Header, receiver: u8, datagram: &mut [u8]) {
+        if let Some(fewer) = self.tampering[0].checked_sub(1) {
+            self.tampering[0] = fewer;
+            return;
+        }
+        let (sealed, payload) = datagram.split_at_mut(HEADER_BYTES);
+        payload
+            .iter_mut()
+            .zip(self.tampering.drain(..).skip(1))
+            .for_each(|(byte, noise)| *byte ^= noise);
+        sealed.copy_from_slice(&header.seal(&config::secret(TENANT), agent(receiver).id, payload));
+    }
+}
+
+fn mend_frame(frame: &mut [u8]) {
+    if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
+        mend(&mut frame[ETHERNET_BYTES..]);
+    }
+}
