@@ -81,7 +81,7 @@ impl Sink for Underlay {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         assert_ne!(port.tenant, BYSTANDER, "a frame reached another tenant");
         if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
-            assert_eq!(Ipv4::parse(&frame[ETHERNET_BYTES..]).err(), None, "a VM got rubbish");
+            assert_eq!(Ipv4::parse(&frame[ETHERNET_BYTES..]).err(), None, "a VM got {frame:x?}");
         }
     }
 

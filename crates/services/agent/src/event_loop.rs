@@ -105,7 +105,6 @@ impl<R: Role> EventLoop<R> {
         let now = now();
         if self.ready.tunnel {
             self.ready.tunnel = self.inbox.receive(&uplink.tunnel.socket(), |from, datagram| {
-                uplink.tunnel.count_received();
                 role.read_tunnel(from, datagram, now, uplink);
             });
         }

@@ -40,7 +40,7 @@ impl Site {
         let address = format!("127.{high}.{low}.{}", COUNT.fetch_add(1, Ordering::Relaxed));
         let dir = tempfile::tempdir().unwrap();
         let issued = Authority::fleet(&Secret::new("test")).unwrap().issue_agent("one").unwrap();
-        issued.save(&dir.path().join("keys")).unwrap();
+        issued.save(dir.path().join("keys")).unwrap();
         Self { dir, address }
     }
 

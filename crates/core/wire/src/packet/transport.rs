@@ -195,8 +195,11 @@ fn parse_icmp(body: &[u8], whole: bool) -> Result<Transport, BadPacket> {
         return Err(BadPacket::Fragment);
     }
     let quote = &body[UDP_BYTES..];
-    // RFC 792 promises the header and eight bytes, which is enough for any ports.
-    if quote.len() < ipv4::check_header(quote)? + UDP_BYTES {
+    let header_len = ipv4::check_header(quote)?;
+    // RFC 792 promises eight bytes more, which hold any ports. Other protocols may have had fewer.
+    let has_ports = ipv4::fragment_offset(quote) == 0
+        && [protocol::TCP, protocol::UDP, protocol::ICMP].contains(&quote[9]);
+    if has_ports && quote.len() < header_len + UDP_BYTES {
         return Err(BadPacket::Truncated);
     }
     Ok(Transport::IcmpError { kind, code, quoted: Tuple::read(quote, PortOffsets::of(quote)) })

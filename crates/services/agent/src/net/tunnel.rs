@@ -19,7 +19,6 @@ pub struct Tunnel {
     lost: u64,
     sent: u64,
     sent_bytes: u64,
-    received: u64,
 }
 
 impl Tunnel {
@@ -27,16 +26,12 @@ impl Tunnel {
         let socket = Socket::open(args.tunnel, "--tunnel", Source::Tunnel, registry)?;
         let open = |path| TunnelCapture::open(path, args.tunnel, args.capture_sample);
         let capture = args.tunnel_capture.as_deref().map(open).transpose()?;
-        Ok(Self { socket, capture, loss_share: 0.0, lost: 0, sent: 0, sent_bytes: 0, received: 0 })
+        Ok(Self { socket, capture, loss_share: 0.0, lost: 0, sent: 0, sent_bytes: 0 })
     }
 
     /// For reading.
     pub fn socket(&self) -> Rc<UdpSocket> {
         self.socket.handle()
-    }
-
-    pub fn count_received(&mut self) {
-        self.received += 1;
     }
 
     pub fn send(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
@@ -65,11 +60,7 @@ impl Tunnel {
     }
 
     pub fn report(&self, counters: &mut Counters) {
-        let totals = [
-            ("tunnel_sent", self.sent),
-            ("tunnel_sent_bytes", self.sent_bytes),
-            ("tunnel_received", self.received),
-        ];
+        let totals = [("underlay_sent", self.sent), ("underlay_sent_bytes", self.sent_bytes)];
         counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
         counters.drops.insert("injected_loss".into(), self.lost);
         self.socket.losses.report(counters);
