@@ -17,7 +17,7 @@ Example:
 pub struct Args {
     /// The host or gateway
     name: String,
-    /// Even if it is still connected, or has ports
+    /// Even if ports are still bound to it
     #[arg(long)]
     force: bool,
     #[command(flatten)]
