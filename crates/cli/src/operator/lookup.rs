@@ -1,8 +1,10 @@
 //! From what an operator types to the port and agent meant.
 
 use anyhow::{Context, Result, bail};
-use meshgate_client::{Client, Port};
+use meshgate_client::{Client, Port, Request};
 use meshgate_wire::admin::{Answer, Query};
+use serde_json::Value;
+use uuid::Uuid;
 
 /// The port with this id, or the only one with this name.
 pub async fn port(client: &Client, name_or_id: &str) -> Result<Port> {
@@ -26,6 +28,30 @@ pub async fn port(client: &Client, name_or_id: &str) -> Result<Port> {
 pub fn host_of(port: &Port) -> Result<&str> {
     let name = port.label();
     port.host().with_context(|| format!("{name} is on no host; see `openstack port set --host`"))
+}
+
+/// Such as "group web: tcp 80 from 10.0.0.0/8".
+pub async fn rule_in_words(client: &Client, id: Uuid) -> Option<String> {
+    let rule = read_once(client, "security_group_rule", &id.to_string()).await?;
+    let group = async |field: &str| {
+        let group = read_once(client, "security_group", rule[field].as_str()?).await?;
+        Some(format!("group {}", group["name"].as_str()?))
+    };
+    let (owner, remote_group) = (group("security_group_id").await?, group("remote_group_id").await);
+    let remote = remote_group.as_deref().or(rule["remote_ip_prefix"].as_str()).unwrap_or("anywhere");
+    let protocol = rule["protocol"].as_str().unwrap_or("anything");
+    let ports = match (rule["port_range_min"].as_u64(), rule["port_range_max"].as_u64()) {
+        (Some(first), Some(last)) if first != last => format!(" {first}-{last}"),
+        (Some(only), _) => format!(" {only}"),
+        _ => String::new(),
+    };
+    let way = if rule["direction"] == "ingress" { "from" } else { "to" };
+    Some(format!("{owner}: {protocol}{ports} {way} {remote}"))
+}
+
+async fn read_once(client: &Client, kind: &str, id: &str) -> Option<Value> {
+    let request = Request::get(format!("/v2.0/{}s/{id}", kind.replace('_', "-")));
+    client.attempt(0, &request).await.into_result().ok()?.field(kind).ok()
 }
 
 /// An agent's answer, unless it is an error.

@@ -1,5 +1,6 @@
 //! `meshgate trace`.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::net::IpAddr;
 
@@ -9,6 +10,7 @@ use meshgate_model::HostRole;
 use meshgate_wire::admin::{Answer, Query, Trace, TraceEntry, TraceOutcome, TraceQuery};
 use meshgate_wire::operator::Agent;
 use serde::Serialize;
+use uuid::Uuid;
 
 use super::output::{Output, protocol};
 use super::{Connection, lookup};
@@ -66,6 +68,8 @@ struct Trip {
     /// Whether it ends anywhere but in a drop.
     arrives: bool,
     hops: Vec<Hop>,
+    /// The security group rules that decided, in words.
+    rules: BTreeMap<Uuid, String>,
 }
 
 #[derive(Serialize)]
@@ -81,8 +85,9 @@ pub async fn run(args: Args) -> Result<bool> {
     let agents = client.status().await.map(|status| [status.gateways, status.hosts].concat())?;
     let (first, packet) = first_packet(&client, &agents, &args).await?;
     let hops = follow(&client, &agents, first, packet).await?;
+    let rules = rules(&client, &hops).await;
     let last = hops.last().map(|hop| &hop.trace.outcome);
-    let trip = Trip { arrives: !matches!(last, Some(TraceOutcome::Dropped { .. })), hops };
+    let trip = Trip { arrives: !matches!(last, Some(TraceOutcome::Dropped { .. })), hops, rules };
     args.output.print(&trip, |trip| render(trip, &args.from))?;
     Ok(trip.arrives)
 }
@@ -154,7 +159,18 @@ async fn follow(
     Ok(hops)
 }
 
-fn render(Trip { hops, .. }: &Trip, from: &str) -> String {
+/// Agents know rules by id only. Without a store majority, ids are all that is shown.
+async fn rules(client: &Client, hops: &[Hop]) -> BTreeMap<Uuid, String> {
+    let steps = hops.iter().flat_map(|hop| &hop.trace.steps);
+    let ids = steps.filter(|step| step.stage.ends_with("gress")).filter_map(|step| step.object);
+    let mut rules = BTreeMap::new();
+    for id in ids {
+        rules.extend(lookup::rule_in_words(client, id).await.map(|words| (id, words)));
+    }
+    rules
+}
+
+fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
     let mut text = String::new();
     for (nth, Hop { agent, packet, trace }) in hops.iter().enumerate() {
         let version =
@@ -163,6 +179,9 @@ fn render(Trip { hops, .. }: &Trip, from: &str) -> String {
         for step in &trace.steps {
             let object = step.object.map_or_else(String::new, |id| format!("  [{id}]"));
             let _ = writeln!(text, "  {:<12}{}{object}", step.stage, step.detail);
+            if let Some(rule) = step.object.and_then(|id| rules.get(&id)) {
+                let _ = writeln!(text, "  {:<12}{rule}", "");
+            }
         }
         let _ = match &trace.outcome {
             TraceOutcome::Tunnelled { .. } => {

@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use meshgate_wire::vm::Announcement;
 use smoltcp::phy::{Device, DeviceCapabilities, Medium, RxToken, TxToken};
 use smoltcp::time::Instant;
+use smoltcp::wire::{EthernetFrame, EthernetProtocol};
 use uuid::Uuid;
 
 /// Small enough for any tunnel.
@@ -19,6 +20,8 @@ pub(super) struct Link {
     pub attach: Vec<u8>,
     /// The last agent to echo it.
     pub attached_to: Option<SocketAddr>,
+    /// How many ARP frames have come in.
+    pub arp_frames: u32,
     pub outgoing: Vec<Vec<u8>>,
     incoming: VecDeque<Vec<u8>>,
     /// What precedes each frame in its datagram.
@@ -38,7 +41,7 @@ impl Link {
 
     fn new(agent: SocketAddr, attach: Vec<u8>, tag: Vec<u8>, medium: Medium) -> Self {
         let (outgoing, incoming) = Default::default();
-        Self { agent, attach, attached_to: None, outgoing, incoming, tag, medium }
+        Self { agent, attach, attached_to: None, arp_frames: 0, outgoing, incoming, tag, medium }
     }
 
     pub fn accept(&mut self, datagram: &[u8], from: SocketAddr) {
@@ -49,6 +52,10 @@ impl Link {
             if self.medium == Medium::Ip {
                 // A gateway that has just sent something is alive.
                 self.agent = from;
+            } else if EthernetFrame::new_checked(frame)
+                .is_ok_and(|f| f.ethertype() == EthernetProtocol::Arp)
+            {
+                self.arp_frames += 1;
             }
         }
     }

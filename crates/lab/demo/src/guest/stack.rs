@@ -14,7 +14,11 @@ use super::link::Link;
 const SOCKET_BUFFER_BYTES: usize = 4096;
 /// Listening sockets for each served port; each takes one connection.
 const BACKLOG: usize = 8;
-const DHCP_RETRY: Duration = Duration::from_millis(200);
+/// Short, so that a guest has its address as soon as its host has its port.
+const DISCOVER_RETRY: Duration = Duration::from_millis(3);
+const REQUEST_RETRY: Duration = Duration::from_millis(200);
+/// After an ARP request, smoltcp sends no other for this long, even once it is answered.
+const ARP_SILENCE: Duration = Duration::from_secs(1);
 /// A caller that vanished is forgotten after this long with data unacknowledged.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -52,7 +56,7 @@ impl Stack {
         let mut client = dhcpv4::Socket::new();
         let mut retry = client.get_retry_config();
         (retry.discover_timeout, retry.initial_request_timeout) =
-            (DHCP_RETRY.into(), DHCP_RETRY.into());
+            (DISCOVER_RETRY.into(), REQUEST_RETRY.into());
         client.set_retry_config(retry);
         self.dhcp = Some(self.sockets.add(client));
     }
@@ -92,7 +96,7 @@ impl Stack {
     /// Does all that is due, and says how long nothing more will be.
     pub fn turn(&mut self) -> Option<Duration> {
         self.refill_backlog();
-        self.interface.poll(Instant::now(), &mut self.link, &mut self.sockets);
+        self.interface.poll(self.now(), &mut self.link, &mut self.sockets);
         self.take_lease();
         self.answer_callers();
         for handles in [&mut self.servers, &mut self.closing] {
@@ -103,7 +107,12 @@ impl Stack {
             *handles = open;
             over.into_iter().for_each(|handle| drop(self.sockets.remove(handle)));
         }
-        self.interface.poll_delay(Instant::now(), &self.sockets).map(Duration::from)
+        self.interface.poll_delay(self.now(), &self.sockets).map(Duration::from)
+    }
+
+    /// The clock skips each ARP silence, which would otherwise be timed as Meshgate's.
+    fn now(&self) -> Instant {
+        Instant::now() + (ARP_SILENCE * self.link.arp_frames).into()
     }
 
     fn take_lease(&mut self) {

@@ -74,7 +74,6 @@ impl<'a> Tenant<'a> {
         let binding = json!({"port": {"binding:host_id": host.id.to_string()}});
         let bound =
             self.cluster.admin().call(Request::put(format!("/v2.0/ports/{id}"), &binding)).await?;
-        super::settle(self.cluster, &bound).await?;
         let port: Port = bound.field("port")?;
         let guest =
             Guest::boot(&format!("{}'s {}", self.name, spec.name), &port, host.edge()).await?;

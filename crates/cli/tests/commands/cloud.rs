@@ -1,0 +1,138 @@
+//! A cluster from `meshgate up`, and ways to look at it.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use meshgate_client::{Client, Request, Transport};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// Far longer than anything takes, so that a busy machine fails no test.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A child that ends with the test, even one that panics.
+pub struct Running(pub Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub struct Ran {
+    pub code: Option<i32>,
+    pub out: String,
+    pub err: String,
+}
+
+impl Ran {
+    /// Checks the exit code, and that the output has each of `words`.
+    #[track_caller]
+    pub fn expect(self, code: i32, words: &[&str]) -> Self {
+        let all = format!("{}{}", self.out, self.err);
+        assert_eq!(self.code, Some(code), "{all}");
+        words.iter().for_each(|word| assert!(all.contains(word), "no {word:?} in:\n{all}"));
+        self
+    }
+
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.out).unwrap_or_else(|_| panic!("{}{}", self.out, self.err))
+    }
+}
+
+pub struct Cloud {
+    dir: TempDir,
+}
+
+impl Drop for Cloud {
+    fn drop(&mut self) {
+        self.run("down");
+    }
+}
+
+impl Cloud {
+    pub fn empty() -> Self {
+        Self { dir: tempfile::tempdir().unwrap() }
+    }
+
+    pub fn up(flags: &str) -> Self {
+        let cloud = Self::empty();
+        cloud.run(&format!("up --detach {flags}")).expect(0, &["processes are up"]);
+        cloud
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+        command.args(line.split_whitespace()).env("MESHGATE_DIR", self.dir()).current_dir(self.dir());
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Ran {
+        let output = self.command(line).output().unwrap();
+        let [out, err] = [output.stdout, output.stderr].map(|b| String::from_utf8_lossy(&b).into());
+        Ran { code: output.status.code(), out, err }
+    }
+
+    /// Starts a command, and returns once it has printed something.
+    pub fn start(&self, line: &str) -> Running {
+        let log = tempfile::NamedTempFile::new_in(self.dir()).unwrap();
+        let mut command = self.command(line);
+        let child = command.stdin(Stdio::null()).stdout(log.reopen().unwrap()).spawn().unwrap();
+        let running = Running(child);
+        eventually(line, || log.as_file().metadata().unwrap().len() > 0);
+        running
+    }
+
+    pub fn manifest(&self) -> Value {
+        serde_json::from_slice(&std::fs::read(self.dir().join("cluster.json")).unwrap()).unwrap()
+    }
+
+    pub fn process(&self, name: &str) -> Value {
+        let manifest = self.manifest();
+        manifest["processes"].as_array().unwrap().iter().find(|p| p["name"] == name).unwrap().clone()
+    }
+
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = self.process(name)["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    }
+
+    /// Makes an API call as the admin.
+    pub fn call(&self, request: Request) -> Value {
+        let manifest = self.manifest();
+        let tls = meshgate_pki::client_config_trusting(&self.dir().join("ca.pem")).unwrap();
+        let urls = serde_json::from_value(manifest["api"].clone()).unwrap();
+        let client = Client::new(Transport::new(tls), urls, manifest["tokens"]["admin"].as_str().unwrap());
+        let outcome = tokio::runtime::Runtime::new().unwrap().block_on(client.settle(0, &request, PATIENCE));
+        outcome.into_result().unwrap().json().unwrap()
+    }
+
+    /// Creates an object, and returns its id.
+    pub fn create(&self, kind: &str, fields: Value) -> String {
+        let path = format!("/v2.0/{}s", kind.replace('_', "-"));
+        self.call(Request::post(path, &json!({kind: fields})))[kind]["id"].as_str().unwrap().to_owned()
+    }
+}
+
+#[track_caller]
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "gave up waiting for: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// How many live processes have `text` in their command line.
+pub fn processes_naming(text: &str) -> usize {
+    let all = std::fs::read_dir("/proc").unwrap().flatten();
+    let lines = all.filter_map(|process| std::fs::read(process.path().join("cmdline")).ok());
+    lines.filter(|line| String::from_utf8_lossy(line).contains(text)).count()
+}

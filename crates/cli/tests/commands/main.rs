@@ -1,0 +1,8 @@
+//! The `meshgate` command, run as a user runs it, against clusters that it starts itself.
+
+#![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "test helpers")]
+
+mod cloud;
+mod faults;
+mod lifecycle;
+mod tools;
