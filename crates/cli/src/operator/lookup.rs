@@ -38,7 +38,8 @@ pub async fn rule_in_words(client: &Client, id: Uuid) -> Option<String> {
         Some(format!("group {}", group["name"].as_str()?))
     };
     let (owner, remote_group) = (group("security_group_id").await?, group("remote_group_id").await);
-    let remote = remote_group.as_deref().or(rule["remote_ip_prefix"].as_str()).unwrap_or("anywhere");
+    let remote =
+        remote_group.as_deref().or(rule["remote_ip_prefix"].as_str()).unwrap_or("anywhere");
     let protocol = rule["protocol"].as_str().unwrap_or("anything");
     let ports = match (rule["port_range_min"].as_u64(), rule["port_range_max"].as_u64()) {
         (Some(first), Some(last)) if first != last => format!(" {first}-{last}"),

@@ -35,7 +35,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<bool> {
-    let wait = args.connection.client()?.wait(args.revision, args.timeout).await?;
+    let client = args.connection.client()?;
+    let mut wait = client.wait(args.revision, args.timeout).await?;
+    if !wait.done && client.status().await?.revision < wait.revision {
+        // No agent is to blame for lacking what the store lacks.
+        wait.stragglers.clear();
+    }
     args.output.print(&wait, render)?;
     Ok(wait.done)
 }

@@ -70,7 +70,10 @@ impl Cloud {
 
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
-        command.args(line.split_whitespace()).env("MESHGATE_DIR", self.dir()).current_dir(self.dir());
+        command
+            .args(line.split_whitespace())
+            .env("MESHGATE_DIR", self.dir())
+            .current_dir(self.dir());
         command
     }
 
@@ -96,7 +99,13 @@ impl Cloud {
 
     pub fn process(&self, name: &str) -> Value {
         let manifest = self.manifest();
-        manifest["processes"].as_array().unwrap().iter().find(|p| p["name"] == name).unwrap().clone()
+        manifest["processes"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|p| p["name"] == name)
+            .unwrap()
+            .clone()
     }
 
     pub fn signal(&self, name: &str, signal: Signal) {
@@ -109,15 +118,20 @@ impl Cloud {
         let manifest = self.manifest();
         let tls = meshgate_pki::client_config_trusting(&self.dir().join("ca.pem")).unwrap();
         let urls = serde_json::from_value(manifest["api"].clone()).unwrap();
-        let client = Client::new(Transport::new(tls), urls, manifest["tokens"]["admin"].as_str().unwrap());
-        let outcome = tokio::runtime::Runtime::new().unwrap().block_on(client.settle(0, &request, PATIENCE));
+        let client =
+            Client::new(Transport::new(tls), urls, manifest["tokens"]["admin"].as_str().unwrap());
+        let outcome =
+            tokio::runtime::Runtime::new().unwrap().block_on(client.settle(0, &request, PATIENCE));
         outcome.into_result().unwrap().json().unwrap()
     }
 
     /// Creates an object, and returns its id.
     pub fn create(&self, kind: &str, fields: Value) -> String {
         let path = format!("/v2.0/{}s", kind.replace('_', "-"));
-        self.call(Request::post(path, &json!({kind: fields})))[kind]["id"].as_str().unwrap().to_owned()
+        self.call(Request::post(path, &json!({kind: fields})))[kind]["id"]
+            .as_str()
+            .unwrap()
+            .to_owned()
     }
 }
 

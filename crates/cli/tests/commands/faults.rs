@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use meshgate_client::{Outcome, Request};
 use meshgate_launcher::{
-    ApplyRecord, Cluster, Disk, Fault, Layout, Loopback, Options, PortRange, ProcessId, Role, Secret, Shape,
+    ApplyRecord, Cluster, Disk, Fault, Layout, Loopback, Options, PortRange, ProcessId, Role,
+    Secret, Shape,
 };
 use meshgate_wire::admin::{Answer, Query};
 use serde_json::json;
@@ -20,12 +21,19 @@ struct Lab {
 
 impl Lab {
     async fn start(count: usize) -> Self {
-        let homes: Vec<_> = (0..count).map(|_| (Loopback::any().unwrap(), TempDir::new().unwrap())).collect();
+        let homes: Vec<_> =
+            (0..count).map(|_| (Loopback::any().unwrap(), TempDir::new().unwrap())).collect();
         let machines: Vec<_> = homes.iter().map(|(address, _)| address.machine()).collect();
         let layout = Layout::plan(&Shape::new(3, 2, 3), &machines, PortRange::default()).unwrap();
         let starts = homes.iter().enumerate().map(|(machine, (_, dir))| {
             let plain = Options::new(layout.clone(), dir.path(), Secret::new("shared")).unwrap();
-            Cluster::start(Options { machine, apply_logs: true, agent_faults: true, control_cuts: true, ..plain })
+            Cluster::start(Options {
+                machine,
+                apply_logs: true,
+                agent_faults: true,
+                control_cuts: true,
+                ..plain
+            })
         });
         Self { machines: futures_util::future::try_join_all(starts).await.unwrap(), _homes: homes }
     }
@@ -68,13 +76,21 @@ async fn control_processes_on_three_machines_are_cut_off_and_come_back() {
     let leader = cluster.store_leader().await.unwrap();
     let cut = Fault::Cut { victims: vec![leader, Role::Api.at(0)] };
     lab.begin(&cut).await;
-    eventually("another leader", async || cluster.store_leader().await.is_some_and(|l| l != leader)).await;
-    eventually("a write", async || matches!(admin.attempt(1, &write()).await, Outcome::Saved(_))).await;
+    eventually("another leader", async || {
+        cluster.store_leader().await.is_some_and(|l| l != leader)
+    })
+    .await;
+    eventually("a write", async || matches!(admin.attempt(1, &write()).await, Outcome::Saved(_)))
+        .await;
     assert!(!matches!(admin.attempt(0, &write()).await, Outcome::Saved(_)));
 
     lab.end(&cut).await;
-    eventually("api-0 writes", async || matches!(admin.attempt(0, &write()).await, Outcome::Saved(_))).await;
-    eventually("all is well", async || admin.status().await.is_ok_and(|s| s.problems.is_empty())).await;
+    eventually("api-0 writes", async || {
+        matches!(admin.attempt(0, &write()).await, Outcome::Saved(_))
+    })
+    .await;
+    eventually("all is well", async || admin.status().await.is_ok_and(|s| s.problems.is_empty()))
+        .await;
     assert!(cluster.store_watches().await > 0);
     assert!(lab.machines.iter().all(|machine| machine.crashes().is_empty()));
 }
@@ -89,19 +105,26 @@ async fn overlapping_faults_on_an_agent_each_hold_until_they_end() {
 
     lab.begin(&pause).await;
     lab.begin(&cut).await;
-    assert!(tokio::time::timeout(Duration::from_millis(300), is_connected(cluster, host)).await.is_err());
+    assert!(
+        tokio::time::timeout(Duration::from_millis(300), is_connected(cluster, host))
+            .await
+            .is_err()
+    );
     lab.begin(&kill).await;
     lab.end(&pause).await;
     assert_eq!(cluster.pid(host), None);
     let cpu_after = cluster.cpu_time().await.unwrap();
-    assert!(cpu_before.iter().all(|(role, before)| !before.is_zero() && cpu_after[role] >= *before));
+    assert!(
+        cpu_before.iter().all(|(role, before)| !before.is_zero() && cpu_after[role] >= *before)
+    );
 
     lab.end(&kill).await;
     eventually("it is still cut off", async || !is_connected(cluster, host).await).await;
     lab.end(&cut).await;
     eventually("it reconnects", async || is_connected(cluster, host).await).await;
     let log = cluster.apply_log(host).unwrap();
-    let starts = log.iter().filter(|r| matches!(r, ApplyRecord::Started { disk_accepted: false, .. }));
+    let starts =
+        log.iter().filter(|r| matches!(r, ApplyRecord::Started { disk_accepted: false, .. }));
     assert_eq!(starts.count(), 2);
     assert_eq!(cluster.pss_bytes().await.unwrap().len(), 12);
     assert!(cluster.crashes().is_empty());

@@ -11,7 +11,9 @@ use crate::cloud::{Cloud, Running, eventually, processes_naming};
 
 #[test]
 fn the_demo_tells_its_whole_story() {
-    Cloud::empty().run("demo").expect(0, &["the server still sees 198.1", "nothing is left behind"]);
+    Cloud::empty()
+        .run("demo")
+        .expect(0, &["the server still sees 198.1", "nothing is left behind"]);
 }
 
 #[test]
@@ -37,7 +39,8 @@ fn nothing_outlives_the_launcher() {
         let cloud = Cloud::empty();
         let launcher = cloud.start("up --hosts 2 --store-replicas 1");
         let host = cloud.process("host-0");
-        let address = host["addresses"]["tunnel"].as_str().unwrap().split_inclusive(':').next().unwrap();
+        let address =
+            host["addresses"]["tunnel"].as_str().unwrap().split_inclusive(':').next().unwrap();
         assert_eq!(processes_naming(address), 9 + 1, "the cluster and its etcd");
         cloud.signal("host-1", Signal::STOP);
         cloud.signal("store-0", Signal::STOP);
@@ -60,7 +63,7 @@ fn a_host_is_enrolled_started_by_hand_and_retired() {
     cloud.run("wait --timeout 60").expect(0, &["1 agent not connected: extra"]);
 
     let flags = format!(
-        "--name extra --role host --tunnel {tunnel} --relays {relays} \
+        "--name extra --role host --tunnel {tunnel} --relays {relays} --vm-listen 127.0.0.1:0 \
          --credentials extra/credentials --dir extra/data --witness-dir extra/witness"
     );
     let mut agent = Command::new(cloud.process("host-0")["command"][0].as_str().unwrap());

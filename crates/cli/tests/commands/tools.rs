@@ -43,7 +43,8 @@ fn agents_on(trip: &Value) -> Vec<&str> {
 fn trace_explains_each_kind_of_trip_and_changes_nothing() {
     let cloud = Cloud::up("--hosts 2 --store-replicas 1");
     let (floating, rule) = build_network(&cloud);
-    let allowed = ["host-0 (tenant version", &rule, "group shop: tcp 80 from anywhere", "Delivered"];
+    let allowed =
+        ["host-0 (tenant version", &rule, "group shop: tcp 80 from anywhere", "Delivered"];
     cloud.run("trace client web --tcp 80").expect(0, &allowed);
     cloud.run("trace client web --udp 80").expect(1, &["DROPPED on host-1: ingress_denied"]);
     cloud.run("trace client web --tcp 80 --source 10.0.0.99").expect(1, &["DROPPED on host-0"]);
@@ -56,7 +57,8 @@ fn trace_explains_each_kind_of_trip_and_changes_nothing() {
     assert!(out["hops"][1]["packet"]["source"].as_str().unwrap().starts_with("198.1"));
     let inbound = cloud.run("trace 203.0.113.1 web --tcp 80 --json").expect(0, &[&floating]).json();
     assert_eq!(agents_on(&inbound), ["gateway", "host-1"]);
-    let hairpin = cloud.run(&format!("trace client {floating} --tcp 80 --json")).expect(0, &[]).json();
+    let hairpin =
+        cloud.run(&format!("trace client {floating} --tcp 80 --json")).expect(0, &[]).json();
     assert_eq!(agents_on(&hairpin), ["host-0", "gateway", "host-1"]);
 
     for port in ["client", "web"] {
@@ -84,7 +86,9 @@ fn a_connection_is_listed_captured_and_survives_an_evacuation() {
     cloud.run("evacuate host-0").expect(0, &["Moved 0 of 0"]);
 
     // The server's answer in a capture on the new host shows that the connection lives.
-    cloud.run("capture client --count 6 --seconds 60 --write c.pcap").expect(0, &["host-2", "6 frames"]);
+    cloud
+        .run("capture client --count 6 --seconds 60 --write c.pcap")
+        .expect(0, &["host-2", "6 frames"]);
     let pcap = std::fs::read(cloud.dir().join("c.pcap")).unwrap();
     let answer = format!("{} outside\n", before["public"].as_str().unwrap());
     assert!(pcap.starts_with(&[0xd4, 0xc3, 0xb2, 0xa1]));
@@ -105,13 +109,15 @@ fn status_and_wait_name_a_frozen_host() {
     cloud.signal("host-1", Signal::STOP);
     let groups = cloud.call(Request::get("/v2.0/security-groups?name=shop"));
     let group = &groups["security_groups"][0]["id"];
-    cloud.create("security_group_rule", json!({"security_group_id": group, "direction": "ingress"}));
+    cloud
+        .create("security_group_rule", json!({"security_group_id": group, "direction": "ingress"}));
     // It is a straggler at first, and absent once its relay has given up on it.
     let waited = cloud.run("wait --timeout 0.3");
     assert!(waited.out.contains("host-1"), "{}", waited.out);
     eventually("status names it", || {
         let status = cloud.run("status");
-        status.code == Some(1) && status.out.lines().any(|l| l.contains("PROBLEM") && l.contains("host-1"))
+        status.code == Some(1)
+            && status.out.lines().any(|l| l.contains("PROBLEM") && l.contains("host-1"))
     });
 
     cloud.signal("host-1", Signal::CONT);

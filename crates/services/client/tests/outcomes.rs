@@ -24,7 +24,8 @@ async fn settle(statuses: &'static [u16], patience: Duration) -> Outcome {
     let ca_file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&ca_file, Authority::fleet(&Secret::new("test")).unwrap().pem()).unwrap();
     let transport = Transport::new(client_config_trusting(ca_file.path()).unwrap());
-    let outcome = Client::new(transport, vec![url], "").settle(0, &Request::delete("/x"), patience).await;
+    let outcome =
+        Client::new(transport, vec![url], "").settle(0, &Request::delete("/x"), patience).await;
     assert!(keys.lock().unwrap().windows(2).all(|pair| pair[0] == pair[1]), "one write, one key");
     outcome
 }
