@@ -46,7 +46,7 @@ impl FlowMemory {
     /// The usual size of the table.
     pub const TABLE_BYTES: usize = 64 << 20;
 
-    /// The usual size of the witness. It has 256 bytes for each local port.
+    /// The usual size of the witness. It has 320 bytes for each local port.
     pub const WITNESS_BYTES: usize = 1 << 20;
 
     /// Zeroed words on the heap. Keep a clone to restart a host on them.

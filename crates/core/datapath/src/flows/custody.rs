@@ -15,6 +15,9 @@ pub struct Custody {
     pub holds: u64,
     /// No earlier host has anything to add to them.
     pub settled: bool,
+    /// Until then, the generation of an earlier binding that was settled and had no doubts, and
+    /// whose flows are among them; or zero. Its host may have nothing left under that generation.
+    pub covers: u64,
     /// Some of them were translated, so losing them is not harmless.
     pub translated: bool,
     /// The newest binding on another host. No older one may become active here: this is the freeze.

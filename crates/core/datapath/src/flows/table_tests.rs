@@ -1,1 +1,116 @@
-pub fn before_store() {}
+//! The table against a plain map, with a kill before every single store.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+};
+
+use meshgate_model::{Id, Version};
+use meshgate_wire::packet::Transport;
+use proptest::{collection::vec, prelude::*};
+
+use super::*;
+use crate::flows::{DATAGRAM_IDLE, Nat, Progress, witness::load};
+
+type Files = [Arc<[AtomicU64]>; 2];
+
+thread_local! {
+    /// The files being watched, and a copy of them from before each store.
+    static WATCH: RefCell<Option<(Files, Vec<Files>)>> = const { RefCell::new(None) };
+}
+
+pub fn before_store() {
+    WATCH.with_borrow_mut(|watch| {
+        if let Some((files, copies)) = watch {
+            let copy =
+                |file: &Arc<[_]>| file.iter().map(|word| AtomicU64::new(load(word))).collect();
+            copies.push(files.each_ref().map(copy));
+        }
+    });
+}
+
+fn open([table, witness]: Files) -> FlowTable {
+    FlowTable::open(FlowMemory { table: Box::new(table), witness: Box::new(witness) }, 0).0
+}
+
+fn flow(private: u16, public: u16, now: Millis) -> Flow {
+    let (source, destination) = (1.into(), 2.into());
+    Flow {
+        owner: Owner(0),
+        tuple: Tuple {
+            protocol: 17,
+            source,
+            source_port: private,
+            destination,
+            destination_port: 53,
+        },
+        peer: Id(0),
+        opener: Side::Vm,
+        icmp: 0,
+        nat: Some(Nat {
+            kind: NatKind::Source,
+            public: std::net::SocketAddrV4::new(3.into(), public),
+        }),
+        judged: Version(1),
+        changed: now,
+        seen: now,
+        progress: Progress::default(),
+    }
+}
+
+/// The public port of each private one.
+fn translations(table: &FlowTable, now: Millis) -> BTreeMap<u16, u16> {
+    let found = (0..12).filter_map(|port| table.find(Owner(0), flow(port, 0, 0).tuple, now));
+    let pair = |found: Found| {
+        let public = found.flow.public_tuple().unwrap();
+        assert_eq!(table.find_public(Owner(0), public, now).unwrap().slot, found.slot);
+        (found.flow.tuple.source_port, public.source_port)
+    };
+    found.map(pair).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn a_kill_at_any_store_keeps_every_flow_that_the_step_did_not_touch(
+        steps in vec((0..3, 0u16..12, 0u16..12, 0..DATAGRAM_IDLE / 4), 1..40),
+    ) {
+        let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(640)];
+        let mut table = open(files.clone());
+        let owner = table.witness.add(&Custody::default()).unwrap();
+        let (mut model, mut now) = (BTreeMap::<u16, (u16, Millis)>::new(), 1 << 20);
+        for (action, private, public, delay) in steps {
+            now += delay;
+            model.retain(|_, (_, changed)| now - *changed <= DATAGRAM_IDLE * 17 / 16);
+            let before = translations(&table, now);
+            let custodies = [table.witness.custodies().next().unwrap().1, Custody { holds: now, ..Custody::default() }];
+            WATCH.set(Some((files.clone(), Vec::new())));
+            if action > 0 {
+                table.open_flow(&flow(private, public, now), now).unwrap();
+                model.retain(|_, held| held.0 != public);
+                model.insert(private, (public, now));
+            } else if let Some(found) = table.find(owner, flow(private, 0, 0).tuple, now) {
+                let mut flow = Flow { changed: now, ..found.flow };
+                flow.progress.advance(Side::Peer, Transport::Udp);
+                table.update(found, &flow);
+                model.get_mut(&private).unwrap().1 = now;
+            }
+            table.witness.write(owner, &custodies[1]);
+            let after = translations(&table, now);
+            prop_assert_eq!(&after, &model.iter().map(|(&port, held)| (port, held.0)).collect());
+
+            for copy in WATCH.take().unwrap().1 {
+                let restarted = open(copy);
+                let kept = translations(&restarted, now);
+                let has = |map: &BTreeMap<_, _>, (private, public)| map.get(private) == Some(public);
+                prop_assert_eq!(restarted.losses, 0);
+                prop_assert!(kept.iter().all(|pair| has(&before, pair) || has(&after, pair)));
+                // A new flow replaces an old one on its tuple, even if it gets the same port.
+                let mut others = before.iter().filter(|pair| action == 0 || *pair.0 != private);
+                prop_assert!(others.all(|pair| has(&kept, pair) || !has(&after, pair)));
+                prop_assert!(custodies.contains(&restarted.witness.custodies().next().unwrap().1));
+            }
+        }
+    }
+}

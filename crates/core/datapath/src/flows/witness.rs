@@ -19,8 +19,8 @@ const CLOCK_AT: usize = 4;
 const OWNERS_AT: usize = 5;
 
 /// The header takes one block and so does each port: a selector, and two copies to write in turn.
-const BLOCK_WORDS: usize = 32;
-const COPY_WORDS: usize = 15;
+const BLOCK_WORDS: usize = 40;
+const COPY_WORDS: usize = 19;
 
 /// A local port's number, in the witness and in its flows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -186,6 +186,7 @@ mod tests {
             known_at: meshgate_model::Version(max),
             holds: max,
             settled: true,
+            covers: max,
             translated: true,
             successor: Some(Binding { host, generation: max }),
             doubt: Doubt { since: Some(max), rotation: Rotation::NeedsSpare, spare: id },

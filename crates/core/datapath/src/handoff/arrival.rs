@@ -114,16 +114,15 @@ impl Arrival {
             source
         };
         let sources = previous.iter().map(source).collect();
-        let (me, generation) = (binding.host, Some(binding.generation));
-        Self {
-            me,
-            generation,
-            sources,
-            began: now,
-            last_news: now,
-            next_round: seed,
-            late: Vec::new(),
+        let generation = Some(binding.generation);
+        let mut arrival =
+            Self { generation, sources, ..Self::ahead(binding.host, binding, seed, now) };
+        let is_own = custody.holds == binding.generation
+            || previous.iter().any(|from| from.generation == custody.holds);
+        if is_own {
+            arrival.cover(custody.covers);
         }
+        arrival
     }
 
     /// Sends the pulls that are due, and says when to call again.
@@ -169,6 +168,9 @@ impl Arrival {
             }
         }
         source.stage(chunk, owner, now);
+        if let Some(holding) = source.answer.flatten() {
+            self.cover(holding.covers);
+        }
     }
 
     pub fn conclusion(&self, now: Millis) -> Conclusion {
@@ -191,6 +193,14 @@ impl Arrival {
     /// The bindings that turned out to have run, with what each holds.
     pub fn holdings(&self) -> impl Iterator<Item = (Binding, Holding)> {
         self.relevant().iter().filter_map(|source| Some((source.binding, source.answer??)))
+    }
+
+    /// A later host has passed on this generation's flows, so its own host need not be asked.
+    fn cover(&mut self, generation: u64) {
+        if let Some(source) = self.sources.iter_mut().find(|s| s.binding.generation == generation) {
+            source.answer = Some(Some(Holding { settled: true, ..Holding::default() }));
+            (source.round, source.flows) = (None, BTreeMap::new());
+        }
     }
 
     /// The sources down to the first that had heard from all before it.

@@ -75,17 +75,19 @@ pub enum Run {
     Changed(Record),
 }
 
-/// What goes with a binding's flows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What goes with a binding's flows: the same fields of its [`Custody`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub settled: bool,
+    pub covers: u64,
     pub translated: bool,
     pub doubt: Doubt,
 }
 
 impl Holding {
     pub fn of(custody: &Custody) -> Self {
-        Self { settled: custody.settled, translated: custody.translated, doubt: custody.doubt }
+        let Custody { settled, covers, translated, doubt, .. } = *custody;
+        Self { settled, covers, translated, doubt }
     }
 
     /// Turns its time into an age, or back.

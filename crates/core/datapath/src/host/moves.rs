@@ -207,9 +207,11 @@ fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusi
         }
     }
     doubt.spare = holdings.iter().map(|holding| holding.doubt.spare).fold(doubt.spare, Ord::max);
+    let is_whole = |(_, holding): &(_, Holding)| holding.settled && holding.doubt.since.is_none();
     Custody {
         holds: arrival.generation.unwrap_or_default(),
         settled: conclusion != Conclusion::Overdue,
+        covers: arrival.holdings().find(is_whole).map_or(0, |(from, _)| from.generation),
         translated: holdings.iter().any(|holding| holding.translated)
             || arrival.flows().any(|flow| flow.nat.is_some()),
         retiring: own.retiring.filter(|_| !is_first),

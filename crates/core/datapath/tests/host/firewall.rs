@@ -1,0 +1,128 @@
+//! Security groups and connection tracking.
+
+use meshgate_datapath::DropReason;
+use meshgate_model::{Direction, Id, Object, ObjectRef, Remote, Rule};
+
+use crate::world::*;
+
+const WEB: Id = Id(50);
+
+/// The server allows only what its own group does, in either direction.
+fn guarded() -> (World, ObjectRef, ObjectRef) {
+    let mut world = World::new();
+    let (client, server) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.5"));
+    world.edit(|cloud| cloud.port(server).groups = [WEB][..].into());
+    (world, client, server)
+}
+
+fn allow(world: &mut World, protocol: u8, port: u16, remote: Remote) -> Id {
+    let (protocol, port_min, direction) = (Some(protocol), Some(port), Direction::Ingress);
+    let port_max = port_min.filter(|_| protocol != Some(1));
+    let rule = Rule { group: WEB, direction, protocol, port_min, port_max, remote };
+    world.edit(|cloud| cloud.add(0, Object::Rule(rule)))
+}
+
+#[test]
+fn a_rule_lets_in_what_it_names_and_replies_need_none() {
+    let (mut world, client, server) = guarded();
+    allow(&mut world, 6, 80, Remote::Cidr(net("10.0.0.4/31")));
+    allow(&mut world, 1, 8, Remote::default());
+    let stranger = world.vm(0, "10.0.0.6");
+    assert!(world.connect(client, "10.0.1.5:80", TCP).is_some());
+    assert!(world.connect(client, "10.0.1.5:81", TCP).is_none());
+    assert!(world.connect(client, "10.0.1.5:80", UDP).is_none());
+    assert!(world.connect(stranger, "10.0.1.5:80", TCP).is_none());
+    assert!(world.connect(server, "10.0.0.5:80", TCP).is_none());
+    assert_eq!(
+        [DropReason::IngressDenied, DropReason::EgressDenied].map(|r| world.drops(r)),
+        [3, 1]
+    );
+
+    let ping = world.packet(client, "10.0.1.5:0", Kind::Ping);
+    assert_eq!(world.send(server, &ping.reply(Kind::Pong)), None);
+    assert!(world.send(client, &ping).is_some());
+    assert!(world.send(server, &ping.reply(Kind::Pong)).is_some());
+}
+
+#[test]
+fn only_a_syn_opens_a_tcp_flow() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.vm(1, "10.0.0.6");
+    for flags in ["A", "SA", "R", "SF", ""] {
+        let packet = world.packet(vm, "10.0.0.6:80", Kind::tcp(flags, 1, 1));
+        assert_eq!(world.send(vm, &packet), None);
+    }
+}
+
+#[test]
+fn removing_a_rule_or_a_member_cuts_only_what_relied_on_it() {
+    for (number, protocol) in [(6, TCP), (17, UDP)] {
+        let (mut world, client, server) = guarded();
+        let by_address = allow(&mut world, number, 80, Remote::default());
+        allow(&mut world, number, 81, Remote::Group(Id(60)));
+        allow(&mut world, number, 82, Remote::default());
+        // A reply must not get out as a new connection, and so let the old one back in.
+        let egress = Rule { group: WEB, direction: Direction::Egress, ..Rule::default() };
+        world.edit(|cloud| cloud.add(0, Object::Rule(egress)));
+        world.edit(|cloud| cloud.port(client).groups.push(Id(60)));
+        let [first, second, third] = [80, 81, 82]
+            .map(|port| world.connect(client, &format!("10.0.1.5:{port}"), protocol).unwrap());
+
+        world.edit(|cloud| cloud.delete(by_address));
+        assert!(world.is_dead(&first) && world.works(&second));
+        world.edit(|cloud| cloud.port(client).groups.pop());
+        assert!(world.is_dead(&second) && world.works(&third));
+        world.edit(|cloud| cloud.port(server).port_security = false);
+        assert!(world.works(&first));
+    }
+}
+
+#[test]
+fn flows_expire_by_their_state() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.vm(1, "10.0.0.6");
+    let [idle, closed, _] = [TCP, TCP, UDP].map(|p| world.connect(vm, "10.0.0.6:80", p).unwrap());
+    world.close(&closed);
+    assert_eq!(world.count("flows"), 6);
+    world.wait(2_000);
+    assert_eq!(world.count("flows"), 4);
+    world.wait(31_000);
+    assert_eq!(world.count("flows"), 2);
+    for _ in 0..3 {
+        world.wait(7_200_000);
+        assert!(world.works(&idle));
+    }
+    world.wait(8_000_000);
+    assert!(world.is_dead(&idle));
+}
+
+#[test]
+fn a_blind_reset_does_not_end_a_connection() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    for (sequence, survives) in [(1 << 30, true), (500, false)] {
+        world.send(
+            Party::Outside,
+            &Packet { kind: Kind::tcp("R", sequence, 0), ..connection.response.clone() },
+        );
+        world.wait(2_000);
+        assert_eq!(world.works(&connection), survives);
+    }
+}
+
+#[test]
+fn later_fragments_and_errors_pass_only_with_their_connection() {
+    let (mut world, client, server) = guarded();
+    allow(&mut world, 17, 53, Remote::default());
+    for (port, passes) in [(54, false), (53, true)] {
+        let packet = world.packet(client, &format!("10.0.1.5:{port}"), Kind::Udp);
+        let long = Packet { data: vec![3; 2000], may_split: true, ..packet.clone() };
+        long.pieces(800).iter().rev().for_each(|piece| world.inject(client, piece));
+        assert_eq!(world.arrival().map(|(_, seen)| seen.data), passes.then_some(long.data));
+        assert_eq!(world.send(server, &packet.refusal()).is_some(), passes);
+        world.wait(3_000);
+    }
+}

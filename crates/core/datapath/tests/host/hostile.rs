@@ -1,0 +1,115 @@
+//! Forgery, replay, floods and junk.
+
+use meshgate_datapath::DropReason;
+use proptest::{collection::vec, prelude::*, sample::Index};
+
+use crate::world::*;
+
+#[test]
+fn a_datagram_is_obeyed_once_and_only_as_it_was_sent() {
+    let mut world = World::new();
+    let (client, server) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let connection = world.connect(client, "10.0.0.6:80", TCP).unwrap();
+    for host in [2, 1] {
+        world.edit(|cloud| cloud.bind(server, host));
+    }
+    for datagram in std::mem::take(&mut world.capture) {
+        world.receive(datagram.clone());
+        world.receive(Datagram { to: 3, ..datagram.clone() });
+        for at in 0..datagram.bytes.len() {
+            let mut forged = datagram.clone();
+            forged.bytes[at] ^= 1;
+            world.receive(forged);
+        }
+    }
+    assert!(world.arrival().is_none() && world.capture.is_empty());
+    assert!(world.drops(DropReason::Replayed) >= 9 && world.drops(DropReason::Forged) > 0);
+    assert!(world.works(&connection));
+}
+
+#[test]
+fn a_syn_flood_evicts_no_connection_and_locks_nobody_else_out() {
+    let mut world = World::with_table(8 << 20);
+    let (flooder, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    world.vm(1, "10.0.0.7");
+    let before = [flooder, neighbour].map(|vm| world.connect(vm, "10.0.0.7:80", TCP).unwrap());
+    for _ in 0..40_000 {
+        let syn = world.packet(flooder, "10.0.0.7:81", Kind::tcp("S", 0, 0));
+        world.send(flooder, &syn);
+    }
+    assert_eq!(world.drops(DropReason::HalfOpenQuota), 40_000 - 32_768);
+    assert_eq!(world.count("flows"), 4 + 32_768 + 16_384);
+    assert!(before.iter().all(|connection| world.works(connection)));
+    assert!(world.connect(neighbour, "10.0.0.7:80", TCP).is_some());
+    world.wait(35_000);
+    assert!(world.connect(flooder, "10.0.0.7:80", TCP).is_some());
+}
+
+#[test]
+fn a_full_table_refuses_the_greedy_first_and_evicts_nothing() {
+    let mut world = World::with_table(4096 * 64);
+    let vms = [world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6")];
+    let all = vms.map(|vm| Vec::from_iter(std::iter::from_fn(|| world.connect(vm, SERVER, TCP))));
+    assert_eq!((all[0].len(), all[1].len(), world.drops(DropReason::TableFull)), (3584, 512, 2));
+    assert!(all.iter().flatten().all(|connection| world.works(connection)));
+}
+
+proptest! {
+    #[test]
+    fn no_frame_from_a_vm_panics_or_reaches_another_tenant(
+        damage in vec((any::<Index>(), vec((any::<Index>(), any::<u8>()), 0..4), any::<Index>()), 40),
+    ) {
+        let mut world = World::with_table(64 << 10);
+        let vm = world.vm(0, "10.0.0.5");
+        world.vm(1, "10.0.1.5");
+        world.edit(|cloud| cloud.boot(1, 1, "10.0.1.5"));
+        let mut samples = Vec::new();
+        for to in [SERVER, "10.0.1.5:80", "10.0.0.1:67"] {
+            for kind in [Kind::Udp, Kind::Ping, Kind::tcp("S", 0, 0)] {
+                let packet = world.packet(vm, to, kind);
+                samples.extend([packet.reply(Kind::Udp).refusal().bytes(), packet.bytes()]);
+            }
+        }
+        for (sample, changes, length) in damage {
+            let mut frame = world.frame(vm, &samples[sample.index(samples.len())]);
+            changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut frame) = byte);
+            // A wrong header checksum would stop most of them at the first check.
+            frame[24..26].fill(0);
+            let sum = etherparse::checksum::Sum16BitWords::new().add_slice(&frame[14..34]);
+            frame[24..26].copy_from_slice(&sum.ones_complement().to_ne_bytes());
+            frame.truncate(length.index(frame.len() * 8));
+            world.hosts[0].send(vm, frame, world.now);
+        }
+        world.settle();
+        let is_foreign = |party| matches!(party, Party::Vm(other) if other.tenant != vm.tenant);
+        prop_assert!(!world.arrived.iter().any(|arrival| is_foreign(arrival.0)));
+    }
+
+    /// Any host of a tenant can seal a message, so even a sealed one may be nonsense.
+    #[test]
+    fn no_state_message_panics(
+        damage in vec((any::<Index>(), vec((any::<Index>(), any::<u8>()), 1..6)), 40),
+    ) {
+        let mut world = World::with_table(64 << 10);
+        let vm = world.vm(0, "10.0.0.5");
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        // The chunks are kept from the new host, so that it still waits for them.
+        world.network = Box::new(|datagram| (usize::from(datagram.to != 1), false));
+        world.capture.clear();
+        world.edit(|cloud| cloud.bind(vm, 1));
+        let samples = world.capture.clone();
+        for (index, (sample, changes)) in damage.into_iter().enumerate() {
+            let sample = sample.get(&samples);
+            let sealed = meshgate_wire::tunnel::Sealed::parse(&sample.bytes).unwrap();
+            let (mut header, mut payload) = (*sealed.claimed(), sealed.payload().to_vec());
+            changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut payload) = byte);
+            header.sequence += 1000 * (index as u64 + 1);
+            let to = meshgate_model::HostId(sample.to as u64 + 1);
+            let header = header.seal(&meshgate_model::Secret([0; 16]), to, &payload);
+            world.receive(Datagram { bytes: [&header[..], &payload].concat(), ..*sample });
+        }
+        world.hosts.iter_mut().for_each(|node| node.outputs.0.clear());
+        world.inject(vm, &connection.request.bytes());
+        world.count("flows");
+    }
+}

@@ -1,0 +1,14 @@
+//! Real hosts and gateways, joined in memory, with time and faults under the test's control.
+
+#![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "tests")]
+
+mod chaos;
+mod firewall;
+mod forwarding;
+mod hostile;
+mod inspection;
+mod moves;
+mod nat;
+mod restarts;
+mod stale;
+mod world;

@@ -1,0 +1,202 @@
+//! Live migration. The VM starts on host 0, and its neighbour is on host 3.
+
+use meshgate_datapath::DropReason;
+use meshgate_model::ObjectRef;
+
+use crate::world::*;
+
+/// Nothing is let in, so a packet for the VM passes only by a flow that came with it.
+fn talking() -> (World, ObjectRef, Vec<Connection>) {
+    let mut world = World::new();
+    let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(3, "10.0.1.5"));
+    world.edit(|cloud| cloud.port(neighbour).port_security = false);
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    let calls = [SERVER, "10.0.1.5:80"].into_iter().flat_map(|to| [(to, TCP), (to, UDP)]);
+    let all = calls.map(|(to, protocol)| world.connect(vm, to, protocol).unwrap()).collect();
+    (world, vm, all)
+}
+
+#[track_caller]
+fn assert_intact(world: &mut World, vm: ObjectRef, all: &[Connection]) {
+    assert!(all.iter().all(|connection| world.works(connection)));
+    for protocol in [TCP, UDP] {
+        let fresh = world.connect(vm, SERVER, protocol).unwrap();
+        assert!(
+            all.iter().all(|old| old.request.kind != fresh.request.kind
+                || old.response.to != fresh.response.to)
+        );
+    }
+}
+
+#[test]
+fn connections_follow_a_move_and_the_old_host_forgets_them() {
+    for is_prepared in [false, true] {
+        let (mut world, vm, mut all) = talking();
+        if is_prepared {
+            world.edit(|cloud| cloud.prepare(vm, 1));
+            world.wait(10);
+        }
+        let closed = all.remove(0);
+        world.close(&closed);
+        all.push(world.connect(vm, SERVER, TCP).unwrap());
+        world.wait(2_000);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        assert_intact(&mut world, vm, &all);
+        assert!(world.is_dead(&closed));
+        world.wait(2_000);
+        assert_eq!(world.count("flows"), 6);
+        assert!(world.hosts.iter().all(|node| node.deadline().is_none()));
+    }
+}
+
+#[test]
+fn an_old_host_that_is_cut_off_is_frozen_by_the_new_and_stays_so() {
+    let (mut world, vm, all) = talking();
+    [0, 3].into_iter().for_each(|host| world.cut(host, true));
+    world.gateways[1].is_cut = true;
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(5_000);
+    world.restart(0, Disk::Kept);
+
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 0, 0));
+    world.inject_at(0, vm, &syn.bytes());
+    assert_eq!(world.arrival(), None);
+    for connection in &all {
+        world.inject(connection.server, &connection.response.bytes());
+        world.settle();
+        assert_eq!(world.arrived.drain(..).map(|(_, host, _)| host).collect::<Vec<_>>(), [1]);
+    }
+    assert_eq!(world.count("passed_on"), 4);
+    assert_intact(&mut world, vm, &all);
+}
+
+#[test]
+fn packets_wait_for_a_new_host_that_is_late() {
+    let (mut world, vm, all) = talking();
+    world.cut(1, true);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    for connection in &all {
+        assert!(!world.server_speaks(connection) && !world.client_speaks(connection));
+    }
+    world.wait(100);
+    world.cut(1, false);
+    assert_eq!(world.arrived.len(), 2 * all.len());
+}
+
+#[test]
+fn what_the_vm_sent_before_it_left_is_not_lost() {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    let fresh = [SERVER, "10.0.1.5:80"].map(|to| world.packet(vm, to, Kind::Udp));
+    for packet in fresh.iter().chain([&all[1].request]) {
+        world.inject_at(0, vm, &packet.bytes());
+        let (server, seen) = world.arrival().unwrap();
+        assert_eq!(world.send(server, &seen.reply(Kind::Udp)).unwrap().1.to, packet.from);
+    }
+}
+
+#[test]
+fn moves_may_outrun_their_handoffs() {
+    for path in [&[1, 0][..], &[1, 2], &[1, 2, 0], &[1, 0, 1], &[1, 2, 1, 0]] {
+        for late in 0..3 {
+            let (mut world, vm, all) = talking();
+            world.hosts[late].pause();
+            for &host in path {
+                world.edit(|cloud| cloud.bind(vm, host));
+                world.wait(20);
+            }
+            world.hosts[late].resume(world.now);
+            world.publish();
+            world.wait(100);
+            assert_intact(&mut world, vm, &all);
+            assert_eq!(world.count("handoffs_overdue"), 0);
+        }
+    }
+}
+
+#[test]
+fn either_agent_may_be_killed_at_any_step() {
+    for (victim, step) in (0..2).flat_map(|victim| (0..5).map(move |step| (victim, step))) {
+        let (mut world, vm, all) = talking();
+        // Only this many state messages get through: a pull and a chunk, twice, and a done.
+        let mut left = step;
+        world.network = Box::new(move |_| {
+            left -= 1;
+            (usize::from(left >= 0), false)
+        });
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.hosts[victim].kill();
+        world.network = Box::new(|_| (1, false));
+        world.wait(1_000);
+        world.restart(victim, Disk::Kept);
+        world.wait(1_500);
+        assert_intact(&mut world, vm, &all);
+    }
+}
+
+#[test]
+fn a_silent_old_host_costs_500_ms_and_what_was_not_copied() {
+    let (mut world, vm, mut all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    let uncopied = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+    world.hosts[0].pause();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert!(!world.client_speaks(&all[0]));
+    world.wait(499);
+    assert_eq!(world.arrival(), None);
+    world.wait(1);
+    assert!(world.arrival().is_some());
+
+    assert!(all.iter().all(|connection| world.works(connection)));
+    assert!(uncopied.iter().all(|connection| world.is_dead(connection)));
+    assert!(world.drops(DropReason::Unconfirmed) > 0);
+    let meanwhile = world.connect(vm, SERVER, TCP).unwrap();
+    assert!(
+        world.cloud.ranges(vm)[..2]
+            .iter()
+            .all(|range| range.address != *meanwhile.response.to.ip())
+    );
+
+    // The flows come after all, although the VM has moved on again.
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.wait(3_000);
+    world.hosts[0].resume(world.now);
+    world.publish();
+    world.wait(1_000);
+    all.extend(uncopied.into_iter().chain([meanwhile]));
+    assert_intact(&mut world, vm, &all);
+}
+
+#[test]
+fn a_loss_on_the_old_host_is_a_loss_on_the_new() {
+    let (mut world, vm, all) = talking();
+    world.store_down = true;
+    world.restart(0, Disk::Empty);
+    let on_spare = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert!(world.is_dead(&all[0]) && world.is_dead(&all[1]) && world.works(&on_spare));
+    assert_eq!(world.connect(vm, SERVER, TCP).unwrap().response.to.ip(), on_spare.response.to.ip());
+}
+
+#[test]
+fn a_prepared_move_of_100_000_connections_sends_little_after_the_freeze() {
+    let mut world = World::with_table(16 << 20);
+    let vm = world.vm(0, "10.0.0.5");
+    let servers = [SERVER, "203.0.113.10:80", "203.0.113.11:80"].into_iter().cycle();
+    let all: Vec<_> = servers.take(100_000).map(|to| world.connect(vm, to, TCP).unwrap()).collect();
+    world.wait(5);
+    // Every seventh datagram is lost, and others are doubled or overtake.
+    let mut count = 0_usize;
+    world.network = Box::new(move |_| {
+        count += 1;
+        ([0, 1, 1, 2, 1, 1, 1][count % 7], count.is_multiple_of(5))
+    });
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10_000);
+    world.network = Box::new(|_| (1, false));
+    let before = world.count("state_messages_sent");
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert_eq!(world.count("state_messages_sent") - before, 3);
+    assert!(all.iter().all(|connection| world.server_speaks(connection)));
+}

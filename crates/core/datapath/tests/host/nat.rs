@@ -1,0 +1,197 @@
+//! Source NAT, floating IPs, port forwarding and gateways.
+
+use std::collections::BTreeSet;
+
+use meshgate_datapath::DropReason;
+use meshgate_model::{Floating, Forward, RangeState};
+
+use crate::world::*;
+
+const FLOATING: &str = "198.19.0.1";
+
+#[test]
+fn source_nat_carries_tcp_udp_and_pings_and_lets_nothing_else_in() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let range = world.cloud.ranges(vm)[0];
+    for protocol in [TCP, UDP] {
+        let connection = world.connect(vm, SERVER, protocol).unwrap();
+        let public = connection.response.to;
+        assert!(
+            *public.ip() == range.address && (range.first..=range.last).contains(&public.port())
+        );
+        assert!(world.works(&connection));
+        assert!(world.connect(Party::Outside, &public.to_string(), protocol).is_none());
+    }
+    let ping = world.packet(vm, "203.0.113.9:0", Kind::Ping);
+    let (_, seen) = world.send(vm, &ping).unwrap();
+    assert_eq!(world.send(Party::Outside, &seen.reply(Kind::Pong)).unwrap().1.to, ping.from);
+    world.wait(1_000);
+    assert_eq!(world.count("gateway_probes_sent"), 0);
+}
+
+#[test]
+fn a_floating_ip_remaps_no_connection_when_it_comes_or_goes() {
+    for protocol in [TCP, UDP] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let before = world.connect(vm, SERVER, protocol).unwrap();
+        world.edit(|cloud| cloud.float(vm, FLOATING));
+        let out = world.connect(vm, SERVER, protocol).unwrap();
+        let inbound = world.connect(Party::Outside, "198.19.0.1:22", protocol).unwrap();
+        assert_eq!(
+            (*out.response.to.ip(), out.response.to.port()),
+            (ip(FLOATING), out.request.from.port())
+        );
+        assert!(world.works(&before));
+
+        world.edit(|cloud| cloud.detail(vm).floating.clear());
+        for _ in 0..4 {
+            assert!(world.is_dead(&out) && world.is_dead(&inbound) && world.works(&before));
+            world.wait(20_000);
+        }
+    }
+}
+
+#[test]
+fn without_snat_only_a_floating_ip_gets_out() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let before = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.router(ROUTER).snat = false);
+    assert!(world.is_dead(&before) && world.connect(vm, SERVER, TCP).is_none());
+    assert_eq!(world.drops(DropReason::NoPublicAddress), 1);
+    world.edit(|cloud| cloud.float(vm, FLOATING));
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
+fn forwarded_ports_lead_to_their_vms_under_those_vms_rules() {
+    let mut world = World::new();
+    let vms = [world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.5")];
+    for (vm, public_ports, private_ports) in
+        [(vms[0], (2000, 2009), (80, 89)), (vms[1], (3000, 3009), (22, 22))]
+    {
+        let via = Floating {
+            router: ROUTER,
+            public: ip(FLOATING).into(),
+            private: world.cloud.address(vm).into(),
+        };
+        world.edit(|cloud| {
+            cloud.detail(vm).forwards.push(Forward {
+                via,
+                protocol: 6,
+                public_ports,
+                private_ports,
+            })
+        });
+    }
+    let mut call =
+        |port, protocol| world.connect(Party::Outside, &format!("{FLOATING}:{port}"), protocol);
+    let (first, second) = (call(2003, TCP).unwrap(), call(3003, TCP).unwrap());
+    assert!(call(2003, UDP).is_none() && call(2010, TCP).is_none());
+    assert_eq!(first.response.from, "10.0.0.5:83".parse().unwrap());
+    assert_eq!(second.response.from, "10.0.1.5:22".parse().unwrap());
+
+    let mut twin = Packet { kind: Kind::tcp("S", 0, 0), ..second.request.clone() };
+    twin.to.set_port(3004);
+    assert_eq!(world.send(Party::Outside, &twin), None);
+    assert!(world.works(&second));
+
+    world.edit(|cloud| cloud.port(vms[0]).groups.clear());
+    world.edit(|cloud| cloud.detail(vms[1]).forwards.clear());
+    assert!(world.is_dead(&first) && world.is_dead(&second));
+}
+
+#[test]
+fn a_call_to_a_public_address_turns_round_at_a_gateway() {
+    let mut world = World::new();
+    let server = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(server, FLOATING));
+    let clients =
+        [server, world.vm(0, "10.0.0.6"), world.edit(|cloud| cloud.boot(1, 1, "10.0.0.5"))];
+    for client in clients {
+        let connection = world.connect(client, "198.19.0.1:80", TCP).unwrap();
+        assert_eq!(connection.server, server.into());
+        assert!(!connection.response.to.ip().is_private() && world.works(&connection));
+    }
+}
+
+#[test]
+fn errors_and_fragments_are_translated_both_ways() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let Connection { request, response, .. } = world.connect(vm, SERVER, UDP).unwrap();
+    let cases = [(Party::from(vm), &request, &response), (Party::Outside, &response, &request)];
+    for (from, packet, reverse) in cases {
+        let (to, seen) = world.send(from, packet).unwrap();
+        let (party, report) = world.send(to, &seen.refusal()).unwrap();
+        let Kind::Error(_, cause) = report.kind else { panic!() };
+        assert_eq!((party, cause.from, cause.to), (from, packet.from, packet.to));
+        assert_eq!((report.from.ip(), report.to.ip()), (packet.to.ip(), packet.from.ip()));
+
+        let long = Packet { data: vec![5; 3000], may_split: true, ..packet.clone() };
+        long.pieces(1480).iter().rev().for_each(|piece| world.inject(from, piece));
+        let (_, seen) = world.arrival().unwrap();
+        assert_eq!((seen.from, seen.to, seen.data), (reverse.to, reverse.from, long.data));
+    }
+    let too_long = Packet { data: vec![0; 1450], ..response.clone() };
+    for (packet, expected) in [(too_long, 3), (Packet { ttl: 1, ..response }, 11)] {
+        let (party, report) = world.send(Party::Outside, &packet).unwrap();
+        let Kind::Error(kind, cause) = report.kind else { panic!() };
+        assert_eq!(
+            (party, kind, cause.to, report.from.ip()),
+            (Party::Outside, expected, packet.to, packet.to.ip())
+        );
+    }
+}
+
+#[test]
+fn ranges_grow_for_55_000_connections_and_come_back_when_idle() {
+    let mut world = World::with_table(8 << 20);
+    let vm = world.vm(0, "10.0.0.5");
+    let all: Vec<_> = (0..55_000).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+    assert_eq!(all.iter().map(|c| c.response.to).collect::<BTreeSet<_>>().len(), all.len());
+    assert_eq!(world.count("held"), 0, "growth came late");
+    assert!(world.count("range_asks_sent") < 20);
+
+    let (last, rest) = all.split_last().unwrap();
+    rest.iter().for_each(|connection| world.close(connection));
+    world.wait(300_000);
+    let active = world.cloud.ranges(vm).iter().filter(|range| range.state == RangeState::Active);
+    assert!(active.count() <= 2 && world.works(last));
+}
+
+#[test]
+fn exhaustion_fails_only_that_vms_new_connections_to_that_destination() {
+    let mut world = World::new();
+    let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    world.store_down = true;
+    let all: Vec<_> = (0..64).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+    assert!(world.connect(vm, SERVER, TCP).is_none());
+    world.wait(1_000);
+    assert_eq!(world.drops(DropReason::NatExhausted), 1);
+    assert!(world.connect(vm, "203.0.113.10:80", TCP).is_some());
+    assert!(world.connect(neighbour, SERVER, TCP).is_some());
+    assert!(all.iter().all(|connection| world.works(connection)));
+
+    world.close(&all[9]);
+    world.wait(2_000);
+    assert_eq!(world.connect(vm, SERVER, TCP).unwrap().response.to, all[9].response.to);
+}
+
+#[test]
+fn a_dead_gateway_costs_one_packet() {
+    for quiet_for in [0, 5_000] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        world.wait(quiet_for);
+        assert!(world.client_speaks(&connection));
+        let used = world.capture.last().unwrap().to - HOSTS;
+        world.gateways[used].is_dead = true;
+        assert!(!world.client_speaks(&connection));
+        world.wait(200);
+        assert!(world.client_speaks(&connection) && world.works(&connection));
+    }
+}

@@ -1,0 +1,121 @@
+//! An agent comes back with its disk, or without.
+
+use std::collections::BTreeSet;
+
+use meshgate_datapath::DropReason;
+use meshgate_model::RangeState;
+
+use crate::world::*;
+
+#[test]
+fn every_connection_resumes_without_the_control_plane_however_long_it_was_down() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.vm(1, "10.0.1.5");
+    world.edit(|cloud| cloud.delete(Cloud::EGRESS));
+    world.edit(|cloud| cloud.port(vm).port_security = false);
+    let calls = [(SERVER, TCP), (SERVER, UDP), ("10.0.1.5:80", TCP)];
+    let all = calls.map(|(to, protocol)| world.connect(vm, to, protocol).unwrap());
+    for host in [0, 1, 0] {
+        world.cut(host, true);
+        world.hosts[host].kill();
+        world.wait(if host == 0 { 100_000 } else { 1_000 });
+        world.restart(host, Disk::Kept);
+        assert!(all.iter().all(|connection| world.works(connection)));
+        assert!(world.connect(vm, SERVER, UDP).is_some());
+    }
+    assert_eq!(world.count("flow_tables_refused") + world.count("state_messages_sent"), 0);
+}
+
+#[test]
+fn an_empty_old_torn_or_foreign_table_drops_what_it_cannot_confirm() {
+    for case in 0..4 {
+        let mut world = World::new();
+        let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+        world.connect(other, SERVER, TCP).unwrap();
+        let early = world.connect(vm, SERVER, TCP).unwrap();
+        let old = world.hosts[0].copy_disk();
+        let all = [
+            early,
+            world.connect(vm, SERVER, TCP).unwrap(),
+            world.connect(vm, SERVER, UDP).unwrap(),
+        ];
+        let (Disk::Copy(log, mut words), Disk::Copy(_, foreign)) =
+            (world.hosts[0].copy_disk(), world.hosts[1].copy_disk())
+        else {
+            panic!()
+        };
+        words[8..16].fill(0);
+        let disks = [Disk::Empty, old, Disk::Copy(log.clone(), words), Disk::Copy(log, foreign)];
+        world.store_down = true;
+        world.restart(0, disks[case].clone());
+
+        assert_eq!(world.count("flow_tables_refused"), 1);
+        assert!(all.iter().all(|connection| world.is_dead(connection)));
+        let spare = world.cloud.ranges(vm)[1].address;
+        let fresh = world.connect(vm, SERVER, TCP).unwrap();
+        assert_eq!(*fresh.response.to.ip(), spare);
+        assert!(world.connect(vm, "10.0.0.6:53", UDP).is_some());
+
+        world.store_down = false;
+        world.wait(3_000);
+        let states: Vec<_> = world.cloud.ranges(vm).iter().map(|range| range.state).collect();
+        assert_eq!(states, [RangeState::Resting, RangeState::Active, RangeState::Spare]);
+        assert!(world.works(&fresh));
+        world.wait(7_500_000);
+        assert_eq!(world.cloud.ranges(vm).len(), 2, "the rested range was not given back");
+    }
+}
+
+#[test]
+fn a_datagram_tuple_seen_after_the_loss_stays_dropped_until_it_falls_silent() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    // No tuple can be seen while the config is missing, so that time does not count.
+    world.cut(0, true);
+    world.restart(0, Disk::Empty);
+    world.wait(100_000);
+    world.cut(0, false);
+    assert!(world.connect(vm, SERVER, UDP).is_none());
+    for _ in 0..10 {
+        assert!(world.is_dead(&stream));
+        world.wait(20_000);
+    }
+    assert!(world.drops(DropReason::Unconfirmed) > 10);
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+    world.wait(13_000);
+    assert!(world.send(vm, &stream.request).is_some());
+}
+
+#[test]
+fn no_port_is_used_twice_over_repeated_losses() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let old = world.hosts[0].copy_disk();
+    let mut seen = BTreeSet::new();
+    for round in 0..6 {
+        for _ in 0..30 {
+            let connection = world.connect(vm, SERVER, TCP);
+            assert!(connection.is_some() || world.store_down);
+            assert!(connection.is_none_or(|connection| seen.insert(connection.response.to)));
+        }
+        world.store_down = round % 3 != 2;
+        world.hosts[0].is_cut = world.store_down;
+        world.restart(0, old.clone());
+    }
+    assert!(seen.len() >= 90);
+}
+
+#[test]
+fn a_port_that_had_no_translations_loses_nothing_with_the_disk() {
+    let mut world = World::new();
+    let (idle, busy) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+    world.connect(busy, SERVER, UDP).unwrap();
+    world.restart(0, Disk::Empty);
+    let fresh = world.vm(0, "10.0.0.7");
+    assert_eq!(
+        [idle, fresh, busy].map(|vm| world.connect(vm, SERVER, UDP).is_some()),
+        [true, true, false]
+    );
+}

@@ -1,0 +1,244 @@
+//! The store and the API, as far as the datapath can tell.
+//!
+//! There are two tenants with the same ids, addresses and MACs. Each has one router with source
+//! NAT, networks `10.0.n.0/24` for n below 3, and one group that allows everything.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr},
+};
+
+use ipnet::IpNet;
+use meshgate_model::*;
+
+use super::{HOSTS, node::host_ref};
+
+pub const ROUTER: Id = Id(1);
+pub const GROUP: Id = Id(2);
+
+pub fn ip(text: &str) -> Ipv4Addr {
+    text.parse().unwrap()
+}
+
+pub fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+#[derive(Default)]
+pub struct Cloud {
+    pub tenants: BTreeMap<TenantId, (Version, BTreeMap<Id, Object>)>,
+    /// Where each VM really runs.
+    pub runs_on: BTreeMap<ObjectRef, usize>,
+    changed: BTreeSet<TenantId>,
+    last_id: u64,
+    granted: u32,
+}
+
+impl Cloud {
+    pub const INGRESS: Id = Id(3);
+    pub const EGRESS: Id = Id(4);
+
+    pub fn new() -> Self {
+        // Ids with a high half, as after a restore.
+        let mut cloud = Self { last_id: 7 << 40, ..Self::default() };
+        cloud.objects(TenantId::FLEET).insert(Id::SECRET, Object::Secret(Secret([9; 16])));
+        for index in 0..HOSTS + 2 {
+            let HostRef { id, tunnel } = host_ref(index);
+            let role = if index < HOSTS { HostRole::Host } else { HostRole::Gateway };
+            let host = Host { name: format!("agent-{index}"), tunnel, role };
+            cloud.objects(TenantId::FLEET).insert(Id(id.0), Object::Host(host));
+        }
+        for tenant in 0..2 {
+            cloud.put(tenant, Id::SECRET, Object::Secret(Secret([tenant as u8; 16])));
+            let router = Router { up: true, external: true, snat: true, routes: Vec::new() };
+            cloud.put(tenant, ROUTER, Object::Router(router));
+            for (id, direction) in
+                [(Self::INGRESS, Direction::Ingress), (Self::EGRESS, Direction::Egress)]
+            {
+                cloud.put(
+                    tenant,
+                    id,
+                    Object::Rule(Rule { group: GROUP, direction, ..Rule::default() }),
+                );
+            }
+            for n in 0..3 {
+                cloud.add_network(tenant, n, 1400);
+                cloud.attach(tenant, ROUTER, &format!("10.0.{n}.1"));
+            }
+        }
+        cloud
+    }
+
+    pub fn mac_of(address: Ipv4Addr) -> Mac {
+        let [a, b, c, d] = address.octets();
+        Mac([2, 0, a, b, c, d])
+    }
+
+    pub fn network_of(address: Ipv4Addr) -> Id {
+        Id(100 + 2 * u64::from(address.octets()[2]))
+    }
+
+    pub fn add_network(&mut self, tenant: u64, n: u8, mtu: u16) {
+        let gateway = Ipv4Addr::new(10, 0, n, 1);
+        let (network, cidr) = (Self::network_of(gateway), net(&format!("10.0.{n}.0/24")));
+        let subnet = Subnet {
+            network,
+            cidr,
+            gateway: Some(gateway.into()),
+            dhcp: true,
+            ..Subnet::default()
+        };
+        self.put(tenant, network, Object::Network(Network { up: true, mtu }));
+        self.put(tenant, Id(network.0 + 1), Object::Subnet(subnet));
+    }
+
+    pub fn attach(&mut self, tenant: u64, router: Id, address: &str) -> Id {
+        self.add(tenant, Object::Port(Port { router: Some(router), ..port_at(ip(address)) }))
+    }
+
+    pub fn boot(&mut self, tenant: u64, host: usize, address: &str) -> ObjectRef {
+        let mut port =
+            Port { groups: [GROUP][..].into(), port_security: true, ..port_at(ip(address)) };
+        let ranges = [RangeState::Active, RangeState::Spare].map(|state| self.grant(64, state));
+        port.detail = Some(Box::new(PortDetail { ranges: ranges.into(), ..PortDetail::default() }));
+        let vm =
+            ObjectRef { tenant: TenantId(tenant + 1), id: self.add(tenant, Object::Port(port)) };
+        self.bind(vm, host);
+        vm
+    }
+
+    pub fn prepare(&mut self, vm: ObjectRef, host: usize) {
+        self.detail(vm).prepared = Some(host_ref(host));
+    }
+
+    pub fn bind(&mut self, vm: ObjectRef, host: usize) {
+        let binding = Binding { host: host_ref(host), generation: self.take_id().0 };
+        let old = self.port(vm).binding.replace(binding);
+        let detail = self.detail(vm);
+        detail.prepared = None;
+        detail.previous =
+            old.into_iter().chain(detail.previous.clone()).take(MAX_PREVIOUS_BINDINGS).collect();
+        self.runs_on.insert(vm, host);
+    }
+
+    pub fn float(&mut self, vm: ObjectRef, public: &str) {
+        let private = self.port(vm).fixed_ips[0].address;
+        self.detail(vm).floating =
+            vec![Floating { router: ROUTER, public: ip(public).into(), private }];
+    }
+
+    /// A static route of the first tenant.
+    pub fn route(&mut self, router: Id, destination: &str, nexthop: &str) {
+        self.router(router)
+            .routes
+            .push(Route { destination: net(destination), nexthop: ip(nexthop).into() });
+    }
+
+    pub fn router(&mut self, id: Id) -> &mut Router {
+        let Some(Object::Router(router)) = self.objects(TenantId(1)).get_mut(&id) else { panic!() };
+        router
+    }
+
+    pub fn port(&mut self, vm: ObjectRef) -> &mut Port {
+        let Some(Object::Port(port)) = self.objects(vm.tenant).get_mut(&vm.id) else { panic!() };
+        port
+    }
+
+    pub fn detail(&mut self, vm: ObjectRef) -> &mut PortDetail {
+        self.port(vm).detail.as_mut().unwrap()
+    }
+
+    pub fn read(&self, vm: ObjectRef) -> &Port {
+        let Object::Port(port) = &self.tenants[&vm.tenant].1[&vm.id] else { panic!() };
+        port
+    }
+
+    pub fn address(&self, vm: ObjectRef) -> Ipv4Addr {
+        let IpAddr::V4(address) = self.read(vm).fixed_ips[0].address else { panic!() };
+        address
+    }
+
+    pub fn ranges(&self, vm: ObjectRef) -> &[NatRange] {
+        &self.read(vm).detail.as_ref().unwrap().ranges
+    }
+
+    pub fn add(&mut self, tenant: u64, object: Object) -> Id {
+        let id = self.take_id();
+        self.put(tenant, id, object);
+        id
+    }
+
+    pub fn put(&mut self, tenant: u64, id: Id, object: Object) {
+        self.objects(TenantId(tenant + 1)).insert(id, object);
+    }
+
+    /// From the first tenant.
+    pub fn delete(&mut self, id: Id) {
+        self.objects(TenantId(1)).remove(&id);
+    }
+
+    pub fn commit(&mut self) {
+        for tenant in std::mem::take(&mut self.changed) {
+            self.tenants.get_mut(&tenant).unwrap().0.0 += 1;
+        }
+    }
+
+    /// Returns whether it changed anything.
+    pub fn answer(&mut self, ask: RangeAsk) -> bool {
+        if self.read(ask.port).binding.map(|binding| binding.generation) != Some(ask.generation) {
+            return false;
+        }
+        let mut ranges = self.ranges(ask.port).to_vec();
+        let is_active = |range: &&NatRange| range.state == RangeState::Active;
+        match ask.need {
+            RangeNeed::Grow { ports } => {
+                let held = ranges.iter().filter(is_active).map(|r| u32::from(r.last - r.first) + 1);
+                let missing = ports.saturating_sub(held.sum());
+                ranges.extend((missing > 0).then(|| self.grant(missing, RangeState::Active)));
+            }
+            RangeNeed::Rotate { spare } => {
+                if ranges.iter().any(|range| (range.id, range.state) == (spare, RangeState::Spare))
+                {
+                    for range in &mut ranges {
+                        range.state = if range.id == spare {
+                            RangeState::Active
+                        } else {
+                            RangeState::Resting
+                        };
+                    }
+                    ranges.push(self.grant(64, RangeState::Spare));
+                }
+            }
+            RangeNeed::Release { range } => ranges.retain(|held| held.id != range),
+        }
+        let has_changed = ranges != self.ranges(ask.port);
+        if has_changed {
+            self.detail(ask.port).ranges = ranges;
+        }
+        has_changed
+    }
+
+    /// Each grant has an address of its own.
+    fn grant(&mut self, ports: u32, state: RangeState) -> NatRange {
+        self.granted += 1;
+        let address = Ipv4Addr::from(ip("198.18.0.0").to_bits() + self.granted).into();
+        let last = (1023 + ports).min(65_535) as u16;
+        NatRange { id: self.take_id(), router: ROUTER, address, first: 1024, last, state }
+    }
+
+    fn take_id(&mut self) -> Id {
+        self.last_id += 1;
+        Id(self.last_id)
+    }
+
+    fn objects(&mut self, tenant: TenantId) -> &mut BTreeMap<Id, Object> {
+        self.changed.insert(tenant);
+        &mut self.tenants.entry(tenant).or_default().1
+    }
+}
+
+fn port_at(address: Ipv4Addr) -> Port {
+    let network = Cloud::network_of(address);
+    let fixed_ips = [FixedIp { subnet: Id(network.0 + 1), address: address.into() }].into();
+    Port { network, mac: Cloud::mac_of(address), fixed_ips, up: true, ..Port::default() }
+}

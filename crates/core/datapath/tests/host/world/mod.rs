@@ -1,0 +1,185 @@
+//! Four hosts, two gateways, and a stand-in for the control plane.
+
+mod cloud;
+mod node;
+mod packet;
+mod traffic;
+
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+
+pub use cloud::{Cloud, GROUP, ROUTER, ip, net};
+use meshgate_datapath::DropReason;
+use meshgate_model::ObjectRef;
+use meshgate_wire::stream::Want;
+pub use node::{Disk, Node};
+use node::{GatewayNode, Output, host_ref};
+pub use packet::{Kind, Packet};
+pub use traffic::{Connection, Party, SERVER, TCP, UDP};
+
+pub const HOSTS: usize = 4;
+
+/// One datagram between agents, which are numbered hosts first.
+#[derive(Clone, Debug)]
+pub struct Datagram {
+    pub from: usize,
+    pub to: usize,
+    pub bytes: Vec<u8>,
+}
+
+/// How many copies of a datagram arrive, and whether they overtake the others.
+pub type Network = Box<dyn FnMut(&Datagram) -> (usize, bool)>;
+
+pub struct World {
+    pub now: Duration,
+    pub cloud: Cloud,
+    pub hosts: Vec<Node>,
+    pub gateways: Vec<GatewayNode>,
+    pub network: Network,
+    /// Every datagram ever sent.
+    pub capture: Vec<Datagram>,
+    /// Frames at VMs, with the host that delivered each, and packets at the outside.
+    pub arrived: Vec<(Party, usize, Vec<u8>)>,
+    pub wants: Vec<(usize, Want)>,
+    /// Requests for ranges are lost while it is set.
+    pub store_down: bool,
+    in_flight: VecDeque<Datagram>,
+    last_port: u16,
+}
+
+impl World {
+    pub fn new() -> Self {
+        Self::with_table(1 << 20)
+    }
+
+    pub fn with_table(bytes: usize) -> Self {
+        let mut world = Self {
+            now: Duration::from_secs(1),
+            cloud: Cloud::new(),
+            hosts: (0..HOSTS).map(|index| Node::new(index, bytes)).collect(),
+            gateways: (HOSTS..HOSTS + 2).map(GatewayNode::new).collect(),
+            network: Box::new(|_| (1, false)),
+            capture: Vec::new(),
+            arrived: Vec::new(),
+            wants: Vec::new(),
+            store_down: false,
+            in_flight: VecDeque::new(),
+            last_port: 1023,
+        };
+        world.publish();
+        world
+    }
+
+    /// Makes one change, which every agent that is not cut off applies.
+    pub fn edit<T>(&mut self, change: impl FnOnce(&mut Cloud) -> T) -> T {
+        let result = change(&mut self.cloud);
+        self.publish();
+        result
+    }
+
+    /// A VM of the first tenant.
+    pub fn vm(&mut self, host: usize, address: &str) -> ObjectRef {
+        self.edit(|cloud| cloud.boot(0, host, address))
+    }
+
+    pub fn publish(&mut self) {
+        self.sync();
+        self.settle();
+    }
+
+    /// Cuts a host off from the control plane, or joins it again.
+    pub fn cut(&mut self, host: usize, is_cut: bool) {
+        self.hosts[host].is_cut = is_cut;
+        self.publish();
+    }
+
+    pub fn restart(&mut self, host: usize, disk: Disk) {
+        self.hosts[host].restart(disk, self.now);
+        self.publish();
+    }
+
+    pub fn wait(&mut self, millis: u64) {
+        let end = self.now + Duration::from_millis(millis);
+        while let Some(due) = self.hosts.iter().filter_map(Node::deadline).min() {
+            if due > end {
+                break;
+            }
+            self.now = self.now.max(due);
+            self.settle();
+        }
+        self.now = end;
+    }
+
+    /// Runs all that can happen without time passing.
+    pub fn settle(&mut self) {
+        for _ in 0..1_000_000 {
+            self.hosts.iter_mut().for_each(|node| node.run_timer(self.now));
+            let has_changed = self.collect();
+            match self.in_flight.pop_front() {
+                Some(datagram) => self.receive(datagram),
+                None if has_changed => {}
+                None => return,
+            }
+        }
+        panic!("the agents never fall quiet");
+    }
+
+    pub fn receive(&mut self, Datagram { from, to, bytes }: Datagram) {
+        let from = host_ref(from).tunnel;
+        match to.checked_sub(HOSTS) {
+            Some(gateway) => self.gateways[gateway].receive(from, &bytes, self.now),
+            None => self.hosts[to].receive(from, bytes, self.now),
+        }
+    }
+
+    /// Over all hosts, since each last started.
+    pub fn drops(&self, reason: DropReason) -> u64 {
+        let hosts = self.hosts.iter().filter_map(|node| node.host.as_ref());
+        hosts.map(|host| host.counters(self.now).drops[reason.name()]).sum()
+    }
+
+    pub fn count(&self, name: &str) -> u64 {
+        let hosts = self.hosts.iter().filter_map(|node| node.host.as_ref());
+        let figures = hosts.map(|host| host.counters(self.now));
+        figures.map(|all| *all.counters.get(name).or(all.gauges.get(name)).unwrap()).sum()
+    }
+
+    fn sync(&mut self) {
+        self.cloud.commit();
+        self.gateways.iter_mut().for_each(|node| node.sync(&self.cloud, self.now));
+        self.hosts.iter_mut().for_each(|node| node.sync(&self.cloud, self.now));
+    }
+
+    /// Takes every agent's outputs. Returns whether a request changed the config.
+    fn collect(&mut self) -> bool {
+        let hosts = self.hosts.iter_mut().map(|node| (node.is_cut, &mut node.outputs));
+        let all = hosts.chain(self.gateways.iter_mut().map(|node| (false, &mut node.outputs)));
+        let mut has_changed = false;
+        for (from, (is_cut, outputs)) in all.enumerate() {
+            for output in outputs.0.drain(..) {
+                match output {
+                    Output::Arrived(party, bytes) => self.arrived.push((party, from, bytes)),
+                    Output::Want(want) => self.wants.push((from, want)),
+                    Output::Ask(_) if is_cut || self.store_down => {}
+                    Output::Ask(ask) => has_changed |= self.cloud.answer(ask),
+                    Output::Tunnel(to, bytes) => {
+                        let datagram = Datagram { from, to: index_of(to), bytes };
+                        let (copies, overtakes) = (self.network)(&datagram);
+                        for _ in 0..copies {
+                            let at = if overtakes { 0 } else { self.in_flight.len() };
+                            self.in_flight.insert(at, datagram.clone());
+                        }
+                        self.capture.push(datagram);
+                    }
+                }
+            }
+        }
+        if has_changed {
+            self.sync();
+        }
+        has_changed
+    }
+}
+
+fn index_of(tunnel: SocketAddr) -> usize {
+    usize::from(tunnel.port() - host_ref(0).tunnel.port())
+}

@@ -1,0 +1,266 @@
+//! One agent: its datapath, its disk, and what it has been sent.
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use meshgate_datapath::{
+    FlowMemory, Host, Settings, Sink,
+    gateway::{Gateway, GatewaySettings, GatewaySink},
+};
+use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_wire::{
+    packet::Ipv4,
+    stream::{Frame, FrameKind, Want, put_entry},
+    tunnel::Peers,
+};
+
+use super::{Cloud, Party};
+
+pub fn host_ref(index: usize) -> HostRef {
+    let tunnel = SocketAddr::from(([127, 0, 0, 1], 6000 + index as u16));
+    HostRef { id: HostId(index as u64 + 1), tunnel }
+}
+
+pub enum Output {
+    Arrived(Party, Vec<u8>),
+    Tunnel(SocketAddr, Vec<u8>),
+    Want(Want),
+    Ask(RangeAsk),
+}
+
+#[derive(Default)]
+pub struct Outputs(pub Vec<Output>);
+
+impl Sink for Outputs {
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
+        self.0.push(Output::Arrived(Party::Vm(port), frame.to_vec()));
+    }
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.0.push(Output::Tunnel(to, [header, payload].concat()));
+    }
+    fn want(&mut self, want: Want) {
+        self.0.push(Output::Want(want));
+    }
+    fn ask_ranges(&mut self, ask: RangeAsk) {
+        self.0.push(Output::Ask(ask));
+    }
+    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+}
+
+impl GatewaySink for Outputs {
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        Sink::tunnel(self, to, header, payload);
+    }
+    fn outside(&mut self, packet: Ipv4<&[u8]>) {
+        self.0.push(Output::Arrived(Party::Outside, packet.bytes().to_vec()));
+    }
+    fn want(&mut self, _: Want) {}
+}
+
+type Objects = BTreeMap<Id, Object>;
+
+/// The frames that an agent has been sent, and the state that they add up to.
+#[derive(Clone, Default)]
+pub struct Log {
+    frames: Vec<(TenantId, FrameKind, Version, Vec<u8>)>,
+    held: BTreeMap<TenantId, (Version, Objects)>,
+}
+
+impl Log {
+    /// Appends what the agent lacks, and returns where that starts.
+    fn catch_up(&mut self, cloud: &Cloud, view: impl Fn(&Object) -> Option<Object>) -> usize {
+        let start = self.frames.len();
+        for (&tenant, (version, objects)) in &cloud.tenants {
+            let held = self.held.get(&tenant);
+            if held.is_some_and(|held| held.0 == *version) {
+                continue;
+            }
+            let new: Objects = objects.iter().filter_map(|(&id, o)| Some((id, view(o)?))).collect();
+            let old = self.held.insert(tenant, (*version, new.clone()));
+            let kind = old.as_ref().map_or(FrameKind::Snapshot, |old| FrameKind::Delta(old.0));
+            let (old, mut entries) = (old.unwrap_or_default().1, Vec::new());
+            // Newest first, so that an object comes before what it refers to.
+            for id in new.keys().rev().chain(old.keys()).filter(|id| old.get(id) != new.get(id)) {
+                put_entry(&mut entries, *id, new.get(id));
+            }
+            self.frames.push((tenant, kind, *version, entries));
+        }
+        start
+    }
+
+    fn from(&self, start: usize) -> impl Iterator<Item = Frame<'_>> {
+        let frames = self.frames[start..].iter();
+        frames.map(|&(tenant, kind, version, ref entries)| Frame { tenant, kind, version, entries })
+    }
+}
+
+/// What is in a host's data folder when it starts again.
+#[derive(Clone)]
+pub enum Disk {
+    Kept,
+    Empty,
+    Copy(Log, Vec<u64>),
+}
+
+pub struct Node {
+    pub host: Option<Host>,
+    pub is_cut: bool,
+    pub outputs: Outputs,
+    /// What has come while it is paused.
+    backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
+    index: usize,
+    lives: u64,
+    log: Log,
+    table: Arc<[AtomicU64]>,
+    witness: Arc<[AtomicU64]>,
+}
+
+impl Node {
+    pub fn new(index: usize, table_bytes: usize) -> Self {
+        let mut node = Self {
+            host: None,
+            is_cut: false,
+            outputs: Outputs::default(),
+            backlog: None,
+            index,
+            lives: 0,
+            log: Log::default(),
+            table: FlowMemory::heap_words(table_bytes),
+            witness: FlowMemory::heap_words(16 << 10),
+        };
+        node.restart(Disk::Kept, Duration::ZERO);
+        node
+    }
+
+    pub fn copy_disk(&self) -> Disk {
+        Disk::Copy(self.log.clone(), self.table.iter().map(|word| word.load(Relaxed)).collect())
+    }
+
+    pub fn kill(&mut self) {
+        (self.host, self.backlog) = (None, None);
+    }
+
+    pub fn pause(&mut self) {
+        self.backlog.get_or_insert_default();
+    }
+
+    pub fn resume(&mut self, now: Duration) {
+        for (from, bytes) in mem::take(&mut self.backlog).unwrap_or_default() {
+            self.receive(from, bytes, now);
+        }
+    }
+
+    pub fn restart(&mut self, disk: Disk, now: Duration) {
+        self.kill();
+        let replacement = match disk {
+            Disk::Kept => None,
+            Disk::Empty => Some((Log::default(), vec![0; self.table.len()])),
+            Disk::Copy(log, words) => Some((log, words)),
+        };
+        if let Some((log, words)) = replacement {
+            (self.log, self.table) = (log, words.into_iter().map(AtomicU64::new).collect());
+        }
+        self.lives += 1;
+        let seed = (self.lives << 8 | self.index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let settings = Settings { name: format!("agent-{}", self.index), seed };
+        let (table, witness) = (Box::new(self.table.clone()), Box::new(self.witness.clone()));
+        let peers = Peers::in_memory(16, self.lives << 32);
+        let mut host = Host::new(settings, FlowMemory { table, witness }, peers, now);
+        self.log.from(0).for_each(|frame| host.apply(&frame, now, &mut self.outputs).unwrap());
+        self.host = Some(host);
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.host.is_some() && self.backlog.is_none()
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        self.host.as_ref().filter(|_| self.is_running())?.next_deadline()
+    }
+
+    pub fn run_timer(&mut self, now: Duration) {
+        if self.deadline().is_some_and(|due| due <= now) {
+            self.host.as_mut().unwrap().on_timer(now, &mut self.outputs);
+        }
+    }
+
+    pub fn send(&mut self, port: ObjectRef, mut frame: Vec<u8>, now: Duration) {
+        if self.is_running() {
+            self.host.as_mut().unwrap().from_vm(port, &mut frame, now, &mut self.outputs);
+        }
+    }
+
+    pub fn receive(&mut self, from: SocketAddr, mut bytes: Vec<u8>, now: Duration) {
+        match (&mut self.backlog, &mut self.host) {
+            (Some(backlog), _) => backlog.push((from, bytes)),
+            (None, Some(host)) => host.from_tunnel(from, &mut bytes, now, &mut self.outputs),
+            (None, None) => {}
+        }
+    }
+
+    /// As a relay does, it sends a port's detail only to the port's own hosts.
+    pub fn sync(&mut self, cloud: &Cloud, now: Duration) {
+        if self.is_cut || !self.is_running() {
+            return;
+        }
+        let me = host_ref(self.index).id;
+        let start = self.log.catch_up(cloud, |object| {
+            let mut object = object.clone();
+            if let Object::Port(port) = &mut object
+                && port.own_hosts().all(|host| host != me)
+            {
+                port.detail = None;
+            }
+            Some(object)
+        });
+        let host = self.host.as_mut().unwrap();
+        self.log.from(start).for_each(|frame| host.apply(&frame, now, &mut self.outputs).unwrap());
+    }
+}
+
+pub struct GatewayNode {
+    pub is_dead: bool,
+    pub is_cut: bool,
+    pub outputs: Outputs,
+    gateway: Gateway,
+    log: Log,
+}
+
+impl GatewayNode {
+    pub fn new(index: usize) -> Self {
+        let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
+        let mut gateway = Gateway::new(settings, Peers::in_memory(16, 1));
+        gateway.set_current(true);
+        let (outputs, log) = Default::default();
+        Self { is_dead: false, is_cut: false, outputs, gateway, log }
+    }
+
+    pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {
+        if !self.is_dead {
+            self.gateway.from_tunnel(from, bytes, now, &mut self.outputs);
+        }
+    }
+
+    pub fn take_from_outside(&mut self, packet: &[u8], now: Duration) {
+        self.gateway.from_outside(packet, now, &mut self.outputs);
+    }
+
+    pub fn sync(&mut self, cloud: &Cloud, now: Duration) {
+        if self.is_cut {
+            return;
+        }
+        let start = self.log.catch_up(cloud, |object| match object {
+            Object::Port(port) => port.is_public().then(|| object.clone()),
+            _ => matches!(object, Object::Secret(_) | Object::Host(_)).then(|| object.clone()),
+        });
+        self.log.from(start).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
+    }
+}

@@ -1,0 +1,168 @@
+//! What VMs and the outside send, and what comes of it.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use meshgate_model::{Mac, ObjectRef};
+
+use super::{Cloud, Kind, Packet, World};
+
+/// On the outside.
+pub const SERVER: &str = "203.0.113.9:80";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Protocol {
+    Tcp,
+    Udp,
+}
+pub const TCP: Protocol = Protocol::Tcp;
+pub const UDP: Protocol = Protocol::Udp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    Vm(ObjectRef),
+    Outside,
+}
+
+impl From<ObjectRef> for Party {
+    fn from(vm: ObjectRef) -> Self {
+        Self::Vm(vm)
+    }
+}
+
+/// An established connection.
+#[derive(Clone, Debug)]
+pub struct Connection {
+    pub client: Party,
+    pub server: Party,
+    /// As the client sends it.
+    pub request: Packet,
+    /// As the server sends it, so its destination is the client as the server sees it.
+    pub response: Packet,
+}
+
+impl World {
+    /// From a port that has not been used before.
+    pub fn packet(&mut self, from: impl Into<Party>, to: &str, kind: Kind) -> Packet {
+        let address = match from.into() {
+            Party::Vm(vm) => self.cloud.address(vm),
+            Party::Outside => Ipv4Addr::new(203, 0, 113, 7),
+        };
+        self.last_port = self.last_port.checked_add(1).unwrap_or(1024);
+        Packet::new(SocketAddrV4::new(address, self.last_port), to.parse().unwrap(), kind)
+    }
+
+    /// As a guest would address it, straight on its own subnet and otherwise to `10.0.n.1`.
+    pub fn frame(&self, vm: ObjectRef, packet: &[u8]) -> Vec<u8> {
+        let [a, b, c, _] = self.cloud.address(vm).octets();
+        let last = if packet[16..19] == [a, b, c] { packet[19] } else { 1 };
+        let Mac(to) = Cloud::mac_of(Ipv4Addr::new(a, b, c, last));
+        [&to[..], &self.cloud.read(vm).mac.0, &[8, 0], packet].concat()
+    }
+
+    /// Hands an IP packet to the sender's host, or to the last live gateway.
+    pub fn inject(&mut self, from: impl Into<Party>, packet: &[u8]) {
+        match from.into() {
+            Party::Vm(vm) => self.inject_at(self.cloud.runs_on[&vm], vm, packet),
+            Party::Outside => {
+                let gateway = self.gateways.iter_mut().rfind(|node| !node.is_dead).unwrap();
+                gateway.take_from_outside(packet, self.now);
+            }
+        }
+    }
+
+    pub fn inject_at(&mut self, host: usize, vm: ObjectRef, packet: &[u8]) {
+        let frame = self.frame(vm, packet);
+        self.hosts[host].send(vm, frame, self.now);
+    }
+
+    /// The one packet that has arrived since the last look, if any.
+    pub fn arrival(&mut self) -> Option<(Party, Packet)> {
+        self.settle();
+        let arrived = std::mem::take(&mut self.arrived);
+        let party = arrived.first()?.0;
+        let skip = if party == Party::Outside { 0 } else { 14 };
+        let firsts =
+            arrived.iter().filter(|(.., bytes)| bytes[skip + 7] == 0 && bytes[skip + 6] & 31 == 0);
+        assert_eq!(firsts.count(), 1, "more than one packet arrived");
+        assert!(arrived.iter().all(|arrival| arrival.0 == party));
+        Some((party, Packet::parse(arrived.iter().map(|(.., bytes)| &bytes[skip..]))))
+    }
+
+    pub fn send(&mut self, from: impl Into<Party>, packet: &Packet) -> Option<(Party, Packet)> {
+        self.arrived.clear();
+        self.inject(from, &packet.bytes());
+        self.arrival()
+    }
+
+    pub fn connect(
+        &mut self,
+        client: impl Into<Party>,
+        to: &str,
+        protocol: Protocol,
+    ) -> Option<Connection> {
+        let client = client.into();
+        let kind = |flags, sequence, acknowledgement| match protocol {
+            Protocol::Tcp => Kind::tcp(flags, sequence, acknowledgement),
+            Protocol::Udp => Kind::Udp,
+        };
+        let first = self.packet(client, to, kind("S", 99, 0));
+        let (server, seen) =
+            self.send(client, &first).filter(|(_, seen)| seen.kind == first.kind)?;
+        let data = vec![1; 10];
+        let request = Packet { kind: kind("A", 100, 500), data: data.clone(), ..first };
+        let response = Packet { data, ..seen.reply(kind("A", 500, 100)) };
+        let accepted = self.send(server, &seen.reply(kind("SA", 499, 100)))?;
+        assert_eq!(accepted.0, client);
+        let connection = Connection { client, server, request, response };
+        self.client_speaks(&connection).then_some(connection)
+    }
+
+    /// Whether a request arrives. It panics if one arrives anywhere else, or looks any different.
+    pub fn client_speaks(&mut self, connection: &Connection) -> bool {
+        let Connection { client, server, request, response } = connection;
+        self.passes((*client, request), (*server, response))
+    }
+
+    pub fn server_speaks(&mut self, connection: &Connection) -> bool {
+        let Connection { client, server, request, response } = connection;
+        self.passes((*server, response), (*client, request))
+    }
+
+    /// The server goes first, which only state from before lets it do.
+    pub fn works(&mut self, connection: &Connection) -> bool {
+        self.server_speaks(connection) && self.client_speaks(connection)
+    }
+
+    pub fn is_dead(&mut self, connection: &Connection) -> bool {
+        let tries = [
+            self.server_speaks(connection),
+            self.client_speaks(connection),
+            self.server_speaks(connection),
+        ];
+        tries == [false; 3]
+    }
+
+    pub fn close(&mut self, Connection { client, server, request, response }: &Connection) {
+        let bare = |packet: &Packet, kind| Packet::new(packet.from, packet.to, kind);
+        self.send(*client, &bare(request, Kind::tcp("AF", 110, 510))).unwrap();
+        self.send(*server, &bare(response, Kind::tcp("AF", 510, 111))).unwrap();
+        self.send(*client, &bare(request, Kind::tcp("A", 111, 511))).unwrap();
+    }
+
+    fn passes(
+        &mut self,
+        (from, packet): (Party, &Packet),
+        (to, reverse): (Party, &Packet),
+    ) -> bool {
+        let arrival =
+            self.send(from, packet).filter(|(_, seen)| !matches!(seen.kind, Kind::Error(..)));
+        arrival.is_some_and(|(party, seen)| {
+            assert_eq!(
+                (party, seen.from, seen.to),
+                (to, reverse.to, reverse.from),
+                "mistranslated"
+            );
+            true
+        })
+    }
+}
