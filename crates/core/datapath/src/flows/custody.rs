@@ -22,6 +22,8 @@ pub struct Custody {
     pub translated: bool,
     /// The newest binding on another host. No older one may become active here: this is the freeze.
     pub successor: Option<Binding>,
+    /// The fence that it had when this host last forgot it.
+    pub floor: u64,
     pub doubt: Doubt,
     /// A range that is being given back, and must not be used again.
     pub retiring: Option<Id>,
@@ -30,7 +32,7 @@ pub struct Custody {
 impl Custody {
     /// The least generation that may be active here.
     pub fn fence(&self) -> u64 {
-        self.holds.max(self.successor.map_or(0, |binding| binding.generation))
+        self.holds.max(self.floor).max(self.successor.map_or(0, |binding| binding.generation))
     }
 }
 

@@ -5,6 +5,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use meshgate_model::ObjectRef;
+
 use super::{Custody, Millis};
 use crate::Words;
 
@@ -17,8 +19,15 @@ const NEXT_DIGEST_AT: usize = 2;
 const SLOTS_AT: usize = 3;
 const CLOCK_AT: usize = 4;
 const OWNERS_AT: usize = 5;
+const NEXT_DEPARTURE_AT: usize = 6;
 
-/// The header takes one block and so does each port: a selector, and two copies to write in turn.
+/// The latest ports to be forgotten, each as a fingerprint and its fence, in a ring. Without them
+/// old config could bring such a port back as one that had never run.
+const DEPARTURES_AT: usize = 8;
+const DEPARTURES: usize = 60;
+const HEADER_WORDS: usize = DEPARTURES_AT + 2 * DEPARTURES;
+
+/// Each port takes a block: a selector, and two copies to write in turn.
 const BLOCK_WORDS: usize = 40;
 const COPY_WORDS: usize = 19;
 
@@ -55,9 +64,7 @@ impl Witness {
                 .owners()
                 .all(|owner| witness.is_free(owner) || witness.read(owner).is_some());
         if !is_readable {
-            for at in [DIGEST_AT, NEXT_DIGEST_AT, SLOTS_AT, CLOCK_AT, OWNERS_AT] {
-                witness.set(at, 0);
-            }
+            (FORMAT_AT + 1..HEADER_WORDS).for_each(|at| witness.set(at, 0));
             witness.set(FORMAT_AT, FORMAT);
         }
         (witness, !is_readable && format != 0)
@@ -106,7 +113,7 @@ impl Witness {
         let owner = self.owners().find(|&owner| self.is_free(owner)).or_else(|| {
             let count = self.owners().count();
             let owner = (count < self.capacity()).then_some(Owner(count as u16))?;
-            self.remove(owner);
+            self.set(block(owner), 0);
             self.set(OWNERS_AT, count as u64 + 1);
             Some(owner)
         })?;
@@ -125,7 +132,20 @@ impl Witness {
         self.set(block(owner), copy);
     }
 
-    pub fn remove(&self, owner: Owner) {
+    /// The fence that a port had when it was last removed, or zero.
+    pub fn last_fence(&self, port: ObjectRef) -> u64 {
+        let ring = (DEPARTURES_AT..HEADER_WORDS).step_by(2);
+        let own = ring.filter(|&at| self.get(at) == fingerprint(port));
+        own.map(|at| self.get(at + 1)).max().unwrap_or(0)
+    }
+
+    pub fn remove(&self, owner: Owner, custody: &Custody) {
+        let next = self.get(NEXT_DEPARTURE_AT) as usize % DEPARTURES;
+        let at = DEPARTURES_AT + 2 * next;
+        self.set(at, 0);
+        self.set(at + 1, custody.fence());
+        self.set(at, fingerprint(custody.port));
+        self.set(NEXT_DEPARTURE_AT, next as u64 + 1);
         self.set(block(owner), 0);
     }
 
@@ -145,7 +165,7 @@ impl Witness {
     }
 
     fn capacity(&self) -> usize {
-        (self.0.len() / BLOCK_WORDS).saturating_sub(1).min(u16::MAX.into())
+        (self.0.len().saturating_sub(HEADER_WORDS) / BLOCK_WORDS).min(u16::MAX.into())
     }
 
     fn get(&self, at: usize) -> u64 {
@@ -160,7 +180,12 @@ impl Witness {
 }
 
 fn block(owner: Owner) -> usize {
-    (owner.index() + 1) * BLOCK_WORDS
+    HEADER_WORDS + owner.index() * BLOCK_WORDS
+}
+
+fn fingerprint(port: ObjectRef) -> u64 {
+    let (high, low) = port.uuid().as_u64_pair();
+    high ^ low
 }
 
 fn copy_at(owner: Owner, copy: u64) -> usize {
@@ -187,6 +212,7 @@ mod tests {
             holds: max,
             settled: true,
             covers: max,
+            floor: max,
             translated: true,
             successor: Some(Binding { host, generation: max }),
             doubt: Doubt { since: Some(max), rotation: Rotation::NeedsSpare, spare: id },

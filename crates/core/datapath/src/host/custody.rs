@@ -3,7 +3,7 @@
 //! [`Host::tend`] is the only way that a phase changes. It can be called at any time and any number
 //! of times, so a restart needs no path of its own.
 
-use meshgate_model::{Binding, HostRef};
+use meshgate_model::{Binding, HostRef, Version};
 
 use super::{
     Host,
@@ -27,6 +27,7 @@ impl Host {
     }
 
     pub(super) fn tend(&mut self, owner: Owner, sink: &mut dyn Sink) {
+        self.follow_restore(owner);
         let me = self.fleet.me;
         let Some(port) = self.ports.get_mut(owner) else { return };
         let (id, was_active) = (port.custody.port, port.phase == Phase::Active);
@@ -66,6 +67,26 @@ impl Host {
 
     pub(super) fn wake_ports_at(&mut self, time: Millis) {
         self.ports_due = self.ports_due.min(time);
+    }
+
+    /// A restored store may bind the port by a generation that the erased history had replaced.
+    /// The store wins, and the port's state counts as lost.
+    fn follow_restore(&mut self, owner: Owner) {
+        let Some(LocalPort { custody, config: Some(config), .. }) = self.ports.get(owner) else {
+            return;
+        };
+        let Some((binding, tenant)) = config.binding.zip(self.tenants.get(&custody.port.tenant))
+        else {
+            return;
+        };
+        let is_erased = Version(custody.fence()).epoch() < tenant.version.epoch();
+        if binding.generation < custody.fence() && is_erased {
+            let holds = if Some(binding.host.id) == self.id() { binding.generation } else { 0 };
+            self.amend(owner, |custody| {
+                *custody = Custody { holds, settled: true, successor: None, floor: 0, ..*custody };
+                custody.doubt.lose_state();
+            });
+        }
     }
 
     /// The port is bound here.
@@ -135,8 +156,9 @@ impl Host {
             return;
         }
         self.fragments.forget(owner);
-        self.flows.witness.remove(owner);
-        self.ports.remove(owner);
+        if let Some(port) = self.ports.remove(owner) {
+            self.flows.witness.remove(owner, &port.custody);
+        }
         let has_left = self.tenants.get(&tenant).is_some_and(|tenant| tenant.left);
         if has_left && self.ports.of_tenant(tenant).next().is_none() {
             self.tenants.remove(&tenant);
@@ -166,6 +188,6 @@ impl Host {
 
 /// The same port, with no flows and nothing owed.
 fn emptied(custody: &Custody) -> Custody {
-    let Custody { port, known_at, successor, .. } = *custody;
-    Custody { port, known_at, successor, ..Custody::default() }
+    let Custody { port, known_at, successor, floor, .. } = *custody;
+    Custody { port, known_at, successor, floor, ..Custody::default() }
 }

@@ -116,16 +116,17 @@ impl LocalPorts {
     /// The port's number, which it is given if it has none. `None` if the witness is full.
     pub fn adopt(&mut self, custody: Custody, flows: &FlowTable, seed: u64) -> Option<Owner> {
         self.owner_of(custody.port).or_else(|| {
+            let custody = Custody { floor: flows.witness.last_fence(custody.port), ..custody };
             let owner = flows.witness.add(&custody)?;
             self.insert(owner, custody, seed);
             Some(owner)
         })
     }
 
-    pub fn remove(&mut self, owner: Owner) {
-        if let Some(port) = self.by_owner.get_mut(owner.index()).and_then(Option::take) {
-            self.owners.remove(&port.custody.port);
-        }
+    pub fn remove(&mut self, owner: Owner) -> Option<Box<LocalPort>> {
+        let port = self.by_owner.get_mut(owner.index())?.take()?;
+        self.owners.remove(&port.custody.port);
+        Some(port)
     }
 
     fn insert(&mut self, owner: Owner, custody: Custody, seed: u64) {

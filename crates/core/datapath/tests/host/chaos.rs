@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::world::*;
 
-/// Set `MESHGATE_SEEDS` to explore more.
+/// Set `MESHGATE_SEEDS` to explore more, and `MESHGATE_FIRST_SEED` to repeat one.
 const SEEDS: u64 = 300;
 
 struct Run {
@@ -122,8 +122,9 @@ impl Run {
 }
 
 fn explore(loses_disks: bool) {
-    let seeds = std::env::var("MESHGATE_SEEDS").map_or(SEEDS, |text| text.parse().unwrap());
-    for seed in 0..seeds {
+    let number = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first = number("MESHGATE_FIRST_SEED", 0);
+    for seed in first..first + number("MESHGATE_SEEDS", SEEDS) {
         println!("seed {seed}");
         let mut run = Run::new(seed);
         (0..6).for_each(|index| run.connect(run.vms[index % 2]));

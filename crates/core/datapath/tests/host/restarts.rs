@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use meshgate_datapath::DropReason;
-use meshgate_model::RangeState;
+use meshgate_model::{Epoch, RangeState, Version};
 
 use crate::world::*;
 
@@ -118,4 +118,19 @@ fn a_port_that_had_no_translations_loses_nothing_with_the_disk() {
         [idle, fresh, busy].map(|vm| world.connect(vm, SERVER, UDP).is_some()),
         [true, true, false]
     );
+}
+
+#[test]
+fn hosts_follow_a_store_that_was_restored_to_before_a_move() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let backup = world.cloud.read(vm).clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(5_000);
+    world.edit(|cloud| {
+        *cloud.port(vm) = backup;
+        cloud.runs_on.insert(vm, 0);
+        cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
+    });
+    assert!(world.connect(vm, SERVER, TCP).is_some());
 }

@@ -85,6 +85,7 @@ impl Log {
             }
             let new: Objects = objects.iter().filter_map(|(&id, o)| Some((id, view(o)?))).collect();
             let old = self.held.insert(tenant, (*version, new.clone()));
+            let old = old.filter(|old| old.0.epoch() == version.epoch());
             let kind = old.as_ref().map_or(FrameKind::Snapshot, |old| FrameKind::Delta(old.0));
             let (old, mut entries) = (old.unwrap_or_default().1, Vec::new());
             // Newest first, so that an object comes before what it refers to.
