@@ -72,7 +72,10 @@ impl Tenant {
                     if self.ports.remove(id) {
                         touched(id, Touched::Deleted);
                     }
-                    interfaces.insert(id, Self::addresses_of(id, &port).collect::<Vec<_>>());
+                    interfaces.remove(&id);
+                    if !self.attach(id, &port) {
+                        interfaces.insert(id, port);
+                    }
                 }
                 Some(Object::Port(port)) => {
                     interfaces.remove(&id);
@@ -88,13 +91,8 @@ impl Tenant {
                 }
             }
         }
-        for (port, addresses) in interfaces {
-            self.interfaces.remove(port);
-            for (subnet, interface) in addresses {
-                if let Some(cidr) = self.cidr(subnet) {
-                    self.interfaces.add(Interface { length: cidr.prefix_len(), ..interface });
-                }
-            }
+        for (id, port) in interfaces {
+            self.attach(id, &port);
         }
         self.version = frame.version;
     }
@@ -120,13 +118,27 @@ impl Tenant {
         }))
     }
 
-    /// Each with its subnet, and without a length yet.
-    fn addresses_of(id: Id, port: &Port) -> impl Iterator<Item = (Id, Interface)> {
-        port.fixed_ips.iter().filter_map(move |ip| {
-            let (router, address) = (port.router?, v4(ip.address)?);
-            let Port { network, mac, up, .. } = *port;
-            Some((ip.subnet, Interface { port: id, router, network, address, length: 0, mac, up }))
-        })
+    /// Puts a router's port. Returns whether all its subnets are known.
+    fn attach(&mut self, id: Id, port: &Port) -> bool {
+        self.interfaces.remove(id);
+        let Port { network, mac, up, .. } = *port;
+        for ip in &port.fixed_ips {
+            if let (Some(router), Some(address), Some(cidr)) =
+                (port.router, v4(ip.address), self.cidr(ip.subnet))
+            {
+                let length = cidr.prefix_len();
+                self.interfaces.add(Interface {
+                    port: id,
+                    router,
+                    network,
+                    address,
+                    length,
+                    mac,
+                    up,
+                });
+            }
+        }
+        port.fixed_ips.iter().all(|ip| self.cidr(ip.subnet).is_some())
     }
 
     fn put(&mut self, id: Id, object: Object) {

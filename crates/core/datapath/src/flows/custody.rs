@@ -15,9 +15,8 @@ pub struct Custody {
     pub holds: u64,
     /// No earlier host has anything to add to them.
     pub settled: bool,
-    /// Until then, the generation of an earlier binding that was settled and had no doubts, and
-    /// whose flows are among them; or zero. Its host may have nothing left under that generation.
-    pub covers: u64,
+    /// Until then, an earlier binding that was settled, and whose flows are among them.
+    pub covers: Option<Cover>,
     /// Some of them were translated, so losing them is not harmless.
     pub translated: bool,
     /// The newest binding on another host. No older one may become active here: this is the freeze.
@@ -34,6 +33,14 @@ impl Custody {
     pub fn fence(&self) -> u64 {
         self.holds.max(self.floor).max(self.successor.map_or(0, |binding| binding.generation))
     }
+}
+
+/// A host that the VM comes back to has nothing left under the old generation. A later asker would
+/// take that for a binding that never ran, and trust a still older copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    pub generation: u64,
+    pub had_doubts: bool,
 }
 
 /// What follows from lost state.

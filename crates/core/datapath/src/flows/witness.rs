@@ -199,7 +199,7 @@ mod tests {
     use super::*;
     use crate::{
         FlowMemory,
-        flows::{Doubt, Rotation},
+        flows::{Cover, Doubt, Rotation},
     };
 
     #[test]
@@ -211,7 +211,7 @@ mod tests {
             known_at: meshgate_model::Version(max),
             holds: max,
             settled: true,
-            covers: max,
+            covers: Some(Cover { generation: max, had_doubts: true }),
             floor: max,
             translated: true,
             successor: Some(Binding { host, generation: max }),

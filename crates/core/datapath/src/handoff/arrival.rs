@@ -12,7 +12,7 @@ use super::{
     message::{Chunk, Run},
 };
 use crate::{
-    flows::{Custody, Flow, Millis, Owner},
+    flows::{Cover, Custody, Doubt, Flow, Millis, Owner},
     table::Slot,
 };
 
@@ -120,7 +120,7 @@ impl Arrival {
         let is_own = custody.holds == binding.generation
             || previous.iter().any(|from| from.generation == custody.holds);
         if is_own {
-            arrival.cover(custody.covers);
+            arrival.cover(Holding::of(custody));
         }
         arrival
     }
@@ -169,7 +169,7 @@ impl Arrival {
         }
         source.stage(chunk, owner, now);
         if let Some(holding) = source.answer.flatten() {
-            self.cover(holding.covers);
+            self.cover(holding);
         }
     }
 
@@ -195,10 +195,12 @@ impl Arrival {
         self.relevant().iter().filter_map(|source| Some((source.binding, source.answer??)))
     }
 
-    /// A later host has passed on this generation's flows, so its own host need not be asked.
-    fn cover(&mut self, generation: u64) {
+    /// A later host has passed on an earlier binding's flows, so that one's host need not be asked.
+    fn cover(&mut self, later: Holding) {
+        let Some(Cover { generation, had_doubts }) = later.covers else { return };
+        let doubt = if had_doubts { later.doubt } else { Doubt::default() };
         if let Some(source) = self.sources.iter_mut().find(|s| s.binding.generation == generation) {
-            source.answer = Some(Some(Holding { settled: true, ..Holding::default() }));
+            source.answer = Some(Some(Holding { settled: true, doubt, ..Holding::default() }));
             (source.round, source.flows) = (None, BTreeMap::new());
         }
     }

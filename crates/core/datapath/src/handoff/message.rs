@@ -9,7 +9,7 @@ use meshgate_model::{Binding, HostRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    flows::{Custody, Doubt, Flow, Millis, Owner},
+    flows::{Cover, Custody, Doubt, Flow, Millis, Owner},
     table::Slot,
 };
 
@@ -79,7 +79,7 @@ pub enum Run {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub settled: bool,
-    pub covers: u64,
+    pub covers: Option<Cover>,
     pub translated: bool,
     pub doubt: Doubt,
 }

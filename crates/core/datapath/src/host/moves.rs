@@ -11,7 +11,7 @@ use meshgate_wire::{
 use super::{Host, hold::Entry, ports::Phase};
 use crate::{
     DropReason, Sink,
-    flows::{Custody, Flow, Millis, NatKind, Owner, Rotation},
+    flows::{Cover, Custody, Flow, Millis, NatKind, Owner, Rotation},
     handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull},
 };
 
@@ -207,11 +207,15 @@ fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusi
         }
     }
     doubt.spare = holdings.iter().map(|holding| holding.doubt.spare).fold(doubt.spare, Ord::max);
-    let is_whole = |(_, holding): &(_, Holding)| holding.settled && holding.doubt.since.is_none();
+    let settled = arrival.holdings().find(|(_, holding)| holding.settled);
+    let covers = settled.map(|(from, holding)| Cover {
+        generation: from.generation,
+        had_doubts: holding.doubt.since.is_some(),
+    });
     Custody {
         holds: arrival.generation.unwrap_or_default(),
         settled: conclusion != Conclusion::Overdue,
-        covers: arrival.holdings().find(is_whole).map_or(0, |(from, _)| from.generation),
+        covers: covers.filter(|_| conclusion == Conclusion::Overdue),
         translated: holdings.iter().any(|holding| holding.translated)
             || arrival.flows().any(|flow| flow.nat.is_some()),
         retiring: own.retiring.filter(|_| !is_first),

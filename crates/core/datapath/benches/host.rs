@@ -1,0 +1,259 @@
+//! What one host costs, without I/O: `cargo bench -p meshgate-datapath`.
+//!
+//! "Cold" figures write over 64 MiB before each packet, as thousands of other processes would.
+
+#![allow(clippy::unwrap_used, missing_docs, reason = "a benchmark")]
+
+use std::{
+    hint::black_box,
+    net::{Ipv4Addr, SocketAddr},
+    sync::{Arc, atomic::AtomicU64},
+    time::{Duration, Instant},
+};
+
+use etherparse::PacketBuilder;
+use ipnet::Ipv4Net;
+use meshgate_datapath::{FlowMemory, Host, Settings, Sink};
+use meshgate_model::{self as model, *};
+use meshgate_wire::{
+    stream::{Frame, FrameKind, Want, put_entry},
+    tunnel::Peers,
+};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+const HOSTS: u32 = 4_000;
+const VMS_PER_NETWORK: u32 = 15;
+const GROUP: Id = Id(2);
+const NOW: Duration = Duration::ZERO;
+
+#[derive(Default)]
+struct Wire {
+    datagrams: Vec<(SocketAddr, Vec<u8>)>,
+    keep: bool,
+    outputs: usize,
+}
+
+impl Sink for Wire {
+    fn deliver(&mut self, _: ObjectRef, _: &[u8]) {
+        self.outputs += 1;
+    }
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.outputs += 1;
+        self.datagrams.extend(self.keep.then(|| (to, [header, payload].concat())));
+    }
+    fn want(&mut self, _: Want) {}
+    fn ask_ranges(&mut self, _: RangeAsk) {}
+    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+}
+
+fn host_ref(index: u32) -> HostRef {
+    let tunnel = SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16));
+    HostRef { id: HostId(u64::from(index) + 1), tunnel }
+}
+
+/// Station 1 of a network is its router.
+fn station(network: u32, station: u32) -> (Ipv4Addr, Mac) {
+    let address = Ipv4Addr::from(10 << 24 | network << 8 | station);
+    let [a, b, c, d] = address.octets();
+    (address, Mac([2, 0, a, b, c, d]))
+}
+
+fn vm(index: u32) -> (ObjectRef, Ipv4Addr, Mac) {
+    let (address, mac) = station(index / VMS_PER_NETWORK, 2 + index % VMS_PER_NETWORK);
+    (ObjectRef { tenant: TenantId(1), id: Id(1_000_000 + u64::from(index)) }, address, mac)
+}
+
+fn port_at(address: Ipv4Addr, mac: Mac) -> Port {
+    let network = Id(10_000 + 3 * u64::from(address.to_bits() >> 8 & 0xffff));
+    let fixed_ips = [FixedIp { subnet: Id(network.0 + 1), address: address.into() }].into();
+    Port { network, mac, fixed_ips, up: true, ..Port::default() }
+}
+
+fn vm_port(index: u32) -> Port {
+    let binding = Some(Binding { host: host_ref(index % HOSTS), generation: 1 });
+    let (_, address, mac) = vm(index);
+    Port { groups: [GROUP][..].into(), port_security: true, binding, ..port_at(address, mac) }
+}
+
+/// One router. Half the rules are for each direction, and only the last of each allows port 80.
+fn tenant(vms: u32, rules: u32) -> Vec<u8> {
+    let (mut entries, mut random) = (Vec::new(), SmallRng::seed_from_u64(1));
+    let mut put = |id: u64, object| put_entry(&mut entries, Id(id), Some(&object));
+    put(0, Object::Secret(Secret([1; 16])));
+    put(1, Object::Router(Router { up: true, ..Router::default() }));
+    for index in 0..rules {
+        let direction = [Direction::Ingress, Direction::Egress][index as usize % 2];
+        let net = Ipv4Net::new(vm(random.random_range(0..vms)).1, random.random_range(8..=32));
+        let (port, remote) = match rules - index {
+            ..=2 => (80, Remote::Group(GROUP)),
+            _ => (random.random_range(100..60_000), Remote::Cidr(net.unwrap().into())),
+        };
+        let (protocol, port_min, port_max) = (Some(17), Some(port), Some(port));
+        let rule = Rule { group: GROUP, direction, protocol, port_min, port_max, remote };
+        put(100 + u64::from(index), Object::Rule(rule));
+    }
+    for index in 0..vms.div_ceil(VMS_PER_NETWORK) {
+        let (address, mac) = station(index, 1);
+        let port = Port { router: Some(Id(1)), ..port_at(address, mac) };
+        let (network, cidr) = (port.network, Ipv4Net::new(address, 24).unwrap().into());
+        put(network.0, Object::Network(Network { up: true, mtu: 1400 }));
+        put(network.0 + 1, Object::Subnet(Subnet { network, cidr, ..Subnet::default() }));
+        put(network.0 + 2, Object::Port(port));
+    }
+    (0..vms).for_each(|index| put(vm(index).0.id.0, Object::Port(vm_port(index))));
+    entries
+}
+
+type Files = [Arc<[AtomicU64]>; 2];
+
+fn files() -> Files {
+    [16 << 20, FlowMemory::WITNESS_BYTES].map(FlowMemory::heap_words)
+}
+
+fn start(index: u32, [table, witness]: Files, entries: &[u8]) -> Host {
+    let memory = FlowMemory { table: Box::new(table), witness: Box::new(witness) };
+    let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
+    let mut host = Host::new(settings, memory, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
+    let (HostRef { id, tunnel }, mut fleet) = (host_ref(index), Vec::new());
+    let me = model::Host { name: "me".into(), tunnel, role: HostRole::Host };
+    put_entry(&mut fleet, Id(id.0), Some(&Object::Host(me)));
+    for (tenant, entries) in [(TenantId::FLEET, &fleet[..]), (TenantId(1), entries)] {
+        let frame = Frame { tenant, kind: FrameKind::Snapshot, version: Version(1), entries };
+        host.apply(&frame, NOW, &mut Wire::default()).unwrap();
+    }
+    host.on_timer(NOW, &mut Wire::default());
+    host
+}
+
+fn datagram(from: u32, to: u32, ports: (u16, u16)) -> Vec<u8> {
+    let ((_, source, own), (_, destination, mac)) = (vm(from), vm(to));
+    let network = from / VMS_PER_NETWORK;
+    let next = if network == to / VMS_PER_NETWORK { mac } else { station(network, 1).1 };
+    let ip =
+        PacketBuilder::ethernet2(own.0, next.0).ipv4(source.octets(), destination.octets(), 64);
+    let mut frame = Vec::new();
+    ip.udp(ports.0, ports.1).write(&mut frame, &[0; 100]).unwrap();
+    frame
+}
+
+/// The median time of a call, in nanoseconds. Each must pass its packet on.
+fn median(frames: &[Vec<u8>], is_cold: bool, mut call: impl FnMut(&mut [u8], &mut Wire)) -> u128 {
+    let (mut wire, mut junk) = (Wire::default(), vec![0_u8; usize::from(is_cold) << 26]);
+    let time = |frame: &Vec<u8>| {
+        black_box(&mut junk).chunks_mut(64).for_each(|line| line[0] ^= 1);
+        let (mut frame, began) = (frame.clone(), Instant::now());
+        call(&mut frame, &mut wire);
+        began.elapsed().as_nanos()
+    };
+    let mut times: Vec<_> = frames.iter().map(time).collect();
+    assert_eq!(wire.outputs, frames.len());
+    times.sort_unstable();
+    times[times.len() / 2]
+}
+
+fn packets(vms: u32, rules: u32) {
+    let (entries, last) = (tenant(vms, rules), vms - 1);
+    let (mut sender, mut random) = (start(0, files(), &entries), SmallRng::seed_from_u64(2));
+    let mut receiver = start(last % HOSTS, files(), &entries);
+    print!("{vms:>6} {rules:>6}");
+    for (is_cold, ports) in [(false, 1..10_000), (true, 20_000..20_200)] {
+        let peer = |port| datagram(0, random.random_range(1..vms) | 1, (port, 80));
+        let frames: Vec<_> = ports.clone().map(peer).collect();
+        let mut send =
+            |frame: &mut [u8], wire: &mut Wire| sender.from_vm(vm(0).0, frame, NOW, wire);
+        let (first, next) =
+            (median(&frames, is_cold, &mut send), median(&frames, is_cold, &mut send));
+        let mut wire = Wire { keep: true, ..Wire::default() };
+        ports.for_each(|port| send(&mut datagram(0, last, (port + 30_000, 80)), &mut wire));
+        let sealed: Vec<_> = wire.datagrams.into_iter().map(|(_, bytes)| bytes).collect();
+        let from = host_ref(0).tunnel;
+        let received =
+            median(&sealed, is_cold, |bytes, wire| receiver.from_tunnel(from, bytes, NOW, wire));
+        print!("   {first:>6} {next:>6} {received:>6}");
+    }
+    println!();
+}
+
+fn resident_bytes() -> usize {
+    let figures = std::fs::read_to_string("/proc/self/statm").unwrap();
+    figures.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * 4096
+}
+
+/// Run first, while the heap has nothing to reuse.
+fn memory(vms: u32) {
+    let (entries, files) = (tenant(vms, 30), files());
+    let before = resident_bytes();
+    let host = start(0, files, &entries);
+    let bytes = resident_bytes() - before;
+    println!(
+        "{vms} ports: {} KiB, {} bytes a port with networks and hosts",
+        bytes >> 10,
+        bytes / vms as usize
+    );
+    drop(host);
+}
+
+/// Sends both hosts' datagrams to each other until there are none, and says how long that took.
+fn rebind(hosts: &mut [Host; 2], port: Port, from: u64, now: Duration) -> Duration {
+    let (mut entries, mut wire) = (Vec::new(), Wire { keep: true, ..Wire::default() });
+    put_entry(&mut entries, vm(0).0.id, Some(&Object::Port(port)));
+    let (kind, version) = (FrameKind::Delta(Version(from)), Version(from + 1));
+    let (frame, began) =
+        (Frame { tenant: TenantId(1), kind, version, entries: &entries }, Instant::now());
+    hosts.iter_mut().for_each(|host| host.apply(&frame, now, &mut wire).unwrap());
+    while !wire.datagrams.is_empty() {
+        for (to, mut bytes) in std::mem::take(&mut wire.datagrams) {
+            hosts[usize::from(to == host_ref(1).tunnel)]
+                .from_tunnel(to, &mut bytes, now, &mut wire);
+        }
+    }
+    began.elapsed()
+}
+
+fn restart_and_move(vms: u32, flows: u32) {
+    let (entries, own_files) = (tenant(vms, 30), files());
+    let began = Instant::now();
+    let mut host = start(0, own_files.clone(), &entries);
+    println!("start with {vms} ports: {:.1?}", began.elapsed());
+    // Answered flows, so that no quota is met.
+    let (mut peer, mut wire) =
+        (start(1, files(), &entries), Wire { keep: true, ..Wire::default() });
+    for flow in 0..flows {
+        let (to, port) = (1 + HOSTS * (flow >> 14), (flow & 0x3fff) as u16 + 1);
+        host.from_vm(vm(0).0, &mut datagram(0, to, (port, 80)), NOW, &mut wire);
+        let (from, mut bytes) = wire.datagrams.pop().unwrap();
+        peer.from_tunnel(from, &mut bytes, NOW, &mut wire);
+        peer.from_vm(vm(to).0, &mut datagram(to, 0, (80, port)), NOW, &mut wire);
+        host.from_tunnel(from, &mut wire.datagrams.pop().unwrap().1, NOW, &mut wire);
+    }
+    let began = Instant::now();
+    let host = start(0, own_files, &entries);
+    println!("restart with {vms} ports and {flows} flows: {:.1?}", began.elapsed());
+    let mut hosts = [host, start(1, files(), &entries)];
+    let ahead = PortDetail { prepared: Some(host_ref(1)), ..PortDetail::default() };
+    let copy = rebind(
+        &mut hosts,
+        Port { detail: Some(ahead.into()), ..vm_port(0) },
+        1,
+        Duration::from_secs(1),
+    );
+    let previous =
+        PortDetail { previous: Vec::from_iter(vm_port(0).binding), ..PortDetail::default() };
+    let binding = Some(Binding { host: host_ref(1), generation: 2 });
+    let moved = Port { binding, detail: Some(previous.into()), ..vm_port(0) };
+    let frozen = rebind(&mut hosts, moved, 2, Duration::from_secs(1));
+    assert_eq!(hosts[1].flows(vm(0).0, 0, NOW).total, flows as usize);
+    println!(
+        "move with {flows} flows, both hosts on one thread: copy {copy:.1?}, frozen {frozen:.1?}"
+    );
+}
+
+fn main() {
+    memory(29_000);
+    println!("ns a packet     warm: first   next  first   cold: first  next  first");
+    println!("   VMs  rules           out    out     in          out    out     in");
+    for (vms, rules) in [(10, 10), (10, 1_000), (40_000, 10), (40_000, 1_000)] {
+        packets(vms, rules);
+    }
+    restart_and_move(40_000, 100_000);
+}
