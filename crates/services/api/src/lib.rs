@@ -33,6 +33,7 @@ use tokio::{
 use crate::{
     engine::Engine,
     fleet::{Links, Nova},
+    http::Gates,
     identity::Identity,
     metrics::Metrics,
 };
@@ -46,6 +47,8 @@ struct Server {
     identity: Identity,
     engine: Arc<Engine>,
     links: Links,
+    lists: Gates,
+    large_writes: Gates,
 }
 
 /// Runs an API server until SIGTERM or SIGINT. It needs a multi-threaded runtime.
@@ -86,9 +89,10 @@ pub async fn serve(
     }
     tracing::info!(address = %listener.local_addr()?, tls = !args.no_tls, "serving the API");
     let tls = (!args.no_tls).then_some(tls);
-    let routes = http::routes(Arc::new(Server { args, identity, engine: engine.clone(), links }));
+    let (lists, large_writes) = Default::default();
+    let server = Server { args, identity, engine: engine.clone(), links, lists, large_writes };
     tokio::select! {
-        () = http::serve(listener, tls, routes) => {}
+        () = http::serve(listener, tls, http::routes(Arc::new(server))) => {}
         () = stop => {}
         Some(ended) = tasks.join_next() => ended??,
     }

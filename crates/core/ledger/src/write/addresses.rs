@@ -42,11 +42,17 @@ impl<'a> Addresses<'a> {
     }
 
     fn find_free(&self, subnet: &PublicSubnet) -> Option<Ipv4Addr> {
-        let pools = || subnet.pools.iter().map(|pool| pool.start..=pool.end);
-        let size: usize = pools().map(|pool| pool.size_hint().0).sum();
-        let start = (self.scene.chance.draw_u64() as usize).checked_rem(size)?;
-        let all = || pools().flatten();
-        all().skip(start).chain(all().take(start)).find(|&address| self.is_free(address))
+        let pools = || subnet.pools.iter().map(|p| (p.start.to_bits(), p.end.to_bits()));
+        let size = |(first, last): (u32, u32)| u64::from(last.saturating_sub(first)) + 1;
+        let mut offset = self.scene.chance.draw_u64().checked_rem(pools().map(size).sum())?;
+        let start = pools().find_map(|pool| {
+            let inside = (offset < size(pool)).then(|| pool.0 + offset as u32);
+            offset = offset.saturating_sub(size(pool));
+            inside
+        })?;
+        let above = pools().flat_map(|(first, last)| first.max(start)..=last);
+        let below = pools().flat_map(|(first, last)| first..start.min(last.saturating_add(1)));
+        above.chain(below).map(Ipv4Addr::from_bits).find(|&address| self.is_free(address))
     }
 
     /// Adds the writes, and guards on all that was assumed.

@@ -78,7 +78,9 @@ impl Rig {
         let settings = Settings { server: index.into(), ..Settings::default() };
         let mut ledger = Ledger::new(&settings);
         ledger.reset(&self.store.snapshot(), self.now).unwrap();
-        Server { ledger, settings, lanes: BTreeMap::new(), chance: Chance::new([index; 16]) }
+        // Every start has its own seed, as a real one does.
+        let seed = (self.answers.len() as u128) << 8 | u128::from(index);
+        Server { ledger, settings, lanes: BTreeMap::new(), chance: Chance::new(seed.to_le_bytes()) }
     }
 
     /// Gives a write to a server, and returns the number of its answer.

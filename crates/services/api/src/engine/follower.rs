@@ -179,5 +179,5 @@ fn effort(commits: &[Commit]) -> Effort {
     let changes = commits.iter().flat_map(|commit| &commit.changes);
     let records: usize = changes.map(|change| change.records.len()).sum();
     let side: usize = commits.iter().map(|commit| commit.side.len()).sum();
-    if records + side > MAX_LIGHT_RECORDS { Effort::Heavy } else { Effort::Light }
+    Effort::heavy_if(records + side > MAX_LIGHT_RECORDS)
 }

@@ -145,7 +145,7 @@ impl Driver {
 
     fn effort(&self) -> Effort {
         let is_much = self.unanswered_heavy > 0 || self.unanswered > MAX_LIGHT_WRITES;
-        if is_much && self.lane.awaits_view() { Effort::Heavy } else { Effort::Light }
+        Effort::heavy_if(is_much && self.lane.awaits_view())
     }
 
     fn start(&mut self, step: Step) {

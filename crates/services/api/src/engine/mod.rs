@@ -56,6 +56,12 @@ pub enum Effort {
     Heavy,
 }
 
+impl Effort {
+    pub fn heavy_if(heavy: bool) -> Self {
+        if heavy { Self::Heavy } else { Self::Light }
+    }
+}
+
 /// Runs `work`. For heavy work the thread first hands its other tasks, and its turn at polling
 /// sockets, to another; otherwise one bulk request would stall every tenant.
 pub fn with_effort<T>(effort: Effort, work: impl FnOnce() -> T) -> T {
@@ -118,16 +124,8 @@ impl Engine {
         })
     }
 
-    pub async fn read(
-        &self,
-        request: &Request,
-        base_url: &str,
-        effort: Effort,
-    ) -> Result<Response, Error> {
-        let view = self.current().await?;
-        let chance = Chance::new(rand::random());
-        let scene = self.scene(&view, &chance, base_url);
-        Ok(with_effort(effort, || meshgate_neutron::read(request, &scene)))
+    pub fn read(&self, view: &View, request: &Request, base_url: &str) -> Response {
+        meshgate_neutron::read(request, &self.scene(view, &Chance::new(rand::random()), base_url))
     }
 
     pub async fn write(self: &Arc<Self>, write: Write, effort: Effort) -> Answer {

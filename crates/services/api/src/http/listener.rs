@@ -59,7 +59,10 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router) {
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, routes: Router) {
     let mut http = auto::Builder::new(TokioExecutor::new());
     http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).title_case_headers(true);
-    http.http2().max_concurrent_streams(MAX_STREAMS);
+    http.http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(IDLE_TIME)
+        .max_concurrent_streams(MAX_STREAMS);
     let service = TowerToHyperService::new(routes);
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "a client's connection ended badly");

@@ -1,6 +1,7 @@
 //! The HTTP surface.
 
 mod discovery;
+mod gate;
 mod listener;
 mod login;
 mod networking;
@@ -16,6 +17,7 @@ use axum::{
     response::Response,
     routing::get,
 };
+pub use gate::Gates;
 pub use listener::{listen, serve};
 use meshgate_neutron::Error;
 pub use networking::idempotency_key;
