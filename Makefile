@@ -9,7 +9,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build demo test lint clean help
+.PHONY: linearizability build demo test lint clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -30,6 +30,16 @@ lint: ## Check formatting and lints
 test: lint bin/etcd ## Run the lints and all tests
 	$(CARGO) build --workspace --all-targets
 	$(CARGO) test --workspace --no-fail-fast
+
+SEEDS ?= 1 2 3
+linearizability: build ## Record API histories under faults, and check them with Porcupine
+	$(CARGO) build --release -p meshgate-histories
+	rm -rf out/histories
+	for seed in $(SEEDS); do \
+		$(TARGET)/release/meshgate-histories --seed $$seed --store-replicas $$((5 - seed % 2 * 2)) \
+			--out out/histories/$$seed || exit; \
+	done
+	cd tests/linearizability && go test . && go run . ../../out/histories/*/history.jsonl
 
 clean: ## Remove all that was built
 	$(CARGO) clean

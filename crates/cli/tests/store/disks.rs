@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use meshgate_store::Transaction;
+use tokio::task::JoinSet;
+
 use crate::members::{Members, eventually};
 use crate::writer::Writer;
 
@@ -152,4 +155,25 @@ async fn a_member_whose_database_is_ruined_is_replaced() {
     members.start_all().await;
     eventually("B is replaced", async || members.log(B).contains(REJOINED)).await;
     writer.check().await;
+}
+
+#[tokio::test]
+async fn a_replacement_that_needs_a_snapshot_joins_an_idle_store() {
+    let mut members = Members::new(3);
+    members.env = vec![("ETCD_SNAPSHOT_COUNT", "500"), ("ETCD_SNAPSHOT_CATCHUP_ENTRIES", "10")];
+    members.start_all().await;
+    let store = Writer::new(&members).await.store;
+    // etcd gives up when it thinks itself over 5,000 entries behind.
+    let writers = (0..64).map(|_| {
+        let store = store.clone();
+        async move {
+            for _ in 0..100 {
+                store.commit(&Transaction::default()).await;
+            }
+        }
+    });
+    writers.collect::<JoinSet<_>>().join_all().await;
+    members.kill(B);
+    members.wipe(B);
+    members.start_all().await;
 }

@@ -30,6 +30,8 @@ pub struct Members {
     keepers: Vec<Option<Child>>,
     /// More flags for every keeper.
     pub flags: Vec<String>,
+    /// Settings for every etcd.
+    pub env: Vec<(&'static str, &'static str)>,
     loopback: Loopback,
     dir: TempDir,
 }
@@ -39,7 +41,7 @@ impl Members {
     pub fn new(count: usize) -> Self {
         let (dir, loopback) = (tempfile::tempdir().unwrap(), Loopback::any().unwrap());
         let keepers = (0..count).map(|_| None).collect();
-        let members = Self { keepers, flags: Vec::new(), loopback, dir };
+        let members = Self { keepers, flags: Vec::new(), env: Vec::new(), loopback, dir };
         let authority = Authority::store(&Secret::new("test")).unwrap();
         let issued = authority.issue_control("store", &[members.address(0).ip().to_string()]);
         issued.unwrap().save(members.path("credentials")).unwrap();
@@ -89,7 +91,7 @@ impl Members {
         command.arg("--witness-dir").arg(self.file("witness", member));
         command.arg("--credentials").arg(self.path("credentials"));
         command.arg("--etcd").arg(etcd_binary().unwrap()).args(&self.flags);
-        command.env("RUST_LOG", "info").stderr(log).process_group(0);
+        command.envs(self.env.clone()).env("RUST_LOG", "info").stderr(log).process_group(0);
         self.keepers[member] = Some(meshgate_sys::die_with_parent(&mut command).spawn().unwrap());
     }
 

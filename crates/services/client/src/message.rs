@@ -20,12 +20,15 @@ pub struct Request {
     pub body: Bytes,
     /// Makes every attempt at this request one write.
     pub idempotency_key: Option<String>,
+    /// The `revision_number` that the resource must have.
+    pub if_revision: Option<u64>,
 }
 
 impl Request {
     /// A read.
     pub fn get(path: impl Into<String>) -> Self {
-        Self { method: Method::GET, path: path.into(), body: Bytes::new(), idempotency_key: None }
+        let (method, path, body) = (Method::GET, path.into(), Bytes::new());
+        Self { method, path, body, idempotency_key: None, if_revision: None }
     }
 
     /// A creation.
@@ -45,7 +48,7 @@ impl Request {
 
     /// Any write, with a body that is already encoded.
     pub fn write(method: Method, path: impl Into<String>, body: impl Into<Bytes>) -> Self {
-        Self { method, path: path.into(), body: body.into(), idempotency_key: None }.with_new_key()
+        Self { method, body: body.into(), ..Self::get(path) }.with_new_key()
     }
 
     /// The same request as a separate write. A key remembers a 409, so trying again needs this.

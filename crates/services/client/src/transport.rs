@@ -77,6 +77,9 @@ fn encode(
     if let Some(token) = token {
         http = http.header("x-auth-token", token);
     }
+    if let Some(revision) = request.if_revision {
+        http = http.header("if-match", format!("revision_number={revision}"));
+    }
     if let Some(key) = &request.idempotency_key {
         http = http.header("idempotency-key", key);
     }

@@ -119,7 +119,7 @@ impl Supervisor {
     /// Returns whether etcd ended by itself, rather than by a signal or an operator's word.
     async fn run_etcd(&mut self, launch: &Launch) -> anyhow::Result<bool> {
         let keeper = &*self.keeper;
-        tracing::info!(?launch, "starting etcd");
+        tracing::info!("starting etcd {launch}");
         keeper.set_stage(Stage::Started);
         keeper.vouched.send_replace(None);
         keeper.metrics.starts.inc();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::decision::Stage;
-use super::rejoin::{end_turn, promote};
+use super::rejoin::{add_log_entry, end_turn, promote};
 use super::state::Keeper;
 use crate::etcd::Connection;
 use crate::etcd::membership::{GetStatus, Status};
@@ -14,12 +14,29 @@ use crate::etcd::membership::{GetStatus, Status};
 const SERVING_INTERVAL: Duration = Duration::from_millis(250);
 const UNSETTLED_INTERVAL: Duration = Duration::from_millis(25);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const PROD_INTERVAL: Duration = Duration::from_millis(500);
 
+const STARTING: &str = "etcd is starting; it serves once there is a leader and it has caught up";
 const NO_LEADER: &str = "waiting for a majority to elect a leader; each other member's log or \
                          /healthz says what it waits for";
 
 pub(super) async fn monitor(keeper: &Keeper) -> Infallible {
-    keeper.say(Some(NO_LEADER.into()));
+    keeper.say(Some(STARTING.into()));
+    let prod = async {
+        loop {
+            sleep(PROD_INTERVAL).await;
+            if *keeper.stage.lock() == Stage::Started {
+                add_log_entry(keeper).await;
+            }
+        }
+    };
+    tokio::select! {
+        never = prod => never,
+        never = poll(keeper) => never,
+    }
+}
+
+async fn poll(keeper: &Keeper) -> Infallible {
     let mut turn_ended = false;
     loop {
         // etcd accepts no client until it has had a leader once.

@@ -1,5 +1,6 @@
 //! Starting and stopping etcd.
 
+use std::fmt;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -20,11 +21,11 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Election timeouts are drawn in whole heartbeats, so more of them means fewer split votes.
 const HEARTBEATS_PER_ELECTION: u64 = 12;
 
-/// Settings of the Go runtime, unless the operator gave their own.
-const GO_SETTINGS: [(&str, &str); 2] = [("GOGC", "200"), ("GOMAXPROCS", "8")];
+/// Settings that an operator can override in the keeper's environment.
+const DEFAULTS: &[(&str, &str)] =
+    &[("ETCD_LOG_LEVEL", "error"), ("GOGC", "200"), ("GOMAXPROCS", "8")];
 
 /// How etcd is to find its cluster.
-#[derive(Clone, Debug)]
 pub(super) enum Launch {
     Resume,
     Found,
@@ -32,6 +33,17 @@ pub(super) enum Launch {
     Join(Vec<Member>),
     /// Drop every other member.
     Alone,
+}
+
+impl fmt::Display for Launch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Resume => "on its disk",
+            Self::Found => "for a new store",
+            Self::Join(_) => "as a learner",
+            Self::Alone => "as the only member",
+        })
+    }
 }
 
 /// Finds at once the mistakes that would otherwise look like a failing disk.
@@ -66,7 +78,7 @@ pub(super) fn start(config: &Config, data: &DataDir, launch: &Launch) -> std::io
         command.arg(format!("--{side}cert-file")).arg(file(CERT_FILE));
         command.arg(format!("--{side}key-file")).arg(file(KEY_FILE));
     }
-    command.envs(GO_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
+    command.envs(DEFAULTS.iter().copied().filter(|(name, _)| std::env::var_os(name).is_none()));
     meshgate_sys::die_with_parent(&mut command);
     tokio::process::Command::from(command).kill_on_drop(true).spawn()
 }
@@ -107,7 +119,6 @@ fn cluster_flags(config: &Config, launch: &Launch) -> Vec<String> {
         // Sharing a TLS port with HTTP puts gRPC behind Go's slower, general HTTP/2 server.
         "--listen-client-http-urls=https://127.0.0.1:0".into(),
         "--enable-grpc-gateway=false".into(),
-        "--log-level=error".into(),
     ]
 }
 

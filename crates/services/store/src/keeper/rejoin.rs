@@ -14,7 +14,8 @@ use super::process::Launch;
 use super::state::Keeper;
 use crate::etcd::kv::{Compare, Op, Range, Txn};
 use crate::etcd::membership::{
-    AddMember, GetStatus, ListMembers, Member, MemberList, PromoteMember, RemoveMember, Status,
+    AddMember, Alarm, GetStatus, ListMembers, Member, MemberList, PromoteMember, RemoveMember,
+    Status,
 };
 use crate::etcd::{Call, Connection};
 
@@ -104,6 +105,16 @@ pub(super) async fn promote(keeper: &Keeper, own: &Connection) -> anyhow::Result
     let id = timeout(CALL_TIMEOUT, caught_up).await.context("still catching up")??;
     keeper.data.lock().set_learner(false)?;
     call(&majority.connection, PromoteMember { id }).await.map(drop)
+}
+
+/// Has the others add an entry to the log. Listing alarms does that, and changes nothing.
+///
+/// etcd 3.7 does not count a snapshot as applied until an entry follows it. Until then it thinks
+/// itself too far behind to announce itself, so in an idle store it would never start serving.
+pub(super) async fn add_log_entry(keeper: &Keeper) {
+    if let Some(majority) = confirm_with(keeper, |_| true).await {
+        let _ = call(&majority.connection, Alarm::list_no_space()).await;
+    }
 }
 
 async fn take_turn(keeper: &Keeper, connection: &Connection) -> anyhow::Result<()> {
