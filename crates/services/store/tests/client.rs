@@ -1,0 +1,159 @@
+//! The client against one real etcd. The faults of several members are in the cli's tests.
+
+#![allow(clippy::unwrap_used, clippy::panic, reason = "test helpers")]
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use meshgate_model::{Change, Head, Id, Record, Revision, TenantId, Version};
+use meshgate_store::testing::Etcd;
+use meshgate_store::{
+    Commit, Feed, MAX_TRANSACTION_KEYS, Outcome, Refusal, Store, StoreArgs, Transaction,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::Receiver;
+
+fn change(tenant: u64, version: u64, ids: std::ops::Range<u64>) -> Change {
+    let record = |id: u64| Some(Record { object: None, meta: id.to_le_bytes().into() });
+    Change {
+        tenant: TenantId(tenant),
+        head: Head { version: Version(version), ..Head::default() },
+        records: ids.map(|id| (Id(id), record(id))).collect(),
+    }
+}
+
+fn only(change: Change) -> Transaction {
+    Transaction { changes: vec![change], ..Transaction::default() }
+}
+
+async fn save(store: &Store, transaction: &Transaction) -> Revision {
+    match store.commit(transaction).await {
+        Outcome::Saved(revision) => revision,
+        outcome => panic!("{outcome:?}"),
+    }
+}
+
+async fn next_commits(feed: &mut Receiver<Feed>) -> Vec<Commit> {
+    loop {
+        if let Feed::Commits(commits) = feed.recv().await.unwrap() {
+            return commits;
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_guard_can_fail_and_then_nothing_is_written() {
+    let etcd = Etcd::start().await.unwrap();
+    let store = Store::connect(&etcd.args()).await.unwrap();
+    let claimed = vec![("claim".to_owned(), Some(vec![1]))];
+    let basis =
+        save(&store, &Transaction { side: claimed.clone(), ..only(change(1, 1, 0..1)) }).await;
+    let good = Transaction {
+        basis,
+        unchanged: vec![(TenantId(1), Version(1)), (TenantId(3), Version::ZERO)],
+        side_guards: claimed,
+        ..only(change(2, 1, 0..1))
+    };
+    for bad in [
+        Transaction { changes: vec![change(2, 1, 0..1), change(1, 1, 0..1)], ..good.clone() },
+        Transaction { changes: vec![change(2, 2, 0..1)], ..good.clone() },
+        Transaction { unchanged: vec![(TenantId(1), Version::ZERO)], ..good.clone() },
+        Transaction { side_guards: vec![("claim".into(), None)], ..good.clone() },
+        Transaction { side_guards: vec![("claim".into(), Some(vec![2]))], ..good.clone() },
+        Transaction { basis: Revision(basis.0 + 1), ..good.clone() },
+    ] {
+        assert_eq!(store.commit(&bad).await, Outcome::Conflict);
+    }
+    let huge = only(change(2, 1, 0..MAX_TRANSACTION_KEYS as u64));
+    assert_eq!(store.commit(&huge).await, Outcome::Refused(Refusal::TooLarge));
+    assert_eq!(store.revision().await, Ok(basis));
+    save(&store, &good).await;
+}
+
+#[tokio::test]
+async fn a_feed_gives_a_snapshot_of_many_pages_and_then_what_was_written() {
+    let etcd = Etcd::start().await.unwrap();
+    let store = Store::connect(&etcd.args()).await.unwrap();
+    for part in 0..11 {
+        save(&store, &only(change(1, part + 1, part * 1000..(part + 1) * 1000))).await;
+    }
+    save(&store, &only(change(1 << 57, 1, 0..2))).await;
+    let mut feed = store.follow();
+    let Some(Feed::Reset(snapshot)) = feed.recv().await else { panic!() };
+    assert!(snapshot.tenants == [change(1, 11, 0..11_000), change(1 << 57, 1, 0..2)]);
+
+    let mut changes = vec![change(5, 1, 0..2), change(1, 12, 0..1)];
+    changes[1].records.push((Id(9), None));
+    let side = vec![("a/b".to_owned(), Some(vec![1]))];
+    let both = Transaction { changes: changes.clone(), side: side.clone(), ..Default::default() };
+    let revision = save(&store, &both).await;
+    assert_eq!(next_commits(&mut feed).await, [Commit { revision, changes, side }]);
+}
+
+#[tokio::test]
+async fn other_users_of_the_etcd_do_not_move_the_revision() {
+    let etcd = Etcd::start().await.unwrap();
+    let store = Store::connect(&etcd.args()).await.unwrap();
+    let ours = save(&store, &only(change(1, 1, 0..1))).await;
+    let mut feed = store.follow();
+    feed.recv().await;
+    let neighbour = StoreArgs { store_prefix: "/meshgate2".into(), ..etcd.args() };
+    let neighbour = Store::connect(&neighbour).await.unwrap();
+    neighbour.revision().await.unwrap();
+    save(&neighbour, &only(change(1, 1, 0..1))).await;
+
+    let written_at = std::time::Instant::now();
+    assert_eq!(store.revision().await, Ok(ours));
+    loop {
+        let Some(Feed::Fresh { revision, asked_at }) = feed.recv().await else { panic!() };
+        assert_eq!(revision, ours);
+        if asked_at > written_at {
+            return;
+        }
+    }
+}
+
+/// Passes requests on. Once `lose` is set, it drops the connection in place of the answer to the
+/// next large one.
+async fn lossy_proxy(listener: TcpListener, target: String, lose: Arc<AtomicBool>) {
+    loop {
+        let (mut client, mut server) =
+            (listener.accept().await.unwrap().0, TcpStream::connect(&target).await.unwrap());
+        let lose = lose.clone();
+        tokio::spawn(async move {
+            let (mut up, mut down, mut doomed) = (vec![0; 1 << 16], vec![0; 1 << 16], false);
+            loop {
+                tokio::select! {
+                    Ok(length @ 1..) = client.read(&mut up) => {
+                        doomed |= length > 1000 && lose.swap(false, Ordering::SeqCst);
+                        server.write_all(&up[..length]).await.unwrap();
+                    }
+                    Ok(length @ 1..) = server.read(&mut down) => {
+                        // Shorter messages are HTTP/2's own.
+                        if doomed && length > 100 {
+                            return;
+                        }
+                        client.write_all(&down[..length]).await.unwrap();
+                    }
+                    else => return,
+                }
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_write_whose_answer_is_lost_is_found_to_be_saved_once() {
+    let etcd = Etcd::start().await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxied =
+        StoreArgs { store: vec![listener.local_addr().unwrap().to_string()], ..etcd.args() };
+    let lose = Arc::new(AtomicBool::new(true));
+    tokio::spawn(lossy_proxy(listener, etcd.args().store.remove(0), lose.clone()));
+    let store = Store::connect(&proxied).await.unwrap();
+
+    let revision = save(&store, &only(change(1, 1, 0..50))).await;
+    assert!(!lose.load(Ordering::SeqCst));
+    assert_eq!(store.revision().await, Ok(revision));
+}
