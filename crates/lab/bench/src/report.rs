@@ -184,6 +184,8 @@ pub struct Details {
     pub retried_connections: Vec<String>,
     /// The first few writes that were not saved.
     pub unsaved_writes: Vec<String>,
+    /// The first few that were refused for good, as none should be unless an earlier one failed.
+    pub rejected_writes: Vec<String>,
     /// Seconds spent in each step of starting and loading, in order.
     pub start_steps_s: Vec<(String, f64)>,
     /// The agents' counters, summed. An agent that was killed forgot its own.

@@ -225,7 +225,7 @@ impl Run<'_> {
     fn warnings(&self) -> Vec<String> {
         let (tally, journal) = (&self.sum.tally, &self.conductor.journal);
         let (drops, damaged) = (tally.work.socket_drops, tally.work.frames_damaged);
-        let (lag, rejected) = (tally.lag.quantile_ms(0.99), journal.rejected);
+        let (lag, rejected) = (tally.lag.quantile_ms(0.99), journal.rejected.count);
         let warnings = [
             (
                 drops > 0,
@@ -240,7 +240,7 @@ impl Run<'_> {
             (damaged > 0, format!("{damaged} frames arrived damaged")),
             (
                 rejected > 0,
-                format!("the API rejected {rejected} writes for good; see details.unsaved_writes"),
+                format!("the API rejected {rejected} writes for good; see details.rejected_writes"),
             ),
         ];
         warnings.into_iter().filter_map(|(holds, warning)| holds.then_some(warning)).collect()
@@ -294,6 +294,7 @@ impl Run<'_> {
             slowest_applies: self.times.slowest_applies(&self.measured),
             retried_connections: sum.tally.retried.examples.clone(),
             unsaved_writes: journal.unsaved.examples.clone(),
+            rejected_writes: journal.rejected.examples.clone(),
             start_steps_s: self.conductor.start_steps_s.clone(),
             agent_counters: sum.counters.counters.clone(),
             agent_drops: sum.counters.drops.clone(),

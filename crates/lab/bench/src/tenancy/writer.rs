@@ -76,7 +76,7 @@ pub(crate) struct Journal {
     pub timed_from: BTreeMap<ChangeIx, Micros>,
     pub unsaved: Findings,
     /// Writes that were refused for good, which none should be unless an earlier one failed.
-    pub rejected: u64,
+    pub rejected: Findings,
     /// Changes that were not tried, because an earlier one had failed.
     pub skipped: u64,
     pub contradictions: Contradictions,
@@ -213,8 +213,8 @@ impl Tenancy {
         let repeated = write.sets.iter().any(|(thing, state)| ledger.was_refused(*thing, state));
         drop(ledger);
         let mut journal = self.journal.lock();
-        journal.rejected += 1;
         let case = || describe(write, &reply.message());
+        journal.rejected.add(case);
         match reply.status {
             StatusCode::CONFLICT | StatusCode::NOT_FOUND if repeated => {
                 journal.contradictions.refused_but_applied.add(case);
