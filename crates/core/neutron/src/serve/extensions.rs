@@ -2,9 +2,10 @@
 
 use serde_json::{Value, json};
 
+use super::list;
 use crate::{
     Error, Response,
-    http::{Result, excerpt},
+    http::{Query, Result, excerpt},
 };
 
 /// Each alias, and what it gives.
@@ -39,6 +40,7 @@ const EXTENSIONS: &[(&str, &str)] = &[
     ("security-group", "Security groups"),
     ("security-groups-normalized-cidr", "A rule shows its prefix without host bits"),
     ("security-groups-rules-belongs-to-default-sg", "A rule shows if it is the default group's"),
+    ("service-type", "The list of service providers"),
     ("sort-key-validation", "An unknown sort key is refused"),
     ("sorting", "Sorted lists"),
     ("standard-attr-description", "Descriptions"),
@@ -46,6 +48,7 @@ const EXTENSIONS: &[(&str, &str)] = &[
     ("standard-attr-tag", "Tags"),
     ("standard-attr-timestamp", "Times of creation and update"),
     ("subnet-external-network", "The subnets of external networks are visible to all"),
+    ("tag", "Tags on networks, under the name that older clients know"),
     ("tag-creation", "Tags added by POST"),
     ("tag-ports-during-bulk-creation", "Tags given when a port is created"),
 ];
@@ -59,6 +62,12 @@ pub fn read(alias: Option<&str>) -> Result<Response> {
         Error::new(404, "ExtensionNotFound", message)
     })?;
     Ok(Response::wrapping(200, "extension", show(found)))
+}
+
+/// `/service-providers`. `openstack project cleanup` fails unless it can ask here about VPNs.
+pub fn providers(query: &Query) -> Result<Response> {
+    let routing = json!({"service_type": "L3_ROUTER_NAT", "name": "meshgate", "default": true});
+    list::plain(query, "service_providers", vec![routing])
 }
 
 fn show(&(alias, description): &(&str, &str)) -> Value {

@@ -33,6 +33,7 @@ impl<'a> Reader<'a> {
         match &self.request.route {
             Route::Index => Ok(self.index()),
             Route::Extensions(alias) => extensions::read(alias.as_deref()),
+            Route::ServiceProviders => extensions::providers(&self.request.query),
             Route::Quotas(route) => quotas::read(self, route),
             Route::Collection(collection, under) => {
                 let under = under.as_ref().map(|item| self.find(item)).transpose()?;

@@ -41,6 +41,7 @@ pub struct Item {
 pub enum Route {
     Index,
     Extensions(Option<String>),
+    ServiceProviders,
     Quotas(QuotaRoute),
     /// A collection, perhaps nested under another resource.
     Collection(&'static Collection, Option<Item>),
@@ -87,6 +88,7 @@ impl Route {
             [] => Self::Index,
             ["extensions"] => Self::Extensions(None),
             ["extensions", alias] => Self::Extensions(Some(alias.into())),
+            ["service-providers"] => Self::ServiceProviders,
             ["quotas"] => Self::Quotas(QuotaRoute::All),
             ["quotas", "tenant" | "project"] => Self::Quotas(QuotaRoute::Caller),
             ["quotas", project] => Self::Quotas(QuotaRoute::Limits(project.into())),

@@ -1,0 +1,140 @@
+"""The `openstack` command, as a user types it."""
+
+import json
+import pathlib
+import shlex
+import subprocess
+import sys
+
+import pytest
+
+
+@pytest.fixture
+def run(cluster, demo):
+    """Runs a command. With `fails`, it must fail and say those words."""
+
+    def run(line, cloud="meshgate", fails=None):
+        words = shlex.split(line)
+        prints = {"create", "list", "show"} & set(words)
+        command = [pathlib.Path(sys.executable).with_name("openstack"), *words]
+        command += ["-f", "json"] if prints else []
+        environment = cluster.environment(OS_CLOUD=cloud)
+        done = subprocess.run(command, env=environment, capture_output=True, text=True)
+        if fails:
+            assert done.returncode != 0 and fails in done.stderr, done.stderr
+            return None
+        assert done.returncode == 0, done.stderr
+        return json.loads(done.stdout) if prints else None
+
+    return run
+
+
+def column(rows, name):
+    return [row[name] for row in rows]
+
+
+def test_networks_subnets_and_ports(run):
+    run("network create web --mtu 1300 --tag red --description front")
+    run("network set web --name www --tag blue --disable-port-security")
+    run("network unset www --tag red")
+    shown = run("network show www")
+    assert (shown["mtu"], shown["tags"], shown["port_security_enabled"]) == (1300, ["blue"], False)
+    assert column(run("network list --tags blue --long"), "Name") == ["www"]
+    assert column(run("network list --external"), "Name") == ["public"]
+    run("network show www", cloud="meshgate-other", fails="No Network found")
+    run("network create shared --share", fails="share a network")
+
+    run("subnet create s --network www --subnet-range 10.0.0.0/24 --dns-nameserver 9.9.9.9"
+        " --allocation-pool start=10.0.0.10,end=10.0.0.99")
+    run("subnet set s --no-dhcp --host-route destination=10.9.0.0/16,gateway=10.0.0.9")
+    run("subnet unset s --dns-nameserver 9.9.9.9")
+    shown = run("subnet show s")
+    assert (shown["enable_dhcp"], shown["dns_nameservers"], len(shown["host_routes"])) == (False, [], 1)
+    assert column(run("subnet list --network www --long"), "Subnet") == ["10.0.0.0/24"]
+    run("subnet create six --network www --ip-version 6 --subnet-range fd00::/64", fails="IPv6")
+
+    run("port create vm --network www --enable-port-security --tag db --mac-address 02:00:00:00:00:01"
+        " --fixed-ip subnet=s,ip-address=10.0.0.5 --extra-dhcp-option name=mtu,value=1200")
+    run("port set vm --allowed-address ip-address=10.0.1.0/24 --fixed-ip subnet=s --device vm-1")
+    run("port unset vm --fixed-ip subnet=s,ip-address=10.0.0.5")
+    run("port set vm --host host-1", fails="admin")
+    run("port set vm --host host-1", cloud="meshgate-admin")
+    shown = run("port show vm", cloud="meshgate-admin")
+    assert column(shown["fixed_ips"], "ip_address") == ["10.0.0.10"]
+    assert (shown["binding_host_id"], shown["tags"]) == ("host-1", ["db"])
+    assert column(run("port list --fixed-ip ip-address=10.0.0.10 --long"), "Name") == ["vm"]
+    assert column(run("port list --host host-1 --project demo", cloud="meshgate-admin"), "Name") == ["vm"]
+    run("port unset vm --host", cloud="meshgate-admin")
+
+    run("network delete www", fails="still in use")
+    for line in ("port delete vm", "subnet delete s", "network delete www"):
+        run(line)
+
+
+def test_routers_and_floating_ips(run):
+    run("network create n")
+    run("subnet create s --network n --subnet-range 10.0.0.0/24")
+    port = run("port create vm --network n")["id"]
+    run("router create r --external-gateway public --tag edge")
+    run("router add subnet r s")
+    run("router add route r --route destination=10.8.0.0/16,gateway=10.0.0.8")
+    run("router set r --route destination=10.9.0.0/16,gateway=10.0.0.9")
+    run("router remove route r --route destination=10.8.0.0/16,gateway=10.0.0.8")
+    run("router set r --external-gateway public --disable-snat")
+    shown = run("router show r")
+    assert column(shown["routes"], "nexthop") == ["10.0.0.9"]
+    assert column(shown["interfaces_info"], "ip_address") == ["10.0.0.1"]
+    assert shown["external_gateway_info"]["enable_snat"] is False
+    assert column(run("router list --long --tags edge"), "Name") == ["r"]
+    assert len(run("port list --router r")) == 1
+
+    address = run("floating ip create public --tag www")["floating_ip_address"]
+    run(f"floating ip set {address} --port vm --description front")
+    assert run(f"floating ip show {address}")["port_id"] == port
+    assert column(run("floating ip list --router r --long"), "Fixed IP Address") == ["10.0.0.2"]
+    run(f"floating ip unset {address} --port")
+
+    forwarding = "floating ip port forwarding"
+    made = run(f"{forwarding} create {address} --port vm --internal-ip-address 10.0.0.2 --protocol tcp"
+               " --internal-protocol-port 22 --external-protocol-port 2222")["id"]
+    run(f"{forwarding} set {address} {made} --external-protocol-port 2200:2209")
+    assert run(f"{forwarding} show {address} {made}")["external_port_range"] == "2200:2209"
+    assert column(run(f"{forwarding} list {address} --protocol tcp --port vm"), "ID") == [made]
+
+    run(f"{forwarding} delete {address} {made}")
+    run(f"floating ip delete {address}")
+    run("router set r --no-route")
+    run("router unset r --external-gateway")
+    run("router remove subnet r s")
+    run("router add port r vm")
+    run("router remove port r vm")
+    run("router delete r")
+
+
+def test_security_groups(run):
+    run("security group create web --tag red")
+    run("security group set web --name www --description front")
+    rule = run("security group rule create www --protocol tcp --dst-port 80:89 --remote-ip 10.0.0.0/8")
+    run("security group rule create www --protocol icmp --icmp-type 8 --remote-group default")
+    run("security group rule create www --egress --protocol any --remote-ip 10.1.0.0/16")
+    run("security group rule create www --ethertype IPv6", fails="IPv6")
+    assert sorted(column(run("security group list"), "Name")) == ["default", "www"]
+    assert len(run("security group show www")["rules"]) == 4
+    assert column(run("security group rule list www --protocol tcp --ingress"), "Port Range") == ["80:89"]
+    assert run(f"security group rule show {rule['id']}")["remote_ip_prefix"] == "10.0.0.0/8"
+    run(f"security group rule delete {rule['id']}")
+    run("security group delete www")
+
+
+def test_quotas_and_other_projects(run):
+    run("quota set demo --networks 1", cloud="meshgate-admin")
+    run("network create given --project demo", cloud="meshgate-admin")
+    run("network create second", fails="Quota exceeded")
+    usage = {row["Resource"]: row for row in run("quota show --network --usage")}
+    assert (usage["networks"]["Limit"], usage["networks"]["In Use"]) == (1, 1)
+    assert column(run("quota list --network", cloud="meshgate-admin"), "Networks") == [1]
+    run("quota delete demo --network", cloud="meshgate-admin")
+    run("network create second")
+    assert "router" in column(run("extension list --network"), "Alias")
+    run("project cleanup --auth-project --auto-approve")
+    assert column(run("network list"), "Name") == ["public"]

@@ -1,0 +1,37 @@
+"""Terraform's OpenStack provider: apply, edit in place, find nothing left to do, and destroy."""
+
+import pathlib
+import shutil
+import subprocess
+
+import pytest
+
+from conftest import BIN
+
+# The provider is built from its Go module by `make terraform`, so no `init` is needed.
+OVERRIDE = """provider_installation {
+  dev_overrides { "terraform-provider-openstack/openstack" = "%s" }
+}"""
+
+
+def test_terraform(cluster, demo, tmp_path):
+    terraform = shutil.which("terraform") or shutil.which("tofu")
+    if not terraform or not (BIN / "terraform-provider-openstack").exists():
+        pytest.skip("needs terraform or tofu on the PATH, and `make terraform`")
+    shutil.copy(pathlib.Path(__file__).parent / "terraform/main.tf", tmp_path)
+    (tmp_path / "terraformrc").write_text(OVERRIDE % BIN)
+    environment = cluster.environment(
+        OS_CLOUD="meshgate", TF_CLI_CONFIG_FILE=str(tmp_path / "terraformrc"), CHECKPOINT_DISABLE="1"
+    )
+
+    def run(*arguments):
+        command = [terraform, *arguments, "-no-color", "-input=false"]
+        done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+        assert done.returncode == 0, done.stdout + done.stderr
+        return done.stdout
+
+    assert "15 added" in run("apply", "-auto-approve")
+    run("plan", "-detailed-exitcode")
+    assert "1 added, 8 changed, 1 destroyed" in run("apply", "-auto-approve", "-var=edition=2")
+    run("plan", "-detailed-exitcode", "-var=edition=2")
+    assert "15 destroyed" in run("destroy", "-auto-approve", "-var=edition=2")
