@@ -9,7 +9,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: linearizability build demo test lint clean help
+.PHONY: linearizability build demo test lint clients tempest terraform clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -41,9 +41,28 @@ linearizability: build ## Record API histories under faults, and check them with
 	done
 	cd tests/linearizability && go test . && go run . ../../out/histories/*/history.jsonl
 
+PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
+PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0
+
+clients: build .venv/installed bin/terraform-provider-openstack ## Test with real clients (Python 3.11)
+	$(PYTEST) tests/clients
+
+tempest: build .venv/installed ## Run OpenStack's own API tests
+	$(PYTEST) tests/clients/test_tempest.py
+
+terraform: build .venv/installed bin/terraform-provider-openstack ## Test with Terraform's provider
+	$(PYTEST) tests/clients/test_terraform.py
+
+.venv/installed: tests/clients/requirements.txt
+	python3 -m venv .venv && .venv/bin/pip install --quiet --requirement $<
+	@touch $@
+
+bin/terraform-provider-openstack:
+	GOBIN=$(CURDIR)/bin go install $(PROVIDER)
+
 clean: ## Remove all that was built
 	$(CARGO) clean
-	rm -rf bin
+	rm -rf bin .venv
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-12s %s\n", $$1, $$2 }' $(MAKEFILE_LIST)

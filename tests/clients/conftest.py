@@ -49,7 +49,9 @@ class Cluster:
 
     def wait(self):
         """Until every host and gateway has every change."""
-        subprocess.run([BIN / "meshgate", "wait", "--dir", self.folder], check=True)
+        subprocess.run(
+            [BIN / "meshgate", "wait", "--dir", self.folder], check=True, stdout=subprocess.DEVNULL
+        )
 
     def environment(self, **more):
         inherited = {name: value for name, value in os.environ.items() if name[:3] != "OS_"}
@@ -65,7 +67,9 @@ def cluster():
         command = [BIN / "meshgate", "up", "--hosts", "3", "--dir", folder]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
             try:
-                assert any("are up" in line for line in launcher.stdout), "the cluster did not start"
+                assert any("are up" in line for line in launcher.stdout), (
+                    "the cluster did not start"
+                )
                 yield Cluster(pathlib.Path(folder))
             finally:
                 launcher.terminate()
@@ -86,6 +90,7 @@ def demo(cluster):
             network.delete_port(port)
     connection.project_cleanup(dry_run=False)
     assert [left.name for left in network.networks()] == ["public"]
+    assert [left.name for left in network.security_groups()] == ["default"]
 
 
 @pytest.fixture

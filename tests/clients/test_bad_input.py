@@ -28,9 +28,38 @@ DELETE /meshgate/v1/hosts/nowhere-#?force=true
 POST /meshgate/v1/hosts/host-0/query {"flows": {"port": "<port>"}}
 """
 
-JUNK = [None, True, -1, 0, 65536, 1e300, 2**70, "", "é" * 300, "\0", "../..", "%", "0.0.0.0/0", "::/0",
-        "255.255.255.255", "9:1", [], [[]], [{}], {}, {"": None}, "00000000-0000-8000-8000-000000000000"]
-HEADERS = ["If-Match", "Idempotency-Key", "Content-Type", "X-Subject-Token", "X-Auth-Token", "Accept"]
+JUNK = [
+    None,
+    True,
+    -1,
+    0,
+    65536,
+    1e300,
+    2**70,
+    "",
+    "é" * 300,
+    "\0",
+    "../..",
+    "%",
+    "0.0.0.0/0",
+    "::/0",
+    "255.255.255.255",
+    "9:1",
+    [],
+    [[]],
+    [{}],
+    {},
+    {"": None},
+    "00000000-0000-8000-8000-000000000000",
+]
+HEADERS = [
+    "If-Match",
+    "Idempotency-Key",
+    "Content-Type",
+    "X-Subject-Token",
+    "X-Auth-Token",
+    "Accept",
+]
 COLLECTIONS = ["networks", "subnets", "ports", "routers", "security-groups", "floatingips"]
 
 
@@ -45,13 +74,18 @@ def furnish(cluster, user, name):
     ids = {}
 
     def make(kind, path=None, **fields):
-        made = cluster.call(user, "POST", path or f"{kind}s", {kind: {"description": name, **fields}})
+        made = cluster.call(
+            user, "POST", path or f"{kind}s", {kind: {"description": name, **fields}}
+        )
         ids[kind] = made[kind]["id"]
 
     make("network")
+    make("subnetpool", prefixes=["10.0.0.0/8"])
     make("subnet", network_id=ids["network"], cidr="10.1.0.0/24", ip_version=4)
     make("router", external_gateway_info={"network_id": cluster.public})
-    cluster.call(user, "PUT", f"routers/{ids['router']}/add_router_interface", {"subnet_id": ids["subnet"]})
+    cluster.call(
+        user, "PUT", f"routers/{ids['router']}/add_router_interface", {"subnet_id": ids["subnet"]}
+    )
     make("port", network_id=ids["network"])
     make("security_group")
     make("security_group_rule", security_group_id=ids["security_group"], direction="ingress")
@@ -102,18 +136,22 @@ def test_bad_input(cluster, demo):
         for template in chance.sample(templates(), k=len(templates())):
             user = chance.choice(["demo", "demo", "reader", "admin"])
 
-            def fill(match):
+            def fill(match, user=user, own=own):
                 ids = theirs if user != "admin" and chance.random() < 0.15 else own
                 return ids.get(match[1], cluster.public)
 
-            line = re.sub("<([a-z_]+)>", fill, template).replace("$project", demo.current_project_id)
+            line = re.sub("<([a-z_]+)>", fill, template).replace(
+                "$project", demo.current_project_id
+            )
             line = re.sub("#", lambda _: chance.choice("123"), line)
             method, path, request = damage(chance, *(line.split(" ", 2) + [""])[:3])
             reply = cluster.send(user, method, path, url=chance.choice(cluster.urls), **request)
             story = f"{user} {method} {path} {request} gave {reply.status_code} {reply.text[:500]}"
             statuses[reply.status_code] = statuses.get(reply.status_code, 0) + 1
             assert reply.status_code < 500, story
-            assert reply.ok or method == "HEAD" or "message" in next(iter(reply.json().values())), story
+            assert reply.ok or method == "HEAD" or "message" in next(iter(reply.json().values())), (
+                story
+            )
             if user != "admin":
                 secrets = ["top-secret", their_project, *(theirs.values() if reply.ok else [])]
                 assert not any(secret in reply.text for secret in secrets), story

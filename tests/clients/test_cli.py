@@ -19,7 +19,7 @@ def run(cluster, demo):
         command = [pathlib.Path(sys.executable).with_name("openstack"), *words]
         command += ["-f", "json"] if prints else []
         environment = cluster.environment(OS_CLOUD=cloud)
-        done = subprocess.run(command, env=environment, capture_output=True, text=True)
+        done = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
         if fails:
             assert done.returncode != 0 and fails in done.stderr, done.stderr
             return None
@@ -44,17 +44,25 @@ def test_networks_subnets_and_ports(run):
     run("network show www", cloud="meshgate-other", fails="No Network found")
     run("network create shared --share", fails="share a network")
 
-    run("subnet create s --network www --subnet-range 10.0.0.0/24 --dns-nameserver 9.9.9.9"
-        " --allocation-pool start=10.0.0.10,end=10.0.0.99")
+    run(
+        "subnet create s --network www --subnet-range 10.0.0.0/24 --dns-nameserver 9.9.9.9"
+        " --allocation-pool start=10.0.0.10,end=10.0.0.99"
+    )
     run("subnet set s --no-dhcp --host-route destination=10.9.0.0/16,gateway=10.0.0.9")
     run("subnet unset s --dns-nameserver 9.9.9.9")
     shown = run("subnet show s")
-    assert (shown["enable_dhcp"], shown["dns_nameservers"], len(shown["host_routes"])) == (False, [], 1)
+    assert (shown["enable_dhcp"], shown["dns_nameservers"], len(shown["host_routes"])) == (
+        False,
+        [],
+        1,
+    )
     assert column(run("subnet list --network www --long"), "Subnet") == ["10.0.0.0/24"]
     run("subnet create six --network www --ip-version 6 --subnet-range fd00::/64", fails="IPv6")
 
-    run("port create vm --network www --enable-port-security --tag db --mac-address 02:00:00:00:00:01"
-        " --fixed-ip subnet=s,ip-address=10.0.0.5 --extra-dhcp-option name=mtu,value=1200")
+    run(
+        "port create vm --network www --enable-port-security --tag db --mac-address 02:00:00:00:00:01"
+        " --fixed-ip subnet=s,ip-address=10.0.0.5 --extra-dhcp-option name=mtu,value=1200"
+    )
     run("port set vm --allowed-address ip-address=10.0.1.0/24 --fixed-ip subnet=s --device vm-1")
     run("port unset vm --fixed-ip subnet=s,ip-address=10.0.0.5")
     run("port set vm --host host-1", fails="admin")
@@ -63,7 +71,9 @@ def test_networks_subnets_and_ports(run):
     assert column(shown["fixed_ips"], "ip_address") == ["10.0.0.10"]
     assert (shown["binding_host_id"], shown["tags"]) == ("host-1", ["db"])
     assert column(run("port list --fixed-ip ip-address=10.0.0.10 --long"), "Name") == ["vm"]
-    assert column(run("port list --host host-1 --project demo", cloud="meshgate-admin"), "Name") == ["vm"]
+    assert column(
+        run("port list --host host-1 --project demo", cloud="meshgate-admin"), "Name"
+    ) == ["vm"]
     run("port unset vm --host", cloud="meshgate-admin")
 
     run("network delete www", fails="still in use")
@@ -95,8 +105,10 @@ def test_routers_and_floating_ips(run):
     run(f"floating ip unset {address} --port")
 
     forwarding = "floating ip port forwarding"
-    made = run(f"{forwarding} create {address} --port vm --internal-ip-address 10.0.0.2 --protocol tcp"
-               " --internal-protocol-port 22 --external-protocol-port 2222")["id"]
+    made = run(
+        f"{forwarding} create {address} --port vm --internal-ip-address 10.0.0.2 --protocol tcp"
+        " --internal-protocol-port 22 --external-protocol-port 2222"
+    )["id"]
     run(f"{forwarding} set {address} {made} --external-protocol-port 2200:2209")
     assert run(f"{forwarding} show {address} {made}")["external_port_range"] == "2200:2209"
     assert column(run(f"{forwarding} list {address} --protocol tcp --port vm"), "ID") == [made]
@@ -111,16 +123,31 @@ def test_routers_and_floating_ips(run):
     run("router delete r")
 
 
+def test_subnet_pools(run):
+    run("subnet pool create p --pool-prefix 10.0.0.0/16 --default-prefix-length 24")
+    run("subnet pool set p --pool-prefix 10.1.0.0/16 --tag red")
+    assert run("subnet pool show p")["prefixes"] == ["10.0.0.0/15"]
+    run("network create n")
+    assert run("subnet create s --network n --subnet-pool p")["cidr"] == "10.0.0.0/24"
+    run("network delete n")
+    assert column(run("subnet pool list --long"), "Name") == ["p"]
+    run("subnet pool delete p")
+
+
 def test_security_groups(run):
     run("security group create web --tag red")
     run("security group set web --name www --description front")
-    rule = run("security group rule create www --protocol tcp --dst-port 80:89 --remote-ip 10.0.0.0/8")
+    rule = run(
+        "security group rule create www --protocol tcp --dst-port 80:89 --remote-ip 10.0.0.0/8"
+    )
     run("security group rule create www --protocol icmp --icmp-type 8 --remote-group default")
     run("security group rule create www --egress --protocol any --remote-ip 10.1.0.0/16")
     run("security group rule create www --ethertype IPv6", fails="IPv6")
     assert sorted(column(run("security group list"), "Name")) == ["default", "www"]
     assert len(run("security group show www")["rules"]) == 4
-    assert column(run("security group rule list www --protocol tcp --ingress"), "Port Range") == ["80:89"]
+    assert column(run("security group rule list www --protocol tcp --ingress"), "Port Range") == [
+        "80:89"
+    ]
     assert run(f"security group rule show {rule['id']}")["remote_ip_prefix"] == "10.0.0.0/8"
     run(f"security group rule delete {rule['id']}")
     run("security group delete www")

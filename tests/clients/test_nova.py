@@ -69,7 +69,12 @@ def test_boot_live_migration_and_delete(cluster, demo, events):
         return cluster.call("admin", *request)
 
     def await_plug():
-        event = {"name": "network-vif-plugged", "server_uuid": server, "tag": port, "status": "completed"}
+        event = {
+            "name": "network-vif-plugged",
+            "server_uuid": server,
+            "tag": port,
+            "status": "completed",
+        }
         assert events.get(timeout=30) == ("/v2.1/os-server-external-events", "for-nova", event)
 
     def bindings():
@@ -81,7 +86,9 @@ def test_boot_live_migration_and_delete(cluster, demo, events):
     assert user("GET", "networks?shared=True")["networks"] == []
     assert user("GET", f"quotas/{project}")["quota"]["port"] > 0
     assert user("GET", f"ports?tenant_id={project}&fields=id")["ports"] == []
-    group = user("GET", f"security-groups?tenant_id={project}&fields=id&fields=name")["security_groups"][0]
+    group = user("GET", f"security-groups?tenant_id={project}&fields=id&fields=name")[
+        "security_groups"
+    ][0]
     new = {"network_id": network, "device_id": server, "admin_state_up": True, "tenant_id": project}
     port = user("POST", "ports", {"port": {**new, "security_groups": [group["id"]]}})["port"]["id"]
     path = f"ports/{port}"

@@ -89,7 +89,9 @@ def tenant(cluster, demo):
 
 @pytest.fixture
 def outside(cluster):
-    gateways = [p["addresses"]["outside"] for p in cluster.processes.values() if p["role"] == "gateway"]
+    gateways = [
+        p["addresses"]["outside"] for p in cluster.processes.values() if p["role"] == "gateway"
+    ]
     return Link(gateways, bytes([0, 0, 0, 32]) + socket.inet_aton(OUTSIDE), 0)
 
 
@@ -104,7 +106,9 @@ def test_address_pairs_and_port_security(cluster, demo, tenant):
     a.send_to(b.mac, datagram(("10.0.0.77", 2), (b.ip, 2)))
     assert ends(b.receive())[0] == ("10.0.0.77", 2)
 
-    demo.network.update_port(a.id, allowed_address_pairs=[], security_groups=[], port_security_enabled=False)
+    demo.network.update_port(
+        a.id, allowed_address_pairs=[], security_groups=[], port_security_enabled=False
+    )
     cluster.wait()
     a.send_to(b.mac, datagram(("10.0.0.200", 3), (b.ip, 3)))
     assert ends(b.receive())[0] == ("10.0.0.200", 3)
@@ -113,7 +117,11 @@ def test_address_pairs_and_port_security(cluster, demo, tenant):
 def test_admin_state(cluster, demo, tenant):
     a, b, api = tenant.a, tenant.b, demo.network
     network = api.get_port(a.id).network_id
-    for update, name in ((api.update_port, b.id), (api.update_network, network), (api.update_router, tenant.router.id)):
+    for update, name in (
+        (api.update_port, b.id),
+        (api.update_network, network),
+        (api.update_router, tenant.router.id),
+    ):
         for up in (False, True):
             update(name, is_admin_state_up=up)
             cluster.wait()
@@ -123,7 +131,9 @@ def test_admin_state(cluster, demo, tenant):
 
 def test_a_vm_as_next_hop(cluster, demo, tenant):
     a, b = tenant.a, tenant.b
-    demo.network.update_router(tenant.router, routes=[{"destination": "10.9.0.0/16", "nexthop": b.ip}])
+    demo.network.update_router(
+        tenant.router, routes=[{"destination": "10.9.0.0/16", "nexthop": b.ip}]
+    )
     cluster.wait()
     a.send_to(tenant.router_mac, datagram((a.ip, 1), ("10.9.1.1", 1)))
     assert ends(b.receive()) == ((a.ip, 1), ("10.9.1.1", 1))
@@ -133,7 +143,9 @@ def test_enable_snat(cluster, demo, tenant, outside):
     a, gateway = tenant.a, tenant.router.external_gateway_info
     a.send_to(tenant.router_mac, datagram((a.ip, 1), (OUTSIDE, 53)))
     assert ends(outside.receive())[0][0] == gateway["external_fixed_ips"][0]["ip_address"]
-    demo.network.update_router(tenant.router, external_gateway_info={**gateway, "enable_snat": False})
+    demo.network.update_router(
+        tenant.router, external_gateway_info={**gateway, "enable_snat": False}
+    )
     cluster.wait()
     a.send_to(tenant.router_mac, datagram((a.ip, 1), (OUTSIDE, 53)))
     outside.assert_silent()
@@ -143,8 +155,12 @@ def test_port_forwarding(cluster, demo, tenant, outside):
     ip = demo.network.create_ip(floating_network_id=cluster.public)
     for vm, public, private in ((tenant.a, "100:109", "200:209"), (tenant.b, "110:119", "53:53")):
         demo.network.create_floating_ip_port_forwarding(
-            ip, protocol="udp", internal_port_id=vm.id, internal_ip_address=vm.ip,
-            external_port_range=public, internal_port_range=private,
+            ip,
+            protocol="udp",
+            internal_port_id=vm.id,
+            internal_ip_address=vm.ip,
+            external_port_range=public,
+            internal_port_range=private,
         )
     cluster.wait()
     caller = (OUTSIDE, 4000)
@@ -157,9 +173,13 @@ def test_port_forwarding(cluster, demo, tenant, outside):
 
 def test_dhcp_options(cluster, demo, tenant):
     a, options = tenant.a, {"bootfile-name": "pxelinux.0", "server-ip-address": "10.0.0.9"}
-    demo.network.update_port(a.id, extra_dhcp_opts=[{"opt_name": n, "opt_value": v} for n, v in options.items()])
+    demo.network.update_port(
+        a.id, extra_dhcp_opts=[{"opt_name": n, "opt_value": v} for n, v in options.items()]
+    )
     cluster.wait()
-    discover = struct.pack("!3B25x6s202x", 1, 1, 6, mac_bytes(a.mac)) + bytes([99, 130, 83, 99, 53, 1, 1, 255])
+    discover = struct.pack("!3B25x6s202x", 1, 1, 6, mac_bytes(a.mac)) + bytes(
+        [99, 130, 83, 99, 53, 1, 1, 255]
+    )
     a.send_to("ff:ff:ff:ff:ff:ff", datagram(("0.0.0.0", 68), ("255.255.255.255", 67), discover))
     offer = a.receive()[28:]
     assert (socket.inet_ntoa(offer[16:20]), socket.inet_ntoa(offer[20:24])) == (a.ip, "10.0.0.9")

@@ -11,7 +11,9 @@ def test_bulk_sorting_and_pages(demo):
     names = [f"vm-{number:02}" for number in range(25)]
     assert len(list(api.create_ports([{"network_id": network.id, "name": n} for n in names]))) == 25
     assert [port.name for port in api.ports(limit=10)] == names
-    assert [port.name for port in api.ports(limit=7, sort_key="name", sort_dir="desc")] == names[::-1]
+    assert [port.name for port in api.ports(limit=7, sort_key="name", sort_dir="desc")] == names[
+        ::-1
+    ]
     assert {port.mac_address for port in api.ports(fields=["id", "name"])} == {None}
 
     group = api.create_security_group(name="g")

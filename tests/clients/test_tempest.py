@@ -13,9 +13,6 @@ import yaml
 NOT_PASSED = {
     "test_list_agents_non_admin": "Neutron's agents have no counterpart; see `meshgate status`",
     "test_router_create_tenant_distributed_returns_forbidden": "no dvr option: all routers are so",
-    "test_create_list_show_update_delete_subnetpools": "no subnet pools",
-    "test_create_check_list_and_delete_tags": "its set-up needs a subnet pool",
-    "test_update_and_delete_all_tags": "its set-up needs a subnet pool",
 }
 
 CONFIG = """
@@ -50,7 +47,10 @@ def configure(cluster, folder):
     roles = {"meshgate": "member", "meshgate-reader": "reader", "meshgate-other": "member"}
     accounts = [
         {
-            **{key: cluster.clouds[cloud]["auth"][key] for key in ("username", "password", "project_name")},
+            **{
+                key: cluster.clouds[cloud]["auth"][key]
+                for key in ("username", "password", "project_name")
+            },
             "roles": [role],
         }
         for cloud, role in roles.items()
@@ -91,7 +91,7 @@ def test_tempest(cluster, tmp_path):
     environment = cluster.environment(HOME=str(tmp_path), PYTHON=sys.executable)
     results = []
     with (tmp_path / "results").open("w+b") as stream:
-        subprocess.run(command, cwd=tmp_path, env=environment, stdout=stream)
+        subprocess.run(command, cwd=tmp_path, env=environment, stdout=stream, check=False)
         stream.seek(0)
         collector = testtools.StreamToDict(results.append)
         collector.startTestRun()
@@ -103,7 +103,6 @@ def test_tempest(cluster, tmp_path):
     print(f"\nTempest: {len(passed)} of {len(selected)} passed. The others:")
     for name in others:
         print(f"  {name}: {NOT_PASSED.get(name, 'UNEXPECTED')}")
-    excused = {*NOT_PASSED, "TagsExtTest)"}
-    failures = [r for r in results if r["status"] == "fail" and short(r["id"]) not in excused]
+    failures = [r for r in results if r["status"] == "fail" and short(r["id"]) not in NOT_PASSED]
     assert not failures, "\n".join(r["id"] + r["details"]["traceback"].as_text() for r in failures)
     assert (len(selected), others) == (108, sorted(NOT_PASSED))

@@ -21,12 +21,16 @@ def test_terraform(cluster, demo, tmp_path):
     shutil.copy(pathlib.Path(__file__).parent / "terraform/main.tf", tmp_path)
     (tmp_path / "terraformrc").write_text(OVERRIDE % BIN)
     environment = cluster.environment(
-        OS_CLOUD="meshgate", TF_CLI_CONFIG_FILE=str(tmp_path / "terraformrc"), CHECKPOINT_DISABLE="1"
+        OS_CLOUD="meshgate",
+        TF_CLI_CONFIG_FILE=str(tmp_path / "terraformrc"),
+        CHECKPOINT_DISABLE="1",
     )
 
     def run(*arguments):
         command = [terraform, *arguments, "-no-color", "-input=false"]
-        done = subprocess.run(command, cwd=tmp_path, env=environment, capture_output=True, text=True)
+        done = subprocess.run(
+            command, cwd=tmp_path, env=environment, capture_output=True, text=True, check=False
+        )
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
 

@@ -9,14 +9,16 @@ pub mod ports;
 pub mod public;
 pub mod routers;
 pub mod rules;
+pub mod subnet_pools;
 pub mod subnets;
 
 pub use collection::{Call, Collection, View};
 
 /// The collections directly under `/v2.0`.
-pub static COLLECTIONS: [&Collection; 7] = [
+pub static COLLECTIONS: [&Collection; 8] = [
     &networks::NETWORKS,
     &subnets::SUBNETS,
+    &subnet_pools::SUBNET_POOLS,
     &ports::PORTS,
     &routers::ROUTERS,
     &groups::GROUPS,

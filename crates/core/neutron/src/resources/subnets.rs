@@ -6,7 +6,13 @@ use ipnet::Ipv4Net;
 use meshgate_model::{self as model, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, networks::NETWORKS, public, routers::routes};
+use super::{
+    Call, Collection, View,
+    networks::NETWORKS,
+    public,
+    routers::routes,
+    subnet_pools::{self, SUBNET_POOLS},
+};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Fields, Result},
@@ -34,7 +40,7 @@ pub static SUBNETS: Collection = Collection {
     singular: "subnet",
     title: "Subnet",
     missing: "SubnetNotFound",
-    fixed: &["network_id", "cidr", "ip_version"],
+    fixed: &["network_id", "cidr", "ip_version", "subnetpool_id", "prefixlen"],
     editable: &[
         "name",
         "gateway_ip",
@@ -44,7 +50,7 @@ pub static SUBNETS: Collection = Collection {
         "host_routes",
         "service_types",
     ],
-    computed: &["ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id", "router:external", "shared"],
+    computed: &["ipv6_address_mode", "ipv6_ra_mode", "router:external", "shared"],
     parent: Some("network_id"),
     create,
     update: Some(update),
@@ -55,7 +61,13 @@ pub static SUBNETS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let fields = call.fields;
     fields.require("ip_version")?.ip_version()?;
-    let cidr = read_cidr(fields.require("cidr")?)?;
+    let origin = fields.optional("subnetpool_id", |pool| SUBNET_POOLS.named_by(edit, pool))?;
+    let cidr = match (origin, fields.given("prefixlen")) {
+        (Some(pool), _) => subnet_pools::allocate(edit, pool, fields)?,
+        (None, Some(length)) => return Err(length.invalid("It needs a subnetpool_id")),
+        (None, None) => fields.require("cidr")?.cidr()?,
+    };
+    check_cidr(cidr)?;
     let network = NETWORKS.named_by(edit, fields.require("network_id")?)?;
     if edit.subnet_within(network, cidr.into()).is_some() {
         let message = format!(
@@ -68,7 +80,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let gateway = cidr.hosts().next().map(IpAddr::V4);
     let object =
         model::Subnet { network, cidr: cidr.into(), gateway, dhcp: true, ..Default::default() };
-    let mut subnet = Subnet { common, object, pools: Vec::new() };
+    let mut subnet = Subnet { common, object, pools: Vec::new(), origin };
     assign(&mut subnet, fields)?;
     if fields.given("allocation_pools").is_none() {
         subnet.pools = default_pools(cidr, subnet.object.gateway);
@@ -93,14 +105,18 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     Ok(())
 }
 
-fn read_cidr(field: Field<'_>) -> Result<Ipv4Net> {
-    let cidr = field.cidr()?;
+fn check_cidr(cidr: Ipv4Net) -> Result<()> {
     if cidr.prefix_len() > MAX_PREFIX {
-        return Err(field.invalid(format_args!("The prefix may be at most /{MAX_PREFIX}")));
+        return Err(Error::invalid(
+            "cidr",
+            format_args!("The prefix may be at most /{MAX_PREFIX}"),
+        ));
     }
     match UNUSABLE.iter().find(|bad| bad.contains(&cidr) || cidr.contains(*bad)) {
-        Some(bad) => Err(field.invalid(format_args!("It overlaps the reserved range {bad}"))),
-        None => Ok(cidr),
+        Some(bad) => {
+            Err(Error::invalid("cidr", format_args!("It overlaps the reserved range {bad}")))
+        }
+        None => Ok(()),
     }
 }
 
@@ -189,7 +205,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 }
 
 fn show(view: View<'_>, id: Id) -> Option<Value> {
-    let Subnet { object, pools, .. } = view.tenant.get(id)?;
+    let Subnet { object, pools, origin, .. } = view.tenant.get(id)?;
     Some(json!({
         "allocation_pools": pools,
         "cidr": object.cidr,
@@ -204,6 +220,6 @@ fn show(view: View<'_>, id: Id) -> Option<Value> {
         "router:external": view.tenant.get::<Network>(object.network)?.external,
         "service_types": [],
         "shared": false,
-        "subnetpool_id": null,
+        "subnetpool_id": origin.map(|pool| view.tenant.uuid(pool)),
     }))
 }

@@ -48,6 +48,7 @@ const EXTENSIONS: &[(&str, &str)] = &[
     ("standard-attr-tag", "Tags"),
     ("standard-attr-timestamp", "Times of creation and update"),
     ("subnet-external-network", "The subnets of external networks are visible to all"),
+    ("subnet_allocation", "Subnet pools"),
     ("tag", "Tags on networks, under the name that older clients know"),
     ("tag-creation", "Tags added by POST"),
     ("tag-ports-during-bulk-creation", "Tags given when a port is created"),

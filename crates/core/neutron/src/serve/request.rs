@@ -3,7 +3,7 @@
 use meshgate_model::TenantId;
 use serde_json::{Map, Value};
 
-use super::route::{Method, QuotaRoute, Route};
+use super::route::{Method, Part, QuotaRoute, Route};
 use crate::{
     Caller, Error, Role,
     http::{Field, Fields, MAX_TEXT_CHARS, Query, Result},
@@ -60,7 +60,9 @@ impl Request {
         if method != Method::Get && caller.role == Role::Reader {
             return Err(Error::forbidden("Changing a project", "the member role"));
         }
-        let has_body = matches!(method, Method::Post | Method::Put);
+        // Tempest sends the text "null" where there is nothing to say.
+        let takes_none = matches!(route, Route::Part(_, Part::Tag(_) | Part::Activate(_)));
+        let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
         Ok(Self { caller, method, route, query: Query::parse(query), body, if_match })

@@ -28,7 +28,7 @@ pub enum Key {
     Interface(Id, IpAddr),
     /// The router interfaces on this subnet.
     InterfaceOn(Id),
-    /// The subnet of this network that starts at this address.
+    /// The subnet of this network, or of this subnet pool, that starts at this address.
     SubnetAt(Id, IpAddr),
     /// The ports with this digest of a `device_id`.
     Device(u64),
@@ -92,7 +92,9 @@ pub(super) fn keys(resource: &Resource) -> Keys {
         Resource::Network(network) if network.external => keys.push(Key::External),
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;
-            keys.extend([names(network), Key::SubnetAt(network, cidr.network())]);
+            for parent in std::iter::once(network).chain(subnet.origin) {
+                keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);
+            }
         }
         Resource::Port(port) => port_keys(port, &mut keys),
         Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),

@@ -18,4 +18,5 @@ pub use tenant::Tenant;
 pub use types::{
     Association, Common, DhcpOption, FloatingIp, Group, HostBinding, NatAddress, Network, Note,
     Pool, Port, PortForwarding, PublicAddress, QuotaOverrides, RetiredRanges, Router, Rule, Subnet,
+    SubnetPool,
 };

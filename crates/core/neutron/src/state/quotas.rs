@@ -5,9 +5,10 @@ use std::str::FromStr;
 use super::{Kind, QuotaOverrides, Tenant};
 
 /// Each limited kind, with Neutron's name for it and its limit unless an operator sets another.
-const LIMITED: [(Kind, &str, i64); 7] = [
+const LIMITED: [(Kind, &str, i64); 8] = [
     (Kind::Network, "network", 1_000),
     (Kind::Subnet, "subnet", 1_000),
+    (Kind::SubnetPool, "subnetpool", 100),
     (Kind::Port, "port", 10_000),
     (Kind::Router, "router", 100),
     (Kind::FloatingIp, "floatingip", 1_000),
@@ -44,7 +45,7 @@ impl Quotas {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "'{0}' is not a quota; write NAME=LIMIT, with -1 for no limit, where NAME is network, subnet, \
-     port, router, floatingip, security_group or security_group_rule"
+     subnetpool, port, router, floatingip, security_group or security_group_rule"
 )]
 pub struct ParseQuotasError(String);
 

@@ -71,6 +71,7 @@ resources! {
     Note(Note),
     NatAddress(NatAddress),
     RetiredRanges(RetiredRanges),
+    SubnetPool(SubnetPool),
 }
 
 macro_rules! common {
@@ -78,6 +79,7 @@ macro_rules! common {
         match $resource {
             Resource::Network(r) => Some($($borrow)+ r.common),
             Resource::Subnet(r) => Some($($borrow)+ r.common),
+            Resource::SubnetPool(r) => Some($($borrow)+ r.common),
             Resource::Port(r) => Some($($borrow)+ r.common),
             Resource::Router(r) => Some($($borrow)+ r.common),
             Resource::Group(r) => Some($($borrow)+ r.common),

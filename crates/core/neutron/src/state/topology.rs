@@ -51,9 +51,9 @@ impl Tenant {
         )
     }
 
-    /// A subnet of `network` that shares an address with `range`.
-    pub(crate) fn subnet_within(&self, network: Id, range: IpNet) -> Option<(Id, &Subnet)> {
-        self.overlapping(range, |address| Key::SubnetAt(network, address), Some)
+    /// A subnet of a network or a subnet pool that shares an address with `range`.
+    pub(crate) fn subnet_within(&self, parent: Id, range: IpNet) -> Option<(Id, &Subnet)> {
+        self.overlapping(range, |address| Key::SubnetAt(parent, address), Some)
     }
 
     /// The subnets searched are disjoint and each is indexed by an address inside it, so only

@@ -55,6 +55,8 @@ pub struct Subnet {
     pub object: model::Subnet,
     /// The addresses that are handed out unasked. They do not overlap.
     pub pools: Vec<Pool>,
+    /// The subnet pool that its range was cut from.
+    pub origin: Option<Id>,
 }
 
 impl Subnet {
@@ -63,6 +65,21 @@ impl Subnet {
         let cidr = self.object.cidr;
         cidr.contains(&address) && address != cidr.network() && address != cidr.broadcast()
     }
+}
+
+/// Ranges from which subnets are cut. Hosts never hear of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SubnetPool {
+    /// The standard attributes.
+    pub common: Common,
+    /// The ranges, merged and in order.
+    pub prefixes: Vec<ipnet::Ipv4Net>,
+    /// The prefix length of a subnet that asks for none.
+    pub default_length: u8,
+    /// The shortest prefix that a subnet may have.
+    pub min_length: u8,
+    /// The longest.
+    pub max_length: u8,
 }
 
 /// A run of addresses, both ends included.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, net::IpAddr};
 use meshgate_model::{Id, Remote};
 use meshgate_neutron::{
     Tenant,
-    state::{FloatingIp, Group, Network, Port, PortForwarding, Router, Rule, Subnet},
+    state::{FloatingIp, Group, Network, Port, PortForwarding, Router, Rule, Subnet, SubnetPool},
 };
 
 use crate::cloud::Addresses;
@@ -37,6 +37,10 @@ fn check_layout(tenant: &Tenant) {
     assert!(subnets().all(|subnet| tenant.get::<Network>(subnet.object.network).is_some()));
     for (id, _) in tenant.all::<Network>() {
         assert!(disjoint(&subnets().filter(|s| s.object.network == id).collect::<Vec<_>>()));
+    }
+    for pool in subnets().filter_map(|subnet| subnet.origin) {
+        assert!(tenant.get::<SubnetPool>(pool).is_some());
+        assert!(disjoint(&subnets().filter(|s| s.origin == Some(pool)).collect::<Vec<_>>()));
     }
     for (id, router) in tenant.all::<Router>() {
         let connected = subnets_of(tenant, id);

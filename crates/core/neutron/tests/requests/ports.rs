@@ -134,3 +134,21 @@ fn port_security_goes_off_only_without_groups() {
     api.set("port", &port, json!({"port_security_enabled": false, "security_groups": []}));
     assert!(!api.sent(&port).0.port_security);
 }
+
+#[test]
+fn a_pool_gives_ranges_that_never_overlap_and_fills_its_gaps() {
+    let mut api = Api::new();
+    let pool = api.create("subnetpool", json!({"prefixes": ["10.0.0.0/23", "10.0.2.0/23"]}));
+    let mut cut = |length: u8| {
+        let network = api.create("network", json!({}));
+        let fields = json!({"network_id": network, "ip_version": 4, "subnetpool_id": pool, "prefixlen": length});
+        api.send("POST subnets", &json!({"subnet": fields})).1["subnet"]["cidr"].clone()
+    };
+    let given = [25, 23, 23, 24, 25, 30].map(&mut cut);
+    let expected =
+        json!(["10.0.0.0/25", "10.0.2.0/23", null, "10.0.1.0/24", "10.0.0.128/25", null]);
+    assert_eq!(json!(given), expected);
+    let shrunk = json!({"subnetpool": {"prefixes": ["10.0.0.0/23"]}});
+    api.refused(&format!("PUT subnetpools/{pool}"), shrunk, 400, "only grow");
+    api.refused(&format!("DELETE subnetpools/{pool}"), json!(null), 400, "existing allocations");
+}
