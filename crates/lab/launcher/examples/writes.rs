@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use meshgate_client::{Client, Outcome, Request};
-use meshgate_launcher::{Cluster, Layout, Loopback, Options, PortRange, Role, Secret, Shape};
+use meshgate_launcher::{
+    Cluster, Disk, Fault, Layout, Loopback, Options, PortRange, Role, Secret, Shape,
+};
 use serde_json::{Value, json};
 
 const HOSTS: usize = 8;
@@ -52,6 +54,12 @@ async fn main() -> Result<()> {
         done = run.moves("one client beside admin lists, bulk loads", 1, 1, |_, _| small) => done?,
         failed = disturb(&cluster) => failed?,
     }
+    let victims = vec![cluster.store_leader().await.context("the store has no leader")?];
+    let kill = async {
+        tokio::time::sleep(time / 3).await;
+        cluster.begin(&Fault::Kill { victims, disk: Disk::Kept }).await
+    };
+    tokio::try_join!(run.moves("16 clients as the store's leader dies", 16, 2, any), kill)?;
     for (id, bytes) in cluster.pss_bytes().await?.into_iter().filter(|(id, _)| id.role == Role::Api)
     {
         println!("{id}: {} MiB", bytes >> 20);
