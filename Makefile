@@ -9,7 +9,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: linearizability build demo test lint clients tempest terraform clean help
+.PHONY: build demo test lint linearizability clients tempest terraform rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -59,6 +59,9 @@ terraform: build .venv/installed bin/terraform-provider-openstack ## Test with T
 
 bin/terraform-provider-openstack:
 	GOBIN=$(CURDIR)/bin go install $(PROVIDER)
+
+rehearse: build ## Go through docs/operations.md in network namespaces; needs root and `openstack`
+	deploy/rehearse
 
 clean: ## Remove all that was built
 	$(CARGO) clean

@@ -178,15 +178,15 @@ fn render(Trip { hops, rules, .. }: &Trip, from: &str) -> String {
         let _ = writeln!(text, "{agent} (tenant version {version}): {}", describe(packet, from));
         for step in &trace.steps {
             let object = step.object.map_or_else(String::new, |id| format!("  [{id}]"));
-            let _ = writeln!(text, "  {:<12}{}{object}", step.stage, step.detail);
+            let _ = writeln!(text, "  {:<11} {}{object}", step.stage, step.detail);
             if let Some(rule) = step.object.and_then(|id| rules.get(&id)) {
-                let _ = writeln!(text, "  {:<12}{rule}", "");
+                let _ = writeln!(text, "  {:<11} {rule}", "");
             }
         }
         let _ = match &trace.outcome {
             TraceOutcome::Tunnelled { .. } => {
                 let receiver = hops.get(nth + 1).map_or("", |hop| &hop.agent);
-                writeln!(text, "  {:<12}to {receiver}\n", "tunnel")
+                writeln!(text, "  {:<11} to {receiver}\n", "tunnel")
             }
             TraceOutcome::Delivered { port } => writeln!(text, "\nDelivered to port {port}."),
             TraceOutcome::Outside => writeln!(text, "\nSent to the outside."),

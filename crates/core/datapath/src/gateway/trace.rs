@@ -36,7 +36,7 @@ impl Gateway {
                 let port = ObjectRef::from_uuid(port).ok_or(DropReason::UnknownSource)?;
                 trace.version = Some(self.config.secret(port.tenant)?.1);
                 let claim = self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))?;
-                trace.steps.push(step("public source", claim, port));
+                trace.steps.push(step("source", claim, port));
                 if self.config.claims.first_on(flow.destination).is_none() {
                     let protected = self.config.is_protected(flow.destination);
                     return if protected {
@@ -51,7 +51,7 @@ impl Gateway {
         let owner = self.config.claims.owner(Endpoint::destination(flow));
         let (claim, port) = owner.ok_or(DropReason::NoSuchAddress)?;
         trace.version = Some(self.config.secret(port.tenant)?.1);
-        trace.steps.push(step("public destination", claim, port));
+        trace.steps.push(step("owner", claim, port));
         let entry = TraceEntry::Tunnel { source: None, destination: Some(port.uuid()) };
         let host = self.binding_of(port)?.host.id;
         Ok(TraceOutcome::Tunnelled { host, next: TraceQuery { entry, ..*query } })

@@ -26,6 +26,13 @@ const FIRST_PROBE: Duration = Duration::from_millis(2);
 
 /// Starts a small cluster, shows it at work, and removes it.
 pub async fn play() -> Result<()> {
+    tokio::select! {
+        played = play_through() => played,
+        _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+    }
+}
+
+async fn play_through() -> Result<()> {
     let (dir, loopback, began) = (tempfile::tempdir()?, Loopback::any()?, Instant::now());
     println!("Starting 3 store members, 2 API servers, 2 relays, 2 gateways and 4 hosts...");
     let layout = Layout::plan(&Shape::new(4, 2, 3), &[loopback.machine()], PortRange::default())?;

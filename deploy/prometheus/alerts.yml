@@ -1,0 +1,113 @@
+# What to do about each is in docs/operations.md, under "When something fails".
+groups:
+  - name: meshgate-control
+    rules:
+      - alert: MeshgateProcessDown
+        expr: up{job=~"meshgate-(store|relay|api)"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} on {{ $labels.instance }} does not answer."
+      - alert: MeshgateStoreHasNoLeader
+        expr: (max(meshgate_store_leader) or (max(up{job="meshgate-store"}) * 0)) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes are refused. Hosts forward on their last config."
+      - alert: MeshgateStoreMemberHeldBack
+        expr: meshgate_store_in_doubt == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot trust its disk. Its /healthz says what it waits for."
+      - alert: MeshgateStoreFilling
+        expr: meshgate_store_size_bytes / meshgate_store_quota_bytes > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of --quota-mib."
+      - alert: MeshgateStoreDiskLow
+        expr: meshgate_store_disk_free_bytes < 2 * meshgate_store_size_bytes + 1e9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full."
+      - alert: MeshgateStoreOutOfSpace
+        expr: meshgate_store_out_of_space == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes are refused for lack of space on {{ $labels.instance }}."
+      - alert: MeshgateRelayStale
+        expr: meshgate_relay_stale_ms > 3000
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The relay {{ $labels.instance }} has lost touch with the store."
+      - alert: MeshgateApiUnhealthy
+        expr: meshgate_api_healthy == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The API server {{ $labels.instance }} refuses requests. Its /healthz says why."
+      - alert: MeshgateWritesUnknown
+        expr: sum(rate(meshgate_api_writes_total{outcome="unknown"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Writes keep timing out in the store."
+      - alert: MeshgateAddressesNotFreed
+        expr: min_over_time(meshgate_api_revisions_not_cleared[10m]) > 1000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway is not confirming releases, so public addresses cannot be reused."
+  - name: meshgate-fleet
+    rules:
+      - alert: MeshgateChangesLate
+        expr: meshgate_relay_lag_ms > 3000
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "An agent of {{ $labels.instance }} is more than 3 s behind. `meshgate wait` names it."
+      - alert: MeshgateHostsDisconnected
+        expr: max(meshgate_api_agents_enrolled{role="host"}) - max(meshgate_api_agents_connected{role="host"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} hosts have no relay, and get no changes."
+      - alert: MeshgateGatewayDown
+        expr: up{job="meshgate-gateway"} == 0 or meshgate_agent_healthy{job="meshgate-gateway"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is out of service."
+      - alert: MeshgateNoGateway
+        expr: sum by (instance) (rate(meshgate_agent_drops_total{reason="no_gateway"}[1m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds no live gateway."
+      - alert: MeshgateFlowTableFilling
+        expr: meshgate_agent_flows / meshgate_agent_flow_capacity > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The flow table of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: MeshgateNatExhausted
+        expr: rate(meshgate_agent_drops_total{reason="nat_exhausted"}[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A VM on {{ $labels.instance }} has run out of NAT ports."
+      - alert: MeshgateConnectionStateLost
+        expr: increase(meshgate_agent_handoffs_overdue_total[10m]) > 0 or rate(meshgate_agent_drops_total{reason="unconfirmed"}[2m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops connections whose state it cannot confirm."
+      - alert: MeshgateForgedTunnelPackets
+        expr: rate(meshgate_agent_drops_total{reason=~"forged|replayed"}[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives {{ $labels.reason }} tunnel packets."
