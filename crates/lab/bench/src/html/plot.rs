@@ -15,6 +15,8 @@ const TOP: f64 = 8.0;
 const BOTTOM: f64 = 170.0;
 const TICK_LABELS: f64 = 22.0;
 const EVENT_ROW: f64 = 18.0;
+/// A small circle round the pen, which then returns to its centre.
+const DOT: &str = "m-1 0a1 1 0 1 0 2 0a1 1 0 1 0-2 0m1 0";
 /// Okabe and Ito's palette, which colour-blind readers can tell apart.
 const COLOURS: [&str; 6] = ["#0072b2", "#e69f00", "#cc79a7", "#009e73", "#d55e00", "#56b4e9"];
 
@@ -92,7 +94,7 @@ impl<'a> Plot<'a> {
             if let Some(value) = value {
                 let (x, y) = (time.x(second.at_s + 0.5), y(*value));
                 let _ =
-                    if joined { write!(path, "L{x} {y}") } else { write!(path, "M{x} {y}h0.1") };
+                    if joined { write!(path, "L{x} {y}") } else { write!(path, "M{x} {y}{DOT}") };
             }
             joined = value.is_some();
         }
