@@ -4,17 +4,27 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 
+use super::{Error, Result};
+
+/// Each costs a comparison for every resource listed. Nova sends up to 150 ids at a time.
+const MAX_PARAMETERS: usize = 256;
+
 /// Each parameter with its values, in the order given.
 #[derive(Clone, Debug, Default)]
 pub struct Query(BTreeMap<String, Vec<String>>);
 
 impl Query {
-    pub fn parse(text: &str) -> Self {
+    pub fn parse(text: &str) -> Result<Self> {
+        let parameters = form_urlencoded::parse(text.as_bytes());
+        if parameters.count() > MAX_PARAMETERS {
+            let message = format!("A query may have {MAX_PARAMETERS} parameters. Split it up.");
+            return Err(Error::new(414, "HTTPRequestURITooLong", message));
+        }
         let mut query = Self::default();
-        for (name, value) in form_urlencoded::parse(text.as_bytes()) {
+        for (name, value) in parameters {
             query.0.entry(name.into_owned()).or_default().push(value.into_owned());
         }
-        query
+        Ok(query)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (&str, &[String])> {

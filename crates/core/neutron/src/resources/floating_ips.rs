@@ -14,7 +14,9 @@ use super::{
 use crate::{
     Caller, Edit, Error, Tenant,
     http::{Field, Fields, Result},
-    state::{Association, Common, FloatingIp, Key, Kind, Port, PortForwarding, PublicAddress},
+    state::{
+        Association, Common, FloatingIp, Key, Kind, Port, PortForwarding, PublicAddress, Subnet,
+    },
 };
 
 pub static FLOATING_IPS: Collection = Collection {
@@ -114,7 +116,7 @@ pub(super) fn reach(
     address: Option<IpAddr>,
 ) -> Result<Association> {
     let ip = choose_address(&edit.copy(port)?, address)?;
-    let gateway = edit.copy::<crate::state::Subnet>(ip.subnet)?.object.gateway;
+    let gateway = edit.copy::<Subnet>(ip.subnet)?.object.gateway;
     let is_default = |id| gateway.is_some_and(|at| edit.ids(Key::Interface(id, at)).count() > 0);
     let routers = (edit.routers_on(ip.subnet))
         .filter(|(_, router)| router.gateway.is_some_and(|held| held.network == public.network));

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 
 use serde_json::Value;
 
+use super::tags::MAX_TAGS;
 use crate::{
     Error,
     http::{Query, Result, excerpt},
@@ -13,6 +14,8 @@ use crate::{
 /// Parameters that shape a list and filter nothing.
 const NOT_FILTERS: [&str; 7] =
     ["fields", "limit", "marker", "page_reverse", "sort_dir", "sort_key", "verbose"];
+
+const ADDRESS_KEYS: [&str; 3] = ["ip_address", "ip_address_substr", "subnet_id"];
 
 /// A resource must pass all of them.
 pub struct Filters<'a>(Vec<Filter<'a>>);
@@ -36,7 +39,10 @@ impl<'a> Filters<'a> {
     pub fn parse(query: &'a Query, is_attribute: impl Fn(&str) -> bool) -> Result<Self> {
         let read = |(name, values): (&'a str, &'a [String])| {
             let tags = |all, wanted| {
-                let tags = values.iter().flat_map(|list| list.split(',')).collect();
+                let tags: Vec<_> = values.iter().flat_map(|list| list.split(',')).collect();
+                if tags.len() > MAX_TAGS {
+                    return Err(Error::invalid(name, format!("Give at most {MAX_TAGS} tags")));
+                }
                 Ok(Filter::Tags { tags, all, wanted })
             };
             match name {
@@ -67,8 +73,10 @@ impl Filter<'_> {
         match self {
             Self::OneOf(name, values) => values.iter().any(|text| equals(&resource[name], text)),
             Self::Addresses(terms) => items(&resource["fixed_ips"]).any(|ip| {
-                let holds = |key| terms.iter().any(|term| term.0 == key && address_has(ip, *term));
-                terms.iter().all(|&(key, _)| holds(key))
+                ADDRESS_KEYS.into_iter().all(|key| {
+                    let mut given = terms.iter().filter(|term| term.0 == key).peekable();
+                    given.peek().is_none() || given.any(|&term| address_has(ip, term))
+                })
             }),
             Self::Tags { tags, all, wanted } => {
                 let has = |tag: &&str| equals(&resource["tags"], tag);
@@ -88,9 +96,9 @@ fn read_time(values: &[String]) -> Result<jiff::Timestamp> {
 }
 
 fn read_addresses(values: &[String]) -> Result<Vec<(&str, &str)>> {
-    const KEYS: [&str; 3] = ["ip_address", "ip_address_substr", "subnet_id"];
-    let terms =
-        values.iter().map(|text| text.split_once('=').filter(|term| KEYS.contains(&term.0)));
+    let terms = values
+        .iter()
+        .map(|text| text.split_once('=').filter(|term| ADDRESS_KEYS.contains(&term.0)));
     terms.collect::<Option<_>>().ok_or_else(|| {
         Error::invalid("fixed_ips", "Write ip_address=A, ip_address_substr=TEXT or subnet_id=ID")
     })

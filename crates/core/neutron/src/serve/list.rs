@@ -65,10 +65,15 @@ pub fn plain(query: &Query, name: &str, items: Vec<Value>) -> Result<Response> {
     Ok(Response::list(200, name, items.map(|item| query.select(item)), None))
 }
 
+/// A filter's values, unless one is empty: that asks for what has no value, which no index lists.
+fn narrowing<'a>(query: &'a Query, name: &str) -> Option<&'a [String]> {
+    Some(query.all(name)).filter(|values| !values.is_empty() && !values.contains(&String::new()))
+}
+
 /// The tenants that can hold a match, in order of id.
 fn sources(reader: Reader<'_>, of: &Collection) -> Vec<Tenant> {
     let (caller, query) = (&reader.request.caller, &reader.request.query);
-    let given = |names: &[&str]| names.iter().map(|n| query.all(n)).find(|v| !v.is_empty());
+    let given = |names: &[&str]| names.iter().find_map(|name| narrowing(query, name));
     let own = reader.project(&caller.project);
     let tenants: Vec<_> = if !caller.is_admin() {
         let shows_external = matches!(of.kind, Kind::Network | Kind::Subnet);
@@ -98,10 +103,7 @@ fn ids(reader: Reader<'_>, of: &Collection, tenant: &Tenant, under: Option<Id>) 
     let by_text = |name, key: fn(&str) -> Key| -> Vec<Id> {
         query.all(name).iter().flat_map(|text| tenant.ids(key(text))).collect()
     };
-    let narrows = |name: &&str| {
-        let values = query.all(name);
-        !values.is_empty() && values.iter().all(|value| !value.is_empty())
-    };
+    let narrows = |name: &&str| narrowing(query, name).is_some();
     let mut ids: Vec<Id> = if let Some(parent) = under {
         naming(parent).collect()
     } else if !reader.sees_all_of(tenant) {
@@ -112,15 +114,12 @@ fn ids(reader: Reader<'_>, of: &Collection, tenant: &Tenant, under: Option<Id>) 
         local("id").collect()
     } else if narrows(&"device_id") {
         by_text("device_id", Key::device)
+    } else if narrows(&"binding:host_id") {
+        by_text("binding:host_id", Key::host_name)
     } else if narrows(&"name") {
         by_text("name", Key::named)
     } else if let Some(parent) = of.parent.filter(narrows) {
         local(parent).flat_map(naming).collect()
-    } else if narrows(&"binding:host_id")
-        && query.all("binding:host_id").iter().all(|h| reader.cloud.host(h).is_some())
-    {
-        let hosts = query.all("binding:host_id").iter().filter_map(|h| reader.cloud.host(h));
-        hosts.flat_map(|host| tenant.ids(Key::Host(host.id))).collect()
     } else {
         return tenant.ids(Key::Kind(of.kind)).collect();
     };

@@ -8,13 +8,17 @@ use super::{
     route::{Method, QuotaRoute},
 };
 use crate::{
-    Edit, Error, Quotas, Response, Tenant,
+    Caller, Edit, Error, Quotas, Response, Tenant,
     http::{Field, Result},
     state::{Kind, QuotaOverrides},
 };
 
 /// Refuses a write that added to a kind of which the tenant now has too many.
-pub fn enforce(before: &Tenant, edit: &Edit<'_>) -> Result<()> {
+/// An admin is exempt: it could raise the limit anyway.
+pub fn enforce(caller: &Caller, before: &Tenant, edit: &Edit<'_>) -> Result<()> {
+    if caller.is_admin() {
+        return Ok(());
+    }
     let over = |&(kind, _, limit): &(Kind, &str, i64)| {
         edit.count(kind) > before.count(kind) && (0..edit.count(kind).into()).contains(&limit)
     };

@@ -65,7 +65,7 @@ impl Request {
         let has_body = matches!(method, Method::Post | Method::Put) && !takes_none;
         let body = if has_body { read_body(body)? } else { Map::new() };
         let if_match = if_match.filter(|text| text.trim() != "*").map(read_if_match).transpose()?;
-        Ok(Self { caller, method, route, query: Query::parse(query), body, if_match })
+        Ok(Self { caller, method, route, query: Query::parse(query)?, body, if_match })
     }
 
     /// Whether it goes to [`Transaction::write`](crate::Transaction::write), not to

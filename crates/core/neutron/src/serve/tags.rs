@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// As in Neutron.
-const MAX_TAGS: usize = 50;
+pub const MAX_TAGS: usize = 50;
 
 pub fn read(tags: &[String], part: &Part) -> Result<Response> {
     match part {

@@ -28,9 +28,7 @@ impl Request {
         }
         let before = Tenant::clone(edit);
         let response = self.dispatch(edit)?;
-        if !self.caller.is_admin() {
-            quotas::enforce(&before, edit)?;
-        }
+        quotas::enforce(&self.caller, &before, edit)?;
         Ok(response)
     }
 
@@ -66,7 +64,12 @@ impl Request {
         under: Option<Id>,
     ) -> Result<Response> {
         let (items, bulk) = self.new_resources(of)?;
-        let create = |fields| self.create(edit, of, Call { caller: &self.caller, fields, under });
+        let before = Tenant::clone(edit);
+        let create = |fields| {
+            let id = self.create(edit, of, Call { caller: &self.caller, fields, under })?;
+            // Now as well as at the end, so that a request far over its quota costs little.
+            quotas::enforce(&self.caller, &before, edit).map(|()| id)
+        };
         let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
         let view = View::of(edit, &self.caller);
         let mut shown =

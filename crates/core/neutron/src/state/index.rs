@@ -34,6 +34,8 @@ pub enum Key {
     Device(u64),
     /// The ports that are bound to, or prepared for, this host.
     Host(model::HostId),
+    /// The ports with this digest of a `binding:host_id`, which outlives the host's id.
+    HostName(u64),
     /// The rules with this digest of their meaning.
     RuleLike(u64),
     /// The resources with this digest of a name.
@@ -52,12 +54,17 @@ pub enum Key {
     NatAddress(Id, IpAddr),
 }
 
-pub(super) type Keys = SmallVec<[Key; 10]>;
+pub(super) type Keys = SmallVec<[Key; 12]>;
 
 impl Key {
     /// Finds ports by `device_id`.
     pub fn device(device_id: &str) -> Self {
         Self::Device(digest(device_id))
+    }
+
+    /// Finds ports by `binding:host_id`.
+    pub fn host_name(name: &str) -> Self {
+        Self::HostName(digest(name))
     }
 
     /// Finds resources by name, and hosts too.
@@ -132,6 +139,9 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     keys.extend(object.groups.iter().map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
     keys.extend(object.detail.iter().flat_map(|detail| &detail.ranges).map(nat_ports));
+    if !port.active.host.is_empty() {
+        keys.push(Key::host_name(&port.active.host));
+    }
     if !port.device_id.is_empty() {
         keys.push(Key::device(&port.device_id));
     }

@@ -4,14 +4,15 @@ use std::str::FromStr;
 
 use super::{Kind, QuotaOverrides, Tenant};
 
-/// Each limited kind, with Neutron's name for it and its limit unless an operator sets another.
-const LIMITED: [(Kind, &str, i64); 8] = [
+/// Each limited kind, with its name in `/quotas` and its limit unless an operator sets another.
+const LIMITED: [(Kind, &str, i64); 9] = [
     (Kind::Network, "network", 1_000),
     (Kind::Subnet, "subnet", 1_000),
     (Kind::SubnetPool, "subnetpool", 100),
     (Kind::Port, "port", 10_000),
     (Kind::Router, "router", 100),
     (Kind::FloatingIp, "floatingip", 1_000),
+    (Kind::PortForwarding, "port_forwarding", 10_000),
     (Kind::Group, "security_group", 1_000),
     (Kind::Rule, "security_group_rule", 10_000),
 ];
@@ -45,7 +46,7 @@ impl Quotas {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "'{0}' is not a quota; write NAME=LIMIT, with -1 for no limit, where NAME is network, subnet, \
-     subnetpool, port, router, floatingip, security_group or security_group_rule"
+     subnetpool, port, router, floatingip, port_forwarding, security_group or security_group_rule"
 )]
 pub struct ParseQuotasError(String);
 

@@ -82,3 +82,12 @@ fn an_admin_finds_ports_of_any_tenant_by_index() {
         assert_eq!(column(&api.get(&format!("ports?{query}"))["ports"], "id"), json!([ports[1]]));
     }
 }
+
+#[test]
+fn an_empty_filter_finds_what_has_no_value() {
+    let mut api = Api::new();
+    let unused = api.create("floatingip", json!({"floating_network_id": api.public}));
+    let found = api.sign_in("admin").get("floatingips?port_id=");
+    assert_eq!(column(&found["floatingips"], "id"), json!([unused]));
+    api.refused(&format!("GET ports?{}", "id=1&".repeat(300)), json!(null), 414, "Split");
+}

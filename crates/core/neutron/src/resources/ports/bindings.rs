@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::{owned_by_router, placement, settle};
 use crate::{
-    Edit, Error,
+    Edit, Error, Tenant,
     http::{Fields, Result, excerpt},
     state::{HostBinding, Port},
 };
@@ -91,18 +91,18 @@ fn push_inactive(port: &mut Port, binding: HostBinding) {
     port.inactive.push(binding);
 }
 
-fn not_found(tenant: &crate::Tenant, id: Id, host: &str) -> Error {
+fn not_found(tenant: &Tenant, id: Id, host: &str) -> Error {
     let (port, host) = (tenant.uuid(id), excerpt(host));
     let message = format!("Binding for port {port} for host {host} could not be found.");
     Error::new(404, "PortBindingNotFound", message)
 }
 
-pub fn show_one(tenant: &crate::Tenant, id: Id, host: &str) -> Result<Value> {
+pub fn show_one(tenant: &Tenant, id: Id, host: &str) -> Result<Value> {
     let found = show_all(tenant, id).into_iter().find(|binding| binding["host"] == host);
     found.map(|binding| json!({"binding": binding})).ok_or_else(|| not_found(tenant, id, host))
 }
 
-pub fn show_all(tenant: &crate::Tenant, id: Id) -> Vec<Value> {
+pub fn show_all(tenant: &Tenant, id: Id) -> Vec<Value> {
     let Some(port) = tenant.get::<Port>(id) else { return Vec::new() };
     let active = Some((&port.active, "ACTIVE")).filter(|(binding, _)| !binding.host.is_empty());
     let inactive = port.inactive.iter().map(|binding| (binding, "INACTIVE"));
