@@ -35,6 +35,8 @@ pub struct Report {
     pub events: Vec<Event>,
     /// One for each second, from the start of the warm-up.
     pub series: Vec<Second>,
+    /// At the end, and each minute of a long run.
+    pub memory: Vec<Memory>,
     pub details: Details,
 }
 
@@ -171,6 +173,16 @@ pub struct Second {
     pub writes: Writes,
     /// Cores used by each role, and by the `generator`.
     pub cores: BTreeMap<String, f64>,
+}
+
+/// What the cluster took up at one time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    pub at_s: f64,
+    /// Of all of a role's processes together.
+    pub pss_mib_by_role: BTreeMap<String, f64>,
+    /// The store's database file.
+    pub store_mib: f64,
 }
 
 /// For whoever has to find out why.

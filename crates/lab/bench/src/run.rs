@@ -1,8 +1,8 @@
 //! The two commands.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use meshgate_launcher::Cluster;
 use tokio::sync::SetOnce;
 
@@ -20,7 +20,7 @@ const FAREWELL: Duration = Duration::from_millis(300);
 /// Plays this machine's share of a workload. Returns whether every promise was kept.
 pub async fn bench(args: BenchArgs) -> Result<bool> {
     let site = Arc::new(Site::new(args)?);
-    create(&site.args.out)?;
+    results::prepare(&site.args.out)?;
     let cluster = SetOnce::new();
     let run = async {
         if site.machine == 0 { lead(&site, &cluster).await } else { follow(&site, &cluster).await }
@@ -44,7 +44,7 @@ pub async fn bench(args: BenchArgs) -> Result<bool> {
 /// Makes the report from result files. Returns whether every promise was kept.
 pub async fn merge(args: MergeArgs) -> Result<bool> {
     let report = results::merge(MachineResult::find(&args.paths)?)?;
-    create(&args.out)?;
+    results::prepare(&args.out)?;
     results::publish(&report, &args.out)?;
     Ok(report.passed())
 }
@@ -88,9 +88,4 @@ async fn follow(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<bool> {
     let verdict = if passed { "no violations" } else { "violations" };
     println!("machine {}: the run had {verdict}; machine 0 has the report", site.machine);
     Ok(passed)
-}
-
-fn create(folder: &Path) -> Result<()> {
-    std::fs::create_dir_all(folder)
-        .with_context(|| format!("cannot make the folder {}", folder.display()))
 }

@@ -7,6 +7,8 @@ mod hub;
 mod message;
 mod spoke;
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 pub(crate) use hub::{Hub, Reports};
 pub(crate) use message::{Ack, Down, Ending, Pulse, Sighting, Span, Up};
@@ -19,6 +21,8 @@ use tokio::{
 };
 
 const MAX_MESSAGE_BYTES: u32 = 1 << 30;
+/// A machine that loses power closes nothing. This is longer than starting and loading may take.
+const LONGEST_SILENCE: Duration = Duration::from_secs(420);
 
 /// A message with its length before it.
 type Encoded = bytes::Bytes;
@@ -32,7 +36,8 @@ fn encode(message: &impl Serialize) -> Encoded {
 }
 
 async fn receive<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> Result<T> {
-    let length = from.read_u32().await.context("the connection closed")?;
+    let length = tokio::time::timeout(LONGEST_SILENCE, from.read_u32()).await;
+    let length = length.context("it has fallen silent")?.context("the connection closed")?;
     ensure!(length <= MAX_MESSAGE_BYTES, "a message is too long");
     let mut bytes = Vec::new();
     from.take(length.into()).read_to_end(&mut bytes).await?;

@@ -13,9 +13,11 @@ use crate::{clock::Clock, results::Counters};
 /// This process, beside the roles of Meshgate.
 pub(crate) const GENERATOR: &str = "generator";
 
-type ByRole = BTreeMap<String, Micros>;
+const LONG_RUN: Micros = 300 * SECOND;
 
-/// User and kernel time.
+type ByRole = BTreeMap<String, u64>;
+
+/// User and kernel time, in microseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CpuUse {
     /// In each whole second of the plan.
@@ -41,6 +43,38 @@ pub(super) async fn cpu_use(plan: &Plan, cluster: &Cluster, clock: Clock) -> Res
         seconds: seconds.windows(2).map(|pair| between(pair[0], pair[1])).collect(),
         measured: between(plan.warm_at, plan.end_at),
     })
+}
+
+/// How much room the cluster takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    pub at: Micros,
+    pub pss_bytes: ByRole,
+    /// Read by machine 0 alone.
+    pub store_bytes: u64,
+}
+
+/// Reading a process's memory map stalls it briefly, so a short run is measured only at its end.
+pub(super) async fn footprints(
+    plan: &Plan,
+    cluster: &Cluster,
+    clock: Clock,
+) -> Result<Vec<Footprint>> {
+    let long = plan.end_at - plan.warm_at >= LONG_RUN;
+    let minutes = (plan.warm_at..plan.end_at).step_by(60 * SECOND as usize).filter(|_| long);
+    let mut footprints = Vec::new();
+    for at in minutes.chain([plan.end_at]) {
+        // The last reading waits until the last connections are done.
+        clock.until(at + SECOND).await;
+        let mut pss_bytes = ByRole::new();
+        for (id, bytes) in cluster.pss_bytes().await? {
+            *pss_bytes.entry(id.role.name().to_owned()).or_default() += bytes;
+        }
+        let first = cluster.options().machine == 0;
+        let store_bytes = if first { cluster.store_bytes().await } else { 0 };
+        footprints.push(Footprint { at, pss_bytes, store_bytes });
+    }
+    Ok(footprints)
 }
 
 /// The sums over this machine's agents.

@@ -16,7 +16,7 @@ pub(crate) use applies::{Applied, Applies};
 use meshgate_guests::{Config, Crossings, Player, PlayerIx, Seating};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND, Victims};
-pub(crate) use meter::{CpuUse, GENERATOR};
+pub(crate) use meter::{CpuUse, Footprint, GENERATOR};
 pub(crate) use share::tidy;
 use tokio::{sync::SetOnce, task::spawn_blocking};
 
@@ -57,12 +57,14 @@ pub(crate) async fn play(
     let clock = Clock::starting_at(epoch.at + Duration::from_micros(origin));
     player.begin(clock.origin);
     let timeline = async {
-        let downtime = faults::inflict_all(site, cluster, spoke, clock);
-        let (downtime, cpu) =
-            tokio::try_join!(downtime, meter::cpu_use(&site.plan, cluster, clock))?;
-        anyhow::Ok((downtime, cpu, spoke.expect(pick!(Down::Ended(ending) => ending)).await?))
+        tokio::try_join!(
+            faults::inflict_all(site, cluster, spoke, clock),
+            meter::cpu_use(&site.plan, cluster, clock),
+            meter::footprints(&site.plan, cluster, clock),
+            spoke.expect(pick!(Down::Ended(ending) => ending)),
+        )
     };
-    let (downtime, cpu, ending) = tokio::select! {
+    let (downtime, cpu, footprints, ending) = tokio::select! {
         played = timeline => played?,
         never = send_pulses(site, spoke, &player, clock) => match never {},
     };
@@ -87,6 +89,7 @@ pub(crate) async fn play(
         crossings,
         applies,
         cpu,
+        footprints,
     })
 }
 

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::{ConductorResult, MachineResult, add, times::Times};
 use crate::{
     clock::{millis, seconds},
-    machine::GENERATOR,
+    machine::{Footprint, GENERATOR},
     report::{self, Connections, Cost, Details, Fleet, Report, Second, Spread},
 };
 
@@ -76,6 +76,9 @@ impl MachineResult {
             .iter_mut()
             .zip(other.cpu.seconds)
             .for_each(|(mine, theirs)| add(mine, theirs));
+        for (mine, theirs) in self.footprints.iter_mut().zip(other.footprints) {
+            add(&mut mine.pss_bytes, theirs.pss_bytes);
+        }
         self.agent_pss_bytes.extend(other.agent_pss_bytes);
         self.counters.merge(other.counters);
         self.crashes.extend(other.crashes);
@@ -126,6 +129,7 @@ impl Run<'_> {
             machines,
             events: self.events(),
             series: (0..self.sum.cpu.seconds.len()).map(|second| self.second(second)).collect(),
+            memory: self.sum.footprints.iter().map(|footprint| self.memory(footprint)).collect(),
             details: self.details(violations),
         }
     }
@@ -277,6 +281,17 @@ impl Run<'_> {
             apply_ms: self.times.applies(&during),
             writes: self.times.writes(&during),
             cores: cpu.map(|(role, &time)| (role.clone(), seconds(time))).collect(),
+        }
+    }
+
+    fn memory(&self, footprint: &Footprint) -> report::Memory {
+        let roles = footprint.pss_bytes.iter();
+        report::Memory {
+            at_s: seconds(footprint.at - self.plan.warm_at),
+            pss_mib_by_role: roles
+                .map(|(role, &bytes)| (role.clone(), bytes as f64 / MIB))
+                .collect(),
+            store_mib: footprint.store_bytes as f64 / MIB,
         }
     }
 

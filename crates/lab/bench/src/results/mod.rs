@@ -16,7 +16,7 @@ use meshgate_workload::Micros;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    machine::{Applies, CpuUse},
+    machine::{Applies, CpuUse, Footprint},
     report::{self, Report},
     site::Workload,
     tenancy::Journal,
@@ -41,6 +41,7 @@ pub(crate) struct MachineResult {
     pub crossings: Crossings,
     pub applies: Applies,
     pub cpu: CpuUse,
+    pub footprints: Vec<Footprint>,
     pub agent_pss_bytes: Vec<u64>,
     pub counters: Counters,
     /// Processes that ended when no fault asked them to.
@@ -108,6 +109,16 @@ impl MachineResult {
         }
         Ok(found)
     }
+}
+
+/// Makes the folder, and removes an earlier run's report, which a failed run must not leave as its own.
+pub(crate) fn prepare(folder: &Path) -> Result<()> {
+    fs::create_dir_all(folder)
+        .with_context(|| format!("cannot make the folder {}", folder.display()))?;
+    for name in ["report.json", "report.html"] {
+        let _ = fs::remove_file(folder.join(name));
+    }
+    Ok(())
 }
 
 /// Writes `report.json` and `report.html`, and prints the summary.

@@ -98,7 +98,7 @@ impl Turn<'_> {
         let absent = |thing| tenancy.state(thing).is_none().then_some(thing);
         let floating_of = |vm| tenancy.port(vm).map(|port| tenancy.ledger.lock().floating_of(port));
         match self.change.action {
-            Action::Boot { vm } => {
+            Action::Boot { vm } if !self.address_is_taken(vm) => {
                 let write = Write::create(tenant, vec![tenancy.creation(Thing::Port(vm))?])?;
                 Some(Write { needed_by: self.needed_by(vm, tenancy.plan.vm(vm).host), ..write })
             }
@@ -122,6 +122,16 @@ impl Turn<'_> {
             }
             _ => None,
         }
+    }
+
+    /// Whether a VM that was to make way for this one is still there.
+    fn address_is_taken(&self, vm: VmIx) -> bool {
+        let plan = &self.tenancy.plan;
+        let mut earlier =
+            plan.tenant(self.change.tenant).vms.iter().take_while(|&&other| other < vm);
+        earlier.any(|&other| {
+            plan.vm(other).address == plan.vm(vm).address && self.tenancy.port(other).is_some()
+        })
     }
 
     /// Nova's calls: prepare a binding, activate it, delete the one that is left over.

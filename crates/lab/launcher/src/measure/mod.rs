@@ -37,11 +37,16 @@ impl Cluster {
         .await
     }
 
-    /// The proportional set size of each running process on this machine, in bytes.
+    /// The proportional set size of each running process on this machine, in bytes. A store
+    /// member's includes its etcd's.
     pub async fn pss_bytes(&self) -> Result<Vec<(ProcessId, u64)>> {
-        let pids: Vec<_> = self.members().map(|member| (member.place.id, member.pid())).collect();
-        let measure = |(id, pid): (_, Option<u32>)| Some((id, procfs::pss_bytes(pid?)?));
-        blocking(move || Ok(pids.into_iter().filter_map(measure).collect())).await
+        let measure = |member: &crate::cluster::Member| {
+            let family = member.process.lock().family();
+            let bytes = family.into_iter().filter_map(procfs::pss_bytes).reduce(|a, b| a + b)?;
+            Some((member.place.id, bytes))
+        };
+        let cluster = self.clone();
+        blocking(move || Ok(cluster.members().filter_map(measure).collect())).await
     }
 
     /// The figures of each agent on this machine. Totals include the agent's earlier lives, and
@@ -68,6 +73,12 @@ impl Cluster {
     pub async fn store_watches(&self) -> u64 {
         let members = self.etcd_metric("etcd_debugging_mvcc_watcher_total").await;
         members.into_iter().map(|(_, watches)| watches as u64).sum()
+    }
+
+    /// The size of the largest member's database file, in bytes.
+    pub async fn store_bytes(&self) -> u64 {
+        let members = self.etcd_metric("etcd_mvcc_db_total_size_in_bytes").await;
+        members.into_iter().map(|(_, bytes)| bytes as u64).max().unwrap_or_default()
     }
 
     /// A metric of a relay or API server, summed over its labels. `None` if it does not answer.

@@ -46,7 +46,7 @@ impl Process {
     }
 
     /// The process and its children.
-    fn family(&self) -> Vec<u32> {
+    pub fn family(&self) -> Vec<u32> {
         let children = self.pid().filter(|_| self.is_parent).map(procfs::children);
         self.pid().into_iter().chain(children.into_iter().flatten()).collect()
     }

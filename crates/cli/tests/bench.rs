@@ -1,0 +1,96 @@
+//! `meshgate bench` and `meshgate merge`, on a tiny fleet that is laid over three "machines".
+//!
+//! A busy machine can make anything late, so only what does not depend on time is asserted here.
+
+#![allow(clippy::unwrap_used, reason = "test helpers")]
+
+use std::{
+    path::Path,
+    process::{Child, Command, Output, Stdio},
+};
+
+use meshgate_launcher::Loopback;
+use serde_json::Value;
+
+const WORKLOAD: &str = r#"
+name = "tiny"
+warmup_s = 1
+duration_s = 5
+fleet = { hosts = 9, hosts_per_rack = 3, gateways = 2 }
+tenants = { count = 4, networks = 6, vms = 60, floating_ip_share = 0.2 }
+traffic = { connections_per_s = 100, standing_connections = 20 }
+churn = { vm_boots_per_s = 1, route_edits_per_s = 1, floating_ip_moves_per_s = 1 }
+event = [
+    { at_s = 0, kind = "evacuate", vms = 5, over_s = 2 },
+    { at_s = 1, kind = "recycle_tenants" },
+    { at_s = 2, kind = "kill", target = "hosts", pick = "busiest", for_s = 0.5 },
+    { at_s = 3, kind = "pause", target = "store_leader", for_s = 0.2 },
+]
+"#;
+
+fn start(dir: &Path, line: &str) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+    command.current_dir(dir).args(line.split_whitespace());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+fn finish(child: Child) -> (Option<i32>, String) {
+    let Output { status, stdout, stderr } = child.wait_with_output().unwrap();
+    (status.code(), String::from_utf8_lossy(&[stdout, stderr].concat()).into_owned())
+}
+
+fn folder_with_workload() -> tempfile::TempDir {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("tiny.toml"), WORKLOAD).unwrap();
+    dir
+}
+
+#[test]
+fn three_machines_make_one_report() {
+    let folder = folder_with_workload();
+    let dir = folder.path();
+    let addresses = [(); 3].map(|()| Loopback::any().unwrap());
+    let machines = addresses.each_ref().map(|loopback| loopback.address().to_string()).join(",");
+    let bench = |machine: usize, more: &str| {
+        let line = format!("bench tiny.toml --machines {machines} --machine {machine} {more}");
+        start(dir, &line)
+    };
+    let [last, first] = [bench(2, "--out run/2"), bench(0, "--out run/0")];
+    let (code, said) = finish(bench(1, "--out other --set seed=2"));
+    assert!(code == Some(4) && said.contains("differ from machine 0's"), "{said}");
+    let ended = [first, bench(1, "--out run/1"), last].map(finish);
+
+    let text = std::fs::read(dir.join("run/0/report.json")).expect(&ended[0].1);
+    let report: Value = serde_json::from_slice(&text).unwrap();
+    let clean = report["violations"].as_object().unwrap().values().all(|count| count == 0);
+    assert!(ended.iter().all(|(code, _)| *code == Some(i32::from(!clean))), "{ended:?}");
+    for kind in ["leaked", "looped", "duplicated", "lost_writes", "refused_but_applied", "crashed"]
+    {
+        assert_eq!(report["violations"][kind], 0, "{}", report["details"]["violations"]);
+    }
+    assert_eq!(report["fleet"]["machines"], 3);
+    assert_eq!(report["details"]["rejected_writes"], Value::Array(Vec::new()));
+    for figure in [
+        "/effect_ms/count",
+        "/apply_ms/count",
+        "/writes/saved",
+        "/connections/completed_per_s",
+        "/cost/cpu_us_per_connection",
+        "/cost/agent_pss_mib_p50",
+    ] {
+        assert!(report.pointer(figure).unwrap().as_f64().unwrap() > 0.0, "{figure}");
+    }
+
+    assert_eq!(finish(start(dir, "merge run --out merged")).0, ended[0].0);
+    assert!(std::fs::read(dir.join("merged/report.json")).unwrap() == text);
+    let (code, said) = finish(start(dir, "merge run/0 run/2 --out merged"));
+    assert!(code == Some(4) && said.contains("machine 1's result is missing"), "{said}");
+}
+
+#[test]
+fn a_bad_workload_gets_one_line_that_names_the_key() {
+    let folder = folder_with_workload();
+    let (code, said) =
+        finish(start(folder.path(), "bench tiny.toml --set fleet.hosts=0 --out run"));
+    assert!(code == Some(4) && said.lines().count() == 1 && said.contains("fleet.hosts"), "{said}");
+}
