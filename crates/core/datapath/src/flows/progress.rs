@@ -16,7 +16,7 @@ const HALF_CLOSED_IDLE: Millis = 1_200_000;
 /// A handshake or a close that is not finished, or a connection that config has cut.
 const TRANSITORY_IDLE: Millis = 30_000;
 
-/// Long enough to answer three repeats of a last FIN.
+/// Long enough to see a last FIN repeated, and short enough to free a NAT port within 2 s.
 const CLOSED_IDLE: Millis = 1_500;
 
 /// A reset from the peer counts only if it is this near to what the VM last acknowledged.
@@ -46,6 +46,9 @@ const FIN_ACKED: u16 = 1 << 4;
 const RESET: u16 = 1 << 6;
 
 const CUT: u16 = 1 << 8;
+
+/// A FIN came again after its acknowledgement, so that may be lost again.
+const LOSSY: u16 = 1 << 9;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -81,9 +84,9 @@ impl Progress {
     pub fn idle_limit(self, protocol: u8) -> Millis {
         match self.state() {
             _ if protocol != protocol::TCP => DATAGRAM_IDLE,
-            State::Closed => CLOSED_IDLE,
-            _ if self.is_cut() => TRANSITORY_IDLE,
-            State::HalfOpen | State::Closing => TRANSITORY_IDLE,
+            State::Closed if self.bits & LOSSY == 0 => CLOSED_IDLE,
+_ if self.is_cut() => TRANSITORY_IDLE,
+State::HalfOpen | State::Closing | State::Closed => TRANSITORY_IDLE,
             State::HalfClosed => HALF_CLOSED_IDLE,
             State::Established => ESTABLISHED_IDLE,
         }
@@ -146,6 +149,7 @@ impl Progress {
             }
         }
         if tcp.flags.has(TcpFlags::FIN) {
+if self.bits & side.bit(FIN_ACKED) != 0 { self.bits |= LOSSY; }
             self.bits |= side.bit(FIN);
             self.ends[side as usize] = tcp.sequence.wrapping_add(u32::from(tcp.payload_len) + 1);
         }
