@@ -46,8 +46,9 @@ impl FlowMemory {
     /// The usual size of the table.
     pub const TABLE_BYTES: usize = 64 << 20;
 
-    /// The usual size of the witness. It has 320 bytes for each local port.
-    pub const WITNESS_BYTES: usize = 1 << 20;
+    /// The size of the witness that goes with it. A seventeenth holds the local ports, at 320 bytes
+    /// each, and the rest has 16 bytes for each flow.
+    pub const WITNESS_BYTES: usize = 17 << 20;
 
     /// Zeroed words on the heap. Keep a clone to restart a host on them.
     pub fn heap_words(bytes: usize) -> Arc<[AtomicU64]> {

@@ -48,6 +48,8 @@ pub struct Cover {
 pub struct Doubt {
     /// When packets first came again after the loss, or [`Doubt::NOT_YET`].
     pub since: Option<Millis>,
+    /// Not even the tuples of the lost flows are known.
+    pub is_blind: bool,
     pub rotation: Rotation,
     /// The newest spare range that may ever have carried a connection.
     pub spare: Id,
@@ -69,12 +71,13 @@ impl Doubt {
     /// The port has not been active since, so no tuple could be seen.
     pub const NOT_YET: Millis = Millis::MAX;
 
-    pub fn lose_state(&mut self) {
-        (self.since, self.rotation) = (Some(Self::NOT_YET), Rotation::NeedsSpare);
+    pub fn lose_state(&mut self, is_blind: bool) {
+        *self =
+            Self { since: Some(Self::NOT_YET), is_blind, rotation: Rotation::NeedsSpare, ..*self };
     }
 
     /// Whether a datagram with no flow may belong to a connection that was forgotten.
-    pub fn is_fresh(&self, now: Millis) -> bool {
-        self.since.is_some_and(|since| now.saturating_sub(since) <= DATAGRAM_IDLE)
+    pub fn bars_datagrams(&self, now: Millis) -> bool {
+        self.is_blind && self.since.is_some_and(|since| now.saturating_sub(since) <= DATAGRAM_IDLE)
     }
 }

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use meshgate_model::{Direction, Id, Version};
 use meshgate_wire::packet::{Tuple, protocol};
 
-use super::{Millis, Owner, Progress, Side, State};
+use super::{Millis, Owner, Progress, Side, State, witness::Shadow};
 use crate::config::Service;
 
 /// A flow in the table and in a state message. Changing the layout changes both formats.
@@ -60,8 +60,10 @@ pub enum NatKind {
     Source = 1,
     Floating = 2,
     Forward = 3,
-    /// It may have had a translation that was lost, so it gets no other.
+    /// It may have had a translation on a host that has not answered, so it gets no other.
     Unknown = 4,
+    /// It had a translation that was lost, so it gets no other.
+    Lost = 5,
 }
 
 impl Nat {
@@ -75,6 +77,35 @@ impl Nat {
 }
 
 impl Flow {
+    /// The time of a lost flow until its port is active, since no packet can renew it before.
+    pub const NOT_YET: Millis = (1 << TIME_BITS) - 1;
+
+    /// What is left of a flow when only its shadow is.
+    pub(super) fn lost([addresses, rest]: Shadow) -> Self {
+        let flow = Self::unpack([addresses, rest & !0xffff_00ff, 0, rest & 0xffff_0000, 0, 0, 0]);
+        let nat = Some(Nat { kind: NatKind::Lost, ..Nat::UNKNOWN });
+        Self {
+            nat,
+            changed: Self::NOT_YET,
+            seen: Self::NOT_YET,
+            progress: Progress::ANSWERED,
+            ..flow
+        }
+    }
+
+    /// Its first two words, with the owner in place of the public port.
+    pub(super) fn shadow(&self) -> Option<Shadow> {
+        (self.nat.is_some() && self.tuple.protocol != protocol::TCP).then(|| {
+            let [addresses, ports, ..] = self.pack();
+            [addresses, ports & !0xffff_00ff | u64::from(self.owner.0) << 16 | 1]
+        })
+    }
+
+    /// Whether it is there only to keep its tuple from being translated.
+    pub fn is_block(&self) -> bool {
+        matches!(self.nat_kind(), Some(NatKind::Unknown | NatKind::Lost))
+    }
+
     pub fn state(&self) -> State {
         self.progress.state()
     }
@@ -85,7 +116,7 @@ impl Flow {
 
     /// As the outside sees what the VM sends, if it is translated.
     pub fn public_tuple(&self) -> Option<Tuple> {
-        self.nat.filter(|nat| nat.kind != NatKind::Unknown).map(|nat| nat.apply(self.tuple))
+        self.nat.filter(|_| !self.is_block()).map(|nat| nat.apply(self.tuple))
     }
 
     /// Which rules judge it, and as what.
@@ -143,7 +174,8 @@ impl Flow {
             1 => Some(NatKind::Source),
             2 => Some(NatKind::Floating),
             3 => Some(NatKind::Forward),
-            _ => Some(NatKind::Unknown),
+            4 => Some(NatKind::Unknown),
+            _ => Some(NatKind::Lost),
         };
         let address = SocketAddrV4::new(((public >> 32) as u32).into(), (ports >> 16) as u16);
         let changed = time >> (64 - TIME_BITS);

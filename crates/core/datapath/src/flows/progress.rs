@@ -69,6 +69,8 @@ pub struct Progress {
 }
 
 impl Progress {
+    pub(super) const ANSWERED: Self = Self { bits: SPOKE * 3, ends: [0; 2] };
+
     pub fn state(self) -> State {
         let both = |pair: u16| self.bits & (pair * 3) == pair * 3;
         let either = |pair: u16| self.bits & (pair * 3) != 0;
@@ -85,8 +87,8 @@ impl Progress {
         match self.state() {
             _ if protocol != protocol::TCP => DATAGRAM_IDLE,
             State::Closed if self.bits & LOSSY == 0 => CLOSED_IDLE,
-_ if self.is_cut() => TRANSITORY_IDLE,
-State::HalfOpen | State::Closing | State::Closed => TRANSITORY_IDLE,
+            _ if self.is_cut() => TRANSITORY_IDLE,
+            State::HalfOpen | State::Closing | State::Closed => TRANSITORY_IDLE,
             State::HalfClosed => HALF_CLOSED_IDLE,
             State::Established => ESTABLISHED_IDLE,
         }
@@ -149,7 +151,9 @@ State::HalfOpen | State::Closing | State::Closed => TRANSITORY_IDLE,
             }
         }
         if tcp.flags.has(TcpFlags::FIN) {
-if self.bits & side.bit(FIN_ACKED) != 0 { self.bits |= LOSSY; }
+            if self.bits & side.bit(FIN_ACKED) != 0 {
+                self.bits |= LOSSY;
+            }
             self.bits |= side.bit(FIN);
             self.ends[side as usize] = tcp.sequence.wrapping_add(u32::from(tcp.payload_len) + 1);
         }

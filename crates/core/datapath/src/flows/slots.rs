@@ -6,7 +6,7 @@
 use std::sync::atomic::AtomicU64;
 
 use super::{
-    Packed,
+    Flow, Packed,
     flow::FIXED_WORDS,
     witness::{Witness, load, store},
 };
@@ -16,6 +16,7 @@ const RECORD_WORDS: usize = 8;
 
 pub struct Slots {
     words: Words,
+    capacity: usize,
     /// A bit for each slot, set if it is in use.
     used: Vec<u64>,
     /// No earlier word of `used` has a clear bit.
@@ -24,26 +25,34 @@ pub struct Slots {
 }
 
 impl Slots {
-    /// Also returns whether the file is the one that the witness last saw. If it is not, it counts
-    /// as empty, and the caller must record the loss and then call [`reset`](Self::reset).
+    /// Also returns whether the file is the one that the witness last saw. If it is not, the caller
+    /// must record the loss and then call [`rebuild`](Self::rebuild).
     pub fn open(words: Words, witness: &Witness) -> (Self, bool) {
-        let mut slots = Self { words, used: Vec::new(), first_free: 0, len: 0 };
-        let is_current = slots.scan(witness.slots()).is_some_and(|digest| {
-            let is_current = witness.vouches_for(digest);
-            if is_current {
-                witness.set_digest(digest);
-            }
-            is_current
-        });
-        if !is_current {
-            (slots.used, slots.len) = (Vec::new(), 0);
-        }
-        (slots, is_current)
+        let capacity = (words.len() / RECORD_WORDS).min(witness.shadows()).min(Slot::MAX as usize);
+        let mut slots = Self { words, capacity, used: Vec::new(), first_free: 0, len: 0 };
+        let digest = slots.scan(witness.slots()).filter(|&digest| witness.vouches_for(digest));
+        digest.into_iter().for_each(|digest| witness.set_digest(digest));
+        (slots, digest.is_some())
     }
 
-    pub fn reset(witness: &Witness) {
-        witness.set_slots(0);
-        witness.set_digest(0);
+    /// Leaves nothing in the file but a lost flow for each shadow. A kill midway starts it again.
+    pub fn rebuild(&mut self, witness: &Witness) {
+        (self.used, self.len) = (Vec::new(), 0);
+        let (count, mut digest) = (witness.slots().min(self.capacity as u64), 0);
+        for slot in 0..count as Slot {
+            let record = self.record(slot);
+            if load(&record[0]) != 0 {
+                store(&record[0], 0);
+            }
+            let Some(shadow) = witness.shadow(slot) else { continue };
+            let packed = Flow::lost(shadow).pack();
+            record[1..].iter().zip(packed).for_each(|(word, value)| store(word, value));
+            store(&record[0], check(slot, &packed));
+            digest ^= check(slot, &packed);
+            self.mark_used(slot);
+        }
+        witness.set_slots(count);
+        witness.set_digest(digest);
     }
 
     pub fn len(&self) -> usize {
@@ -51,7 +60,7 @@ impl Slots {
     }
 
     pub fn capacity(&self) -> usize {
-        (self.words.len() / RECORD_WORDS).min(Slot::MAX as usize)
+        self.capacity
     }
 
     /// The first slot in use from `slot` on.
@@ -79,7 +88,7 @@ impl Slots {
     }
 
     /// Takes the lowest free slot. `None` if the file is full.
-    pub fn insert(&mut self, packed: &Packed, witness: &Witness) -> Option<Slot> {
+    pub fn insert(&mut self, flow: &Flow, witness: &Witness) -> Option<Slot> {
         while self.used.get(self.first_free) == Some(&u64::MAX) {
             self.first_free += 1;
         }
@@ -94,16 +103,23 @@ impl Slots {
             store(&record[0], 0);
             witness.set_slots(u64::from(slot) + 1);
         }
-        record[1..].iter().zip(packed).for_each(|(word, &value)| store(word, value));
-        let check = check(slot, packed);
+        if flow.shadow().is_some() {
+            witness.set_shadow(slot, flow.shadow());
+        }
+        let packed = flow.pack();
+        record[1..].iter().zip(packed).for_each(|(word, value)| store(word, value));
+        let check = check(slot, &packed);
         witness.toggle(check, || store(&record[0], check));
         self.mark_used(slot);
         Some(slot)
     }
 
-    pub fn remove(&mut self, slot: Slot, witness: &Witness) {
+    pub fn remove(&mut self, slot: Slot, flow: &Flow, witness: &Witness) {
         let check = &self.record(slot)[0];
         witness.toggle(load(check), || store(check, 0));
+        if flow.shadow().is_some() {
+            witness.set_shadow(slot, None);
+        }
         self.used[slot as usize / 64] &= !(1 << (slot % 64));
         self.first_free = self.first_free.min(slot as usize / 64);
         self.len -= 1;

@@ -180,7 +180,8 @@ impl FlowTable {
 
     /// Takes in a flow from another host. Of two that share a tuple, the later one stays.
     pub fn import(&mut self, flow: &Flow) -> Result<(), DropReason> {
-        let rank = |flow: &Flow| (flow.nat_kind() != Some(NatKind::Unknown), flow.changed);
+        let rank =
+            |flow: &Flow| (!flow.is_block(), flow.nat_kind() == Some(NatKind::Lost), flow.changed);
         let conflicts = self.conflicts(flow);
         for found in conflicts.clone() {
             let held = found.flow;
@@ -207,6 +208,15 @@ impl FlowTable {
             self.count(&old.flow, -1);
             self.count(new, 1);
         }
+    }
+
+    /// Starts the timers of a port's lost flows.
+    pub fn start_lost(&mut self, owner: Owner, now: Millis) {
+        self.visit(|table, found| {
+            if (found.flow.owner, found.flow.changed) == (owner, Flow::NOT_YET) {
+                table.update(found, &Flow { changed: now, seen: now, ..found.flow });
+            }
+        });
     }
 
     pub fn remove_all(&mut self, owner: Owner) {
@@ -262,11 +272,14 @@ impl FlowTable {
         for (owner, custody) in self.witness.custodies().filter(|(_, custody)| custody.translated) {
             // Nothing that an earlier host still sends can make up for it.
             let mut custody = Custody { settled: true, ..custody };
-            custody.doubt.lose_state();
+            let is_cut_short = self.witness.slots() > self.slots.capacity() as u64;
+            custody
+                .doubt
+                .lose_state(is_cut_short || custody.doubt.bars_datagrams(self.witness.clock()));
             self.witness.write(owner, &custody);
         }
         self.losses += 1;
-        Slots::reset(&self.witness);
+        self.slots.rebuild(&self.witness);
     }
 
     fn conflicts(&self, flow: &Flow) -> impl Iterator<Item = Found> + Clone + use<> {
@@ -277,7 +290,7 @@ impl FlowTable {
     }
 
     fn insert(&mut self, flow: &Flow) -> Result<(), DropReason> {
-        let slot = self.slots.insert(&flow.pack(), &self.witness).ok_or(DropReason::TableFull)?;
+        let slot = self.slots.insert(flow, &self.witness).ok_or(DropReason::TableFull)?;
         self.index(Found { slot, flow: *flow });
         Ok(())
     }
@@ -295,7 +308,7 @@ impl FlowTable {
     }
 
     fn remove(&mut self, Found { slot, flow }: Found) {
-        self.slots.remove(slot, &self.witness);
+        self.slots.remove(slot, &flow, &self.witness);
         self.by_private.remove(slot, private_key(&flow));
         if let Some(key) = public_key(&flow) {
             self.by_public.remove(slot, key);

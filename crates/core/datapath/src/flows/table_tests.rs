@@ -76,7 +76,7 @@ proptest! {
     fn a_kill_at_any_store_keeps_every_flow_that_the_step_did_not_touch(
         steps in vec((0..3, 0u16..12, 0u16..12, 0..DATAGRAM_IDLE / 4), 1..40),
     ) {
-        let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(1536)];
+        let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(17 * 1400)];
         let mut table = open(files.clone());
         let owner = table.witness.add(&Custody::default()).unwrap();
         let (mut model, mut now) = (BTreeMap::<u16, (u16, Millis)>::new(), 1 << 20);

@@ -2,13 +2,16 @@
 //!
 //! A counter would tell an old copy of the table from a current one. A digest of its records also
 //! catches a copy that is part old and part new, or has lost a page.
+//!
+//! It also has a *shadow* of each translated flow that is not TCP: the VM's tuple, without the
+//! translation. Such a flow has no SYN, so nothing else could tell it from a new one after a loss.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meshgate_model::ObjectRef;
 
 use super::{Custody, Millis};
-use crate::Words;
+use crate::{Words, table::Slot};
 
 /// "mgflow", and the format of both files. Raise it when either changes.
 const FORMAT: u64 = u64::from_be_bytes(*b"mgflow\0\x01");
@@ -30,6 +33,12 @@ const HEADER_WORDS: usize = DEPARTURES_AT + 2 * DEPARTURES;
 /// Each port takes a block: a selector, and two copies to write in turn.
 const BLOCK_WORDS: usize = 40;
 const COPY_WORDS: usize = 19;
+
+/// The header and the ports take this part of the file, and shadows the rest.
+const HEAD_SHARE: usize = 17;
+
+/// A flow's owner and tuple. The second word is never zero.
+pub(super) type Shadow = [u64; 2];
 
 /// A local port's number, in the witness and in its flows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -64,7 +73,11 @@ impl Witness {
                 .owners()
                 .all(|owner| witness.is_free(owner) || witness.read(owner).is_some());
         if !is_readable {
-            (FORMAT_AT + 1..HEADER_WORDS).for_each(|at| witness.set(at, 0));
+            // A new file is all zeroes already, and writing to it would give it pages.
+            let end = if format == 0 { HEADER_WORDS } else { witness.0.len() };
+            (FORMAT_AT + 1..end)
+                .filter(|&at| witness.get(at) != 0)
+                .for_each(|at| witness.set(at, 0));
             witness.set(FORMAT_AT, FORMAT);
         }
         (witness, !is_readable && format != 0)
@@ -102,6 +115,23 @@ impl Witness {
         self.set(NEXT_DIGEST_AT, digest);
         commit();
         self.set(DIGEST_AT, digest);
+    }
+
+    /// How many slots can have a shadow.
+    pub fn shadows(&self) -> usize {
+        (self.0.len() - self.shadow_at(0)) / 2
+    }
+
+    pub(super) fn shadow(&self, slot: Slot) -> Option<Shadow> {
+        let at = self.shadow_at(slot);
+        Some([self.get(at), self.get(at + 1)]).filter(|shadow| shadow[1] != 0)
+    }
+
+    pub(super) fn set_shadow(&self, slot: Slot, shadow: Option<Shadow>) {
+        let (at, [first, second]) = (self.shadow_at(slot), shadow.unwrap_or_default());
+        self.set(at + 1, 0);
+        self.set(at, first);
+        self.set(at + 1, second);
     }
 
     pub fn custodies(&self) -> impl Iterator<Item = (Owner, Custody)> {
@@ -156,6 +186,10 @@ impl Witness {
         postcard::from_bytes(words.as_flattened()).ok()
     }
 
+    fn shadow_at(&self, slot: Slot) -> usize {
+        self.0.len() / HEAD_SHARE + 2 * slot as usize
+    }
+
     fn is_free(&self, owner: Owner) -> bool {
         self.get(block(owner)) == 0
     }
@@ -165,7 +199,7 @@ impl Witness {
     }
 
     fn capacity(&self) -> usize {
-        (self.0.len().saturating_sub(HEADER_WORDS) / BLOCK_WORDS).min(u16::MAX.into())
+        (self.shadow_at(0).saturating_sub(HEADER_WORDS) / BLOCK_WORDS).min(u16::MAX.into())
     }
 
     fn get(&self, at: usize) -> u64 {
@@ -215,10 +249,15 @@ mod tests {
             floor: max,
             translated: true,
             successor: Some(Binding { host, generation: max }),
-            doubt: Doubt { since: Some(max), rotation: Rotation::NeedsSpare, spare: id },
+            doubt: Doubt {
+                since: Some(max),
+                is_blind: true,
+                rotation: Rotation::NeedsSpare,
+                spare: id,
+            },
             retiring: Some(id),
         };
-        let (witness, _) = Witness::open(Box::new(FlowMemory::heap_words(4096)));
+        let (witness, _) = Witness::open(Box::new(FlowMemory::heap_words(64 << 10)));
         let owner = witness.add(&custody).unwrap();
         assert_eq!(witness.custodies().collect::<Vec<_>>(), [(owner, custody)]);
     }

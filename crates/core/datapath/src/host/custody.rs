@@ -49,12 +49,7 @@ impl Host {
         self.pursue_arrival(owner, sink);
         match self.ports.get(owner).map(|port| port.phase) {
             Some(Phase::Active) => {
-                let now = self.now;
-                self.amend(owner, |custody| {
-                    if custody.doubt.since == Some(Doubt::NOT_YET) {
-                        custody.doubt.since = Some(now);
-                    }
-                });
+                self.start_doubts(owner);
                 self.tend_ranges(owner, sink);
                 if !was_active {
                     self.retry_port(id, sink);
@@ -67,6 +62,19 @@ impl Host {
 
     pub(super) fn wake_ports_at(&mut self, time: Millis) {
         self.ports_due = self.ports_due.min(time);
+    }
+
+    /// The time that lost state costs runs only from when the port's packets can be seen again.
+    fn start_doubts(&mut self, owner: Owner) {
+        let now = self.now;
+        if self
+            .ports
+            .get(owner)
+            .is_some_and(|port| port.custody.doubt.since == Some(Doubt::NOT_YET))
+        {
+            self.flows.start_lost(owner, now);
+            self.amend(owner, |custody| custody.doubt.since = Some(now));
+        }
     }
 
     /// A restored store may bind the port by a generation that the erased history had replaced.
@@ -84,7 +92,7 @@ impl Host {
             let holds = if Some(binding.host.id) == self.id() { binding.generation } else { 0 };
             self.amend(owner, |custody| {
                 *custody = Custody { holds, settled: true, successor: None, floor: 0, ..*custody };
-                custody.doubt.lose_state();
+                custody.doubt.lose_state(true);
             });
         }
     }
@@ -118,7 +126,7 @@ impl Host {
         self.amend(owner, |custody| {
             *custody = Custody { holds: binding.generation, settled: true, ..emptied(custody) };
             if is_suspect {
-                custody.doubt.lose_state();
+                custody.doubt.lose_state(true);
             }
         });
     }

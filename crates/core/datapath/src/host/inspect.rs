@@ -87,7 +87,7 @@ fn named<C: FromIterator<(String, u64)>>(
 
 fn describe(flow: &Flow, now: Millis) -> admin::Flow {
     let state = match flow.state() {
-        _ if flow.nat_kind() == Some(NatKind::Unknown) => "unconfirmed",
+        _ if flow.is_block() => "unconfirmed",
         _ if flow.progress.is_cut() => "cut",
         State::HalfOpen => "half_open",
         State::Established => "established",

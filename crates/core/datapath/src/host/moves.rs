@@ -168,7 +168,7 @@ impl Host {
         let mut custody = inherit(port.custody, is_first, arrival, conclusion);
         if is_first && !matches!(conclusion, Conclusion::Complete(_)) {
             // A host that cannot be heard may have turned to the spare as well.
-            custody.doubt.lose_state();
+            custody.doubt.lose_state(true);
             custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
         }
         if is_first && arrival.holdings().all(|(from, _)| Some(from.host.id) != me) {
@@ -179,7 +179,7 @@ impl Host {
         self.flows.reserve(arrival.flows().count());
         arrival.flows().for_each(|flow| self.import(flow));
         let was_overdue = !is_first || arrival.holdings().any(|(_, holding)| !holding.settled);
-        if was_overdue && custody.doubt.since.is_none() {
+        if was_overdue && !custody.doubt.is_blind {
             let is_block = |flow: &Flow| flow.nat_kind() == Some(NatKind::Unknown);
             self.flows.remove_where(|flow| flow.owner == owner && is_block(flow));
         }

@@ -64,7 +64,7 @@ impl View<'_> {
         if floating.is_none() && !snat {
             return Err(DropReason::NoPublicAddress.into());
         }
-        if tuple.protocol != protocol::TCP && self.pool.doubt.is_fresh(self.now) {
+        if tuple.protocol != protocol::TCP && self.pool.doubt.bars_datagrams(self.now) {
             let remedy = Remedy::Block(Flow { nat: Some(Nat::UNKNOWN), ..flow });
             return Err(Refusal { reason: DropReason::Unconfirmed, remedy });
         }
@@ -112,7 +112,7 @@ impl View<'_> {
                 let mut forwards = self.forwards();
                 forwards.find(|&f| maps(&f.via) && port(f) == Some(private.source_port))?.via.router
             }
-            NatKind::Unknown => return None,
+            NatKind::Unknown | NatKind::Lost => return None,
         };
         let snat = self.tenant.outside_of(router)?;
         (snat || nat.kind != NatKind::Source).then_some(router)

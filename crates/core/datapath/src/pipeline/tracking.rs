@@ -12,7 +12,7 @@ use super::{Refusal, Remedy, View};
 use crate::{
     DropReason,
     config::Caller,
-    flows::{Flow, Found, Nat, NatKind, Progress, Side, State},
+    flows::{Flow, Found, Progress, Side, State},
 };
 
 /// On what grounds a packet passes.
@@ -84,7 +84,9 @@ impl Sighting<'_> {
                     && (flow.opener == Side::Peer || flow.state() == State::HalfClosed);
                 is_over || vm_gave_up || flow.progress.has_finished(self.side)
             }
-            Transport::Icmp { .. } => self.side == flow.opener && self.icmp() != flow.icmp,
+            Transport::Icmp { .. } if !flow.is_block() => {
+                self.side == flow.opener && self.icmp() != flow.icmp
+            }
             _ => false,
         }
     }
@@ -105,7 +107,7 @@ impl View<'_> {
         let verdict = match flow.nat {
             // Another port with the same address is no news about this connection.
             _ if flow.peer != seen.peer => return Err(DropReason::FlowCut.into()),
-            Some(Nat { kind: NatKind::Unknown, .. }) => Err(DropReason::Unconfirmed),
+            _ if flow.is_block() => Err(DropReason::Unconfirmed),
             Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
             _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
             _ => Ok(()),

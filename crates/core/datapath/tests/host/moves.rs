@@ -169,6 +169,21 @@ fn a_silent_old_host_costs_500_ms_and_what_was_not_copied() {
 }
 
 #[test]
+fn without_the_old_host_every_datagram_tuple_is_in_doubt_for_one_idle_time() {
+    let (mut world, vm, all) = talking();
+    world.hosts[0].kill();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(600);
+    assert!(world.connect(vm, SERVER, UDP).is_none() && world.connect(vm, SERVER, TCP).is_some());
+    for _ in 0..20 {
+        assert!(world.is_dead(&all[1]));
+        world.wait(20_000);
+    }
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+    assert_eq!(world.count("handoffs_completed"), 1, "it still asks");
+}
+
+#[test]
 fn a_loss_on_the_old_host_is_a_loss_on_the_new() {
     let (mut world, vm, all) = talking();
     world.store_down = true;

@@ -68,22 +68,28 @@ fn an_empty_old_torn_or_foreign_table_drops_what_it_cannot_confirm() {
 }
 
 #[test]
-fn a_datagram_tuple_seen_after_the_loss_stays_dropped_until_it_falls_silent() {
+fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
+    let ping = world.packet(vm, "203.0.113.9:0", Kind::Ping);
+    world.send(vm, &ping).unwrap();
     // No tuple can be seen while the config is missing, so that time does not count.
     world.cut(0, true);
     world.restart(0, Disk::Empty);
     world.wait(100_000);
     world.cut(0, false);
-    assert!(world.connect(vm, SERVER, UDP).is_none());
-    for _ in 0..10 {
-        assert!(world.is_dead(&stream));
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+    for round in 0..10 {
+        assert!(world.is_dead(&stream) && world.send(vm, &ping).is_none());
+        match round {
+            3 => world.restart(0, Disk::Empty),
+            6 => world.edit(|cloud| cloud.bind(vm, 1)),
+            _ => {}
+        }
         world.wait(20_000);
     }
-    assert!(world.drops(DropReason::Unconfirmed) > 10);
-    assert!(world.connect(vm, SERVER, UDP).is_some());
+    assert!(world.drops(DropReason::Unconfirmed) > 0);
     world.wait(13_000);
     assert!(world.send(vm, &stream.request).is_some());
 }
@@ -108,16 +114,13 @@ fn no_port_is_used_twice_over_repeated_losses() {
 }
 
 #[test]
-fn a_port_that_had_no_translations_loses_nothing_with_the_disk() {
+fn a_port_that_had_no_translations_keeps_its_ranges() {
     let mut world = World::new();
     let (idle, busy) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
     world.connect(busy, SERVER, UDP).unwrap();
     world.restart(0, Disk::Empty);
     let fresh = world.vm(0, "10.0.0.7");
-    assert_eq!(
-        [idle, fresh, busy].map(|vm| world.connect(vm, SERVER, UDP).is_some()),
-        [true, true, false]
-    );
+    assert_eq!([idle, fresh, busy].map(|vm| world.cloud.ranges(vm).len()), [2, 2, 3]);
 }
 
 #[test]

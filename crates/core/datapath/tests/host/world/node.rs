@@ -135,7 +135,7 @@ impl Node {
             lives: 0,
             log: Log::default(),
             table: FlowMemory::heap_words(table_bytes),
-            witness: FlowMemory::heap_words(16 << 10),
+            witness: FlowMemory::heap_words((table_bytes / 64).max(4 << 10) * 17),
         };
         node.restart(Disk::Kept, Duration::ZERO);
         node
