@@ -5,6 +5,7 @@
 
 mod custody;
 mod flow;
+mod keys;
 mod progress;
 mod slots;
 mod table;

@@ -4,9 +4,14 @@
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use meshgate_wire::packet::Tuple;
+use meshgate_wire::packet::{Tuple, protocol};
 
-use super::{Custody, Flow, Millis, NatKind, Owner, Side, State, slots::Slots, witness::Witness};
+use super::{
+    Custody, Flow, Millis, NatKind, Owner, Side, State,
+    keys::{Key, destination_key, key, private_key, public_key},
+    slots::Slots,
+    witness::Witness,
+};
 use crate::{
     DropReason, FlowMemory,
     table::{Index, Slot},
@@ -15,8 +20,10 @@ use crate::{
 /// The most flows that one VM may have.
 pub const FLOWS_PER_VM: u32 = 262_144;
 
-/// The most unanswered connections that a VM may have opened. More are refused.
+/// The most unanswered connections that a VM may have opened. One more is refused, unless it
+/// can replace a SYN that is [`STALE_SYN`] old, so that a VM recovers soon after its own flood.
 pub const HALF_OPEN_OUT_PER_VM: u32 = 32_768;
+const STALE_SYN: Millis = 2_000;
 
 /// The most unfinished handshakes towards a VM. One more replaces an old one, so that a flood
 /// does not lock out honest callers.
@@ -43,8 +50,8 @@ struct Usage {
     flows: u32,
     /// By opener.
     half_open: [u32; 2],
-    /// Where the search for a half-open flow to replace goes on.
-    hand: Slot,
+    /// Where the search for a half-open flow to replace goes on, by opener.
+    hands: [Slot; 2],
 }
 
 pub struct FlowTable {
@@ -59,28 +66,6 @@ pub struct FlowTable {
     swept: Millis,
     pub opened: u64,
     pub losses: u64,
-}
-
-type Key = (u64, u64);
-
-fn key(owner: Owner, tuple: Tuple) -> Key {
-    let ports = u64::from(tuple.source_port) << 16 | u64::from(tuple.destination_port);
-    (
-        u64::from(tuple.source.to_bits()) << 32 | u64::from(tuple.destination.to_bits()),
-        ports << 24 | u64::from(tuple.protocol) << 16 | u64::from(owner.0),
-    )
-}
-
-fn destination_key(owner: Owner, tuple: Tuple) -> Key {
-    key(owner, Tuple { source: 0.into(), source_port: 0, ..tuple })
-}
-
-fn private_key(flow: &Flow) -> Key {
-    key(flow.owner, flow.tuple)
-}
-
-fn public_key(flow: &Flow) -> Option<Key> {
-    flow.public_tuple().map(|tuple| key(flow.owner, tuple))
 }
 
 impl FlowTable {
@@ -165,9 +150,7 @@ impl FlowTable {
     /// Records a new connection, within its VM's quotas. It replaces any that shares a tuple.
     pub fn open_flow(&mut self, flow: &Flow, now: Millis) -> Result<(), DropReason> {
         self.sweep(SWEEP_PER_INSERT, now);
-        if flow.opener == Side::Peer {
-            self.make_room_for_caller(flow.owner);
-        }
+        self.make_room(flow.owner, flow.opener, now);
         if self.check_quota(flow.owner, flow.opener).is_err() {
             self.sweep_all(now);
             self.check_quota(flow.owner, flow.opener)?;
@@ -251,19 +234,27 @@ impl FlowTable {
         }
     }
 
-    /// The new flow takes the freed slot, behind the hand, so each lives for a whole round.
-    fn make_room_for_caller(&mut self, owner: Owner) {
-        let Some(&Usage { half_open, mut hand, .. }) = self.usage.get(owner.index()) else {
+    /// At the half-open quota, looks at the next such flow and removes it if it may. The new flow
+    /// takes the freed slot, behind the hand, so each lives for a whole round.
+    fn make_room(&mut self, owner: Owner, opener: Side, now: Millis) {
+        let Some(&Usage { half_open, mut hands, .. }) = self.usage.get(owner.index()) else {
             return;
         };
-        if half_open[Side::Peer as usize] < HALF_OPEN_IN_PER_VM {
+        let quota = if opener == Side::Vm { HALF_OPEN_OUT_PER_VM } else { HALF_OPEN_IN_PER_VM };
+        if half_open[opener as usize] < quota {
             return;
         }
-        while let Some(found @ Found { slot, flow }) = self.next_round(hand) {
-            hand = slot + 1;
-            if (flow.owner, flow.opener, flow.state()) == (owner, Side::Peer, State::HalfOpen) {
-                self.usage[owner.index()].hand = hand;
-                return self.remove(found);
+        while let Some(found @ Found { slot, flow }) = self.next_round(hands[opener as usize]) {
+            hands[opener as usize] = slot + 1;
+            if (flow.owner, flow.opener, flow.state()) == (owner, opener, State::HalfOpen) {
+                self.usage[owner.index()].hands = hands;
+                // A one-way stream of datagrams is live, and must keep its translation.
+                let is_stale_syn =
+                    flow.tuple.protocol == protocol::TCP && now >= flow.changed + STALE_SYN;
+                if opener == Side::Peer || is_stale_syn {
+                    self.remove(found);
+                }
+                return;
             }
         }
     }

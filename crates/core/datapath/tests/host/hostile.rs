@@ -41,7 +41,7 @@ fn a_syn_flood_evicts_no_connection_and_locks_nobody_else_out() {
     assert_eq!(world.count("flows"), 4 + 32_768 + 16_384);
     assert!(before.iter().all(|connection| world.works(connection)));
     assert!(world.connect(neighbour, "10.0.0.7:80", TCP).is_some());
-    world.wait(35_000);
+    world.wait(2_000);
     assert!(world.connect(flooder, "10.0.0.7:80", TCP).is_some());
 }
 
