@@ -35,7 +35,8 @@ pointers: a reader keeps one, and undo is dropping one. The price is copying a p
 each write, so we measured that price where it is worst, with one write to a transaction.
 
 `cargo run --release -p meshgate-neutron --example write_cost`. One router, 15 ports to a network,
-every port bound and given NAT ranges. The machine was shared and busy, so each cell has two runs.
+every port bound and given NAT ranges. Measured at c67b321 on a shared, busy
+machine, so each cell has two runs.
 
 | ports | load, s | boot, µs | move, µs | delete, µs |
 |---|---|---|---|---|
