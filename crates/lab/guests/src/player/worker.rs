@@ -79,6 +79,8 @@ pub(super) struct Worker {
     pub mailbox: Arc<Mailbox>,
     /// When the thread's CPU time counts.
     pub measured: Span,
+    pub last_frame: Time,
+    pub ticks: bool,
 }
 
 impl Worker {
@@ -144,14 +146,21 @@ impl Worker {
             }
             let due = self.shard.next_due();
             if is_drained && due > now {
-                self.sleep((due.div_euclid(TICK) + 1) * TICK - since(origin), true);
+                // While frames keep coming, the next tick collects them. Being woken by each
+                // would cost the agents an interrupt a frame, and that would be charged to them.
+                let is_busy = self.ticks && (now - TICK..=now).contains(&self.last_frame);
+                let until = if is_busy { now } else { due };
+                self.sleep((until.div_euclid(TICK) + 1) * TICK - since(origin), !is_busy);
             }
             mail = self.mailbox.take();
         }
     }
 
     fn receive(&mut self, now: Time) -> bool {
-        self.transport.receive(|agent, bytes| self.shard.receive(agent, bytes, now))
+        self.transport.receive(|agent, bytes| {
+            self.last_frame = now;
+            self.shard.receive(agent, bytes, now);
+        })
     }
 
     /// Until the time is up or mail comes, or if `for_frames`, a datagram.
