@@ -78,6 +78,31 @@ That found one flattering mistake. A floating IP is released just before its VM 
 deleted VM stopped answering, which looked like the release taking effect in 3 ms when the
 stand-in took 10. Such probes are now void.
 
+## What the generator costs
+
+At `corvale.toml --scale 0.05` the first version took 1.2 cores, or 98 µs a connection. `perf` on
+its threads gave 15% to its own code, oracle included; 36% to waking agents, inside `sendmmsg`; and
+15% to being put to sleep and woken. So a timer wheel would gain nothing: the binary heap is 1%.
+
+Two ways to wait were built (`0c663f9` has both). *Wake* sleeps on the socket. *Tick* sleeps to
+the next 250 µs while frames keep coming, so agents need not wake it. Each pair ran side by side
+for 15 s, on a machine that other work was overloading, more with each pair.
+
+| pair | generator cores, wake / tick | Meshgate's µs a connection | set-up p50, ms |
+|---|---|---|---|
+| 1 | 1.22 / 0.97 | 305 / 292 | 1.2 / 2.0 |
+| 2 | 0.79 / 0.72 | 234 / 232 | 32 / 24 |
+| 3 | 0.65 / 0.62 | 223 / 219 | 401 / 188 |
+
+Tick stays, because the main job is short of CPU. It adds up to 0.25 ms each time that a guest
+reads a frame, and every reported time includes that. Three pairs run one after the other were too
+noisy to tell the two apart. Waking the agents is the larger cost, and only another transport can
+remove it: `player/udp.rs` is the one file to replace.
+
+A starved generator makes false violations. At a load average of 870 its threads stalled for 13 s
+and more, and it counted 1,906 broken connections. The oracle does not excuse its own stalls, since
+that could hide real ones. Read `generator_lag_p99_ms` and `socket_drops` before any other figure.
+
 ## Known gaps
 
 - "Past a documented quota" is not an excuse here. Such drops count as `wrongly_dropped`.

@@ -108,7 +108,6 @@ impl Player {
                 mailbox: Arc::new(Mailbox::new().map_err(failed)?),
                 measured: Span::new(world.warm_at, world.end_at),
                 last_frame: 0,
-                ticks: std::env::var_os("MESHGATE_GUESTS_TICK").is_some(),
             };
             ports.iter().for_each(|&(vm, port)| worker.shard.plug(vm, port));
             player.mailboxes.push(worker.mailbox.clone());

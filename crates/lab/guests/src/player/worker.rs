@@ -79,8 +79,8 @@ pub(super) struct Worker {
     pub mailbox: Arc<Mailbox>,
     /// When the thread's CPU time counts.
     pub measured: Span,
+    /// When a datagram last came.
     pub last_frame: Time,
-    pub ticks: bool,
 }
 
 impl Worker {
@@ -148,7 +148,7 @@ impl Worker {
             if is_drained && due > now {
                 // While frames keep coming, the next tick collects them. Being woken by each
                 // would cost the agents an interrupt a frame, and that would be charged to them.
-                let is_busy = self.ticks && (now - TICK..=now).contains(&self.last_frame);
+                let is_busy = (now - TICK..=now).contains(&self.last_frame);
                 let until = if is_busy { now } else { due };
                 self.sleep((until.div_euclid(TICK) + 1) * TICK - since(origin), !is_busy);
             }
