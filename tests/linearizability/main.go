@@ -16,7 +16,9 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const searchLimit = 2 * time.Minute
+const searchLimit = 30 * time.Second
+
+const never = math.MaxInt64 / 2
 
 // An operation is one line of a history. crates/lab/histories describes the fields.
 type operation struct {
@@ -28,6 +30,7 @@ type operation struct {
 	Outcome  string
 	Seen     string
 	Revision int64
+	Replayed bool
 	Called   int64 `json:"called_ns"`
 	Returned int64 `json:"returned_ns"`
 }
@@ -94,12 +97,12 @@ func read(path string) (map[string][]operation, error) {
 // unknown outcome never returns, so it may take effect at any later time, or after all the rest.
 func prepare(history []operation) (porcupine.Model, []porcupine.Operation) {
 	var checked []porcupine.Operation
-	for _, op := range history {
+	for _, op := range splitReplays(history) {
 		switch {
 		case op.Outcome == "refused", op.Outcome == "unknown" && op.Kind == "read":
 			continue
 		case op.Outcome == "unknown":
-			op.Returned = math.MaxInt64 / 2
+			op.Returned = never
 		}
 		checked = append(checked, porcupine.Operation{
 			ClientId: op.Client, Input: op, Call: op.Called, Return: op.Returned,
@@ -108,5 +111,20 @@ func prepare(history []operation) (porcupine.Model, []porcupine.Operation) {
 	if strings.HasPrefix(history[0].Object, "address/") {
 		return addressModel(), checked
 	}
-	return networkModel(history), checked
+	end := porcupine.Operation{Input: operation{Kind: "end"}, Call: never - 1, Return: never - 1}
+	return networkModel(history), append(checked, end)
+}
+
+// A replayed answer shows the network as it is now. If that is no longer what the request wrote,
+// the answer stands for two things in the same span of time: the write, once, and a read.
+func splitReplays(history []operation) (split []operation) {
+	for _, op := range history {
+		if op.Replayed && op.Kind != "claim" && op.Seen != op.Value {
+			write := op
+			write.Outcome, op.Kind = "overwritten", "read"
+			split = append(split, write)
+		}
+		split = append(split, op)
+	}
+	return split
 }

@@ -5,43 +5,42 @@ import "github.com/anishathalye/porcupine"
 type network struct {
 	name     string
 	revision int64
+	// How many writes that nobody saw have been used to explain a revision.
+	unseen int
+	// After the end, what is left of the unknown writes never took effect.
+	ended bool
 }
 
 // networkModel is a register whose revision rises by one with each write, so a write that is lost
 // or applied twice shows even if nobody read it. Every write has a name of its own.
 func networkModel(history []operation) porcupine.Model {
-	// What answers have shown narrows where a write of unknown outcome can fit. That admits no
-	// history that would otherwise fail, and saves trying every subset of such writes.
-	nameAt, revisionOf, last := map[int64]string{}, map[string]int64{}, int64(0)
-	for _, op := range history {
-		if op.Outcome == "ok" {
-			nameAt[op.Revision], revisionOf[op.Seen] = op.Seen, op.Revision
-			last = max(last, op.Revision)
-		}
-	}
-	step := func(now network, op operation) (bool, network) {
-		next := network{op.Value, now.revision + 1}
+	hints := gatherHints(history)
+	return model(func(now network, op operation) (bool, network) {
+		next := network{op.Value, now.revision + 1, now.unseen, false}
 		allowed := op.Kind != "swap" || op.Expected == now.revision
+		shows := func(n network) bool { return op.Seen == n.name && op.Revision == n.revision }
 		switch {
 		case op.Kind == "create":
-			return now == network{}, network{op.Seen, op.Revision}
+			return now == network{}, network{op.Seen, op.Revision, 0, false}
+		case op.Kind == "end", now.ended:
+			return op.Kind == "end" || op.Outcome == "unknown", network{ended: true}
 		case op.Kind == "read":
-			return op.Outcome == "ok" && now == network{op.Seen, op.Revision}, now
+			return op.Outcome == "ok" && shows(now), now
 		case op.Outcome == "ok":
-			return allowed && next == network{op.Seen, op.Revision}, next
+			return allowed && shows(next), next
 		case op.Outcome == "conflict":
 			return !allowed, now
+		case op.Outcome == "overwritten":
+			return allowed && next.revision < op.Revision && hints.fits(op, next), next
 		case op.Outcome != "unknown":
 			return false, now
-		case now.revision >= last:
-			return true, now
-		default:
-			_, taken := nameAt[next.revision]
-			at, shown := revisionOf[op.Value]
-			return allowed && (at == next.revision || !taken && !shown), next
 		}
-	}
-	return model(step)
+		turn, unseen := hints.turns[op.Value]
+		if unseen {
+			next.unseen++
+		}
+		return allowed && hints.fits(op, next) && (!unseen || turn == now.unseen), next
+	})
 }
 
 // addressModel is a public address that can be claimed once. Its state is the owner.

@@ -18,6 +18,9 @@ func TestAnomaliesAreCaught(t *testing.T) {
 	swap := func(expected int64, outcome string) operation {
 		return operation{Kind: "swap", Expected: expected, Value: "s", Outcome: outcome, Seen: "s", Revision: 2}
 	}
+	answer := func(replayed bool, revision int64) operation {
+		return operation{Kind: "write", Value: "a", Outcome: "ok", Replayed: replayed, Seen: "b", Revision: revision}
+	}
 	claim := func(project, outcome string) operation {
 		return operation{Object: "address/a", Kind: "claim", Value: project, Outcome: outcome}
 	}
@@ -37,6 +40,10 @@ func TestAnomaliesAreCaught(t *testing.T) {
 		{"If-Match ignored", false, []operation{create, swap(7, "ok")}},
 		{"If-Match wrongly failed", false, []operation{create, swap(1, "conflict")}},
 		{"unexpected status", false, []operation{create, write("a", "error", 0)}},
+		{"replayed", true, []operation{create, write("b", "unknown", 0), answer(true, 3)}},
+		{"another's name, not replayed", false, []operation{create, write("b", "unknown", 0), answer(false, 3)}},
+		{"replayed, never applied", false, []operation{create, write("b", "ok", 2), answer(true, 2)}},
+		{"replayed, applied twice", false, []operation{create, write("b", "unknown", 0), answer(true, 4)}},
 		{"one winner", true, []operation{claim("p", "unknown"), claim("q", "conflict"), read("p", 0)}},
 		{"two winners", false, []operation{claim("p", "ok"), claim("q", "ok")}},
 		{"lost claim", false, []operation{claim("p", "ok"), read("", 0)}},

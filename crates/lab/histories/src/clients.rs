@@ -131,7 +131,10 @@ impl Objects {
         operation.returned_ns = self.origin.elapsed().as_nanos();
         operation.outcome = Verdict::of(&outcome);
         match outcome {
-            Outcome::Saved(reply) => observe(operation, &reply.json().unwrap_or_default()),
+            Outcome::Saved(reply) => {
+                let operation = Operation { replayed: reply.replayed, ..operation };
+                observe(operation, &reply.json().unwrap_or_default())
+            }
             Outcome::Refused(reply) => Operation { seen: reply.message(), ..operation },
             Outcome::Unknown(seen) => Operation { seen, ..operation },
         }

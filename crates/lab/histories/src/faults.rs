@@ -79,7 +79,8 @@ impl Faults<'_> {
         self.linger(500..1000).await;
         let few = members.len() / 2;
         let (minority, majority) = (members[..few].to_vec(), members[..=few].to_vec());
-        let api: Vec<_> = self.ids(Role::Api).choose_multiple(&mut self.random, 1).copied().collect();
+        let api: Vec<_> =
+            self.ids(Role::Api).choose_multiple(&mut self.random, 1).copied().collect();
         let fault = match round {
             Round::KillMinority(disk) => kill(&minority, disk),
             Round::PauseMinority => Fault::Pause { victims: minority },

@@ -62,6 +62,8 @@ pub struct Operation {
     pub seen: String,
     /// The `revision_number` in the answer.
     pub revision: u64,
+    /// Whether the answer was to a retry of a request that had already been saved.
+    pub replayed: bool,
     pub called_ns: u128,
     pub returned_ns: u128,
 }

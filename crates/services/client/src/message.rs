@@ -64,6 +64,8 @@ pub struct Reply {
     pub status: StatusCode,
     /// Where a saved write stands in history.
     pub stamp: Option<Stamp>,
+    /// Whether it repeats an earlier answer. Its resources are then shown as they are now.
+    pub replayed: bool,
     /// The body, unparsed.
     pub body: Bytes,
 }

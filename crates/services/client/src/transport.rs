@@ -58,6 +58,7 @@ impl Transport {
             Ok(body) => classify(Reply {
                 status: head.status,
                 stamp: Stamp::from_headers(&head.headers),
+                replayed: head.headers.contains_key("idempotent-replayed"),
                 body: body.to_bytes(),
             }),
             Err(error) => Outcome::Unknown(format!("{url}: {}", root_cause(&error))),
@@ -95,7 +96,7 @@ fn classify(reply: Reply) -> Outcome {
 }
 
 fn unsent(status: StatusCode, reason: String) -> Outcome {
-    Outcome::Refused(Reply { status, stamp: None, body: reason.into() })
+    Outcome::Refused(Reply { status, stamp: None, replayed: false, body: reason.into() })
 }
 
 fn root_cause(mut error: &dyn std::error::Error) -> String {
