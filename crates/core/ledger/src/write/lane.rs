@@ -165,6 +165,10 @@ impl<T> Lane<T> {
     /// Ends the waits that this view meets.
     fn catch_up(&mut self, view: &View) {
         self.ahead.take_if(|ahead| ahead.revision <= view.revision);
+        if let Some(ahead) = &mut self.ahead {
+            // A busy lane may stay ahead of the feed for ever.
+            ahead.receipts.retain(|(saved, _)| saved.revision > view.revision);
+        }
         self.beaten
             .take_if(|(check, lost)| check.is_met(view) || view.version(self.tenant) > *lost);
         let met: Vec<_> = self.doubted.extract_if(.., |(check, _)| check.is_met(view)).collect();

@@ -27,8 +27,7 @@ pub struct Outbox {
 
 impl Default for Outbox {
     fn default() -> Self {
-        let slots = std::env::var("API_SLOTS").ok().and_then(|s| s.parse().ok()).unwrap_or(SLOTS);
-        Self { slots: Semaphore::new(slots), gathered: Mutex::default() }
+        Self { slots: Semaphore::new(SLOTS), gathered: Mutex::default() }
     }
 }
 
