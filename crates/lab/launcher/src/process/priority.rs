@@ -1,8 +1,8 @@
 //! Scheduling priorities.
 //!
-//! In real life the control plane has machines of its own, and VMs have cores of their own. Here
-//! they share cores with thousands of agents, so they go first. Where that is not permitted, the
-//! agents step back instead.
+//! In real life the control plane and the gateways have machines of their own, and VMs have cores
+//! of their own. Here they share cores with thousands of hosts' agents, so they go first. Where
+//! that is not permitted, the hosts step back instead.
 
 use std::sync::LazyLock;
 use std::thread;
@@ -13,7 +13,7 @@ use crate::Role;
 
 const NICE_STEP: i32 = 10;
 
-/// The niceness of those who go first. The agents' is one step more.
+/// The niceness of those who go first. The hosts' is one step more.
 static FIRST: LazyLock<i32> = LazyLock::new(|| {
     let own = getpriority_process(None).unwrap_or_default();
     let attempt = thread::spawn(move || setpriority_process(None, own - NICE_STEP).is_ok());
@@ -34,7 +34,7 @@ pub fn go_before_agents() {
 /// On Linux niceness belongs to a thread, and a child inherits it. So a short-lived thread takes
 /// it on, which needs no hook between fork and exec, and leaves the launcher as it was.
 pub(super) fn with_priority_of<T: Send>(role: Role, spawn: impl FnOnce() -> T + Send) -> Option<T> {
-    let nice = *FIRST + if role.is_agent() { NICE_STEP } else { 0 };
+    let nice = *FIRST + if role == Role::Host { NICE_STEP } else { 0 };
     let adjusted = move || {
         let _ = setpriority_process(None, nice);
         spawn()
