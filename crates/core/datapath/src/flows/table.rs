@@ -184,6 +184,15 @@ impl FlowTable {
         self.insert(flow)
     }
 
+    /// Undoes an import, unless a later connection has taken the tuple since.
+    pub fn withdraw(&mut self, flow: &Flow) {
+        let is_it = |found: &Found| found.flow.is_same(flow) && found.flow.changed <= flow.changed;
+        self.lookup_private(private_key(flow))
+            .filter(is_it)
+            .into_iter()
+            .for_each(|found| self.remove(found));
+    }
+
     /// Stores a flow's new version, times and progress.
     pub fn update(&mut self, old: Found, new: &Flow) {
         self.slots.update(old.slot, &new.pack());

@@ -3,18 +3,14 @@
 //! A VM may move again before its flows have. So the new host asks its earlier hosts in turn,
 //! newest first, until one says that it had heard from all before it. Each is frozen by the asking.
 
-use std::{collections::BTreeMap, ops::Range};
-
 use meshgate_model::{Binding, HostId, HostRef};
 
 use super::{
-    Holding, Mark, Pull,
-    message::{Chunk, Run},
+    Holding, Pull,
+    message::Chunk,
+    source::{SLOW_RETRY, Source},
 };
-use crate::{
-    flows::{Cover, Custody, Doubt, Flow, Millis, Owner},
-    table::Slot,
-};
+use crate::flows::{Cover, Custody, Doubt, Flow, FlowTable, Millis, Owner};
 
 /// With no news for this long, the port goes on with what was copied.
 pub const PATIENCE: Millis = 500;
@@ -25,14 +21,8 @@ const GIVE_UP: Millis = 300_000;
 /// A host that is silent for this long no longer delays asking the one before it.
 const TURN: Millis = 50;
 
-const FIRST_RETRY: Millis = 10;
+/// The longest wait between pulls while the port's packets are held.
 const URGENT_RETRY: Millis = 40;
-
-/// Between copies ahead of a move, and between pulls once the port has stopped waiting.
-const SLOW_RETRY: Millis = 1_000;
-
-/// The most gaps that one pull names.
-const MAX_GAPS: usize = 32;
 
 #[derive(Debug)]
 pub struct Arrival {
@@ -48,28 +38,6 @@ pub struct Arrival {
     pub late: Vec<Flow>,
 }
 
-#[derive(Debug)]
-struct Source {
-    binding: Binding,
-    /// By their slots there.
-    flows: BTreeMap<Slot, Flow>,
-    copied: Option<Mark>,
-    round: Option<Round>,
-    /// Its last word, after the freeze.
-    answer: Option<Option<Holding>>,
-    /// When it was first asked, or last heard.
-    contact: Option<Millis>,
-    pull_at: Millis,
-    retry: Millis,
-}
-
-#[derive(Debug)]
-struct Round {
-    id: u64,
-    missing: Vec<Range<Slot>>,
-    began: Option<Mark>,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Conclusion {
     /// Every flow has come, with this from the last host that had them all.
@@ -82,10 +50,21 @@ pub enum Conclusion {
 }
 
 impl Arrival {
-    /// Copies from the host that runs the VM. `seed` must differ from any earlier arrival's.
-    pub fn ahead(me: HostRef, from: Binding, seed: u64, now: Millis) -> Self {
-        let (sources, late) = (vec![Source::new(from)], Vec::new());
+    /// Copies from the host that runs the VM, and straight into the table if the port has no flows
+    /// of its own there. `seed` must differ from any earlier arrival's.
+    pub fn ahead(me: HostRef, from: Binding, into_table: bool, seed: u64, now: Millis) -> Self {
+        let (sources, late) = (vec![Source::new(from, into_table)], Vec::new());
         Self { me, generation: None, sources, began: now, last_news: now, next_round: seed, late }
+    }
+
+    /// Whether the port's flows in the table are this arrival's copy.
+    pub fn fills_table(&self) -> bool {
+        self.sources.iter().any(|source| source.is_in_table)
+    }
+
+    /// The port is active, so the table is no longer a mere copy.
+    pub fn leave_table(&mut self) {
+        self.sources.iter_mut().for_each(|source| source.is_in_table = false);
     }
 
     /// Whether this copies ahead from that binding.
@@ -102,21 +81,22 @@ impl Arrival {
         seed: u64,
         now: Millis,
     ) -> Self {
-        let mut known = earlier.map(|arrival| arrival.sources).unwrap_or_default();
-        let source = |&from: &Binding| {
-            let mut source = Source::new(from);
-            if from.host.id == binding.host.id {
-                source.answer =
-                    Some((custody.holds == from.generation).then(|| Holding::of(custody)));
-            } else if let Some(copy) = known.iter_mut().find(|copy| copy.binding == from) {
-                (source.flows, source.copied) = (std::mem::take(&mut copy.flows), copy.copied);
-            }
-            source
-        };
-        let sources = previous.iter().map(source).collect();
-        let generation = Some(binding.generation);
+        let mut sources: Vec<_> = previous.iter().map(|&from| Source::new(from, false)).collect();
+        for source in sources.iter_mut().filter(|source| source.binding.host.id == binding.host.id)
+        {
+            let is_held = custody.holds == source.binding.generation;
+            source.answer = Some(is_held.then(|| Holding::of(custody)));
+        }
+        // A copy of any but the latest binding may have been overtaken.
+        if let Some(latest) = sources.first_mut()
+            && let Some(copy) = earlier.and_then(|arrival| arrival.sources.into_iter().next())
+            && copy.binding == latest.binding
+        {
+            latest.resume(copy);
+        }
+        let (me, generation) = (binding.host, Some(binding.generation));
         let mut arrival =
-            Self { generation, sources, ..Self::ahead(binding.host, binding, seed, now) };
+            Self { generation, sources, ..Self::ahead(me, binding, false, seed, now) };
         let is_own = custody.holds == binding.generation
             || previous.iter().any(|from| from.generation == custody.holds);
         if is_own {
@@ -132,9 +112,7 @@ impl Arrival {
         let relevant = self.relevant().len();
         for source in self.sources[..relevant].iter_mut().filter(|source| source.answer.is_none()) {
             if now >= source.pull_at {
-                source.pull_at = now + source.retry;
-                source.retry =
-                    (source.retry * 2).min(if is_urgent { URGENT_RETRY } else { SLOW_RETRY });
+                source.back_off(if is_urgent { URGENT_RETRY } else { SLOW_RETRY }, now);
                 self.next_round = self.next_round.wrapping_add(1);
                 send(source.binding.host, source.pull(self.me, self.generation, self.next_round));
             }
@@ -147,29 +125,25 @@ impl Arrival {
     }
 
     /// Takes a chunk in. Call [`poll`](Self::poll) next.
-    pub fn receive(&mut self, from: HostId, chunk: &Chunk, owner: Owner, now: Millis) {
-        let is_asked = |source: &&mut Source| {
-            source.binding.host.id == from
-                && source.round.as_ref().is_some_and(|round| round.id == chunk.round)
-        };
-        let Some(source) = self.sources.iter_mut().find(is_asked) else { return };
-        let Some(round) = &mut source.round else { return };
-        if !subtract(&mut round.missing, &chunk.slots) {
+    pub fn receive(
+        &mut self,
+        from: HostId,
+        chunk: &Chunk,
+        owner: Owner,
+        flows: &mut FlowTable,
+        now: Millis,
+    ) {
+        let Some(source) =
+            self.sources.iter_mut().find(|s| s.binding.host.id == from && s.awaits(chunk))
+        else {
             return;
-        }
-        let began = *round.began.get_or_insert(chunk.mark);
-        (self.last_news, source.contact, source.retry) = (now, Some(now), FIRST_RETRY);
-        source.pull_at = if chunk.pause { now } else { now + FIRST_RETRY };
-        if round.missing.is_empty() {
-            (source.round, source.copied) = (None, Some(began));
-            source.pull_at = now + SLOW_RETRY;
-            if self.generation.is_some() {
-                source.answer = Some(chunk.holding.map(|holding| holding.flipped(now)));
-            }
-        }
-        source.stage(chunk, owner, now);
-        if let Some(holding) = source.answer.flatten() {
-            self.cover(holding);
+        };
+        self.last_news = now;
+        source.stage(chunk, owner, flows, now);
+        if source.advance(chunk, now) && self.generation.is_some() {
+            let holding = chunk.holding.map(|holding| holding.flipped(now));
+            source.answer = Some(holding);
+            holding.into_iter().for_each(|holding| self.cover(holding));
         }
     }
 
@@ -185,9 +159,16 @@ impl Arrival {
         }
     }
 
-    /// All that has come, oldest host first.
+    /// All that has come and is not yet in the table, oldest host first.
     pub fn flows(&self) -> impl Iterator<Item = &Flow> {
-        self.relevant().iter().rev().flat_map(|source| source.flows.values()).chain(&self.late)
+        let apart = self.relevant().iter().rev().filter(|source| !source.is_in_table);
+        apart.flat_map(Source::flows).chain(&self.late)
+    }
+
+    /// Whether any flow that has come is translated.
+    pub fn is_translated(&self) -> bool {
+        let flows = self.relevant().iter().flat_map(Source::flows);
+        flows.chain(&self.late).any(|flow| flow.nat.is_some())
     }
 
     /// The bindings that turned out to have run, with what each holds.
@@ -200,8 +181,8 @@ impl Arrival {
         let Some(Cover { generation, had_doubts }) = later.covers else { return };
         let doubt = if had_doubts { later.doubt } else { Doubt::default() };
         if let Some(source) = self.sources.iter_mut().find(|s| s.binding.generation == generation) {
+            *source = Source::new(source.binding, false);
             source.answer = Some(Some(Holding { settled: true, doubt, ..Holding::default() }));
-            (source.round, source.flows) = (None, BTreeMap::new());
         }
     }
 
@@ -210,73 +191,4 @@ impl Arrival {
         let last = self.sources.iter().position(|source| source.settled().is_some());
         &self.sources[..last.map_or(self.sources.len(), |last| last + 1)]
     }
-}
-
-impl Source {
-    fn new(binding: Binding) -> Self {
-        Self {
-            binding,
-            flows: BTreeMap::new(),
-            copied: None,
-            round: None,
-            answer: None,
-            contact: None,
-            pull_at: 0,
-            retry: FIRST_RETRY,
-        }
-    }
-
-    fn settled(&self) -> Option<Holding> {
-        self.answer.flatten().filter(|holding| holding.settled)
-    }
-
-    /// `id` names the round, if this pull begins one.
-    fn pull(&mut self, asker: HostRef, freeze: Option<u64>, id: u64) -> Pull {
-        let all =
-            || Round { id, missing: Vec::from_iter(std::iter::once(0..Slot::MAX)), began: None };
-        let round = self.round.get_or_insert_with(all);
-        Pull {
-            asker,
-            generation: self.binding.generation,
-            freeze,
-            round: round.id,
-            since: self.copied,
-            slots: round.missing.iter().take(MAX_GAPS).cloned().collect(),
-        }
-    }
-
-    /// Makes the copy of the chunk's slots what the chunk says.
-    fn stage(&mut self, chunk: &Chunk, owner: Owner, now: Millis) {
-        let mut next = chunk.slots.start;
-        for &(slot, run) in &chunk.runs {
-            self.forget(next..slot);
-            next = match run {
-                Run::Unchanged(count) => slot.saturating_add(count),
-                Run::Changed(record) => {
-                    self.flows.insert(slot, record.flow(owner, now));
-                    slot.saturating_add(1)
-                }
-            };
-        }
-        self.forget(next..chunk.slots.end);
-    }
-
-    fn forget(&mut self, slots: Range<Slot>) {
-        if !slots.is_empty() {
-            self.flows.extract_if(slots, |_, _| true).for_each(drop);
-        }
-    }
-}
-
-/// Takes `taken` out of `ranges`, and returns whether any of it was there.
-fn subtract(ranges: &mut Vec<Range<Slot>>, taken: &Range<Slot>) -> bool {
-    let overlaps = |range: &Range<Slot>| range.start.max(taken.start) < range.end.min(taken.end);
-    if !ranges.iter().any(overlaps) {
-        return false;
-    }
-    let parts = |range: &Range<Slot>| {
-        [range.start..range.end.min(taken.start), range.start.max(taken.end)..range.end]
-    };
-    *ranges = ranges.iter().flat_map(parts).filter(|range| !range.is_empty()).collect();
-    true
 }

@@ -8,6 +8,7 @@
 mod arrival;
 mod departure;
 mod message;
+mod source;
 
 pub use arrival::{Arrival, Conclusion};
 pub use departure::answer;

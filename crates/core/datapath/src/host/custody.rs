@@ -141,7 +141,13 @@ impl Host {
         let binding = port.config.as_ref().and_then(|config| config.binding);
         match binding.zip(me).filter(|(from, me)| port.present && from.host.id != me.id) {
             Some((from, _)) if port.arrival.as_ref().is_some_and(|a| a.copies(from)) => {}
-            Some((from, me)) => port.arrival = Some(Box::new(Arrival::ahead(me, from, seed, now))),
+            Some((from, me)) => {
+                let is_empty = port.custody.holds == 0;
+                port.arrival = Some(Box::new(Arrival::ahead(me, from, is_empty, seed, now)));
+                if is_empty {
+                    self.flows.remove_all(owner);
+                }
+            }
             None => port.arrival = None,
         }
     }
@@ -180,6 +186,7 @@ impl Host {
         let is_current = tenant.is_some_and(|tenant| !tenant.left && tenant.version >= known_at);
         match &port.config {
             None if is_current && tenant.is_some_and(|t| t.ports.get(id.id).is_none()) => Some(0),
+            Some(_) if port.arrival.as_ref().is_some_and(|arrival| arrival.fills_table()) => None,
             Some(_) if holds == 0 => Some(0),
             _ if port.handed_over => Some(STRAGGLER_TIME),
             // It has moved so often since that no host will ask.

@@ -19,8 +19,12 @@ const SILENCE: Millis = 100;
 /// before a guest's first retransmission.
 const ANSWER_TIME: Millis = 60;
 
-/// How many other gateways are probed along with the one in use.
-const OTHERS_PER_PROBE: usize = 2;
+/// Gateways that answer probes slowly are busy, and probes from every host would make that worse.
+/// So the wait grows with the probes' round trip, up to this much more.
+const MAX_ALLOWANCE: Millis = 400;
+
+/// How many gateways are probed at a time. The one in use comes last.
+const PER_PROBE: usize = 2;
 
 /// How much a packet calls for an answer.
 #[derive(Clone, Copy, Debug)]
@@ -37,10 +41,15 @@ pub struct Gateways {
     list: Vec<(HostRef, Millis)>,
     current: usize,
     latest: usize,
-    next_probed: usize,
+
     /// When the first unanswered packet left, and the sum of the expectations since.
     unanswered: Option<(Millis, u8)>,
-    probes_left: usize,
+    /// Since a gateway was last heard.
+    probes_sent: usize,
+    probes_wanted: usize,
+    /// When the first of those left.
+    probed: Millis,
+    allowance: Millis,
     pub probe_at: Millis,
     seed: u64,
 }
@@ -51,9 +60,12 @@ impl Gateways {
             list: Vec::new(),
             current: 0,
             latest: 0,
-            next_probed: 0,
+
             unanswered: None,
-            probes_left: 0,
+            probes_sent: 0,
+            probes_wanted: 0,
+            probed: 0,
+            allowance: 0,
             probe_at: Millis::MAX,
             seed,
         }
@@ -64,14 +76,18 @@ impl Gateways {
         if !list.clone().eq(self.list.iter().map(|&(host, _)| host)) {
             let current = self.seed.checked_rem(gateways.len() as u64).unwrap_or(0) as usize;
             let list = list.map(|host| (host, 0)).collect();
-            *self = Self { list, current, next_probed: current, ..Self::new(self.seed) };
+            *self = Self { list, current, ..Self::new(self.seed) };
         }
     }
 
     pub fn heard(&mut self, gateway: HostId, now: Millis) {
         if let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) {
             (self.list[at].1, self.latest) = (now, at);
-            (self.unanswered, self.probe_at) = (None, Millis::MAX);
+            self.allowance = match self.probes_sent {
+                0 => self.allowance / 2,
+                _ => (2 * (now - self.probed)).min(MAX_ALLOWANCE),
+            };
+            (self.unanswered, self.probe_at, self.probes_sent) = (None, Millis::MAX, 0);
         }
     }
 
@@ -86,9 +102,9 @@ impl Gateways {
             let (since, sum) = self.unanswered.get_or_insert((now, 0));
             *sum = sum.saturating_add(expectation as u8);
             if *sum >= Expectation::Strong as u8 {
-                self.probes_left = self.list.len().div_ceil(OTHERS_PER_PROBE) + 1;
+                self.probes_wanted = self.probes_sent + self.list.len() + PER_PROBE;
                 if self.probe_at == Millis::MAX {
-                    self.probe_at = *since + ANSWER_TIME;
+                    self.probe_at = *since + ANSWER_TIME + self.allowance;
                 }
             }
         }
@@ -106,15 +122,19 @@ impl Gateways {
         if now < self.probe_at {
             return Vec::new();
         }
-        self.probes_left = self.probes_left.saturating_sub(1);
-        self.probe_at = if self.probes_left > 0 { now + ANSWER_TIME } else { Millis::MAX };
-        let count = self.list.len();
-        let others = (1..=count).map(|step| (self.next_probed + step) % count);
-        let mut due: Vec<_> =
-            others.filter(|&at| at != self.current).take(OTHERS_PER_PROBE).collect();
-        self.next_probed = due.last().copied().unwrap_or(0);
-        due.insert(0, self.current);
-        due.iter().filter_map(|&at| self.list.get(at)).map(|&(host, _)| host).collect()
+        let (count, current) = (self.list.len(), self.current);
+        let turns = (self.probes_sent..).take(PER_PROBE.min(count));
+        let due = turns.map(|turn| self.list[(current + 1 + turn) % count].0).collect();
+        // The first two rounds are quick, since those probed first may have died too.
+        let rounds = self.probes_sent / PER_PROBE;
+        if rounds == 0 {
+            self.probed = now;
+        }
+        self.probes_sent += PER_PROBE;
+        let wait = (ANSWER_TIME + self.allowance) << rounds.min(2);
+        self.probe_at =
+            if self.probes_sent < self.probes_wanted { now + wait } else { Millis::MAX };
+        due
     }
 }
 

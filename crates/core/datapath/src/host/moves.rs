@@ -60,7 +60,9 @@ impl Host {
         match (Message::decode(payload).ok_or(DropReason::MalformedTunnel)?, local) {
             (Message::Pull(pull), _) => self.answer_pull(header, id, &pull, sink),
             (Message::Chunk(chunk), Some((owner, port))) => {
-                port.arrival.iter_mut().for_each(|a| a.receive(header.sender, &chunk, owner, now));
+                if let Some(arrival) = &mut port.arrival {
+                    arrival.receive(header.sender, &chunk, owner, &mut self.flows, now);
+                }
                 self.tend(owner, sink);
             }
             (Message::Done { generation }, Some((owner, port))) => {
@@ -145,6 +147,7 @@ impl Host {
             }
             Conclusion::Overdue if is_waiting => {
                 self.install(owner, &arrival, conclusion);
+                arrival.leave_table();
                 self.outlet.stats.handoffs_overdue += 1;
             }
             Conclusion::Overdue | Conclusion::Waiting => {}
@@ -171,7 +174,9 @@ impl Host {
             custody.doubt.lose_state(true);
             custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
         }
-        if is_first && arrival.holdings().all(|(from, _)| Some(from.host.id) != me) {
+        let is_wanted =
+            arrival.fills_table() || arrival.holdings().any(|(from, _)| Some(from.host.id) == me);
+        if is_first && !is_wanted {
             self.amend(owner, |old| old.holds = 0);
             self.flows.remove_all(owner);
         }
@@ -216,8 +221,7 @@ fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusi
         holds: arrival.generation.unwrap_or_default(),
         settled: conclusion != Conclusion::Overdue,
         covers: covers.filter(|_| conclusion == Conclusion::Overdue),
-        translated: holdings.iter().any(|holding| holding.translated)
-            || arrival.flows().any(|flow| flow.nat.is_some()),
+        translated: holdings.iter().any(|holding| holding.translated) || arrival.is_translated(),
         retiring: own.retiring.filter(|_| !is_first),
         doubt,
         ..own
