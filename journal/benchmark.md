@@ -66,7 +66,8 @@ as it copies the VM's memory in between. `bounce` with a shorter period has no s
   first run's generator was 721 ms late at p99. Later, `corvale-faults --scale 0.05` on 24 processes
   had 22,128 connections wrongly dropped and a first try of 78.6%, the first cases all through gateways.
   Both now go first, as the control plane does (49f1e16, 4fa2d95). The next run had none dropped and 98.3%, with 3
-  connections broken by answers that took over 3 s. That is one run each, with other fixes between them.
+  connections broken by answers that took over 3 s. That is one run each, with other fixes between
+  them, and we did not measure what the generator's priority alone is worth.
 - **Priority does not protect against other users of the machine.** With autogroup scheduling a whole cluster gets
   the share of one compiler in another terminal. Four clusters beside other work ran up to 55 s late, and showed
   thousands of violations. The report warns when the generator lags; believe the warning.
