@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use meshgate_model::{Direction, Id, Version};
-use meshgate_wire::packet::{Tuple, protocol};
+use meshgate_wire::packet::{Tcp, TcpFlags, Transport, Tuple, protocol};
 
 use super::{Millis, Owner, Progress, Side, State, witness::Shadow};
 use crate::config::Service;
@@ -14,7 +14,7 @@ use crate::config::Service;
 /// 0  local address, remote address                                     never change
 /// 1  local port, remote port, public port, protocol, flags
 /// 2  the peer's port id
-/// 3  public address, owner, ICMP type and code
+/// 3  public address, owner, opening
 /// 4  the version that judged it                                        change in place
 /// 5  when it changed (40 bits), seconds until it was last seen (12), progress (12)
 /// 6  where each FIN ends
@@ -28,6 +28,9 @@ pub(super) const FIXED_WORDS: usize = 4;
 
 const TIME_BITS: u32 = 40;
 
+/// A flow is young until its opener's sequence numbers have left their first two blocks.
+const YOUNG_BLOCKS: u16 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flow {
     pub owner: Owner,
@@ -36,8 +39,8 @@ pub struct Flow {
     /// The port at the other end, or the outside's.
     pub peer: Id,
     pub opener: Side,
-    /// The type and code that opened it, if it is ICMP.
-    pub icmp: u16,
+    /// Of its first packet: the ICMP type and code, or the high half of the TCP sequence number.
+    pub opening: u16,
     pub nat: Option<Nat>,
     pub judged: Version,
     /// When its progress last changed, or its timer was last renewed. A move copies again only
@@ -125,13 +128,42 @@ impl Flow {
             Side::Vm => (Direction::Egress, self.tuple.destination_port),
             Side::Peer => (Direction::Ingress, self.tuple.source_port),
         };
-        let port = if self.tuple.protocol == protocol::ICMP { self.icmp } else { port };
+        let port = if self.tuple.protocol == protocol::ICMP { self.opening } else { port };
         (direction, Service::new(self.tuple.protocol, port))
     }
 
     pub fn is_expired(&self, now: Millis) -> bool {
         let limit = self.progress.idle_limit(self.tuple.protocol);
         now.saturating_sub(self.changed) > limit + limit / 16
+    }
+
+    /// Its progress after one more packet.
+    pub fn progress_after(&self, side: Side, transport: Transport) -> Progress {
+        let mut progress = self.progress;
+        progress.set_cut(false);
+        progress.advance(side, transport);
+        if let Transport::Tcp(tcp) = transport
+            && side == self.opener
+            && self.blocks_to(tcp.sequence) >= YOUNG_BLOCKS
+        {
+            progress.outgrow();
+        }
+        progress
+    }
+
+    /// Whether the peer acknowledges what the VM never sent. Such a segment was held up on its way to
+    /// the last connection that had this NAT port. It can be told only while the flow is young.
+    pub fn is_stray(&self, tcp: Tcp) -> bool {
+        let is_checked = self.nat_kind() == Some(NatKind::Source) && self.progress.is_young();
+        // A segment that starts in the last young block may end in the next.
+        is_checked
+            && tcp.flags.has(TcpFlags::ACK)
+            && self.blocks_to(tcp.acknowledgement) > YOUNG_BLOCKS
+    }
+
+    /// How many blocks of 64 KiB a sequence number is past the opener's first.
+    fn blocks_to(&self, sequence: u32) -> u16 {
+        ((sequence >> 16) as u16).wrapping_sub(self.opening)
     }
 
     /// Notes a packet, which took its progress to `progress`.
@@ -161,7 +193,7 @@ impl Flow {
             halves(source.to_bits(), destination.to_bits()),
             ports << 16 | u64::from(protocol) << 8 | flags,
             self.peer.0,
-            halves(public.ip().to_bits(), u32::from(self.owner.0) << 16 | u32::from(self.icmp)),
+            halves(public.ip().to_bits(), u32::from(self.owner.0) << 16 | u32::from(self.opening)),
             self.judged.0,
             self.changed << (64 - TIME_BITS) | quiet_s << 12 | u64::from(self.progress.bits),
             halves(self.progress.ends[0], self.progress.ends[1]),
@@ -190,7 +222,7 @@ impl Flow {
             },
             peer: Id(peer),
             opener: if ports & 1 == 0 { Side::Vm } else { Side::Peer },
-            icmp: public as u16,
+            opening: public as u16,
             nat: kind.map(|kind| Nat { kind, public: address }),
             judged: Version(judged),
             changed,

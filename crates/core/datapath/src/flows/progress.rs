@@ -50,6 +50,8 @@ const CUT: u16 = 1 << 8;
 /// A FIN came again after its acknowledgement, so that may be lost again.
 const LOSSY: u16 = 1 << 9;
 
+const GROWN: u16 = 1 << 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     /// One side has yet to answer or to acknowledge.
@@ -101,6 +103,14 @@ impl Progress {
 
     pub fn set_cut(&mut self, cut: bool) {
         self.bits = if cut { self.bits | CUT } else { self.bits & !CUT };
+    }
+
+    pub(super) fn is_young(self) -> bool {
+        self.bits & GROWN == 0
+    }
+
+    pub(super) fn outgrow(&mut self) {
+        self.bits |= GROWN;
     }
 
     pub fn has_finished(self, side: Side) -> bool {

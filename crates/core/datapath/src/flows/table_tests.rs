@@ -47,7 +47,7 @@ fn flow(private: u16, public: u16, now: Millis) -> Flow {
         },
         peer: Id(0),
         opener: Side::Vm,
-        icmp: 0,
+        opening: 0,
         nat: Some(Nat {
             kind: NatKind::Source,
             public: std::net::SocketAddrV4::new(3.into(), public),

@@ -16,7 +16,7 @@ use crate::{
     handoff::Arrival,
 };
 
-/// How long a port that has left the config is kept for a new host that has yet to ask.
+/// How long a port that has left is kept for a new host that has yet to ask.
 const ORPHAN_TIME: Millis = 600_000;
 
 impl Host {
@@ -190,7 +190,8 @@ impl Host {
             Some(_) if holds == 0 => Some(0),
             _ if port.handed_over => Some(STRAGGLER_TIME),
             // It has moved so often since that no host will ask.
-            Some(config) => (is_current && config.detail.is_none()).then_some(STRAGGLER_TIME),
+            Some(config) if is_current && config.detail.is_none() => Some(STRAGGLER_TIME),
+            Some(_) => port.successor().map(|_| ORPHAN_TIME),
             // Otherwise the config may only be missing, while the VM still runs here.
             None => {
                 let is_gone =

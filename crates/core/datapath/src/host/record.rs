@@ -40,9 +40,7 @@ impl Host {
             Admission::Known(found) => {
                 let mut flow =
                     Flow { judged: found.flow.judged.max(passage.version), ..found.flow };
-                let mut progress = flow.progress;
-                progress.set_cut(false);
-                progress.advance(passage.side, packet.transport());
+                let progress = flow.progress_after(passage.side, packet.transport());
                 flow.see(progress, self.now);
                 self.flows.update(found, &flow);
                 (progress != found.flow.progress).then_some(flow)

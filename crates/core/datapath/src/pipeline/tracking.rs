@@ -81,19 +81,22 @@ impl Sighting<'_> {
                 let is_over = flow.state() == State::Closed || flow.progress.is_cut();
                 // Only the VM is believed when it says that its own connection is gone.
                 let vm_gave_up = self.side == Side::Vm
-                    && (flow.opener == Side::Peer || flow.state() == State::HalfClosed);
+                    && (flow.opener == Side::Peer
+                        || self.opening() != flow.opening
+                        || flow.state() == State::HalfClosed);
                 is_over || vm_gave_up || flow.progress.has_finished(self.side)
             }
             Transport::Icmp { .. } if !flow.is_block() => {
-                self.side == flow.opener && self.icmp() != flow.icmp
+                self.side == flow.opener && self.opening() != flow.opening
             }
             _ => false,
         }
     }
 
-    fn icmp(&self) -> u16 {
+    fn opening(&self) -> u16 {
         match self.transport {
             Transport::Icmp { kind, code } => u16::from_be_bytes([kind, code]),
+            Transport::Tcp(tcp) => (tcp.sequence >> 16) as u16,
             _ => 0,
         }
     }
@@ -107,6 +110,7 @@ impl View<'_> {
         let verdict = match flow.nat {
             // Another port with the same address is no news about this connection.
             _ if flow.peer != seen.peer => return Err(DropReason::FlowCut.into()),
+            _ if self.is_stray(&flow, seen) => return Err(DropReason::NoFlow.into()),
             _ if flow.is_block() => Err(DropReason::Unconfirmed),
             Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
             _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
@@ -131,7 +135,7 @@ impl View<'_> {
             tuple: seen.tuple,
             peer: seen.peer,
             opener: seen.side,
-            icmp: seen.icmp(),
+            opening: seen.opening(),
             nat: None,
             judged: self.tenant.version,
             changed: self.now,
@@ -147,6 +151,12 @@ impl View<'_> {
         let (direction, service) = flow.asked_for();
         let other = Caller { address: flow.tuple.destination, groups };
         self.tenant.rules.explain(&self.port.groups, direction, other, service)
+    }
+
+    fn is_stray(&self, flow: &Flow, seen: &Sighting) -> bool {
+        // A copy from before a loss may not know that its flow has grown.
+        let is_current = self.pool.doubt.since.is_none_or(|since| flow.changed >= since);
+        matches!(seen.transport, Transport::Tcp(tcp) if seen.side == Side::Peer && is_current && flow.is_stray(tcp))
     }
 
     fn judge(&self, flow: &Flow, groups: &[Id]) -> Result<(), DropReason> {

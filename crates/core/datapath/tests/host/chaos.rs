@@ -37,10 +37,7 @@ impl Run {
             (self.random.random_range(0..HOSTS), self.vms[self.random.random_range(0..2)]);
         let world = &mut self.world;
         match self.random.random_range(0..24) {
-            // A port remembers four bindings, so the fifth move waits for the faults to end.
-            0..3 if world.cloud.read(vm).detail.as_ref().unwrap().previous.len() < 4 => {
-                world.edit(|cloud| cloud.bind(vm, host));
-            }
+            0..3 => world.edit(|cloud| cloud.bind(vm, host)),
             3 if world.cloud.runs_on[&vm] != host => world.edit(|cloud| cloud.prepare(vm, host)),
             4 => world.hosts[host].kill(),
             5 => world.hosts[host].pause(),

@@ -97,7 +97,7 @@ fn what_the_vm_sent_before_it_left_is_not_lost() {
 
 #[test]
 fn moves_may_outrun_their_handoffs() {
-    for path in [&[1, 0][..], &[1, 2], &[1, 2, 0], &[1, 0, 1], &[1, 2, 1, 0]] {
+    for path in [&[1, 0][..], &[1, 2], &[1, 2, 0], &[1, 0, 1], &[1, 2, 1, 0], &[1, 2].repeat(10)] {
         for late in 0..3 {
             let (mut world, vm, all) = talking();
             world.hosts[late].pause();

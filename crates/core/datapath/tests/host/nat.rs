@@ -181,6 +181,27 @@ fn exhaustion_fails_only_that_vms_new_connections_to_that_destination() {
 }
 
 #[test]
+fn a_late_segment_does_not_reach_the_next_user_of_its_port() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let all: Vec<_> = (0..64).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+    world.close(&all[0]);
+    world.wait(2_000);
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", u32::MAX - (1 << 20), 0));
+    let (_, seen) = world.send(vm, &syn).unwrap();
+    assert_eq!(seen.from, all[0].response.to);
+    assert_eq!(world.send(Party::Outside, &all[0].response), None);
+
+    // The new connection's own get through, however far it has got.
+    for sent in (0..3 << 20).step_by(30_000) {
+        let sequence = (u32::MAX - (1 << 20)).wrapping_add(sent + 1);
+        assert!(world.send(Party::Outside, &seen.reply(Kind::tcp("A", 0, sequence))).is_some());
+        world.send(vm, &Packet { kind: Kind::tcp("A", sequence, 0), ..syn.clone() }).unwrap();
+    }
+}
+
+#[test]
 fn a_dead_gateway_costs_one_packet() {
     for quiet_for in [0, 5_000] {
         let mut world = World::new();
