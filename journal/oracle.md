@@ -78,6 +78,13 @@ That found one flattering mistake. A floating IP is released just before its VM 
 deleted VM stopped answering, which looked like the release taking effect in 3 ms when the
 stand-in took 10. Such probes are now void.
 
+The real cluster showed two more. In `corvale-faults.toml` a VM moved to a host that was cut off.
+A connection's last retransmission came 30 ms after the cut was to end, before the host had caught
+up, and the oracle called that 3 s of silence. The host lawfully lacked the move, so one such drop
+no longer counts. Looking at it showed the worse mistake: a guest gave up after 10 s, so a fault of
+20 s hid any connection that it broke for good. Established TCP connections now start over until
+the fault has ended, and must then work.
+
 ## What the generator costs
 
 At `corvale.toml --scale 0.05` the first version took 1.2 cores, or 98 µs a connection. `perf` on

@@ -155,7 +155,12 @@ impl Oracle {
         let mut silences = silences.map(|sent| Span::new(sent, sent + SILENCE_LIMIT));
         let is_unexplained = |silence: Span| {
             let paused: Time = facts.pauses(call).map(|pause| pause.overlap(silence)).sum();
-            paused < SILENCE_LIMIT / 2 && facts.fault_explains(call, life, silence).is_none()
+            // By now a guest sends less than once in 3 s, so one lawful drop is a whole silence.
+            let is_one_drop = silence.from - wait.asked >= SILENCE_LIMIT
+                && facts.may_lack_old_move(call, silence.from);
+            paused < SILENCE_LIMIT / 2
+                && !is_one_drop
+                && facts.fault_explains(call, life, silence).is_none()
         };
         silences.any(|silence| silence.until <= life.until && is_unexplained(silence))
             && facts.change_explains(call, life).is_none()

@@ -103,7 +103,7 @@ impl Facts {
         outage.map_or(&[], |outage| &outage.agents)
     }
 
-    fn moves(&self, vm: VmIx) -> impl Iterator<Item = (ChangeIx, HostIx)> {
+    pub(super) fn moves(&self, vm: VmIx) -> impl Iterator<Item = (ChangeIx, HostIx)> {
         let plan = &self.world.plan;
         plan.vm(vm).changes.iter().filter_map(|&change| match plan.change(change).action {
             Action::Move { to, .. } => Some((change, to)),

@@ -211,6 +211,21 @@ impl Facts {
         })
     }
 
+    /// Whether a move is more than 3 s old, yet a stopped clock still lets a host lack it.
+    pub(super) fn may_lack_old_move(&self, call: &Call, at: Time) -> bool {
+        call.vms().flat_map(|vm| self.moves(vm)).any(|(change, _)| {
+            self.outcome(change).saved.is_some_and(|saved| saved + APPLY_LIMIT < at)
+                && !self.is_everywhere(change, call, Span::at(at))
+        })
+    }
+
+    /// Whether a fault kept a connection silent in this span that must still outlive it.
+    pub fn must_outlive(&self, call: &Call, life: Span, silence: Span) -> bool {
+        self.fault_explains(call, life, silence).is_some()
+            && self.change_explains(call, life).is_none()
+            && !self.lost_disk(call, life)
+    }
+
     /// Whether one of the call's hosts lost its connection state in this span.
     pub(super) fn lost_disk(&self, call: &Call, span: Span) -> bool {
         self.outages.iter().any(|outage| {

@@ -135,12 +135,27 @@ impl Shard {
 
     fn give_up(&mut self, slot: Slot, turn: Turn) {
         self.report(slot, turn, false);
+        if self.outlives_fault(slot) {
+            return self.begin_exchange(slot, self.now);
+        }
         match self.connections[slot].role {
             Role::Standing(stream) => self.timers.set(self.now, Timer::Standing(stream)),
             Role::Witness(prober) => self.lose_witness(prober),
             _ => {}
         }
         self.connections.remove(slot);
+    }
+
+    /// An established TCP connection is tried again after a fault that outlasts a guest's
+    /// patience. Otherwise nobody would see whether the fault had broken it for good.
+    fn outlives_fault(&self, slot: Slot) -> bool {
+        let Connection { ref call, last_answer, asked, .. } = self.connections[slot];
+        let (facts, until) = (&self.oracle.facts, self.now);
+        call.protocol == Protocol::Tcp
+            && self.now < self.world.end_at
+            && last_answer.is_some_and(|from| {
+                facts.must_outlive(call, Span::new(from, until), Span::new(asked, until))
+            })
     }
 
     /// Ends a connection without a word more, so that no host keeps it.

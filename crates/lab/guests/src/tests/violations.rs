@@ -97,12 +97,11 @@ fn a_connection_that_never_completes_is_wrongly_dropped() {
     assert_eq!(run(drop_fins), [WronglyDropped]);
 }
 
-const KILL: &str = "[[event]]\nat_s = 1\nkind = 'kill'\ntarget = 'hosts'\ncount = 3\nfor_s = 2\n";
-const NO_CHURN: [&str; 2] = ["churn.vm_moves_per_s=0", "duration_s=10"];
-
-/// Three hosts are down from 2 s to 4 s. Their established connections then hang for `longer`.
-fn kill(disk: &str, longer: Time) -> Tally {
-    let plan = plan(&format!("{KILL}disk = '{disk}'"), &NO_CHURN);
+/// Three hosts are down from 2 s on. Their established connections then hang for `longer`.
+fn kill(disk: &str, seconds: Time, longer: Time) -> Tally {
+    let event = "[[event]]\nat_s = 1\nkind = 'kill'\ntarget = 'hosts'\ncount = 3";
+    let event = format!("{event}\nfor_s = {seconds}\ndisk = '{disk}'");
+    let plan = plan(&event, &["churn.vm_moves_per_s=0", "duration_s=30"]);
     let Victims::Agents(victims) = plan.faults[0].victims.clone() else { panic!("no victims") };
     let mut old = HashSet::new();
     let silence = |trip: &mut Trip| {
@@ -113,18 +112,25 @@ fn kill(disk: &str, longer: Time) -> Tally {
             old.insert((mark.caller, mark.caller_port));
         }
         let longer = if old.contains(&(mark.caller, mark.caller_port)) { longer } else { 0 };
-        trip.copies &= u8::from(!is_hit || !(2 * SECOND..4 * SECOND + longer).contains(&trip.now));
+        trip.copies &=
+            u8::from(!is_hit || !(2 * SECOND..(2 + seconds) * SECOND + longer).contains(&trip.now));
     };
     Fabric::new(plan.clone(), 2, silence).run()
 }
 
 #[test]
 fn a_fault_excuses_its_own_time_and_no_more() {
-    let recovered = kill("kept", 0);
+    let recovered = kill("kept", 2, 0);
     assert_eq!(recovered.violations, Default::default());
     assert!(recovered.excuses[&Excuse::HostFault] > 0 && recovered.retried.count == 0);
-    assert_eq!(found(&kill("kept", 100 * SECOND)), [BrokenConnections]);
-    assert_eq!(kill("empty", 100 * SECOND).violations, Default::default());
+    assert_eq!(found(&kill("kept", 2, 100 * SECOND)), [BrokenConnections]);
+    assert_eq!(kill("empty", 2, 100 * SECOND).violations, Default::default());
+}
+
+#[test]
+fn a_connection_must_outlive_a_fault_that_outlasts_a_guests_patience() {
+    assert_eq!(kill("kept", 15, 0).violations, Default::default());
+    assert_eq!(found(&kill("kept", 15, 100 * SECOND)), [BrokenConnections]);
 }
 
 fn late(events: &str, is_late: impl Fn(&Change) -> bool, by: Time) -> Tally {
