@@ -4,6 +4,7 @@
 mod address;
 mod inbox;
 mod outbox;
+pub mod ring;
 
 use std::{
     io,
