@@ -74,16 +74,7 @@ impl<R: Role> EventLoop<R> {
         self.follow_control();
         loop {
             self.turn();
-            let (others, sockets) = meshgate_sys::udp::ring::wait(self.patience());
-            for (source, _) in
-                [Source::EdgeSocket, Source::Tunnel].into_iter().zip(sockets).filter(|s| s.1)
-            {
-                self.ready.mark(source.into());
-            }
-            if !others {
-                continue;
-            }
-            match self.poll.poll(&mut events, Some(Duration::ZERO)) {
+            match self.poll.poll(&mut events, Some(self.patience())) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 waited => waited.context("cannot wait for packets")?,
             }

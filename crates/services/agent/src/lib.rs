@@ -30,7 +30,6 @@ pub fn run(args: Args) -> anyhow::Result<Infallible> {
     args.start_logging();
     let folders = Folders::claim(&args.dir, &args.witness_dir)?;
     let poll = Poll::new()?;
-    meshgate_sys::udp::ring::start(std::os::fd::AsRawFd::as_raw_fd(&poll))?;
     match args.role {
         HostRole::Host => {
             let role = HostShell::open(&args, &folders, poll.registry())?;

@@ -34,9 +34,7 @@ impl Socket {
         if let Err(error) = udp::enable_gro(&socket) {
             tracing::debug!(%error, "this kernel has no UDP GRO");
         }
-        if udp::ring::watch(std::os::fd::AsRawFd::as_raw_fd(&socket)).is_err() {
-            source.watch(&socket, registry)?;
-        }
+        source.watch(&socket, registry)?;
         Ok(Self { socket: Rc::new(socket), outbox: Outbox::default(), losses: Losses::default() })
     }
 

@@ -55,9 +55,6 @@ impl Inbox {
         socket: &impl AsFd,
         mut each: impl FnMut(SocketAddr, &mut [u8]),
     ) -> bool {
-        if super::ring::receive(socket.as_fd().as_raw_fd(), &mut each) {
-            return false;
-        }
         self.arm();
         let (fd, headers) = (socket.as_fd().as_raw_fd(), self.headers.as_mut_ptr());
         // SAFETY: `arm` pointed each header at its own slot and buffer, with their true lengths.

@@ -4,7 +4,6 @@
 mod address;
 mod inbox;
 mod outbox;
-pub mod ring;
 
 use std::{
     io,

@@ -69,9 +69,6 @@ impl Outbox {
 
     /// Sends everything, and returns how many datagrams the kernel refused. Those are lost.
     pub fn flush(&mut self, socket: &impl AsFd) -> usize {
-        if self.is_empty() || super::ring::send(socket.as_fd().as_raw_fd(), self) {
-            return 0;
-        }
         let (mut next, mut lost) = (0, 0);
         while next < self.runs.len() {
             match self.send(socket.as_fd(), next) {
@@ -81,13 +78,9 @@ impl Outbox {
                 Err(_) => (next, lost) = (next + 1, lost + 1),
             }
         }
-        self.clear();
-        lost
-    }
-
-    pub(super) fn clear(&mut self) {
         self.bytes.clear();
         self.runs.clear();
+        lost
     }
 
     fn take_apart(&mut self, index: usize) {
@@ -96,7 +89,8 @@ impl Outbox {
         self.runs.splice(index..=index, bytes.clone().step_by(segment_bytes).map(single));
     }
 
-    pub(super) fn prepare(&mut self, first: usize) -> &[libc::mmsghdr] {
+    /// Sends runs from `first` on. An error is about that first one.
+    fn send(&mut self, socket: BorrowedFd<'_>, first: usize) -> io::Result<usize> {
         let runs = &self.runs[first..self.runs.len().min(first + FULL_MESSAGES)];
         self.parts.clear();
         self.parts.extend(runs.iter().map(|run| run.parts(&self.bytes)));
@@ -113,12 +107,6 @@ impl Outbox {
             }
             header
         }));
-        &self.headers
-    }
-
-    /// Sends runs from `first` on. An error is about that first one.
-    fn send(&mut self, socket: BorrowedFd<'_>, first: usize) -> io::Result<usize> {
-        self.prepare(first);
         let (headers, count) = (self.headers.as_mut_ptr(), self.headers.len() as _);
         // SAFETY: each header points into `parts` and `bytes` with true lengths, and neither has
         // changed since. The kernel only reads those, and writes only the headers.
