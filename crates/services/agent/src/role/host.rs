@@ -155,7 +155,7 @@ impl Inspect for HostShell {
             let (attached, missing) = taps.census();
             counters.gauges.insert("devices_attached".into(), attached as u64);
             counters.gauges.insert("devices_missing".into(), missing as u64);
-            taps.losses.report(&mut counters);
+            taps.losses().report(&mut counters);
         }
         counters
     }

@@ -5,23 +5,23 @@
 //! that is used again can never lead to the earlier port.
 
 mod search;
+mod writer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
     io::{self, Read},
-    rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
 use meshgate_model::ObjectRef;
-use meshgate_wire::offload::{Coalescer, Framing};
 use mio::Registry;
 use socket2::Socket;
 
-use self::search::Search;
-use super::{Losses, Source, device::write};
+use self::{search::Search, writer::Writer};
+use super::{Losses, Source};
 use crate::{Args, args::TapSide};
 
 /// The kernel tells of no device in another namespace, nor of a file that comes free. So while a
@@ -35,16 +35,13 @@ pub struct Taps {
     registry: Registry,
     link_events: Socket,
     /// By a number that is never used again, so a late event cannot name another port's device.
-    devices: BTreeMap<usize, (ObjectRef, Rc<File>)>,
+    devices: BTreeMap<usize, (ObjectRef, Arc<File>)>,
     numbers: BTreeMap<ObjectRef, usize>,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
     searching_since: Duration,
     next_search: Duration,
-    coalescer: Coalescer,
-    /// The device that the coalescer's packet is for.
-    writing_to: Option<Rc<File>>,
-    pub losses: Losses,
+    writer: Writer,
 }
 
 impl Taps {
@@ -61,9 +58,7 @@ impl Taps {
             missing: BTreeSet::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
-            coalescer: Coalescer::new(Framing::Ethernet),
-            writing_to: None,
-            losses: Losses::default(),
+            writer: Writer::start().context("cannot start a thread")?,
         })
     }
 
@@ -112,7 +107,7 @@ impl Taps {
     }
 
     /// The port and the file of a device that is still attached.
-    pub fn device(&self, number: usize) -> Option<(ObjectRef, Rc<File>)> {
+    pub fn device(&self, number: usize) -> Option<(ObjectRef, Arc<File>)> {
         self.devices.get(&number).cloned()
     }
 
@@ -123,22 +118,16 @@ impl Taps {
 
     /// Returns `false` if the port has no device.
     pub fn send(&mut self, port: ObjectRef, frame: &[u8]) -> bool {
-        let Some((_, file)) = self.numbers.get(&port).and_then(|&number| self.device(number))
-        else {
-            return false;
-        };
-        if !self.writing_to.as_ref().is_some_and(|current| Rc::ptr_eq(current, &file)) {
-            self.flush();
-        }
-        let file = self.writing_to.insert(file);
-        self.coalescer.push(frame, |bytes| write(file, bytes, &mut self.losses));
-        true
+        let device = self.numbers.get(&port).and_then(|number| self.devices.get(number));
+        device.map(|(_, file)| self.writer.push(file, frame)).is_some()
     }
 
     pub fn flush(&mut self) {
-        if let Some(file) = self.writing_to.take() {
-            self.coalescer.flush(|bytes| write(&file, bytes, &mut self.losses));
-        }
+        self.writer.flush();
+    }
+
+    pub fn losses(&self) -> Losses {
+        self.writer.losses
     }
 
     fn search_soon(&mut self, at: Duration) {
@@ -154,7 +143,7 @@ impl Taps {
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
         self.missing.remove(&port);
         self.numbers.insert(port, number);
-        self.devices.insert(number, (port, Rc::new(file)));
+        self.devices.insert(number, (port, Arc::new(file)));
     }
 
     fn detach(&mut self, port: ObjectRef) {
