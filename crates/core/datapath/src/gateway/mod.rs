@@ -124,11 +124,12 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
-        let result = self.authenticate(datagram).and_then(|header| {
+        let result = self.authenticate(from, datagram, sink).and_then(|header| {
             let payload = &datagram[HEADER_BYTES..];
             match header.kind {
                 Kind::Data => self.data(Outbound { header, from }, payload, now, sink),
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
+                Kind::Resync => Ok(()),
                 Kind::State | Kind::ProbeReply => Err(DropReason::Unsupported),
             }
         });
@@ -188,7 +189,12 @@ impl Gateway {
         self.id().filter(|_| self.current).ok_or(DropReason::OutOfService)
     }
 
-    fn authenticate(&mut self, datagram: &[u8]) -> Result<Header, DropReason> {
+    fn authenticate(
+        &mut self,
+        from: SocketAddr,
+        datagram: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Result<Header, DropReason> {
         let reason = |error| match error {
             BadTunnel::Malformed | BadTunnel::Format(_) => DropReason::MalformedTunnel,
             BadTunnel::Tag => DropReason::Forged,
@@ -197,7 +203,9 @@ impl Gateway {
         let sealed = Sealed::parse(datagram).map_err(reason)?;
         let (secret, _) = self.config.secret(sealed.claimed().tenant)?;
         let header = sealed.verify(&secret, id).map_err(reason)?;
-        let fresh = self.peers.accept(header.sender, header.sequence);
+        let reply =
+            |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
+        let fresh = self.peers.accept(&header, id, reply);
         if fresh { Ok(header) } else { Err(DropReason::Replayed) }
     }
 

@@ -39,7 +39,9 @@ impl Host {
         let unknown = Halt::wait(DropReason::UnknownTenant, Wait::News, ObjectRef::default());
         let (secret, me) = secret.zip(self.id()).ok_or(unknown)?;
         let header = sealed.verify(&secret, me).map_err(|_| DropReason::Forged)?;
-        if !self.outlet.peers.accept(header.sender, header.sequence) {
+        let reply =
+            |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
+        if !self.outlet.peers.accept(&header, me, reply) {
             return Err(DropReason::Replayed.into());
         }
         let payload = &mut datagram[HEADER_BYTES..];
@@ -50,6 +52,7 @@ impl Host {
             }
             Kind::State if header.tenant != TenantId::FLEET => self.hear(&header, payload, sink)?,
             Kind::ProbeReply => self.gateways.heard(header.sender, self.now),
+            Kind::Resync => {}
             _ => return Err(DropReason::Unsupported.into()),
         }
         Ok(())

@@ -52,10 +52,12 @@ pub enum Kind {
     Probe,
     /// "Yes", with the probe's payload. A gateway that is out of service stays silent.
     ProbeReply,
+    /// "Go on from this sequence." [`Peers::accept`] makes these, and does all that they ask.
+    Resync,
 }
 
 impl Kind {
-    const ALL: [Self; 4] = [Self::Data, Self::State, Self::Probe, Self::ProbeReply];
+    const ALL: [Self; 5] = [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync];
 
     /// Geneve's first four bytes. All but data has the control bit and an experimental protocol.
     fn geneve(self) -> [u8; 4] {
@@ -189,7 +191,7 @@ impl<'a> Sealed<'a> {
     }
 
     /// The header, if a holder of `secret` sealed these very bytes for `receiver`.
-    /// Pass its sender and sequence to [`Peers::accept`] before acting on it.
+    /// Pass it to [`Peers::accept`] before acting on it.
     pub fn verify(&self, secret: &Secret, receiver: HostId) -> Result<Header, BadTunnel> {
         let expected = tag::compute(secret, receiver, &self.bytes[..TAG_AT], self.payload);
         // One machine word, so the comparison takes the same time wherever they differ.

@@ -5,6 +5,8 @@ use std::{fmt, ops::DerefMut};
 use meshgate_model::HostId;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned, little_endian::U64};
 
+use super::{Header, Kind};
+
 /// How far a packet may be overtaken and still be accepted.
 const WINDOW_PACKETS: u64 = u64::BITS as u64;
 
@@ -37,8 +39,8 @@ impl Peers {
 
     /// Keeps the table in `memory`, which is zeros or an earlier table.
     ///
-    /// Sequences start above `floor`. It must exceed all that this host sent while it had other
-    /// memory, which the wall clock in nanoseconds does.
+    /// A new peer's sequences start above `floor`. The wall clock in nanoseconds is nearly always
+    /// beyond what this host sent while it had other memory, and saves a [`Kind::Resync`].
     pub fn new(memory: impl DerefMut<Target = [u8]> + Send + 'static, floor: u64) -> Self {
         Self { memory: Box::new(memory), floor }
     }
@@ -50,27 +52,44 @@ impl Peers {
 
     /// The sequence for the next packet to `receiver`.
     pub fn next_sequence(&mut self, receiver: HostId) -> u64 {
-        let floor = self.floor;
-        let Some(slot) = self.slot(receiver) else { return floor };
-        slot.sent.set(slot.sent.get().max(floor).saturating_add(1));
+        let Some(slot) = self.slot(receiver) else { return 0 };
+        slot.sent.set(slot.sent.get().wrapping_add(1));
         slot.sent.get()
     }
 
-    /// Whether a verified packet is seen for the first time.
-    pub fn accept(&mut self, sender: HostId, sequence: u64) -> bool {
+    /// Whether a verified packet is no replay.
+    ///
+    /// One from before the window may mean that its sender lost its memory and has a slow clock.
+    /// So `reply` gets a [`Kind::Resync`] to seal and send back, and the next packet passes.
+    pub fn accept(&mut self, header: &Header, me: HostId, reply: impl FnOnce(Header)) -> bool {
+        let Header { kind, tenant, sender, sequence, .. } = *header;
         let Some(slot) = self.slot(sender) else { return false };
-        let (highest, seen) = (slot.highest.get(), slot.seen.get());
-        let distance = sequence.abs_diff(highest);
-        if sequence > highest {
-            slot.highest.set(sequence);
-            slot.seen.set(if distance < WINDOW_PACKETS { seen << distance | 1 } else { 1 });
+        if kind == Kind::Resync {
+            // It can only move a sequence forwards, so a replayed one does no harm.
+            if lead(sequence, slot.sent.get()) > 0 {
+                slot.sent.set(sequence);
+            }
             return true;
         }
-        let fresh = distance < WINDOW_PACKETS && seen & 1 << distance == 0;
-        if fresh {
-            slot.seen.set(seen | 1 << distance);
+        let (highest, seen) = (slot.highest.get(), slot.seen.get());
+        let lead = if seen == 0 { i64::MAX } else { lead(sequence, highest) };
+        let bit = (lead.unsigned_abs() < WINDOW_PACKETS).then(|| 1 << lead.unsigned_abs());
+        if lead > 0 {
+            slot.highest.set(sequence);
+            slot.seen.set(bit.map_or(0, |bit| seen.wrapping_mul(bit)) | 1);
+        } else if let Some(bit) = bit {
+            slot.seen.set(seen | bit);
+            return seen & bit == 0;
+        } else {
+            reply(Header {
+                kind: Kind::Resync,
+                tenant,
+                sender: me,
+                sequence: highest,
+                ..Header::default()
+            });
         }
-        fresh
+        lead > 0
     }
 
     /// `None` only if the memory is too small for one slot.
@@ -85,10 +104,15 @@ impl Peers {
         if slot.host.get() != host.0 {
             // The evicted peer's sequence must not go back when it returns.
             self.floor = self.floor.max(slot.sent.get());
-            *slot = Slot { host: host.0.into(), ..Slot::default() };
+            *slot = Slot { host: host.0.into(), sent: self.floor.into(), ..Slot::default() };
         }
         Some(slot)
     }
+}
+
+/// How far `a` is ahead of `b`. Sequences wrap (RFC 1982), so none is too high to get past.
+fn lead(a: u64, b: u64) -> i64 {
+    a.wrapping_sub(b) as i64
 }
 
 impl fmt::Debug for Peers {
@@ -101,13 +125,35 @@ impl fmt::Debug for Peers {
 mod tests {
     use super::*;
 
+    const ME: HostId = HostId(2);
+
+    fn from(sender: HostId, sequence: u64) -> Header {
+        Header { sender, sequence, ..Header::default() }
+    }
+
+    #[test]
+    fn a_sender_that_starts_too_low_loses_one_packet() {
+        for earlier in [1 << 40, u64::MAX / 2] {
+            let (mut sender, mut receiver) = (Peers::in_memory(4, 0), Peers::in_memory(4, 0));
+            let (old, mut replies) = (from(HostId(1), earlier), Vec::new());
+            assert!(receiver.accept(&old, ME, drop));
+            let first = from(HostId(1), sender.next_sequence(ME));
+            assert!(!receiver.accept(&first, ME, |resync| replies.push(resync)));
+            for _ in 0..2 {
+                sender.accept(&replies[0], HostId(1), drop);
+                assert!(receiver.accept(&from(HostId(1), sender.next_sequence(ME)), ME, drop));
+            }
+            assert!(!receiver.accept(&old, ME, drop) && !receiver.accept(&first, ME, drop));
+        }
+    }
+
     #[test]
     fn each_sequence_is_accepted_once_in_any_order_within_the_window() {
         let mut peers = Peers::in_memory(4, 0);
-        let mut accept = |sequence| peers.accept(HostId(1), sequence);
+        let mut accept = |sequence| peers.accept(&from(HostId(1), sequence), ME, drop);
         assert_eq!([100, 98, 101, 99, 38].map(&mut accept), [true; 5]);
         assert_eq!([100, 98, 101, 99, 38, 37].map(&mut accept), [false; 6]);
-        assert!(peers.accept(HostId(5), 100), "another sender has its own window");
+        assert!(peers.accept(&from(HostId(5), 100), ME, drop), "another sender has its own window");
     }
 
     #[test]
