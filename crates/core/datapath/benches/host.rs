@@ -174,9 +174,11 @@ fn packets(vms: u32, rules: u32) {
     println!();
 }
 
+/// Without the program's own pages.
 fn resident_bytes() -> usize {
     let figures = std::fs::read_to_string("/proc/self/statm").unwrap();
-    figures.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * 4096
+    let pages = |field| figures.split(' ').nth(field).unwrap().parse::<usize>().unwrap();
+    (pages(1) - pages(2)) * 4096
 }
 
 /// Run first, while the heap has nothing to reuse.

@@ -6,6 +6,8 @@ mod ports;
 mod routing;
 mod rules;
 mod tenant;
+#[cfg(test)]
+mod tests;
 
 use std::net::{IpAddr, Ipv4Addr};
 

@@ -132,9 +132,14 @@ impl Flow {
         (direction, Service::new(self.tuple.protocol, port))
     }
 
-    pub fn is_expired(&self, now: Millis) -> bool {
+    /// The last instant of its life, unless a packet comes.
+    pub fn expiry(&self) -> Millis {
         let limit = self.progress.idle_limit(self.tuple.protocol);
-        now.saturating_sub(self.changed) > limit + limit / 16
+        self.changed + limit + limit / 16
+    }
+
+    pub fn is_expired(&self, now: Millis) -> bool {
+        now > self.expiry()
     }
 
     /// Its progress after one more packet.

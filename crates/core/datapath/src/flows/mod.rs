@@ -17,6 +17,6 @@ pub use progress::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Progress, Side, State};
 pub use table::{FlowTable, Found};
 pub use witness::Owner;
 
-/// A time or a span, in milliseconds. The clock stands still while the agent is down, so no
-/// connection expires for want of an agent.
+/// A time or a span, in milliseconds. The clock stands still while the agent is down or
+/// paused, so no connection expires for want of an agent.
 pub type Millis = u64;

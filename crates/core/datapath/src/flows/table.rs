@@ -64,6 +64,8 @@ pub struct FlowTable {
     nat_usage: HashMap<Key, u32, FixedState>,
     hand: Slot,
     swept: Millis,
+    /// When the last translated flow that is not TCP will have expired.
+    pub datagrams_until: Millis,
     pub opened: u64,
     pub losses: u64,
 }
@@ -83,6 +85,7 @@ impl FlowTable {
             nat_usage: HashMap::with_hasher(FixedState::with_seed(seed)),
             hand: 0,
             swept: 0,
+            datagrams_until: 0,
             opened: 0,
             losses: 0,
         };
@@ -196,6 +199,7 @@ impl FlowTable {
     /// Stores a flow's new version, times and progress.
     pub fn update(&mut self, old: Found, new: &Flow) {
         self.slots.update(old.slot, &new.pack());
+        self.note_life(new);
         if old.flow.state() != new.state() {
             self.count(&old.flow, -1);
             self.count(new, 1);
@@ -296,6 +300,7 @@ impl FlowTable {
     }
 
     fn index(&mut self, Found { slot, flow }: Found) {
+        self.note_life(&flow);
         let read = |slot| Flow::unpack(self.slots.read(slot));
         self.by_private.insert(slot, |slot| private_key(&read(slot)));
         if flow.public_tuple().is_some() {
@@ -318,6 +323,12 @@ impl FlowTable {
             entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
         }
         self.count(&flow, -1);
+    }
+
+    fn note_life(&mut self, flow: &Flow) {
+        if flow.shadow().is_some() && flow.changed != Flow::NOT_YET {
+            self.datagrams_until = self.datagrams_until.max(flow.expiry());
+        }
     }
 
     fn count(&mut self, flow: &Flow, change: i32) {

@@ -2,6 +2,7 @@
 
 mod answers;
 mod apply;
+mod clock;
 mod custody;
 mod gateways;
 mod hold;
@@ -23,6 +24,7 @@ use meshgate_wire::tunnel::Peers;
 pub use outlet::Stats;
 
 use self::{
+    clock::Clock,
     gateways::Gateways,
     hold::{Entry, Held},
     outlet::Outlet,
@@ -34,12 +36,6 @@ use crate::{
     flows::{DATAGRAM_IDLE, FlowTable, Millis},
     pipeline::Fragments,
 };
-
-/// Where a new host's clock starts, so that any age that another host reports is in its past.
-const CLOCK_START: Millis = 1 << 32;
-
-/// How often the clock is written to the witness.
-const CLOCK_STEP: Millis = 1_000;
 
 /// What a host is told when it starts.
 #[derive(Clone, Debug)]
@@ -65,10 +61,8 @@ pub struct Host {
     held: Held,
     gateways: Gateways,
     outlet: Outlet,
-    /// The shell's time at the start, and this host's.
-    origin: (Duration, Millis),
+    clock: Clock,
     now: Millis,
-    clock_saved: Millis,
     /// Until the first packet or timer, frames are history from the log, and start no handoff.
     started: bool,
     /// No port needs attention before this.
@@ -83,8 +77,7 @@ impl Host {
     /// Starts on whatever `memory` holds. Apply the logged frames next, then pass packets.
     pub fn new(settings: Settings, memory: FlowMemory, peers: Peers, now: Duration) -> Self {
         let (flows, is_unreadable) = FlowTable::open(memory, settings.seed);
-        let clock = (flows.witness.clock() + CLOCK_STEP).max(CLOCK_START);
-        flows.witness.set_clock(clock);
+        let (clock, now) = Clock::resume(&flows, now);
         Self {
             fleet: Fleet::default(),
             hosts: Hosts::default(),
@@ -95,12 +88,11 @@ impl Host {
             held: Held::default(),
             gateways: Gateways::new(settings.seed),
             outlet: Outlet::new(peers),
-            origin: (now, clock),
-            now: clock,
-            clock_saved: clock,
+            clock,
+            now,
             started: false,
-            ports_due: clock,
-            suspect_until: if is_unreadable { clock + DATAGRAM_IDLE } else { 0 },
+            ports_due: now,
+            suspect_until: if is_unreadable { now + DATAGRAM_IDLE } else { 0 },
             serial: settings.seed,
             settings,
         }
@@ -143,9 +135,7 @@ impl Host {
 
     /// When to call [`on_timer`](Self::on_timer). `None` on a quiet host.
     pub fn next_deadline(&self) -> Option<Duration> {
-        let due = self.ports_due.min(self.gateways.probe_at);
-        let (start, clock) = self.origin;
-        (due != Millis::MAX).then(|| start + Duration::from_millis(due.saturating_sub(clock)))
+        self.clock.deadline(&self.flows, self.ports_due.min(self.gateways.probe_at))
     }
 
     /// Its id in the fleet, once it has been told.
@@ -169,17 +159,12 @@ impl Host {
     }
 
     fn set_time(&mut self, now: Duration) {
-        self.now = self.clock_at(now);
-        if self.now >= self.clock_saved + CLOCK_STEP {
-            self.clock_saved = self.now;
-            self.flows.witness.set_clock(self.now);
-        }
+        self.now = self.now.max(self.clock.advance(&self.flows, now));
         self.held.expire(self.now, &mut self.outlet.stats.drops);
     }
 
     fn clock_at(&self, now: Duration) -> Millis {
-        let (start, clock) = self.origin;
-        self.now.max(clock + now.saturating_sub(start).as_millis() as Millis)
+        self.now.max(self.clock.read(&self.flows, now))
     }
 
     /// Far enough from the last that the rounds of one handoff can count up from it.

@@ -45,6 +45,8 @@ fn connections_follow_a_move_and_the_old_host_forgets_them() {
         assert!(world.is_dead(&closed));
         world.wait(2_000);
         assert_eq!(world.count("flows"), 6);
+        // A host keeps a pulse for as long as a translated datagram flow may live.
+        world.wait(41_000);
         assert!(world.hosts.iter().all(|node| node.deadline().is_none()));
     }
 }

@@ -137,3 +137,16 @@ fn hosts_follow_a_store_that_was_restored_to_before_a_move() {
     });
     assert!(world.connect(vm, SERVER, TCP).is_some());
 }
+
+#[test]
+fn a_long_pause_expires_no_translation() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.hosts[0].pause();
+    world.wait(300_000);
+    world.hosts[0].resume(world.now);
+    assert!(world.client_speaks(&stream));
+    world.wait(32_000);
+    assert!(!world.server_speaks(&stream), "time stands still on a host that is only idle");
+}

@@ -1,0 +1,126 @@
+//! The compact tables, edited frame by frame, against plain scans of the objects.
+
+use std::{collections::BTreeMap, net::Ipv4Addr};
+
+use ipnet::Ipv4Net;
+use meshgate_model::{
+    Binding, FixedIp, HostId, HostRef, Id, Mac, Network, Object, Port, Route, Router, Subnet,
+    TenantId, Version,
+};
+use meshgate_wire::stream::{Frame, FrameKind, put_entry};
+use proptest::{collection::vec, option, prelude::*};
+
+use super::{Destination, Hosts, Start, Tenant, Walk};
+
+const ROUTER: Id = Id(1);
+const NETWORKS: u8 = 3;
+
+fn address(network: u8, station: u8) -> Ipv4Addr {
+    Ipv4Addr::new(10, 0, network, station)
+}
+
+/// Networks and ports whose ids differ only in the high half, which the rows do not hold.
+fn id(kind: u64, number: u8) -> Id {
+    Id(u64::from(number) << 40 | kind)
+}
+
+fn port(network: u8, stations: &[u8]) -> Port {
+    let ip =
+        |&station| FixedIp { subnet: id(3, network), address: address(network, station).into() };
+    let fixed_ips = stations.iter().map(ip).collect();
+    Port { network: id(2, network), mac: Mac([2; 6]), fixed_ips, up: true, ..Port::default() }
+}
+
+/// Port `n` may have stations `10 + n` and `20 + n`, so no two have the same address.
+fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
+    let vm = (
+        0u8..6,
+        option::weighted(0.8, (0..NETWORKS, 0usize..3, option::weighted(0.8, 0u64..3), 0u64..3)),
+    );
+    let vm = vm.prop_map(|(n, fields)| {
+        let object = fields.map(|(network, addresses, host, group)| {
+            let host = host
+                .map(|id| HostRef { id: HostId(id), tunnel: ([127, 0, 0, 1], id as u16).into() });
+            let binding = host.map(|host| Binding { host, generation: 1 << 40 });
+            let port = port(network, &[10 + n, 20 + n][..addresses]);
+            Object::Port(Port { binding, groups: [Id(group)][..].into(), ..port })
+        });
+        (id(5, n), object)
+    });
+    let interface = (0..NETWORKS, option::weighted(0.8, Just(()))).prop_map(|(n, present)| {
+        (id(4, n), present.map(|()| Object::Port(Port { router: Some(ROUTER), ..port(n, &[1]) })))
+    });
+    let route =
+        (any_address(), 20u8..=32, 0..NETWORKS, 10u8..16).prop_map(|(to, length, n, station)| {
+            let destination = Ipv4Net::new(to, length).unwrap().trunc().into();
+            Route { destination, nexthop: address(n, station).into() }
+        });
+    let router = vec(route, 0..6).prop_map(|mut routes| {
+        routes.sort();
+        routes.dedup_by_key(|route| route.destination);
+        (ROUTER, Some(Object::Router(Router { up: true, external: true, snat: true, routes })))
+    });
+    prop_oneof![4 => vm, 2 => interface, 1 => router]
+}
+
+fn any_address() -> impl Strategy<Value = Ipv4Addr> {
+    (0..NETWORKS + 2, 8u8..28).prop_map(|(network, station)| address(network, station))
+}
+
+/// The port that the router sends to, the outside's id, or nothing.
+fn route_slowly(objects: &BTreeMap<Id, Object>, to: Ipv4Addr) -> Option<Id> {
+    let Some(Object::Router(router)) = objects.get(&ROUTER) else { return None };
+    let is_connected = |ip: Ipv4Addr| objects.contains_key(&id(4, ip.octets()[2]));
+    let routes =
+        router.routes.iter().filter(|route| route.destination.contains(&std::net::IpAddr::V4(to)));
+    let routes =
+        routes.map(|route| (route.destination.prefix_len(), super::v4(route.nexthop).unwrap()));
+    // Of two with the same length, the connected one comes last and wins.
+    let routes = routes.chain([(24, to)]).filter(|&(_, next)| is_connected(next));
+    let Some((_, next)) = routes.max_by_key(|&(length, _)| length) else { return Some(Id::SECRET) };
+    let has_it =
+        |port: &Port| port.binding.is_some() && port.fixed_ips.iter().any(|ip| ip.address == next);
+    objects
+        .iter()
+        .find(|(_, object)| matches!(object, Object::Port(port) if has_it(port)))
+        .map(|(&id, _)| id)
+}
+
+proptest! {
+    #[test]
+    fn lookups_and_routes_agree_with_a_scan_after_every_frame(
+        frames in vec(vec(edit(), 1..6), 1..20),
+        destinations in vec(any_address(), 30),
+    ) {
+        let (mut tenant, mut hosts, mut objects) = (Tenant::new(0), Hosts::default(), BTreeMap::new());
+        for edits in frames {
+            // Networks come last, as they may in a merged frame.
+            let networks = (0..NETWORKS).flat_map(|n| {
+                let subnet = Subnet { cidr: Ipv4Net::new(address(n, 0), 24).unwrap().into(), ..Subnet::default() };
+                [(id(2, n), Object::Network(Network { up: true, mtu: 1400 })), (id(3, n), Object::Subnet(subnet))]
+            });
+            let mut entries = Vec::new();
+            for (id, object) in edits.into_iter().chain(networks.map(|(id, object)| (id, Some(object)))) {
+                put_entry(&mut entries, id, object.as_ref());
+                objects.remove(&id);
+                objects.extend(object.map(|object| (id, object)));
+            }
+            let frame = Frame { tenant: TenantId(1), kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
+            tenant.apply(&frame, &mut hosts, |_, _| ());
+
+            for id in (0..6).map(|n| id(5, n)) {
+                let fast = tenant.ports.get(id).map(|port| (port.binding(&hosts), port.groups()));
+                let slow = objects.get(&id).map(|object| match object {
+                    Object::Port(port) => (port.binding, &port.groups[..]),
+                    _ => unreachable!(),
+                });
+                prop_assert_eq!(fast, slow);
+            }
+            for &destination in &destinations {
+                let trip = tenant.walk(Walk { start: Start::Outside(ROUTER), destination, ttl: 64 }, &mut |_| ());
+                let fast = trip.ok().map(|trip| trip.destination).and_then(Destination::peer);
+                prop_assert_eq!(fast, route_slowly(&objects, destination));
+            }
+        }
+    }
+}
