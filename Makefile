@@ -1,10 +1,12 @@
 # Needs Rust 1.95 and Go 1.26. `make help` lists the targets.
 
 CARGO ?= cargo
+# The Cargo profile of `lint` and `test`.
+PROFILE ?= dev
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 
 # Thousands of agents share a machine. Linked statically at a fixed address, each has fewer
-# private pages and starts sooner; see journal/launcher.md. That needs the static C library.
+# private pages; see journal/launcher.md. That needs the static C library.
 ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
@@ -25,11 +27,11 @@ demo: build ## Show a small cluster at work, without root
 
 lint: ## Check formatting and lints
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy --workspace --all-targets -- -D warnings
+	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets -- -D warnings
 
 test: lint bin/etcd ## Run the lints and all tests
-	$(CARGO) build --workspace --all-targets
-	$(CARGO) test --workspace --no-fail-fast
+	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
+	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
 
 SEEDS ?= 1 2 3
 linearizability: build ## Record API histories under faults, and check them with Porcupine
