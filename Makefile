@@ -15,8 +15,8 @@ endif
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
-	$(CARGO) rustc --release -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
-	install $(TARGET)/release/meshgate $(TARGET)/release/meshgate-agent bin/
+	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
+	install $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/
 
 bin/etcd: etcd/go.mod etcd/go.sum
 	cd etcd && CGO_ENABLED=0 go build -o ../bin/etcd go.etcd.io/etcd/server/v3

@@ -125,11 +125,19 @@ impl Cloud {
     }
 
     pub fn restart(&mut self, agent: &str) {
+        self.restart_with(agent, |word| word);
+    }
+
+    /// Restarts it with each word of its command line passed through `edit`.
+    pub fn restart_with(&mut self, agent: &str, edit: impl Fn(&str) -> &str) {
         let words: Vec<String> =
             serde_json::from_value(self.process(agent)["command"].clone()).unwrap();
         let log = File::create(self.dir.path().join(format!("logs/{agent}-again.log"))).unwrap();
         let mut command = Command::new(&words[0]);
-        let child = die_with_parent(command.args(&words[1..]).stderr(log)).spawn().unwrap();
+        let child =
+            die_with_parent(command.args(words[1..].iter().map(|word| edit(word))).stderr(log))
+                .spawn()
+                .unwrap();
         self.restarted.insert(agent.to_owned(), child);
     }
 

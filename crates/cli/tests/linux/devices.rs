@@ -1,14 +1,26 @@
 //! Devices that come and go, before and after their ports.
 
+use std::{
+    fs::File,
+    io::{Read, Write},
+    net::UdpSocket,
+    sync::Arc,
+    thread,
+    time::Duration,
+};
+
 use meshgate_client::Request;
+use meshgate_sys::tun::{self, Kind};
 use serde_json::json;
 
 use crate::{
-    cloud::Cloud,
+    cloud::{BORDER, Cloud},
     eventually,
     guest::Guest,
     tenant::{Tenant, id},
 };
+
+const HOST_MAC: &str = "02:00:00:00:00:01";
 
 #[test]
 fn a_device_may_come_first_be_replaced_and_be_a_veth() {
@@ -38,4 +50,56 @@ fn a_device_may_come_first_be_replaced_and_be_a_veth() {
     cloud.call(Request::delete(path));
     eventually("the agent lets go", || !attached());
     assert!(guest.try_run("ping -c 1 -W 0.3 10.1.0.10").is_err());
+}
+
+#[test]
+fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    cloud.kill("host-1");
+    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    let tenant = Tenant::new(&cloud, "a");
+    let peer = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let guest = Guest::new(tenant.port(&cloud, "10.1.0.11", "host-1"));
+
+    let outer = Arc::new(tun::attach(&guest.device(), Kind::Tap).unwrap());
+    let inner = Arc::new(guest.inside(|| tun::attach("eth0", Kind::Tap).unwrap()));
+    shuttle(&outer, &inner);
+    shuttle(&inner, &outer);
+    cloud.fleet.run(&format!("ip link set {} address {HOST_MAC} up", guest.device()));
+    guest.configure("eth0");
+    peer.exchange(guest.address(), &guest);
+
+    // A frame addressed to the TAP itself goes to the host's kernel too, unless the rules stop it.
+    let service = UdpSocket::bind((BORDER, 9)).unwrap();
+    service.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    cloud.fleet.run(&format!("echo 0 > /proc/sys/net/ipv4/conf/{}/rp_filter", guest.device()));
+    guest.run(&format!(
+        "ip route add {BORDER} dev eth0; ip neighbour add {BORDER} lladdr {HOST_MAC} dev eth0"
+    ));
+    let reaches_the_host = || {
+        let intruder = guest.inside(|| UdpSocket::bind("0.0.0.0:0").unwrap());
+        intruder.send_to(b"x", (BORDER, 9)).unwrap();
+        service.recv(&mut [0]).is_ok()
+    };
+    eventually("the unprotected host is reached", reaches_the_host);
+    while service.recv(&mut [0]).is_ok() {}
+    cloud.fleet.run(concat!("nft -f ", env!("CARGO_MANIFEST_DIR"), "/../../deploy/taps.nft"));
+    assert!(!reaches_the_host());
+    peer.exchange(guest.address(), &guest);
+}
+
+/// What a hypervisor does between its TAP and its guest. It ends when the test drops them.
+fn shuttle(from: &Arc<File>, to: &Arc<File>) {
+    let (from, to, mut frame) = (Arc::downgrade(from), Arc::downgrade(to), vec![0; 1 << 17]);
+    thread::spawn(move || {
+        while let Some((from, to)) = from.upgrade().zip(to.upgrade()) {
+            match (&*from).read(&mut frame) {
+                Ok(length) => drop((&*to).write(&frame[..length])),
+                Err(_) => {
+                    drop((from, to));
+                    thread::sleep(Duration::from_millis(1));
+                }
+            }
+        }
+    });
 }
