@@ -59,6 +59,10 @@ hops to each write. One difference from a real partition: a cut-off process can 
 a handshake, though no data follows. What was sent during the cut arrives when it ends, as TCP's
 retransmissions would.
 
+An agent is cut off through its admin socket. One that restarted during a cut was at first told
+again as soon as that socket opened, and I took the gap to be harmless. On a loaded machine it reached
+a relay first in 4 of 7 runs of the test. It now starts cut off, by a flag.
+
 ## Counting CPU
 
 `/proc/PID/stat` counts in 10 ms ticks. An idle agent has used 4 ms, which shows as 0, so a fleet's

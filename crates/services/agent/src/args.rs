@@ -116,6 +116,10 @@ pub struct Args {
     /// Let the admin socket cut the control link and lose datagrams
     #[arg(long, help_heading = "Testing")]
     pub allow_faults: bool,
+
+    /// Start with the control link cut, as in a partition that began earlier
+    #[arg(long, help_heading = "Testing", requires = "allow_faults")]
+    pub start_cut: bool,
 }
 
 /// Which side of a TAP the agent takes.

@@ -64,7 +64,9 @@ impl<R: Role> EventLoop<R> {
         let uplink = Uplink::new(Tunnel::open(args, registry)?);
         let server = Server::open(args, registry)?;
         let mut agent = Agent { role, uplink, desk: Desk::new(args), untrimmed_bytes: 0 };
-        let control = Control::open(&args.control(), registry, Source::Control.into(), &mut agent)?;
+        let mut control =
+            Control::open(&args.control(), registry, Source::Control.into(), &mut agent)?;
+        control.set_cut(args.start_cut);
         tracing::info!(name = args.name, role = ?args.role, tunnel = %args.tunnel, "started");
         Ok(Self { poll, control, server, inbox: Inbox::default(), agent, ready: Ready::default() })
     }

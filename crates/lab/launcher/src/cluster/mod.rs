@@ -33,7 +33,7 @@ struct Inner {
     folders: Folders,
     members: BTreeMap<ProcessId, Member>,
     admin: Client,
-    /// For health checks and metrics, with credentials that etcd accepts.
+    /// For health checks and metrics.
     probe: Transport,
     network: Network,
     group: Group,
@@ -129,8 +129,8 @@ impl Cluster {
         results
     }
 
-    pub(crate) fn spawn(&self, member: &Member) -> Result<()> {
-        member.process.lock().start(&member.launch, &self.0.group)
+    pub(crate) fn spawn(&self, member: &Member, flags: &[&str]) -> Result<()> {
+        member.process.lock().start(&member.launch, flags, &self.0.group)
     }
 
     pub(crate) fn probe(&self) -> &Transport {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meshgate_client::{Client, Request, Transport};
-use meshgate_pki::{Credentials, client_config_trusting};
+use meshgate_pki::client_config_trusting;
 use meshgate_wire::admin::{Answer, Query};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -55,10 +55,9 @@ impl Cluster {
         for place in options.layout.on_machine(machine) {
             members.insert(place.id, Member::new(*place, Launch::new(place, &options, &folders)));
         }
-        let transport = Transport::new(client_config_trusting(&folders.ca_file())?);
-        let admin = Client::new(transport, options.api_urls(), &User::admin(&options.secret).token);
-        let probe =
-            Transport::new(Credentials::load(folders.operator_credentials())?.client_config());
+        let probe = Transport::new(client_config_trusting(&folders.ca_file())?);
+        let admin =
+            Client::new(probe.clone(), options.api_urls(), &User::admin(&options.secret).token);
         let network = Network::default();
         Ok(Self(Arc::new(Inner { options, folders, members, admin, probe, network, group })))
     }
@@ -68,7 +67,7 @@ impl Cluster {
         let cluster = self.clone();
         blocking(move || {
             let members: Vec<_> = cluster.members().filter(wanted).collect();
-            in_parallel(&members, |member| cluster.spawn(member))
+            in_parallel(&members, |member| cluster.spawn(member, &[]))
         })
         .await?;
         let deadline = Instant::now() + self.options().patience;

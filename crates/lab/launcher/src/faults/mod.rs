@@ -156,7 +156,10 @@ impl Cluster {
     async fn restart(&self, member: &Member, conditions: &mut Conditions) -> Result<()> {
         count(&mut conditions.kills, false);
         if conditions.kills == 0 && member.pid().is_none() {
-            self.blocking_on(member, Self::spawn).await?;
+            // Told by its admin socket, it might have reached a relay first.
+            conditions.told_cut = member.place.id.role.is_agent() && conditions.cuts > 0;
+            let flags: &[&str] = if conditions.told_cut { &["--start-cut"] } else { &[] };
+            self.blocking_on(member, move |cluster, member| cluster.spawn(member, flags)).await?;
         }
         Ok(())
     }

@@ -25,14 +25,15 @@ pub(crate) struct Process {
 }
 
 impl Process {
-    pub fn start(&mut self, launch: &Launch, group: &Group) -> Result<()> {
+    pub fn start(&mut self, launch: &Launch, flags: &[&str], group: &Group) -> Result<()> {
         for folder in launch.data_dir.iter().chain(&launch.witness_dir) {
             fs::create_dir_all(folder)?;
         }
         let (program, arguments) = launch.command.split_first().context("an empty command")?;
         let log = File::options().create(true).append(true).open(&launch.log)?;
         let mut command = Command::new(program);
-        command.args(arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command.args(arguments).args(flags);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         group.adopt(&mut command);
         let child = priority::with_priority_of(launch.role, || command.spawn());
         let failed = || format!("cannot start {} from {program}", launch.name);

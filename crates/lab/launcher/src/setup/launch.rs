@@ -47,7 +47,7 @@ impl Folders {
         self.dir.join("users.toml")
     }
 
-    /// For the launcher's own questions to the store, and for backups.
+    /// For `meshgate backup`, `restore` and `vouch`.
     pub fn operator_credentials(&self) -> PathBuf {
         self.dir.join("store-credentials")
     }
