@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build demo test lint linearizability clients tempest terraform rehearse clean help
+.PHONY: build demo test lint linearizability promises clients tempest terraform rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -42,6 +42,10 @@ linearizability: build ## Record API histories under faults, and check them with
 			--out out/histories/$$seed || exit; \
 	done
 	cd tests/linearizability && go test . && go run . ../../out/histories/*/history.jsonl
+
+promises: build ## Check the five promises from outside, under faults; needs root
+	rm -rf out/promises
+	for seed in $(SEEDS); do python3 tests/promises --seed $$seed out/promises/$$seed || exit; done
 
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0

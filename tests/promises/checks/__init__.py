@@ -1,0 +1,1 @@
+"""Judges a record. Nothing here touches a cluster."""

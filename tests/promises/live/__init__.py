@@ -1,0 +1,1 @@
+"""Runs a cluster under load and faults, and records. Nothing here judges."""

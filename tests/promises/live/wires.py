@@ -1,0 +1,91 @@
+"""The VMs' and the outside's sockets. Every marked packet that crosses one is recorded."""
+
+import itertools
+import select
+import socket
+import time
+import uuid
+
+from record import OUTSIDE, Got, Sent
+
+from . import packets
+from .cluster import OUTSIDE_DEVICES, endpoint
+
+IPV4 = 0x0800
+PORT_ID, ETHERNET_HEADER = 16, 14
+SO_RCVBUFFORCE, RECEIVE_BUFFER = 33, 8 << 20
+
+
+def _mac(text):
+    return bytes.fromhex(text.replace(":", ""))
+
+
+def _text(address):
+    return f"{address[0]}:{address[1]}"
+
+
+class Wires:
+    def __init__(self, world, recorder, random):
+        self._world, self._recorder, self._random = world, recorder, random
+        self._numbers = itertools.count(1)
+        self._vms = {vm.name: vm for vm in world.vms if vm.part != "linux"}
+        self._ids = {vm.name: uuid.UUID(vm.port).bytes for vm in self._vms.values()}
+        self._names = {port: name for name, port in self._ids.items()}
+        self._neighbours = {(vm.tenant, vm.address): vm for vm in self._vms.values()}
+        self._hosts = {n.name: endpoint(n.addresses["vm"]) for n in world.cluster.of("host")}
+        self._host_names = {address: name for name, address in self._hosts.items()}
+        self._inside = _open(socket.AF_INET, ("127.0.0.1", 0))
+        self._outside = [_open(socket.AF_PACKET, (device, IPV4)) for device in OUTSIDE_DEVICES]
+
+    def attach(self, vm):
+        """Listens for the VM on every host, so that a delivery on the wrong one is seen too."""
+        for address in self._hosts.values():
+            self._inside.sendto(self._ids[vm.name], address)
+
+    def send(self, sender, packet):
+        packet = packet._replace(id=next(self._numbers))
+        ends = _text(packet.source), _text(packet.destination)
+        self._recorder.add(Sent(packet.id, time.time(), packet.flow, packet.reply, sender, *ends))
+        try:
+            if sender == OUTSIDE:
+                self._random.choice(self._outside).send(packets.encode(packet))
+            else:
+                self._send_frame(self._vms[sender], packet)
+        except OSError:
+            pass  # Its gateway is dead, or its queue is full: a loss like any other.
+
+    def _send_frame(self, vm, packet):
+        peer = self._neighbours.get((vm.tenant, packet.destination[0]))
+        next_hop = peer.mac if peer and peer.router_mac == vm.router_mac else vm.router_mac
+        header = self._ids[vm.name] + _mac(next_hop) + _mac(vm.mac) + IPV4.to_bytes(2, "big")
+        self._inside.sendto(header + packets.encode(packet), self._hosts[self._world.host_of(vm)])
+
+    def receive(self, timeout):
+        """Yields (receiver, packet) for all that has arrived."""
+        for wire in select.select([self._inside, *self._outside], [], [], timeout)[0]:
+            for data, origin in _drain(wire):
+                if wire is self._inside:
+                    receiver, agent = self._names[data[:PORT_ID]], self._host_names[origin]
+                    data = data[PORT_ID + ETHERNET_HEADER :]
+                else:
+                    receiver, agent = OUTSIDE, origin[0]
+                if decoded := packets.decode(data):
+                    packet, intact = decoded
+                    ends = _text(packet.source), _text(packet.destination)
+                    self._recorder.add(Got(packet.id, time.time(), receiver, agent, *ends, intact))
+                    yield receiver, packet
+
+
+def _open(family, address):
+    wire = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, RECEIVE_BUFFER)
+    wire.bind(address)
+    return wire
+
+
+def _drain(wire):
+    try:
+        while True:
+            yield wire.recvfrom(2048)
+    except BlockingIOError:
+        return
