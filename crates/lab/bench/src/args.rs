@@ -30,6 +30,9 @@ pub struct BenchArgs {
     /// How many threads play this machine's guests [default: by cores and load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=32))]
     pub threads: Option<u32>,
+    /// How guests reach the agents on their own machine
+    #[arg(long, value_name = "KIND", default_value = "ring")]
+    pub vm_transport: VmTransport,
 
     /// Every machine's name or address, in the same order on each; `=CORES` gives it a larger share
     #[arg(long, value_name = "HOST[=CORES],...", value_delimiter = ',', requires = "machine")]
@@ -44,6 +47,15 @@ pub struct BenchArgs {
     /// What the cluster's keys are made from. Without it, whoever knows the command line has them
     #[arg(long, env = "MESHGATE_SECRET", hide_env_values = true, help_heading = MANY)]
     pub secret: Option<String>,
+}
+
+/// How emulated guests and agents exchange frames. Tunnels are UDP either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum VmTransport {
+    /// Rings in shared memory. A VM that has moved may use UDP
+    Ring,
+    /// The agent's UDP socket for guests
+    Udp,
 }
 
 const MANY: &str = "Many machines";

@@ -31,5 +31,5 @@ mod site;
 pub mod summary;
 mod tenancy;
 
-pub use args::{BenchArgs, MergeArgs};
+pub use args::{BenchArgs, MergeArgs, VmTransport};
 pub use run::{bench, merge};

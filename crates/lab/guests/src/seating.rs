@@ -91,6 +91,14 @@ impl Seating {
         self.shard_of_host[host as usize]
     }
 
+    /// Whether this shard plays the agent's first VMs or, for a gateway, some of the outside.
+    pub(crate) fn serves(&self, shard: ShardIx, agent: HostIx) -> bool {
+        match self.shard_of_host.get(agent as usize) {
+            Some(&home) => home == shard,
+            None => self.outside_prefix(shard).is_some(),
+        }
+    }
+
     /// Outside shards are spaced evenly, so that they fall on different machines.
     fn outside_shard(&self, part: u32) -> ShardIx {
         part * (self.shards() / self.outside_shards)

@@ -85,6 +85,11 @@ pub struct Args {
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
     pub protect: Vec<IpNet>,
 
+    /// Take offers of shared-memory rings, a short cut for the peers of --vm-listen or
+    /// --outside-listen, on this Unix socket
+    #[arg(long, value_name = "PATH")]
+    pub ring_socket: Option<PathBuf>,
+
     /// Serve /metrics and /healthz on this address
     #[arg(long, help_heading = "Watching", value_name = "ADDR")]
     pub metrics_listen: Option<SocketAddr>,
@@ -150,6 +155,11 @@ impl Args {
     pub(crate) fn check(&self) -> anyhow::Result<()> {
         let has_vms = self.taps.is_some() || self.vm_listen.is_some();
         let has_outside = self.outside_tun.is_some() || self.outside_listen.is_some();
+        let has_socket = self.vm_listen.or(self.outside_listen).is_some();
+        ensure!(
+            has_socket || self.ring_socket.is_none(),
+            "--ring-socket needs --vm-listen or --outside-listen"
+        );
         if self.role == HostRole::Host {
             ensure!(has_vms, "a host needs --taps or --vm-listen");
             let for_gateway = has_outside || !self.protect.is_empty();

@@ -16,12 +16,15 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{
     Args,
     control::{Control, Listener},
-    net::{Source, Tunnel},
+    net::{Rings, Source, Tunnel},
     operator::{Caller, ControlView, Desk, Server},
     role::{Role, Uplink},
 };
 
 const MAX_EVENTS: usize = 64;
+
+/// The rings' share of a turn.
+const RING_BATCH: usize = 64;
 
 /// After this much config has been decoded and freed, it is worth giving pages back.
 const TRIM_AFTER_BYTES: usize = 256 << 10;
@@ -36,6 +39,8 @@ pub struct EventLoop<R> {
     control: Control,
     server: Server,
     inbox: Inbox,
+    /// A datagram from a ring.
+    datagram: Vec<u8>,
     agent: Agent<R>,
     /// What may have more to read. Sources signal only when they become readable.
     ready: Ready,
@@ -52,6 +57,7 @@ struct Agent<R> {
 #[derive(Default)]
 struct Ready {
     edge: Vec<Source>,
+    ring_socket: bool,
     control: bool,
     tunnel: bool,
     operators: Vec<Source>,
@@ -68,7 +74,8 @@ impl<R: Role> EventLoop<R> {
             Control::open(&args.control(), registry, Source::Control.into(), &mut agent)?;
         control.set_cut(args.start_cut);
         tracing::info!(name = args.name, role = ?args.role, tunnel = %args.tunnel, "started");
-        Ok(Self { poll, control, server, inbox: Inbox::default(), agent, ready: Ready::default() })
+        let (inbox, datagram, ready) = Default::default();
+        Ok(Self { poll, control, server, inbox, datagram, agent, ready })
     }
 
     pub fn run(mut self) -> anyhow::Result<Infallible> {
@@ -76,7 +83,8 @@ impl<R: Role> EventLoop<R> {
         self.follow_control();
         loop {
             self.turn();
-            match self.poll.poll(&mut events, Some(self.patience())) {
+            let patience = self.patience();
+            match self.poll.poll(&mut events, Some(patience)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 waited => waited.context("cannot wait for packets")?,
             }
@@ -92,6 +100,7 @@ impl<R: Role> EventLoop<R> {
         let Agent { role, uplink, .. } = &mut self.agent;
         let (inbox, start) = (&mut self.inbox, now());
         self.ready.edge.retain(|&source| role.read_edge(source, inbox, start, uplink));
+        self.read_rings(start);
 
         if mem::take(&mut self.ready.control) {
             self.agent.flush();
@@ -118,6 +127,21 @@ impl<R: Role> EventLoop<R> {
         self.serve_operators();
     }
 
+    /// Looks whether or not a bell rang, since it rings only for an agent that sleeps.
+    fn read_rings(&mut self, now: Duration) {
+        let Agent { role, uplink, .. } = &mut self.agent;
+        if mem::take(&mut self.ready.ring_socket) {
+            role.rings().into_iter().for_each(Rings::on_socket_event);
+        }
+        for _ in 0..RING_BATCH {
+            let Some(from) = role.rings().and_then(|rings| rings.receive(&mut self.datagram))
+            else {
+                break;
+            };
+            role.read_guest(from, &mut self.datagram, now, uplink);
+        }
+    }
+
     fn follow_control(&mut self) {
         let status = self.control.status();
         self.agent.role.set_current(status.current);
@@ -139,8 +163,9 @@ impl<R: Role> EventLoop<R> {
     }
 
     /// How long it may sleep.
-    fn patience(&self) -> Duration {
-        if self.ready.tunnel || !self.ready.edge.is_empty() {
+    fn patience(&mut self) -> Duration {
+        let is_busy = self.ready.tunnel || !self.ready.edge.is_empty();
+        if is_busy || self.agent.role.rings().is_some_and(|rings| !rings.arm()) {
             return Duration::ZERO;
         }
         let control = self.control.deadline().saturating_duration_since(Instant::now());
@@ -154,6 +179,8 @@ impl Ready {
         match Source::from(token) {
             Source::Control => self.control = true,
             Source::Tunnel => self.tunnel = true,
+            Source::RingSocket => self.ring_socket = true,
+            Source::RingBell => {}
             source @ Source::Operator(_) => self.operators.push(source),
             source if self.edge.contains(&source) => {}
             source => self.edge.push(source),

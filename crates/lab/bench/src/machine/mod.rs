@@ -48,7 +48,7 @@ pub(crate) async fn play(
     let _ = cluster.set(share::start(site).await?);
     let cluster = cluster.wait().await;
     spoke.say(Up::Started { threads: share::threads(site) });
-    let player = attach_guests(site, spoke).await?;
+    let player = attach_guests(site, cluster, spoke).await?;
     let counters_before = meter::counters(cluster).await;
     let epoch = spoke.measure_epoch().await?;
     spoke.say(Up::Attached);
@@ -93,7 +93,7 @@ pub(crate) async fn play(
     })
 }
 
-async fn attach_guests(site: &Site, spoke: &Spoke) -> Result<Arc<Player>> {
+async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<Arc<Player>> {
     let (threads, ports) =
         spoke.expect(pick!(Down::Loaded { threads, ports } => (threads, ports))).await?;
     let config = Config {
@@ -104,6 +104,10 @@ async fn attach_guests(site: &Site, spoke: &Spoke) -> Result<Arc<Player>> {
             .map(|nth| site.guests_address(nth))
             .collect::<Result<_>>()?,
         agents: site.agents().map(|place| place.edge()).collect(),
+        ring_sockets: site
+            .own_agents()
+            .filter_map(|(agent, id)| Some((agent, cluster.launch(id)?.ring_socket.clone()?)))
+            .collect(),
         ports,
     };
     let player = Arc::new(spawn_blocking(|| Player::start(config)).await??);

@@ -7,7 +7,7 @@ use meshgate_guests::Seating;
 use meshgate_launcher::{Cluster, Options, Role};
 use meshgate_workload::{Harm, Plan, Victims};
 
-use crate::{report, site::Site};
+use crate::{args::VmTransport, report, site::Site};
 
 /// About how many tunnel packets the whole fleet captures, to look for loops in.
 const CAPTURED_PACKETS: f64 = 300_000.0;
@@ -25,6 +25,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
     let mut cuts = site.plan.faults.iter().filter(|fault| fault.harm == Harm::Cut);
     let options = Options {
         machine: site.machine,
+        rings: site.args.vm_transport == VmTransport::Ring,
         apply_logs: true,
         capture_sample: Some(capture_sample(&site.plan)),
         agent_faults: !site.plan.faults.is_empty(),

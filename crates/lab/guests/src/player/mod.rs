@@ -1,5 +1,7 @@
 //! One machine's guests: a thread for each shard.
 
+mod rings;
+mod transport;
 mod udp;
 mod worker;
 
@@ -7,6 +9,7 @@ use std::{
     collections::BTreeMap,
     io,
     net::SocketAddr,
+    path::PathBuf,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -18,7 +21,9 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use self::{
-    udp::{Agents, Transport},
+    rings::Rings,
+    transport::Transport,
+    udp::{Agents, Socket},
     worker::{Command, Mailbox, Worker},
 };
 use crate::{
@@ -42,6 +47,8 @@ pub struct Config {
     pub listen: Vec<SocketAddr>,
     /// Each host's VM socket, then each gateway's outside socket.
     pub agents: Vec<SocketAddr>,
+    /// Where the agents on this machine take offers of rings. The rest are reached by UDP.
+    pub ring_sockets: Vec<(HostIx, PathBuf)>,
     /// The ports of the VMs that exist at the start. Those of other players are ignored.
     pub ports: Vec<(VmIx, Uuid)>,
 }
@@ -91,7 +98,7 @@ pub struct Player {
 impl Player {
     /// Returns once the hosts have confirmed all of this player's VMs.
     pub fn start(config: Config) -> Result<Self, Error> {
-        let Config { plan, seating, player, listen, agents, ports } = config;
+        let Config { plan, seating, player, listen, agents, ring_sockets, ports } = config;
         let shards = seating.shards_of(player);
         if listen.len() != shards.len() || agents.len() != plan.agents() as usize {
             return Err(Error::Addresses);
@@ -99,12 +106,20 @@ impl Player {
         let (agents, world) = (Arc::new(Agents::new(agents)), Arc::new(World::new(plan, seating)));
         let traffic = Arc::new(Traffic::new(world.clone()));
         let mut player = Self { mailboxes: Vec::new(), threads: Mutex::default() };
+        let most_rings = rings::affordable() / listen.len();
         let (attached, outcomes) = mpsc::channel();
         for (index, address) in shards.zip(listen) {
             let failed = |error| Error::Listen(address, error);
+            let sockets =
+                ring_sockets.iter().filter(|&&(agent, _)| world.seating.serves(index, agent));
+            // Gateways come last in the list, and gain the most.
+            let sockets = sockets.rev().take(most_rings).cloned();
             let mut worker = Worker {
                 shard: Shard::new(world.clone(), traffic.clone(), index),
-                transport: Transport::bind(address, agents.clone()).map_err(failed)?,
+                transport: Transport {
+                    socket: Socket::bind(address, agents.clone()).map_err(failed)?,
+                    rings: Rings::new(address, sockets.collect()).map_err(failed)?,
+                },
                 mailbox: Arc::new(Mailbox::new().map_err(failed)?),
                 measured: Span::new(world.warm_at, world.end_at),
                 last_frame: 0,

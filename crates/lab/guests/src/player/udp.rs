@@ -1,4 +1,4 @@
-//! Carries a shard's datagrams over one UDP socket. Another transport would replace this file.
+//! Carries a shard's datagrams over one UDP socket.
 
 use std::{
     io,
@@ -10,8 +10,6 @@ use std::{
 use foldhash::HashMap;
 use meshgate_sys::udp::{self, Inbox, Outbox};
 use meshgate_workload::HostIx;
-
-use crate::shard::Datagrams;
 
 /// Seconds of a thread's traffic, so that a stall of the generator loses nothing.
 const BUFFER_BYTES: usize = 128 << 20;
@@ -28,7 +26,7 @@ impl Agents {
     }
 }
 
-pub(super) struct Transport {
+pub(super) struct Socket {
     socket: UdpSocket,
     agents: Arc<Agents>,
     inbox: Inbox,
@@ -36,7 +34,7 @@ pub(super) struct Transport {
     unsent: usize,
 }
 
-impl Transport {
+impl Socket {
     pub fn bind(address: SocketAddr, agents: Arc<Agents>) -> io::Result<Self> {
         let socket = udp::bind(address, BUFFER_BYTES)?;
         Ok(Self { socket, agents, inbox: Inbox::default(), outbox: Outbox::default(), unsent: 0 })
@@ -51,10 +49,11 @@ impl Transport {
         })
     }
 
-    pub fn send(&mut self, datagrams: &mut Datagrams) {
-        datagrams.drain(|agent, bytes| {
-            self.outbox.push(self.agents.addresses[agent as usize], &[bytes]);
-        });
+    pub fn send(&mut self, agent: HostIx, datagram: &[u8]) {
+        self.outbox.push(self.agents.addresses[agent as usize], &[datagram]);
+    }
+
+    pub fn flush(&mut self) {
         self.unsent += self.outbox.flush(&self.socket);
     }
 
@@ -73,7 +72,7 @@ impl Transport {
     }
 }
 
-impl AsFd for Transport {
+impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }

@@ -2,7 +2,7 @@
 
 use std::{
     io, mem,
-    os::fd::OwnedFd,
+    os::fd::{AsFd, OwnedFd},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -14,7 +14,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use super::{Progress, udp::Transport};
+use super::{Progress, transport::Transport};
 use crate::{
     Notice, Tally,
     call::{MILLISECOND, SECOND, Span, Time},
@@ -112,7 +112,7 @@ impl Worker {
         self.shard.begin(since(origin));
         let cpu = self.play(origin, early);
         let mut tally = self.shard.finish();
-        (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.drops());
+        (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.socket.drops());
         tally
     }
 
@@ -165,13 +165,20 @@ impl Worker {
 
     /// Until the time is up or mail comes, or if `for_frames`, a datagram.
     fn sleep(&self, micros: Time, for_frames: bool) {
-        let bell = &self.mailbox.bell;
-        let mut watched =
-            [PollFd::new(bell, PollFlags::IN), PollFd::new(&self.transport, PollFlags::IN)];
+        let (bell, Transport { socket, rings }) = (&self.mailbox.bell, &self.transport);
+        let mut watched = [bell.as_fd(), socket.as_fd(), rings.board.as_fd()]
+            .map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         let micros = micros.max(0);
         let timeout = Timespec { tv_sec: micros / SECOND, tv_nsec: micros % SECOND * 1000 };
         // An interrupted wait only makes the loop turn early.
-        _ = poll(&mut watched[..1 + usize::from(for_frames)], Some(&timeout));
+        if for_frames {
+            rings.board.wait(|| {
+                _ = poll(&mut watched, Some(&timeout));
+                !watched[2].revents().is_empty()
+            });
+        } else {
+            _ = poll(&mut watched[..1], Some(&timeout));
+        }
         if !watched[0].revents().is_empty() {
             _ = rustix::io::read(bell, &mut [0; 8]);
         }

@@ -92,6 +92,8 @@ pub struct Launch {
     pub witness_dir: Option<PathBuf>,
     /// An agent's admin socket.
     pub admin_socket: Option<PathBuf>,
+    /// Where an agent takes offers of rings.
+    pub ring_socket: Option<PathBuf>,
     /// An agent's apply log.
     pub apply_log: Option<PathBuf>,
     /// An agent's sample of tunnel packets, as pcap.
@@ -113,6 +115,7 @@ impl Launch {
             data_dir: None,
             witness_dir: None,
             admin_socket: None,
+            ring_socket: None,
             apply_log: None,
             tunnel_capture: None,
         };
@@ -175,6 +178,9 @@ impl Launch {
         }
         self.switch("--allow-faults", options.agent_faults);
         self.admin_socket = self.path("--admin-socket", home.join("admin.sock"));
+        if options.rings && (id.role == Role::Host || options.outside_tun.is_none()) {
+            self.ring_socket = self.path("--ring-socket", home.join("ring.sock"));
+        }
         if options.apply_logs {
             self.apply_log = self.path("--apply-log", home.join("apply.log"));
         }

@@ -61,6 +61,8 @@ pub struct Options {
     pub taps: bool,
     /// Gateway `i` reaches the outside by the TUN device with this name plus `i`, not by socket.
     pub outside_tun: Option<String>,
+    /// Whether agents take offers of shared-memory rings from emulated guests.
+    pub rings: bool,
     /// Whether agents serve `/metrics`. The control plane always does.
     pub agent_metrics: bool,
     /// Whether agents write apply logs.
@@ -87,6 +89,7 @@ impl Options {
             tls: true,
             taps: false,
             outside_tun: None,
+            rings: false,
             agent_metrics: false,
             apply_logs: false,
             capture_sample: None,

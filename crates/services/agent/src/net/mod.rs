@@ -4,6 +4,7 @@ mod address_book;
 mod device;
 mod outside;
 mod pcap;
+mod rings;
 mod socket;
 mod taps;
 mod tunnel;
@@ -16,6 +17,7 @@ use mio::{Interest, Registry, Token, unix::SourceFd};
 
 pub use device::DeviceReader;
 pub use outside::Outside;
+pub use rings::Rings;
 pub use taps::Taps;
 pub use tunnel::Tunnel;
 pub use vm_socket::VmSocket;
@@ -29,6 +31,10 @@ pub enum Source {
     Tunnel,
     /// The socket for emulated VMs, or for an emulated outside.
     EdgeSocket,
+    /// The socket on which rings are offered, or one of its connections.
+    RingSocket,
+    /// The bell of a ring.
+    RingBell,
     /// The kernel's news of devices.
     Links,
     /// A TAP or the TUN, by its number here.
@@ -46,6 +52,8 @@ impl From<Source> for Token {
             Source::Tunnel => 1,
             Source::EdgeSocket => 2,
             Source::Links => 3,
+            Source::RingSocket => 6,
+            Source::RingBell => 7,
             Source::Device(number) => 4 + KINDS * number,
             Source::Operator(number) => 5 + KINDS * number,
         })
@@ -60,6 +68,8 @@ impl From<Token> for Source {
             2 => Self::EdgeSocket,
             3 => Self::Links,
             4 => Self::Device(token / KINDS),
+            6 => Self::RingSocket,
+            7 => Self::RingBell,
             _ => Self::Operator(token / KINDS),
         }
     }

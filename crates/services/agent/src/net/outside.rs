@@ -17,12 +17,13 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use super::{Losses, Source, address_book::AddressBook, device::write, socket::Socket};
+use super::{Losses, Rings, Source, address_book::AddressBook, device::write, socket::Socket};
 use crate::{Args, folders::Folders};
 
 /// When this many senders are remembered, all are forgotten until they next speak.
 const MAX_LEARNED: usize = 65_536;
 
+#[expect(clippy::large_enum_variant, reason = "an agent has only one")]
 pub enum Outside {
     Tun(OutsideTun),
     Socket(OutsideSocket),
@@ -46,7 +47,7 @@ pub struct OutsideSocket {
 impl Outside {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         if let Some(address) = args.outside_listen {
-            return Ok(Self::Socket(OutsideSocket::open(address, folders, registry)?));
+            return Ok(Self::Socket(OutsideSocket::open(address, args, folders, registry)?));
         }
         let name = args.outside_tun.as_deref().unwrap_or_default();
         let file = tun::attach(name, Kind::Tun).with_context(|| {
@@ -94,6 +95,11 @@ impl Outside {
         true
     }
 
+    pub fn rings(&mut self) -> Option<&mut Rings> {
+        let Self::Socket(outside) = self else { return None };
+        outside.socket.rings.as_mut()
+    }
+
     pub fn losses(&self) -> Losses {
         match self {
             Self::Tun(outside) => outside.losses,
@@ -110,8 +116,14 @@ impl OutsideTun {
 }
 
 impl OutsideSocket {
-    fn open(address: SocketAddr, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let socket = Socket::open(address, "--outside-listen", Source::EdgeSocket, registry)?;
+    fn open(
+        address: SocketAddr,
+        args: &Args,
+        folders: &Folders,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
+        let socket = Socket::open(address, "--outside-listen", Source::EdgeSocket, registry)?
+            .with_rings(args.ring_socket.as_deref(), registry)?;
         let announced = AddressBook::<Ipv4Net>::open(folders.runtime_file("outside.addresses"))?;
         let lengths =
             announced.keys().fold(0, |lengths, prefix| lengths | 1 << prefix.prefix_len());

@@ -2,6 +2,7 @@
 
 use std::{
     net::{SocketAddr, UdpSocket},
+    path::Path,
     rc::Rc,
 };
 
@@ -9,7 +10,7 @@ use anyhow::Context;
 use meshgate_sys::udp::{self, Outbox};
 use mio::Registry;
 
-use super::{Losses, Source};
+use super::{Losses, Rings, Source};
 
 /// Enough for the busiest agent to be off the CPU for tens of milliseconds. Only what is queued
 /// takes memory.
@@ -19,6 +20,8 @@ pub struct Socket {
     /// Shared, so that one datagram can be sent while another is being read.
     socket: Rc<UdpSocket>,
     outbox: Outbox,
+    /// What is for their addresses goes through them instead.
+    pub rings: Option<Rings>,
     pub losses: Losses,
 }
 
@@ -35,7 +38,13 @@ impl Socket {
             tracing::debug!(%error, "this kernel has no UDP GRO");
         }
         source.watch(&socket, registry)?;
-        Ok(Self { socket: Rc::new(socket), outbox: Outbox::default(), losses: Losses::default() })
+        let (outbox, losses) = Default::default();
+        Ok(Self { socket: Rc::new(socket), outbox, rings: None, losses })
+    }
+
+    /// Takes offers of rings on `path`, if there is one.
+    pub fn with_rings(self, path: Option<&Path>, registry: &Registry) -> anyhow::Result<Self> {
+        Ok(Self { rings: path.map(|path| Rings::open(path, registry)).transpose()?, ..self })
     }
 
     /// For reading.
@@ -45,6 +54,9 @@ impl Socket {
 
     /// Queues a datagram until the next [`flush`](Self::flush), or until the batch is full.
     pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) {
+        if self.rings.as_mut().is_some_and(|rings| rings.send(to, parts)) {
+            return;
+        }
         self.outbox.push(to, parts);
         if self.outbox.is_full() {
             self.flush();
@@ -52,6 +64,7 @@ impl Socket {
     }
 
     pub fn flush(&mut self) {
+        self.rings.iter_mut().for_each(Rings::flush);
         self.losses.send_failed += self.outbox.flush(&self.socket) as u64;
     }
 }

@@ -10,8 +10,8 @@ use meshgate_wire::vm::VmDatagram;
 use mio::Registry;
 use uuid::Uuid;
 
-use super::{Losses, Source, address_book::AddressBook, socket::Socket};
-use crate::folders::Folders;
+use super::{Losses, Rings, Source, address_book::AddressBook, socket::Socket};
+use crate::{Args, folders::Folders};
 
 pub struct VmSocket {
     socket: Socket,
@@ -22,11 +22,13 @@ pub struct VmSocket {
 impl VmSocket {
     pub fn open(
         address: SocketAddr,
+        args: &Args,
         folders: &Folders,
         registry: &Registry,
     ) -> anyhow::Result<Self> {
         Ok(Self {
-            socket: Socket::open(address, "--vm-listen", Source::EdgeSocket, registry)?,
+            socket: Socket::open(address, "--vm-listen", Source::EdgeSocket, registry)?
+                .with_rings(args.ring_socket.as_deref(), registry)?,
             attached: AddressBook::open(folders.runtime_file("vms.addresses"))?,
         })
     }
@@ -34,6 +36,10 @@ impl VmSocket {
     /// For reading.
     pub fn handle(&self) -> Rc<UdpSocket> {
         self.socket.handle()
+    }
+
+    pub fn rings(&mut self) -> Option<&mut Rings> {
+        self.socket.rings.as_mut()
     }
 
     /// Notes where a VM is, and gives its port if the datagram has a frame after the tag.

@@ -21,7 +21,7 @@ use super::{Inspect, Role, Uplink};
 use crate::{
     Args,
     folders::Folders,
-    net::{DeviceReader, Losses, Outside, Source},
+    net::{DeviceReader, Losses, Outside, Rings, Source},
 };
 
 /// RFC 1918 and RFC 6598.
@@ -90,16 +90,13 @@ impl Role for GatewayShell {
         now: Duration,
         uplink: &mut Uplink,
     ) -> bool {
-        let (gateway, mut out) =
-            (&mut self.gateway, Outputs { outside: &mut self.outside, uplink });
-        let read = match out.outside {
+        let read = match &self.outside {
             Outside::Socket(socket) => Ok(inbox.receive(&socket.handle(), |from, datagram| {
-                if out.outside.accept(from, datagram, gateway.in_service()) {
-                    gateway.from_outside(datagram, now, &mut out);
-                }
+                self.read_guest(from, datagram, now, uplink);
             })),
             Outside::Tun(tun) => self.reader.read(&tun.handle(), Framing::Ip, |packet| {
-                gateway.from_outside(packet, now, &mut out);
+                let mut out = Outputs { outside: &mut self.outside, uplink };
+                self.gateway.from_outside(packet, now, &mut out);
             }),
         };
         read.unwrap_or_else(|error| {
@@ -109,6 +106,23 @@ impl Role for GatewayShell {
             self.set_current(self.current);
             false
         })
+    }
+
+    fn rings(&mut self) -> Option<&mut Rings> {
+        self.outside.rings()
+    }
+
+    fn read_guest(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        now: Duration,
+        uplink: &mut Uplink,
+    ) {
+        if self.outside.accept(from, datagram, self.gateway.in_service()) {
+            let mut out = Outputs { outside: &mut self.outside, uplink };
+            self.gateway.from_outside(datagram, now, &mut out);
+        }
     }
 
     fn read_tunnel(

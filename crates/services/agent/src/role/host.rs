@@ -17,7 +17,7 @@ use super::{Inspect, Role, Uplink};
 use crate::{
     Args, event_loop,
     folders::Folders,
-    net::{DeviceReader, Losses, Source, Taps, VmSocket},
+    net::{DeviceReader, Losses, Rings, Source, Taps, VmSocket},
     operator::Captures,
 };
 
@@ -45,7 +45,10 @@ impl HostShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let vms = Vms {
             taps: args.taps.map(|side| Taps::open(args, side, registry)).transpose()?,
-            socket: args.vm_listen.map(|at| VmSocket::open(at, folders, registry)).transpose()?,
+            socket: args
+                .vm_listen
+                .map(|at| VmSocket::open(at, args, folders, registry))
+                .transpose()?,
             captures: Captures::default(),
             not_attached: 0,
         };
@@ -57,12 +60,7 @@ impl HostShell {
 
     fn read_socket(&mut self, inbox: &mut Inbox, now: Duration, uplink: &mut Uplink) -> bool {
         let Some(socket) = self.vms.socket.as_ref().map(VmSocket::handle) else { return false };
-        let mut out = Outputs { vms: &mut self.vms, uplink, now };
-        inbox.receive(&socket, |from, datagram| {
-            if let Some(port) = out.vms.socket.as_mut().and_then(|vms| vms.accept(from, datagram)) {
-                out.forward(&mut self.host, port, &mut datagram[TAG_BYTES..]);
-            }
-        })
+        inbox.receive(&socket, |from, datagram| self.read_guest(from, datagram, now, uplink))
     }
 
     fn read_device(&mut self, number: usize, now: Duration, uplink: &mut Uplink) -> bool {
@@ -101,6 +99,23 @@ impl Role for HostShell {
                 self.vms.taps.iter_mut().for_each(|taps| taps.on_link_event(now));
                 false
             }
+        }
+    }
+
+    fn rings(&mut self) -> Option<&mut Rings> {
+        self.vms.socket.as_mut()?.rings()
+    }
+
+    fn read_guest(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        now: Duration,
+        uplink: &mut Uplink,
+    ) {
+        if let Some(port) = self.vms.socket.as_mut().and_then(|vms| vms.accept(from, datagram)) {
+            let mut out = Outputs { vms: &mut self.vms, uplink, now };
+            out.forward(&mut self.host, port, &mut datagram[TAG_BYTES..]);
         }
     }
 

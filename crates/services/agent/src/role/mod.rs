@@ -16,7 +16,7 @@ use meshgate_wire::{
 
 use crate::{
     control::Control,
-    net::{Source, Tunnel},
+    net::{Rings, Source, Tunnel},
 };
 
 /// What the event loop drives.
@@ -35,6 +35,18 @@ pub trait Role: Inspect {
         now: Duration,
         uplink: &mut Uplink,
     ) -> bool;
+
+    /// The short cuts to emulated guests.
+    fn rings(&mut self) -> Option<&mut Rings>;
+
+    /// Takes a datagram from emulated guests.
+    fn read_guest(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        now: Duration,
+        uplink: &mut Uplink,
+    );
 
     /// Takes a datagram from another agent.
     fn read_tunnel(

@@ -1,0 +1,139 @@
+//! Short cuts through shared memory, which emulated guests on this machine may offer.
+
+use std::{
+    fs::{self, Permissions},
+    io::{self, ErrorKind, Read},
+    net::SocketAddr,
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::{
+            fs::{FileTypeExt, PermissionsExt},
+            net::{UnixListener, UnixStream},
+        },
+    },
+    path::Path,
+};
+
+use anyhow::Context;
+use meshgate_ring::AgentEnd;
+use mio::{Registry, unix::SourceFd};
+
+use super::Source;
+
+/// Every turn looks at every ring. Further peers keep to UDP.
+const MAX_PEERS: usize = 64;
+
+pub struct Rings {
+    peers: Vec<Peer>,
+    /// Connections whose offer has yet to come.
+    callers: Vec<UnixStream>,
+    listener: UnixListener,
+    registry: Registry,
+    /// Whose ring is being read.
+    turn: usize,
+    joined: Vec<u8>,
+}
+
+struct Peer {
+    end: AgentEnd,
+    connection: UnixStream,
+}
+
+impl Rings {
+    pub fn open(path: &Path, registry: &Registry) -> anyhow::Result<Self> {
+        let listener = listen(path).with_context(|| {
+            format!("cannot listen on {}; choose another --ring-socket", path.display())
+        })?;
+        Source::RingSocket.watch(&listener, registry)?;
+        let (peers, callers, joined) = Default::default();
+        Ok(Self { peers, callers, listener, registry: registry.try_clone()?, turn: 0, joined })
+    }
+
+    /// Forgets the peers that have hung up, and takes new offers.
+    pub fn on_socket_event(&mut self) {
+        for gone in self.peers.extract_if(.., |peer| peer.has_hung_up()) {
+            // Closing it is not enough while another process holds the same bell.
+            _ = self.registry.deregister(&mut SourceFd(&gone.end.as_fd().as_raw_fd()));
+        }
+        while let Ok((caller, _)) = self.listener.accept() {
+            if self.peers.len() + self.callers.len() < MAX_PEERS
+                && caller.set_nonblocking(true).is_ok()
+                && Source::RingSocket.watch(&caller, &self.registry).is_ok()
+            {
+                self.callers.push(caller);
+            }
+        }
+        for connection in std::mem::take(&mut self.callers) {
+            match self.accept(&connection) {
+                Ok(end) => self.peers.push(Peer { end, connection }),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.callers.push(connection);
+                }
+                Err(error) => tracing::debug!(%error, "refused an offer of rings"),
+            }
+        }
+    }
+
+    fn accept(&self, connection: &UnixStream) -> io::Result<AgentEnd> {
+        let end = AgentEnd::accept(connection)?;
+        if has_hung_up(connection) {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
+        Source::RingBell.watch(&end.as_fd(), &self.registry)?;
+        Ok(end)
+    }
+
+    /// Replaces `datagram` with the next one, from each peer in turn, and says who sent it.
+    pub fn receive(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+        for _ in 0..self.peers.len() {
+            self.turn = if self.turn + 1 < self.peers.len() { self.turn + 1 } else { 0 };
+            let end = &self.peers[self.turn].end;
+            if end.receive(datagram) {
+                return Some(end.address());
+            }
+        }
+        None
+    }
+
+    /// Returns `false` if that address has no ring, or no room in it.
+    pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) -> bool {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.end.address() == to) else {
+            return false;
+        };
+        self.joined.clear();
+        parts.iter().for_each(|part| self.joined.extend_from_slice(part));
+        peer.end.send(&self.joined)
+    }
+
+    pub fn flush(&mut self) {
+        self.peers.iter_mut().for_each(|peer| peer.end.flush());
+    }
+
+    /// Asks for the bells, and returns whether every ring is empty.
+    pub fn arm(&self) -> bool {
+        self.peers.iter().all(|peer| peer.end.arm())
+    }
+}
+
+impl Peer {
+    fn has_hung_up(&self) -> bool {
+        has_hung_up(&self.connection)
+    }
+}
+
+/// Nothing follows an offer, so anything to read is the end.
+fn has_hung_up(mut connection: &UnixStream) -> bool {
+    !connection.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+fn listen(path: &Path) -> io::Result<UnixListener> {
+    // A killed agent leaves its socket behind.
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|about| about.file_type().is_socket());
+    if is_socket && UnixStream::connect(path).is_err() {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(0o600))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
