@@ -82,6 +82,7 @@ async fn load(members: &Members, per_second: u32) {
         feeds.push(feed);
     }
     let (store, began) = (members.client().await, Instant::now());
+    let cpu_before = etcd_cpu(members);
     let mut followers = JoinSet::new();
     for mut feed in feeds {
         followers.spawn(async move {
@@ -102,9 +103,20 @@ async fn load(members: &Members, per_second: u32) {
         heard.into_iter().collect()
     };
     println!("{per_second} writes/s offered, {} saved", writes.len() as u64 / PHASE.as_secs());
+    println!("  etcd CPU a write: {:.0?}", (etcd_cpu(members) - cpu_before) / writes.len() as u32);
     summarize("  to saved", writes.iter().map(|&(_, sent, saved)| saved - sent).collect());
     let delays = writes.iter().map(|(revision, sent, _)| last_heard[revision] - *sent);
     summarize("  to the last follower", delays.collect());
+}
+
+fn etcd_cpu(members: &Members) -> Duration {
+    let read = |path| std::fs::read_to_string(path).unwrap();
+    let ticks = members.keeper_pids().map(|keeper| {
+        let etcd = read(format!("/proc/{keeper}/task/{keeper}/children"));
+        let stat = read(format!("/proc/{}/stat", etcd.trim()));
+        stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
+    });
+    Duration::from_millis(10 * ticks.sum::<u64>())
 }
 
 async fn write(

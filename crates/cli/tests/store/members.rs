@@ -123,6 +123,11 @@ impl Members {
         leader.unwrap()
     }
 
+    #[allow(dead_code, reason = "the benchmark uses it")]
+    pub fn keeper_pids(&self) -> impl Iterator<Item = u32> {
+        self.keepers.iter().flatten().map(Child::id)
+    }
+
     /// To the keeper and its etcd.
     pub fn signal(&self, member: usize, signal: Signal) {
         kill_process_group(Pid::from_child(self.keepers[member].as_ref().unwrap()), signal)
