@@ -103,7 +103,7 @@ async fn load(members: &Members, per_second: u32) {
         heard.into_iter().collect()
     };
     println!("{per_second} writes/s offered, {} saved", writes.len() as u64 / PHASE.as_secs());
-    println!("  etcd CPU a write: {:.0?}", (etcd_cpu(members) - cpu_before) / writes.len() as u32);
+    println!("  etcd CPU a write: {:.1?}", (etcd_cpu(members) - cpu_before) / writes.len() as u32);
     summarize("  to saved", writes.iter().map(|&(_, sent, saved)| saved - sent).collect());
     let delays = writes.iter().map(|(revision, sent, _)| last_heard[revision] - *sent);
     summarize("  to the last follower", delays.collect());

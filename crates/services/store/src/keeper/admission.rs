@@ -14,6 +14,8 @@ use super::state::{Keeper, Vouch};
 /// Polls start quick, so that all founders start before two of them elect a leader.
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A new etcd asks its peers a question, and waits a second for each that is starting too.
+const FOUNDER_SPACING: Duration = Duration::from_millis(100);
 /// In election timeouts.
 const STALLED_AFTER: u32 = 10;
 /// How long a disk on which etcd keeps exiting is left alone. It may only have been full.
@@ -67,6 +69,7 @@ async fn claim(keeper: &Keeper, before: Situation, decision: Decision) -> Result
     if decision == Decision::Start {
         return Ok(Launch::Resume);
     }
+    sleep(FOUNDER_SPACING * keeper.config.me as u32).await;
     let cleared = keeper.data.lock().set_aside();
     cleared.map(|()| Launch::Found).map_err(|error| format!("cannot clear --dir: {error}"))
 }

@@ -21,9 +21,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 /// Election timeouts are drawn in whole heartbeats, so more of them means fewer split votes.
 const HEARTBEATS_PER_ELECTION: u64 = 12;
 
-/// Settings that an operator can override in the keeper's environment.
-const DEFAULTS: &[(&str, &str)] =
-    &[("ETCD_LOG_LEVEL", "error"), ("GOGC", "200"), ("GOMAXPROCS", "8")];
+/// More threads only spin, on a machine that the member shares.
+const MAX_THREADS: usize = 8;
 
 /// How etcd is to find its cluster.
 pub(super) enum Launch {
@@ -78,7 +77,7 @@ pub(super) fn start(config: &Config, data: &DataDir, launch: &Launch) -> std::io
         command.arg(format!("--{side}cert-file")).arg(file(CERT_FILE));
         command.arg(format!("--{side}key-file")).arg(file(KEY_FILE));
     }
-    command.envs(DEFAULTS.iter().copied().filter(|(name, _)| std::env::var_os(name).is_none()));
+    command.envs(environment().into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     meshgate_sys::die_with_parent(&mut command);
     tokio::process::Command::from(command).kill_on_drop(true).spawn()
 }
@@ -90,6 +89,16 @@ pub(super) async fn stop(child: &mut Child) {
     if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
         let _ = child.kill().await;
     }
+}
+
+/// Settings that an operator can override in the keeper's environment.
+fn environment() -> [(&'static str, String); 3] {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    [
+        ("ETCD_LOG_LEVEL", "error".into()),
+        ("GOGC", "200".into()),
+        ("GOMAXPROCS", cores.min(MAX_THREADS).to_string()),
+    ]
 }
 
 fn cluster_flags(config: &Config, launch: &Launch) -> Vec<String> {
