@@ -78,7 +78,14 @@ each waits for an answer from the others, which listen but do not yet serve.
 public addresses through two API servers. Members are killed, paused, cut off, and given old or
 empty disks; all lose power; API servers are killed, paused and cut off. Porcupine checks the record.
 
-RESULTS
+| seed | members | operations | writes saved / refused / unknown | anomalies |
+|---|---|---|---|---|
+| 1 | 3 | 66,397 | 27,115 / 211 / 298 | 0 |
+| 2 | 5 | 55,952 | 22,177 / 718 / 1,123 | 0 |
+| 3 | 3 | 66,020 | 26,297 / 1,256 / 174 | 0 |
+
+Each ran for 60 s. A third of the requests are given only 20 ms, to leave writes in
+flight. The same seeds on a debug build, for 80 s, gave 114,404 operations and no anomaly.
 
 The first run failed on every network, and the model was wrong. It expected a retry to repeat the
 first answer's body, but the API shows the resource as it is now. Such an answer is now checked as a
