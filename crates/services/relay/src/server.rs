@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_pki::Peer;
 use meshgate_store::Feed;
-use meshgate_sync::fanout::{Fanout, Placement, Send, StreamId};
+use meshgate_sync::fanout::{Fanout, Send, StreamId};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::{
     Beacon, FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, ToAgent, take_message,
@@ -60,7 +60,7 @@ impl Server {
         tls: Arc<ServerConfig>,
         feed: Receiver<Feed>,
         metrics: Metrics,
-        placement: Placement,
+        fanout: Fanout,
     ) -> io::Result<(Self, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), FEED)?;
@@ -75,7 +75,7 @@ impl Server {
             feed,
             beacons,
             handshakes: VecDeque::new(),
-            fanout: Fanout::new(placement),
+            fanout,
             errands: Errands::default(),
             metrics,
             next_report: Now::ZERO,

@@ -1,5 +1,6 @@
 //! What a host holds of each tenant, in the shape that packets look it up.
 
+mod activity;
 mod fleet;
 mod interfaces;
 mod ports;

@@ -7,8 +7,8 @@ use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
 use meshgate_wire::stream::Frame;
 
 use super::{
-    Hosts, Interface, interfaces::Interfaces, ports::Ports, routing::Router, rules::Rules, v4,
-    v4_net,
+    Hosts, Interface, activity::Activity, interfaces::Interfaces, ports::Ports, routing::Router,
+    rules::Rules, v4, v4_net,
 };
 use crate::table::Table;
 
@@ -18,6 +18,7 @@ pub struct Tenant {
     pub secret: Option<Secret>,
     /// The relay no longer sends it. Only its secret is kept, to finish a handoff.
     pub left: bool,
+    pub activity: Activity,
     pub ports: Ports,
     pub rules: Rules,
     pub interfaces: Interfaces,
@@ -47,6 +48,7 @@ impl Tenant {
             version: Version::ZERO,
             secret: None,
             left: false,
+            activity: Activity::default(),
             ports: Ports::new(seed),
             rules: Rules::default(),
             interfaces: Interfaces::default(),

@@ -127,7 +127,11 @@ impl Host {
             // The VM's answer will need that port, whatever becomes of this packet.
             self.outlet.want(id.tenant, Wanted::Version(header.version), self.now, sink);
         }
-        let (passage, rewrite) = match self.admit(owner, header, &packet.view()) {
+        let verdict = self.admit(owner, header, &packet.view());
+        if verdict.as_ref().map_or(true, |(passage, _)| passage.is_new()) {
+            self.note_verdict(id.tenant, sink);
+        }
+        let (passage, rewrite) = match verdict {
             Ok(admitted) => admitted,
             Err(refusal) => {
                 return Err(self.turn_away(owner, header, packet.view(), refusal, sink));
@@ -170,7 +174,7 @@ impl Host {
             Remedy::Report(from, error) => {
                 self.report_outside(owner, header, from, error, packet, sink)
             }
-            // Rules, routes and a port's own addresses are sent at once, so there is no need to ask.
+            // Rules, routes and a port's own addresses are on their way without being asked for.
             _ if reason == DropReason::OrphanFragment || self.is_behind(header) => {
                 return Halt::wait(reason, Wait::News, id);
             }

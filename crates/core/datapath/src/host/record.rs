@@ -1,7 +1,10 @@
 //! What a packet leaves behind in the flow table, before it goes on.
 
-use meshgate_model::{Id, Version};
-use meshgate_wire::packet::{Fragment, Ipv4};
+use meshgate_model::{Id, TenantId, Version};
+use meshgate_wire::{
+    packet::{Fragment, Ipv4},
+    stream::Wanted,
+};
 
 use super::Host;
 use crate::{
@@ -9,6 +12,9 @@ use crate::{
     flows::{Flow, Found, NatKind, Owner, Side},
     pipeline::Admission,
 };
+
+/// All the hosts of a tenant this small hear of an edit at once, so none need ask.
+const SMALL_TENANT_PORTS: usize = 32;
 
 /// A packet that a port has admitted.
 #[derive(Clone, Copy)]
@@ -19,6 +25,12 @@ pub struct Passage {
     pub admission: Admission,
     /// The version that admitted it.
     pub version: Version,
+}
+
+impl Passage {
+    pub fn is_new(&self) -> bool {
+        matches!(self.admission, Admission::New(_))
+    }
 }
 
 impl Host {
@@ -59,6 +71,16 @@ impl Host {
             self.fragments.remember(sender, packet, (passage.peer, address), self.now);
         }
         Ok(changed)
+    }
+
+    /// Rules and routes have just decided on a new connection, for it or against.
+    pub(super) fn note_verdict(&mut self, id: TenantId, sink: &mut dyn Sink) {
+        if let Some(tenant) = self.tenants.get_mut(&id)
+            && tenant.activity.judged(self.now)
+            && tenant.ports.len() > SMALL_TENANT_PORTS
+        {
+            self.outlet.want(id, Wanted::Policy, self.now, sink);
+        }
     }
 
     pub(super) fn open_flow(&mut self, flow: &Flow) -> Result<(), DropReason> {

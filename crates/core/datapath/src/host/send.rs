@@ -94,6 +94,12 @@ impl Host {
             self.tell(successor.host, sender.id, &Message::Straggler(frame.to_vec()), sink);
             return Ok(());
         }
+        if decision
+            .as_ref()
+            .map_or(true, |sent| sent.as_ref().is_some_and(|it| it.passage.is_new()))
+        {
+            self.note_verdict(sender.id.tenant, sink);
+        }
         let Departure { passage, rewrite, header, to } = match decision {
             Ok(Some(departure)) => departure,
             Ok(None) => return Ok(self.answer_for_router(sender.id, link, packet.view(), sink)?),

@@ -1,9 +1,7 @@
 //! Who must hear of a change at once, and who can wait for the slow lane.
 
-use std::time::Duration;
-
 use meshgate_model::{Change, Revision, TenantId};
-use meshgate_wire::stream::{Want, Wanted};
+use meshgate_wire::stream::{WANT_LIFE, Want, Wanted};
 
 use super::{Fanout, StreamId, lanes::Lane, reader::Debt, tenant::Step};
 use crate::timing::Now;
@@ -17,11 +15,9 @@ const POLICY_SENDS_PER_AGENT_PER_S: usize = 2 * TENANT_POLICY_FANOUTS_PER_S;
 /// Prompt sends of placement to uninvolved hosts, a second for each agent.
 const PLACEMENT_SENDS_PER_AGENT_PER_S: usize = 2;
 
-/// A tenant with more hosts than this on one relay always merges its placement changes.
-const PLACEMENT_BURST_SENDS: usize = 32;
-
-/// How long a [`Want`] keeps its host in the fast lane.
-const WANT_LIFE: Duration = Duration::from_secs(1);
+/// A tenant with more hosts than this on one relay is large: its placement changes are merged,
+/// and its policy edits are paced.
+const SMALL_TENANT_HOSTS: usize = 32;
 
 /// An agent's oldest want is forgotten beyond this many.
 const MAX_WANTS: usize = 64;
@@ -110,7 +106,7 @@ impl Fanout {
             let per_s = agents * PLACEMENT_SENDS_PER_AGENT_PER_S;
             step.concerns_all()
                 && (self.placement == Placement::PushAll
-                    || self.placement_budget.spend(sends, per_s, PLACEMENT_BURST_SENDS, now))
+                    || self.placement_budget.spend(sends, per_s, SMALL_TENANT_HOSTS, now))
         };
         let mut served = Vec::new();
         for stream in &followers.hosts {
@@ -122,11 +118,15 @@ impl Fanout {
                 _ if want.tenant != id => true,
                 Wanted::Address(address) => !step.addresses.contains(&address),
                 Wanted::Version(version) => tenant.version < version,
+                Wanted::Policy => true,
             });
             if reader.wants.len() < wants {
                 served.push((*stream, Lane::Own));
             } else if prompt {
-                served.push((*stream, Lane::Prompt));
+                let busy = Want { tenant: id, what: Wanted::Policy };
+                let first = sends <= SMALL_TENANT_HOSTS
+                    || reader.wants.iter().any(|(want, _)| *want == busy);
+                served.push((*stream, if first { Lane::Prompt } else { Lane::Paced }));
             }
         }
         served.into_iter().for_each(|(stream, lane)| self.enqueue(stream, lane));
@@ -141,6 +141,7 @@ impl Fanout {
         };
         let Some(held) = reader.held.get(&want.tenant).copied() else { return };
         let here = match want.what {
+            Wanted::Policy => false,
             Wanted::Version(version) if version <= held => return,
             Wanted::Version(version) => version <= tenant.version,
             Wanted::Address(address) => tenant
@@ -155,5 +156,8 @@ impl Fanout {
             reader.wants.pop_front();
         }
         reader.wants.push_back((want, now + WANT_LIFE));
+        if want.what == Wanted::Policy && reader.lane == Some(Lane::Paced) {
+            self.enqueue(stream, Lane::Prompt);
+        }
     }
 }

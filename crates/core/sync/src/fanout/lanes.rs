@@ -13,28 +13,33 @@ use crate::timing::{MERGE_PERIOD, Now};
 pub(super) enum Lane {
     /// A change's own hosts, the gateways, and hosts whose traffic waits for it.
     Own,
-    /// The other hosts of a tenant whose change is within budget.
+    /// For a change within budget: the hosts of a small tenant, or the busy ones of a large.
     Prompt,
     /// Heartbeats and merged changes whose turn has come.
     Turn,
+    /// The other hosts of that large tenant, at the relay's pace.
+    Paced,
     /// Agents that just connected. Their batches are large, so they go last.
     Join,
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Lanes([VecDeque<StreamId>; 4]);
+pub(super) struct Lanes([VecDeque<StreamId>; 5]);
 
 impl Lanes {
     pub fn push(&mut self, lane: Lane, stream: StreamId) {
         self.0[lane as usize].push_back(stream);
     }
 
-    /// The next in line, from lanes no worse than `worst`.
-    pub fn pop(&mut self, worst: Lane) -> Option<(Lane, StreamId)> {
-        let lanes = [Lane::Own, Lane::Prompt, Lane::Turn, Lane::Join]
-            .into_iter()
-            .take_while(|lane| *lane <= worst);
-        lanes.zip(&mut self.0).find_map(|(lane, queue)| Some((lane, queue.pop_front()?)))
+    pub fn is_waiting(&self, lane: Lane) -> bool {
+        !self.0[lane as usize].is_empty()
+    }
+
+    /// The next in line, from the best lane that is `open`.
+    pub fn pop(&mut self, open: impl Fn(Lane) -> bool) -> Option<(Lane, StreamId)> {
+        let lanes = [Lane::Own, Lane::Prompt, Lane::Turn, Lane::Paced, Lane::Join];
+        let mut queues = lanes.into_iter().zip(&mut self.0).filter(|(lane, _)| open(*lane));
+        queues.find_map(|(lane, queue)| Some((lane, queue.pop_front()?)))
     }
 }
 

@@ -17,6 +17,8 @@ mod reader;
 mod tenant;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
+use std::time::Duration;
 
 pub use dispatch::Placement;
 use meshgate_model::{HostId, Revision, TenantId};
@@ -29,6 +31,9 @@ use self::{
     reader::Reader,
 };
 use crate::timing::{HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
+
+/// The paced lane makes up for a timer that fires this late.
+const PACE_SLACK: Duration = Duration::from_millis(2);
 
 /// The shell's name for an agent's stream. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,6 +70,9 @@ pub struct Fanout {
     refused: Vec<(StreamId, String)>,
     lanes: Lanes,
     wheel: Wheel,
+    /// The time between two sends from the paced lane.
+    pace: Duration,
+    next_paced: Now,
     placement: Placement,
     placement_budget: Budget,
     policy_budget: Budget,
@@ -72,9 +80,9 @@ pub struct Fanout {
 }
 
 impl Fanout {
-    /// With nothing in it.
-    pub fn new(placement: Placement) -> Self {
-        Self { placement, ..Self::default() }
+    /// With nothing in it. A large tenant's policy edit goes to its quiet hosts at `sends_per_s`.
+    pub fn new(placement: Placement, sends_per_s: NonZeroU32) -> Self {
+        Self { placement, pace: Duration::from_secs(1) / sends_per_s.get(), ..Self::default() }
     }
 
     /// What it holds.
@@ -120,7 +128,8 @@ impl Fanout {
 
     /// When [`tick`](Self::tick) is next due.
     pub fn deadline(&self) -> Now {
-        self.wheel.next_turn
+        let paced = self.lanes.is_waiting(Lane::Paced).then_some(self.next_paced);
+        paced.map_or(self.wheel.next_turn, |paced| paced.min(self.wheel.next_turn))
     }
 
     /// Gives agents their turns in the slow lane.
@@ -133,7 +142,7 @@ impl Fanout {
             // The next turn would come too late for the heartbeat; half a period absorbs jitter.
             let quiet = now + MERGE_PERIOD / 2 >= reader.last_sent + HEARTBEAT;
             let due = reader.is_owed() || quiet || stale != reader.told_stale;
-            if due && reader.lane.is_none() {
+            if due && reader.lane != Some(Lane::Join) {
                 self.enqueue(stream, Lane::Turn);
             }
         }
@@ -157,7 +166,11 @@ impl Fanout {
         }
         let stale_ms = self.stale_ms(now);
         loop {
-            let (lane, stream) = self.lanes.pop(if joins { Lane::Join } else { Lane::Turn })?;
+            let (lane, stream) = self.lanes.pop(|lane| match lane {
+                Lane::Paced => self.next_paced <= now,
+                Lane::Join => joins,
+                Lane::Own | Lane::Prompt | Lane::Turn => true,
+            })?;
             // A reader that moved to a better lane left its old place behind.
             let Some(reader) =
                 self.readers.get_mut(&stream).filter(|reader| reader.lane == Some(lane))
@@ -166,6 +179,10 @@ impl Fanout {
             };
             reader.lane = None;
             if reader.can_take_more() {
+                if lane == Lane::Paced {
+                    self.next_paced =
+                        self.next_paced.max(now.saturating_sub(PACE_SLACK)) + self.pace;
+                }
                 reader.last_sent = now;
                 reader.write_batch(&self.catalog, stale_ms, &mut self.scratch, out);
                 return Some(Send::To(stream));

@@ -1,6 +1,6 @@
 //! Messages between a relay and an agent.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
 use meshgate_model::{RangeAsk, Revision, TenantId, Version};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,9 @@ pub enum FromAgent {
     },
 }
 
+/// How long a relay remembers a [`Want`].
+pub const WANT_LIFE: Duration = Duration::from_secs(1);
+
 /// A hint that puts a host in the fast lane for one thing. Nothing depends on an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Want {
@@ -50,6 +53,9 @@ pub enum Wanted {
     Address(IpAddr),
     /// A peer holds this version, and the difference mattered to a packet.
     Version(Version),
+    /// This host is judging the tenant's new connections in quick succession, so an old rule or
+    /// route does more harm here than elsewhere.
+    Policy,
 }
 
 /// From a relay.

@@ -8,7 +8,7 @@ mod beacon;
 mod control;
 mod frame;
 
-pub use agent::{Batch, FromAgent, ToAgent, Want, Wanted};
+pub use agent::{Batch, FromAgent, ToAgent, WANT_LIFE, Want, Wanted};
 pub use beacon::Beacon;
 pub use control::{FromApi, HostLag, Progress, ToApi};
 pub use frame::{Entries, Entry, Frame, FrameKind, put_entry};

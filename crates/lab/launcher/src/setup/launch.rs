@@ -14,6 +14,10 @@ use crate::{Place, ProcessId, Role};
 /// Flow tables are sparse, but a busy host's grow to a few of these.
 const RUNTIME_BYTES_PER_AGENT: u64 = 4 << 20;
 
+/// A send costs a relay and its agent about 100 µs. Where agents share cores, this keeps a large
+/// tenant's edit to a fifth of them, and leaves the rest to packets.
+const RELAY_SENDS_PER_CORE_PER_S: usize = 2000;
+
 /// Where a machine keeps a cluster's files.
 #[derive(Clone, Debug)]
 pub(crate) struct Folders {
@@ -123,7 +127,7 @@ impl Launch {
         match id.role {
             Role::Store => launch.store(place, options, folders),
             Role::Api => launch.api(place, options, folders),
-            Role::Relay => launch.store_client(place, options, folders),
+            Role::Relay => launch.relay(place, options, folders),
             Role::Gateway | Role::Host => launch.agent(place, options, folders),
         }
         if options.agent_metrics || !id.role.is_agent() {
@@ -151,6 +155,20 @@ impl Launch {
         self.flag("--relays", all_advertised(Role::Relay, options));
         self.path("--users", folders.users_file());
         self.switch("--no-tls", !options.tls);
+    }
+
+    fn relay(&mut self, place: &Place, options: &Options, folders: &Folders) {
+        self.store_client(place, options, folders);
+        let layout = &options.layout;
+        let cores = match layout.machines() {
+            [_] => std::thread::available_parallelism().map_or(1, usize::from),
+            many => many.iter().map(|machine| machine.weight as usize).sum(),
+        };
+        let per_core: usize = std::env::var("X_PACE")
+            .ok()
+            .and_then(|v| v.parse().ok())
+            .unwrap_or(RELAY_SENDS_PER_CORE_PER_S);
+        self.flag("--sends-per-s", (cores * per_core).div_ceil(layout.shape().relays));
     }
 
     fn store_client(&mut self, place: &Place, options: &Options, folders: &Folders) {
