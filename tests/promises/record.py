@@ -42,7 +42,7 @@ class Recorder:
     """Appends entries to one file. Threads may share it; processes may not."""
 
     def __init__(self, folder, name):
-        self._file = open(folder / f"{name}.jsonl", "ab")
+        self._file = open(folder / f"{name}.jsonl", "ab")  # noqa: SIM115 (closed on exit)
 
     def add(self, entry):
         self._file.write(json.dumps((type(entry).__name__, *entry)).encode() + b"\n")

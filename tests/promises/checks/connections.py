@@ -61,15 +61,10 @@ def what_the_firewall_refuses_stays_refused(h):
 
 
 def state_may_be_gone(h, flow, until):
-    """Whether a host of either end lost its disk, or was out of action while that end moved."""
-    for vm in {flow.client, flow.server} & h.vms.keys():
-        if h.suffered(h.hosts_of(vm, flow.opened, until), flow.opened, until, STATE_LOST):
-            return True
-        for move in h.moves[vm]:
-            during = flow.opened <= move.end and move.start <= until
-            if during and h.suffered([move.source, move.target], move.start, move.end + 1):
-                return True
-    return False
+    """Whether a host that either end was on lost its disk. Nothing else excuses a connection."""
+    ends = {flow.client, flow.server} & h.vms.keys()
+    hosts = [host for vm in ends for host in h.hosts_of(vm, flow.opened, until)]
+    return h.suffered(hosts, flow.opened, until, STATE_LOST)
 
 
 def is_answered(h, flow, start, end):
@@ -81,9 +76,9 @@ def is_answered(h, flow, start, end):
 def established(h, start, end):
     """The flows that were answered before `start`, and were still in use at `end`."""
     for flow in h.flows.values():
-        if flow.kind in LASTING and flow.opened < start and h.closed[flow.id] > end:
-            if h.replies[flow.id] and h.replies[flow.id][0][1].time < start:
-                yield flow
+        in_use = flow.kind in LASTING and flow.opened < start and h.closed[flow.id] > end
+        if in_use and any(got.time < start for _, got in h.replies[flow.id]):
+            yield flow
 
 
 def silence(span):

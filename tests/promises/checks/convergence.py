@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from record import Applied, Calm, Got, Sent
 
@@ -29,7 +29,7 @@ def _reverse_version(h):
 def versions_never_go_back(h):
     """Not over a restart either, whatever the disk."""
     for log in _logs(h).values():
-        for earlier, later in zip(log, log[1:]):
+        for earlier, later in pairwise(log):
             yield later.version < earlier.version and (earlier, later)
 
 

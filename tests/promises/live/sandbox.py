@@ -24,8 +24,8 @@ def enter():
     """Starts this program again as the first process of new namespaces."""
     if _INSIDE not in os.environ:
         os.environ[_INSIDE] = "1"
-        unshare = "unshare --net --mount --pid --fork --mount-proc --kill-child".split()
-        os.execvp("unshare", [*unshare, sys.executable, "-u", *sys.argv])
+        flags = ["--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
+        os.execvp("unshare", ["unshare", *flags, sys.executable, "-u", *sys.argv])
     for folder in ("/run", "/dev/shm"):
         sh(f"mount -t tmpfs tmpfs {folder}")
     SCRATCH.mkdir()
