@@ -72,9 +72,8 @@ pub struct FlowTable {
 
 impl FlowTable {
     /// Takes up what the memory holds, or refuses it and records which ports that harms.
-    /// Also returns whether the witness was unreadable, so that it could be any of them.
-    pub fn open(memory: FlowMemory, seed: u64) -> (Self, bool) {
-        let (witness, is_unreadable) = Witness::open(memory.witness);
+    pub fn open(memory: FlowMemory, seed: u64) -> Self {
+        let witness = Witness::open(memory.witness);
         let (slots, is_current) = Slots::open(memory.table, &witness);
         let mut table = Self {
             slots,
@@ -94,7 +93,7 @@ impl FlowTable {
         }
         table.reserve(table.slots.len());
         table.visit(|table, found| table.index(found));
-        (table, is_unreadable)
+        table
     }
 
     pub fn capacity(&self) -> usize {

@@ -31,7 +31,7 @@ pub fn before_store() {
 }
 
 fn open([table, witness]: Files) -> FlowTable {
-    FlowTable::open(FlowMemory { table: Box::new(table), witness: Box::new(witness) }, 0).0
+    FlowTable::open(FlowMemory { table: Box::new(table), witness: Box::new(witness) }, 0)
 }
 
 fn flow(private: u16, public: u16, now: Millis) -> Flow {

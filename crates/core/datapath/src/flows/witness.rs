@@ -23,6 +23,7 @@ const SLOTS_AT: usize = 3;
 const CLOCK_AT: usize = 4;
 const OWNERS_AT: usize = 5;
 const NEXT_DEPARTURE_AT: usize = 6;
+const IS_NEW_AT: usize = 7;
 
 /// The latest ports to be forgotten, each as a fingerprint and its fence, in a ring. Without them
 /// old config could bring such a port back as one that had never run.
@@ -64,8 +65,8 @@ pub(super) fn store(word: &AtomicU64, value: u64) {
 pub struct Witness(Words);
 
 impl Witness {
-    /// Also returns whether it held something unreadable, so that any port may have lost state.
-    pub fn open(words: Words) -> (Self, bool) {
+    /// One that is blank or unreadable starts over, as [new](Self::is_new).
+    pub fn open(words: Words) -> Self {
         let witness = Self(words);
         let format = witness.get(FORMAT_AT);
         let is_readable = format == FORMAT
@@ -78,9 +79,20 @@ impl Witness {
             (FORMAT_AT + 1..end)
                 .filter(|&at| witness.get(at) != 0)
                 .for_each(|at| witness.set(at, 0));
+            witness.set(IS_NEW_AT, 1);
             witness.set(FORMAT_AT, FORMAT);
         }
-        (witness, !is_readable && format != 0)
+        witness
+    }
+
+    /// Whether it has yet to see its first config. It cannot say that a port in that config has
+    /// never run here: an earlier witness may have been lost while the VM ran on.
+    pub fn is_new(&self) -> bool {
+        self.get(IS_NEW_AT) != 0
+    }
+
+    pub fn set_seasoned(&self) {
+        self.set(IS_NEW_AT, 0);
     }
 
     /// How many slots of the table have been used.
@@ -257,7 +269,7 @@ mod tests {
             },
             retiring: Some(id),
         };
-        let (witness, _) = Witness::open(Box::new(FlowMemory::heap_words(64 << 10)));
+        let witness = Witness::open(Box::new(FlowMemory::heap_words(64 << 10)));
         let owner = witness.add(&custody).unwrap();
         assert_eq!(witness.custodies().collect::<Vec<_>>(), [(owner, custody)]);
     }

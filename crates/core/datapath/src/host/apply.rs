@@ -37,6 +37,10 @@ impl Host {
         self.set_time(now);
         let touched = if frame.tenant == TenantId::FLEET {
             self.fleet.apply(frame, &self.settings.name);
+            if self.flows.witness.is_new() {
+                self.has_suspects = true;
+                self.wake_ports_at(self.now);
+            }
             self.gateways.replace(&self.fleet.gateways);
             self.ports.iter().map(|(owner, _)| owner).collect()
         } else {

@@ -121,7 +121,7 @@ impl Host {
 
     /// The VM has never run anywhere else, and the witness would know if it had run here.
     fn start_afresh(&mut self, owner: Owner, binding: Binding) {
-        let is_suspect = self.now < self.suspect_until;
+        let is_suspect = self.flows.witness.is_new();
         self.flows.remove_all(owner);
         self.amend(owner, |custody| {
             *custody = Custody { holds: binding.generation, settled: true, ..emptied(custody) };

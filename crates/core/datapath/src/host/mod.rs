@@ -33,7 +33,7 @@ use self::{
 use crate::{
     FlowMemory, Sink,
     config::{Fleet, Hosts, Tenant},
-    flows::{DATAGRAM_IDLE, FlowTable, Millis},
+    flows::{FlowTable, Millis},
     pipeline::Fragments,
 };
 
@@ -67,8 +67,8 @@ pub struct Host {
     started: bool,
     /// No port needs attention before this.
     ports_due: Millis,
-    /// A port that is first seen before this may have been in a witness that could not be read.
-    suspect_until: Millis,
+    /// The first config has come to a new witness, and the ports in it have yet to be tended.
+    has_suspects: bool,
     /// A number that no earlier life of this host has used.
     serial: u64,
 }
@@ -76,7 +76,7 @@ pub struct Host {
 impl Host {
     /// Starts on whatever `memory` holds. Apply the logged frames next, then pass packets.
     pub fn new(settings: Settings, memory: FlowMemory, peers: Peers, now: Duration) -> Self {
-        let (flows, is_unreadable) = FlowTable::open(memory, settings.seed);
+        let flows = FlowTable::open(memory, settings.seed);
         let (clock, now) = Clock::resume(&flows, now);
         Self {
             fleet: Fleet::default(),
@@ -92,7 +92,7 @@ impl Host {
             now,
             started: false,
             ports_due: now,
-            suspect_until: if is_unreadable { now + DATAGRAM_IDLE } else { 0 },
+            has_suspects: false,
             serial: settings.seed,
             settings,
         }
@@ -152,9 +152,12 @@ impl Host {
 
     fn wake(&mut self, now: Duration, sink: &mut dyn Sink) {
         self.set_time(now);
-        if !self.started {
+        if !self.started || self.has_suspects {
             self.started = true;
             self.tend_all(sink);
+            if std::mem::take(&mut self.has_suspects) {
+                self.flows.witness.set_seasoned();
+            }
         }
     }
 

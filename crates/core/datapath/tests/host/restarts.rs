@@ -95,6 +95,22 @@ fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() 
 }
 
 #[test]
+fn without_its_witness_a_host_confirms_nothing_about_the_ports_that_it_finds() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.cut(0, true);
+    world.restart(0, Disk::Blank);
+    world.restart(0, Disk::Kept);
+    world.cut(0, false);
+    world.wait(3_000);
+    assert!(world.send(vm, &stream.request).is_none());
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+    let newcomer = world.vm(0, "10.0.0.6");
+    assert!(world.connect(newcomer, SERVER, UDP).is_some());
+}
+
+#[test]
 fn no_port_is_used_twice_over_repeated_losses() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
@@ -121,6 +137,7 @@ fn a_port_that_had_no_translations_keeps_its_ranges() {
     world.restart(0, Disk::Empty);
     let fresh = world.vm(0, "10.0.0.7");
     assert_eq!([idle, fresh, busy].map(|vm| world.cloud.ranges(vm).len()), [2, 2, 3]);
+    assert!([idle, fresh, busy].iter().all(|&vm| world.connect(vm, SERVER, UDP).is_some()));
 }
 
 #[test]

@@ -108,6 +108,8 @@ impl Log {
 pub enum Disk {
     Kept,
     Empty,
+    /// Empty, and the witness is lost as well.
+    Blank,
     Copy(Log, Vec<u64>),
 }
 
@@ -161,9 +163,12 @@ impl Node {
 
     pub fn restart(&mut self, disk: Disk, now: Duration) {
         self.kill();
+        if matches!(disk, Disk::Blank) {
+            self.witness = (0..self.witness.len()).map(|_| AtomicU64::new(0)).collect();
+        }
         let replacement = match disk {
             Disk::Kept => None,
-            Disk::Empty => Some((Log::default(), vec![0; self.table.len()])),
+            Disk::Empty | Disk::Blank => Some((Log::default(), vec![0; self.table.len()])),
             Disk::Copy(log, words) => Some((log, words)),
         };
         if let Some((log, words)) = replacement {
