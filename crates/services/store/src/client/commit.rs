@@ -1,5 +1,7 @@
 //! Saving a transaction, and finding out what became of it when an answer is lost.
 
+use std::time::Duration;
+
 use meshgate_model::{Change, Record, Revision};
 use prost::Message;
 use tokio::time::{Instant, timeout_at};
@@ -10,6 +12,10 @@ use super::{
 };
 use crate::etcd::CallError;
 use crate::etcd::kv::{Compare, Op, Range, Txn};
+
+/// After this long without word from a majority, a read goes first. A write that is not sent can be
+/// refused; one that is sent into an outage can only be called unknown.
+const TRUSTED_FOR: Duration = Duration::from_secs(1);
 
 /// What a tenant's history says about the version that a change tried to write.
 enum Fate {
@@ -27,6 +33,10 @@ impl Client {
             Ok(txn) => txn,
             Err(outcome) => return outcome,
         };
+        let lately = self.confirmed_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
+        if !lately && self.tip().await.is_err() {
+            return Outcome::Refused(Refusal::NoMajority);
+        }
         let fate = async || self.fate(transaction.changes.first()?, token, deadline).await;
         // Whether an earlier attempt may have been applied, or may yet be.
         let mut in_doubt = false;

@@ -15,8 +15,9 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use meshgate_model::Revision;
 use meshgate_pki::Credentials;
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use self::keys::Keys;
 use self::router::Router;
@@ -55,6 +56,8 @@ pub struct Store {
 pub(crate) struct Client {
     pub router: Router,
     pub keys: Keys,
+    /// When the last read began that a majority answered.
+    confirmed_at: Mutex<Option<Instant>>,
 }
 
 type RevisionAsk = oneshot::Sender<Result<Revision, Unavailable>>;
@@ -73,7 +76,11 @@ impl Store {
         let credentials = args.store_credentials.as_ref().map(Credentials::load).transpose()?;
         let router = Router::start(args.store.clone(), credentials.map(|own| own.client_config()));
         router.check().await.map_err(|reason| anyhow!(reason))?;
-        let client = Arc::new(Client { router, keys: Keys::new(&args.store_prefix) });
+        let client = Arc::new(Client {
+            router,
+            keys: Keys::new(&args.store_prefix),
+            confirmed_at: Mutex::default(),
+        });
         let (revision_asks, asks) = mpsc::channel(MAX_SHARED_READS);
         tokio::spawn(answer_revision_asks(client.clone(), asks));
         Ok(Self { client, revision_asks })

@@ -25,9 +25,11 @@ pub(crate) struct TipRead {
 impl Client {
     /// The first reader of a new store creates its tip.
     pub async fn tip(&self) -> Result<TipRead, Unavailable> {
-        let deadline = Instant::now() + PATIENCE;
+        let began = Instant::now();
+        let deadline = began + PATIENCE;
         loop {
             let read = self.router.retry(Range::key(self.keys.tip()), deadline).await?;
+            *self.confirmed_at.lock() = Some(began);
             if let Some(entry) = read.found.first() {
                 let tip = Tip::decode(entry).map_err(|error| Unavailable(error.to_string()))?;
                 return Ok(TipRead { tip, etcd_revision: read.header.revision });
