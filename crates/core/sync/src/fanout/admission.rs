@@ -85,6 +85,11 @@ impl Fanout {
         {
             return;
         }
+        let known = |id| self.catalog.tenants.get(id).map(|tenant| tenant.version);
+        if reader.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held)) {
+            let why = "holds config that this store never had; restore the store, or empty the agent's --dir";
+            return self.refuse(stream, why);
+        }
         reader.identity = Some((host, role));
         let debt = Debt { after: reader.floor, since: now };
         if let Some(earlier) = self.stream_of(host) {

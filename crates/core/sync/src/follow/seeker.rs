@@ -169,6 +169,11 @@ impl Seeker {
         self.order.first() == Some(&link.relay)
     }
 
+    /// Whether it has a relay that still speaks.
+    pub fn is_connected(&self, now: Now) -> bool {
+        self.link.is_some_and(|link| now < link.silent_at)
+    }
+
     fn is_healthy(&self, now: Now) -> bool {
         self.link.is_some_and(|link| !link.stale && now < link.silent_at)
     }

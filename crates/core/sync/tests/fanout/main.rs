@@ -224,6 +224,19 @@ fn a_gateway_without_a_disk_waits_for_the_leaders_word() {
 }
 
 #[test]
+fn config_from_another_stores_history_is_not_built_on() {
+    let mut old = large_tenant();
+    let mut rig = Rig::new(50);
+    (0..500).for_each(|n| rig.write(TenantId(9), n, None));
+    rig.write(TENANT, 3, Some(Object::Port(port(3, 3))));
+    rig.disconnect(3);
+    old.disconnect(3);
+    rig.agents.insert(3, old.agents.remove(&3).unwrap());
+    rig.connect(3);
+    assert!(rig.agents[&3].refused);
+}
+
+#[test]
 fn strangers_and_removed_hosts_are_refused() {
     let mut rig = large_tenant();
     rig.connect(77);

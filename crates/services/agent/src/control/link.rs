@@ -81,7 +81,8 @@ impl Link {
     }
 
     pub fn serving_relay(&self) -> Option<SocketAddr> {
-        self.stream.as_ref().filter(|stream| stream.served).map(|stream| stream.relay)
+        let stream = self.stream.as_ref().filter(|stream| stream.served);
+        stream.filter(|_| self.seeker.is_connected(self.now())).map(|stream| stream.relay)
     }
 
     pub fn set_cut(&mut self, cut: bool) {
@@ -148,7 +149,7 @@ impl Link {
     }
 
     pub fn fail(&mut self, error: &io::Error) {
-        let served = self.serving_relay().is_some();
+        let served = self.stream.as_ref().is_some_and(|stream| stream.served);
         let relay = self.stream.take().map(|stream| tracing::field::display(stream.relay));
         tracing::warn!(relay, %error, "lost the relay; forwarding on the last config");
         // `Other` is a refusal, by the relay or by TLS, which the next relay would repeat.
