@@ -14,6 +14,7 @@ use std::{
 
 use meshgate_model::ObjectRef;
 use meshgate_pki::{Authority, Secret};
+use meshgate_ring::{Board, GuestEnd};
 use meshgate_wire::{admin::Answer, vm};
 use tempfile::TempDir;
 
@@ -30,6 +31,14 @@ struct Running(Child);
 impl Drop for Running {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn wait_until(what: &str, mut has_come: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !has_come() {
+        assert!(Instant::now() < deadline, "still waiting for {what}");
+        sleep(Duration::from_millis(2));
     }
 }
 
@@ -58,11 +67,7 @@ impl Site {
 
     fn start(&self, flags: &str) -> Running {
         let running = Running(self.command(flags).stderr(Stdio::null()).spawn().unwrap());
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while UnixStream::connect(self.dir.path().join("admin")).is_err() {
-            assert!(Instant::now() < deadline, "the agent did not start");
-            sleep(Duration::from_millis(10));
-        }
+        wait_until("the agent", || UnixStream::connect(self.dir.path().join("admin")).is_ok());
         self.ask(r#"{"query":"versions"}"#);
         running
     }
@@ -99,6 +104,7 @@ fn a_bad_flag_file_or_port_gets_one_line_that_names_it() {
         (format!("{HOST} --witness-dir data/run"), "--witness-dir"),
         (format!("{HOST} --tunnel @:7002"), "--tunnel"),
         (format!("{HOST} --metrics-listen @:7009"), "--metrics-listen"),
+        (format!("{HOST} --ring-socket keys/key.pem"), "--ring-socket"),
         (format!("{HOST} --admin-socket keys/key.pem"), "--admin-socket"),
     ];
     for (flags, named) in cases {
@@ -128,4 +134,38 @@ fn it_answers_operators_and_vms_and_counts_rubbish() {
     for query in ["{", r#"{"query":"cut","on":true}"#, r#"{"query":"lose","share":1}"#] {
         assert!(matches!(site.ask(query), Answer::Error { .. }), "{query}");
     }
+}
+
+#[test]
+fn rings_stand_in_for_an_address_until_either_side_ends() {
+    let (site, flags) = (Site::new(), format!("{HOST} --ring-socket ring"));
+    let socket = UdpSocket::bind((&*site.address, 0)).unwrap();
+    let (attach, board) = (vm::tag(ObjectRef::default()), Board::new(1).unwrap());
+    let connect = || UnixStream::connect(site.dir.path().join("ring")).unwrap();
+    let use_rings = || {
+        let (connection, mut echo) = (connect(), Vec::new());
+        let end = GuestEnd::offer(&connection, socket.local_addr().unwrap(), &board, 0).unwrap();
+        for _ in 0..100 {
+            assert!(end.send(b"rubbish") && end.send(&attach));
+            end.flush();
+            wait_until("an echo", || end.receive(&mut echo));
+            assert_eq!(echo, attach);
+        }
+        connection
+    };
+
+    let first = site.start(&flags);
+    let mut connection = use_rings();
+    drop(first);
+    assert_eq!(connection.read(&mut [0]).unwrap(), 0, "the guests must learn of the end");
+
+    let _second = site.start(&flags);
+    connect().write_all(b"rubbish").unwrap();
+    drop(use_rings());
+    assert!(site.get("/metrics").contains("drops_total{reason=\"malformed\"} 100\n"));
+    socket.set_nonblocking(true).unwrap();
+    wait_until("an echo by UDP", || {
+        socket.send_to(&attach, (&*site.address, 7002)).unwrap();
+        socket.recv(&mut [0; vm::TAG_BYTES]).is_ok()
+    });
 }
