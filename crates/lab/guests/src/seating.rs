@@ -46,7 +46,9 @@ impl Seating {
 
     /// How many threads suit a machine with this many cores that offers this many connections.
     pub fn threads_for(cores: usize, connections_per_s: f64) -> u32 {
-        const CONNECTIONS_PER_THREAD_S: f64 = 7000.0;
+        // About a third of a core. A thread also waits for its core behind the agents that it
+        // wakes, and the one with the busiest VM has more than its share.
+        const CONNECTIONS_PER_THREAD_S: f64 = 3000.0;
         let wanted = (connections_per_s / CONNECTIONS_PER_THREAD_S).ceil() as u32;
         wanted.clamp(1, (cores as u32 / 2).max(1))
     }
