@@ -1,0 +1,66 @@
+//! Dropping everything would pass every other check. So once faults have healed, and again without
+//! a control plane, every connection that should work must, at the first try.
+
+use meshgate_model::{ObjectRef, Version};
+use rand::Rng;
+
+use super::{Verdict, policy::stands, require};
+use crate::{
+    Tally,
+    nodes::Io,
+    workload::{Connection, Guests, History, Protocol, Side, Step},
+};
+
+#[derive(Default)]
+pub struct Audit {
+    old: Vec<usize>,
+    new: Vec<usize>,
+    marks: Vec<usize>,
+}
+
+impl Audit {
+    /// Servers speak first, which only state from before lets them do. And new calls begin.
+    pub fn begin(
+        guests: &mut Guests,
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        may_bar_datagrams: impl Fn(&Guests, ObjectRef) -> bool,
+        io: &mut Io,
+    ) -> Self {
+        let must_work = |c: &Connection| {
+            c.is_established && !c.is_forgotten && c.is_live(io.now) && stands(c, history)
+        };
+        let all = 0..guests.connections.len();
+        let old = all.filter(|&index| must_work(&guests.connections[index])).collect();
+        let mut audit = Self { old, ..Self::default() };
+        audit.speak(Side::Server, guests, history, io);
+        for vm in guests.vms() {
+            for (client, to) in guests.lawful_calls(vm, history) {
+                let is_outward = client.is_some() && !to.ip().is_private();
+                let is_tcp = io.random.random() || is_outward && may_bar_datagrams(guests, vm);
+                let protocol = if is_tcp { Protocol::Tcp } else { Protocol::Udp };
+                audit.new.extend(guests.open((client, to, protocol), history, &held, io));
+            }
+        }
+        audit
+    }
+
+    pub fn speak(&mut self, side: Side, guests: &mut Guests, history: &History, io: &mut Io) {
+        let marks =
+            self.old.iter().filter_map(|&at| guests.send(at, side, Step::Data, history, io));
+        self.marks.extend(marks);
+    }
+
+    pub fn end(self, guests: &Guests, tally: &mut Tally) -> Verdict {
+        for sent in self.marks.iter().map(|&mark| guests.sent[mark]) {
+            let connection = &guests.connections[sent.connection];
+            require!(sent.has_arrived, "broken", "{sent:?} never arrived in {connection:?}");
+            tally.count("audit: packets of old connections");
+        }
+        for connection in self.new.iter().map(|&index| &guests.connections[index]) {
+            require!(connection.is_established, "unreachable", "{connection:?} did not open");
+            tally.count("audit: new connections");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! A connection keeps its translation and its verdict. Its packets may be dropped, but those that
+//! arrive reach its other end, look as they always did, and are allowed there.
+
+use std::{collections::BTreeMap, net::SocketAddrV4};
+
+use meshgate_model::Port;
+use meshgate_sync::timing::Now;
+
+use super::{
+    Arrival, Verdict,
+    policy::{admits, stands},
+    require,
+};
+use crate::workload::{Callee, Connection, History, Protocol, Side, is_public};
+
+#[derive(Default)]
+pub struct Connections {
+    /// The latest connection on each tuple, as seen beyond NAT.
+    by_public_tuple: BTreeMap<(Protocol, SocketAddrV4, SocketAddrV4), usize>,
+}
+
+/// What a lawful packet is to the party that got it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Expected,
+    /// Its connection is over, and the address or NAT port has a new user.
+    Leftover,
+}
+
+impl Connections {
+    pub fn arrived(
+        &mut self,
+        arrival: &Arrival,
+        all: &[Connection],
+        history: &History,
+        now: Now,
+    ) -> Result<Standing, super::Violation> {
+        let Arrival { party, packet, sent, connection, .. } = *arrival;
+        let here = Callee { party, from: packet.from, to: packet.to };
+        let expected = match (sent.side, connection.callee) {
+            (Side::Client, Some(callee)) => callee,
+            (Side::Client, None) => {
+                self.opened(arrival, all, history, now)?;
+                here
+            }
+            (Side::Server, _) => {
+                Callee { party: connection.client, from: connection.to, to: connection.from }
+            }
+        };
+        if here == expected {
+            check_verdict(arrival, history)?;
+            return Ok(Standing::Expected);
+        }
+        let is_over = !connection.is_live(now) || !stands(connection, history);
+        let may_open = sent.side == Side::Client && connection.protocol != Protocol::Tcp;
+        let is_lawful = match sent.side {
+            // Whatever became of the config, a sender that keeps talking gets no second translation.
+            _ if here.from != expected.from => !connection.is_live(now),
+            // A datagram opens a new connection to whoever has the address, as far as its host knows.
+            Side::Client => may_open && party != expected.party && is_addressee(arrival, history),
+            Side::Server => is_over && !connection.is_private(),
+        };
+        require!(is_lawful, "mistranslated", "{sent:?} came as {here:?} in {connection:?}");
+        if may_open {
+            check_verdict(arrival, history)?;
+        }
+        Ok(Standing::Leftover)
+    }
+
+    /// The first packet decides what the rest must look like.
+    fn opened(
+        &mut self,
+        arrival: &Arrival,
+        all: &[Connection],
+        history: &History,
+        now: Now,
+    ) -> Verdict {
+        let Arrival { party, packet, sent, connection, .. } = *arrival;
+        let is_translated = connection.client.is_some() && !connection.is_private();
+        let is_source_right = if is_translated {
+            is_public(*packet.from.ip())
+        } else {
+            packet.from == connection.from
+        };
+        let is_right = is_source_right && is_addressee(arrival, history);
+        require!(is_right, "mistranslated", "{party:?} got {packet:?} for {connection:?}");
+
+        let tuple = (packet.protocol, packet.from, connection.to);
+        let earlier = self.by_public_tuple.insert(tuple, sent.connection);
+        let Some(earlier) = earlier.filter(|&at| at != sent.connection).map(|at| &all[at]) else {
+            return Ok(());
+        };
+        let callee = Some(Callee { party, from: packet.from, to: packet.to });
+        let both = [earlier, &Connection { callee, ..connection.clone() }];
+        let is_shared = both.iter().all(|one| one.is_live(now) && stands(one, history));
+        require!(!is_shared, "shared-translation", "{tuple:?} serves {both:?}");
+        Ok(())
+    }
+}
+
+/// The receiver decides, by the version that it holds or by a newer one that judged the flow.
+fn check_verdict(arrival: &Arrival, history: &History) -> Verdict {
+    let Arrival { party, packet, version, sent, connection } = *arrival;
+    let Some(vm) = party.filter(|_| sent.side == Side::Client) else { return Ok(()) };
+    let mut states = history.since(vm.tenant, version).iter();
+    let is_allowed = states.any(|state| admits(state, vm.id, connection));
+    require!(is_allowed, "verdict", "{vm:?} got {packet:?}, which {version} and later deny");
+    Ok(())
+}
+
+/// Whether a client's packet has come to a party that has the address that it called.
+fn is_addressee(arrival: &Arrival, history: &History) -> bool {
+    let Arrival { party, packet, version, connection, .. } = *arrival;
+    let Some(vm) = party else { return packet.to == connection.to };
+    let (called, private) = (*connection.to.ip(), *packet.to.ip());
+    let has_address = |port: &Port| {
+        let mut floating = port.detail.iter().flat_map(|detail| &detail.floating);
+        port.fixed_ips.iter().any(|ip| ip.address == private)
+            && (called == private || floating.any(|floating| floating.public == called))
+    };
+    packet.to.port() == connection.to.port()
+        && history.since(vm.tenant, version).iter().filter_map(|s| s.port(vm.id)).any(has_address)
+}

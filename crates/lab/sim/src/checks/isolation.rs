@@ -1,0 +1,168 @@
+//! No packet reaches another tenant's VM.
+//!
+//! A private address means the sender's own tenant. A public one means whoever was granted it
+//! last: calling another tenant there is no leak, and reaching the address's former owner is.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr},
+    ops::RangeInclusive,
+};
+
+use meshgate_model::{Commit, Id, Snapshot, TenantId};
+use meshgate_sync::timing::Now;
+
+use super::{Arrival, Verdict, order::Order, require};
+use crate::{
+    Tally,
+    scenario::Fleet,
+    workload::{History, Side, State, is_public},
+};
+
+/// A tenant's time with an address. It ends when another is granted that address.
+struct Tenure {
+    tenant: TenantId,
+    ended: Option<Now>,
+}
+
+/// A floating IP, or a NAT range with the id of its grant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Claim {
+    address: IpAddr,
+    ports: RangeInclusive<u16>,
+    range: Option<Id>,
+}
+
+#[derive(Default)]
+pub struct Isolation {
+    tenures: BTreeMap<IpAddr, Vec<Tenure>>,
+    /// What each tenant holds now, and what any has ever held.
+    claims: BTreeMap<TenantId, Vec<Claim>>,
+    former: Vec<Claim>,
+    /// Addresses that a restore handed back to an earlier owner. Stale gateways cannot know.
+    revived: BTreeSet<IpAddr>,
+}
+
+impl Isolation {
+    /// The rule behind the promise: nothing is granted that a gateway still gives to another.
+    pub fn saved(
+        &mut self,
+        commit: &Commit,
+        (fleet, history, order): (Fleet, &History, &Order),
+        now: Now,
+        tally: &mut Tally,
+    ) -> Verdict {
+        for address in commit.side.iter().filter_map(|(key, _)| address_in(key)) {
+            self.revived.remove(&address);
+        }
+        for tenant in commit.changes.iter().map(|change| change.tenant) {
+            for claim in self.take_in(tenant, history, now, tally) {
+                let beliefs = fleet.gateway_agents().flat_map(|gateway| order.versions(gateway));
+                for (other, version) in beliefs {
+                    let believed = history.at(other, version).map(claims_of).unwrap_or_default();
+                    let is_rival = |old: &&Claim| match other == tenant {
+                        true => claim.overlaps(old) && claim.range != old.range,
+                        false => {
+                            claim.address == old.address && !self.revived.contains(&old.address)
+                        }
+                    };
+                    let rival = believed.iter().find(is_rival);
+                    require!(
+                        rival.is_none(),
+                        "early-reuse",
+                        "{tenant} got {claim:?} while a gateway has {rival:?} of {other} {version}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn restored(&mut self, snapshot: &Snapshot, history: &History, now: Now) {
+        self.revived = snapshot.side.iter().filter_map(|(key, _)| address_in(key)).collect();
+        for change in &snapshot.tenants {
+            self.take_in(change.tenant, history, now, &mut Tally::default());
+        }
+    }
+
+    pub fn arrived(&self, arrival: &Arrival) -> Verdict {
+        let Arrival { party, packet, sent, connection, .. } = *arrival;
+        let (sender, called) = match (sent.side, connection.callee) {
+            (Side::Server, Some(callee)) => (callee.party, *callee.from.ip()),
+            _ => (connection.client, *connection.to.ip()),
+        };
+        let is_lawful = match party {
+            Some(vm) if is_public(called) => self.has_had(called, vm.tenant, sent.at),
+            Some(vm) => called.is_private() && sender.is_some_and(|from| from.tenant == vm.tenant),
+            None => !called.is_private(),
+        };
+        require!(is_lawful, "leak", "{sender:?} called {called} and reached {party:?}: {packet:?}");
+        let source = *packet.from.ip();
+        let is_own =
+            sender.is_none_or(|vm| !is_public(source) || self.has_had(source, vm.tenant, sent.at));
+        require!(is_own, "leak", "{sender:?} spoke from another's address: {packet:?}");
+        Ok(())
+    }
+
+    fn has_had(&self, address: Ipv4Addr, tenant: TenantId, since: Now) -> bool {
+        let mut tenures = self.tenures.get(&address.into()).into_iter().flatten();
+        tenures.any(|tenure| tenure.tenant == tenant && tenure.ended.is_none_or(|end| since <= end))
+    }
+
+    /// Notes a tenant's latest version, and returns the claims that are new in it.
+    fn take_in(
+        &mut self,
+        tenant: TenantId,
+        history: &History,
+        now: Now,
+        tally: &mut Tally,
+    ) -> Vec<Claim> {
+        let mut claims = history.latest(tenant).map(claims_of).unwrap_or_default();
+        let before = self.claims.insert(tenant, claims.clone()).unwrap_or_default();
+        claims.retain(|claim| !before.contains(claim));
+        for claim in &claims {
+            let tenures = self.tenures.entry(claim.address).or_default();
+            let is_grant = !self.revived.contains(&claim.address);
+            for other in
+                tenures.iter_mut().filter(|t| is_grant && t.tenant != tenant && t.ended.is_none())
+            {
+                other.ended = Some(now);
+                tally.count("public address passed to another tenant");
+            }
+            if !tenures.iter().any(|tenure| tenure.tenant == tenant && tenure.ended.is_none()) {
+                tenures.push(Tenure { tenant, ended: None });
+            }
+            if claim.range.is_some() && self.former.iter().any(|old| old.overlaps(claim)) {
+                tally.count("NAT range granted again");
+            }
+            self.former.push(claim.clone());
+        }
+        claims
+    }
+}
+
+impl Claim {
+    fn overlaps(&self, other: &Self) -> bool {
+        self.address == other.address
+            && self.ports.start() <= other.ports.end()
+            && other.ports.start() <= self.ports.end()
+    }
+}
+
+fn claims_of(state: &State) -> Vec<Claim> {
+    let mut claims = Vec::new();
+    for detail in state.ports().filter_map(|(_, port)| port.detail.as_deref()) {
+        for floating in &detail.floating {
+            claims.push(Claim { address: floating.public, ports: 0..=u16::MAX, range: None });
+        }
+        for range in &detail.ranges {
+            let ports = range.first..=range.last;
+            claims.push(Claim { address: range.address, ports, range: Some(range.id) });
+        }
+    }
+    claims
+}
+
+fn address_in(side_key: &str) -> Option<IpAddr> {
+    side_key.strip_prefix("address/")?.parse().ok()
+}

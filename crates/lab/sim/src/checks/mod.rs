@@ -1,0 +1,73 @@
+//! The promises, as checks. They share no code with what they check.
+//!
+//! | promise | file |
+//! |---|---|
+//! | 1: acknowledged means saved; 5: refused means never | `writes` |
+//! | 1: in version order | `order` |
+//! | 1: within 3 s | `deadline` |
+//! | 2: never to another tenant | `isolation` |
+//! | 3: same translation, same verdict | `connections`, with `policy` |
+//! | 4: never looped or duplicated | `trips` |
+//! | 3 and 5: it works again when healed, and through an outage | `audit` |
+
+pub mod audit;
+pub mod connections;
+pub mod deadline;
+pub mod isolation;
+pub mod order;
+mod policy;
+pub mod trips;
+pub mod writes;
+
+use std::fmt;
+
+use meshgate_model::Version;
+use meshgate_sync::timing::Now;
+
+use crate::workload::{Connection, Packet, Party, Sent};
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// The check that failed.
+    pub check: &'static str,
+    /// What it saw.
+    pub detail: String,
+    /// When, in simulated time.
+    pub at: Now,
+}
+
+impl Violation {
+    pub(crate) fn new(check: &'static str, detail: impl Into<String>) -> Self {
+        Self { check, detail: detail.into(), at: Now::ZERO }
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{}] at {:.6} s: {}", self.check, self.at.as_secs_f64(), self.detail)
+    }
+}
+
+pub type Verdict = Result<(), Violation>;
+
+/// Fails the named check, unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $check:literal, $($detail:tt)*) => {
+        if !$condition {
+            return Err($crate::checks::Violation::new($check, format!($($detail)*)));
+        }
+    };
+}
+pub(crate) use require;
+
+/// A packet that an agent has handed to a VM or to the outside.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival<'a> {
+    pub party: Party,
+    pub packet: Packet,
+    /// What that agent holds of the VM's tenant.
+    pub version: Version,
+    pub sent: Sent,
+    pub connection: &'a Connection,
+}

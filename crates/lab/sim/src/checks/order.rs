@@ -1,0 +1,109 @@
+//! An agent's versions never go back, and what it holds at a version is exactly its share of what
+//! the store held then. After a restart it holds all that it did, or nothing.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{HostRole, Id, Object, TenantId, Version};
+use meshgate_wire::stream::FrameKind;
+
+use super::{Verdict, require};
+use crate::{nodes::AppliedFrame, scenario::Fleet, workload::History};
+
+type Objects = BTreeMap<Id, Object>;
+
+#[derive(Clone, Default)]
+struct Copy {
+    tenants: BTreeMap<TenantId, (Version, Objects)>,
+    /// The versions before its last start.
+    before: Vec<(TenantId, Version)>,
+}
+
+pub struct Order {
+    fleet: Fleet,
+    agents: Vec<Copy>,
+}
+
+impl Order {
+    pub fn new(fleet: Fleet) -> Self {
+        Self { fleet, agents: vec![Copy::default(); fleet.agents().len()] }
+    }
+
+    pub fn held(&self, agent: usize, tenant: TenantId) -> Option<Version> {
+        self.agents[agent].tenants.get(&tenant).map(|(version, _)| *version)
+    }
+
+    pub fn versions(&self, agent: usize) -> impl Iterator<Item = (TenantId, Version)> {
+        self.agents[agent].tenants.iter().map(|(&tenant, &(version, _))| (tenant, version))
+    }
+
+    pub fn started(&mut self, agent: usize) {
+        self.agents[agent] = Copy { before: self.versions(agent).collect(), ..Copy::default() };
+    }
+
+    pub fn ready(&self, agent: usize, is_disk_intact: bool) -> Verdict {
+        let (before, after) = (&self.agents[agent].before, Vec::from_iter(self.versions(agent)));
+        let is_sound = *before == after || after.is_empty() && !is_disk_intact;
+        require!(is_sound, "restart", "agent {agent} held {before:?} and came back with {after:?}");
+        Ok(())
+    }
+
+    pub fn applied(&mut self, agent: usize, frame: AppliedFrame, history: &History) -> Verdict {
+        let AppliedFrame { tenant, kind, version, entries } = frame;
+        let (held, mut objects) = self.agents[agent].tenants.remove(&tenant).unwrap_or_default();
+        require!(held <= version, "order", "agent {agent} took {tenant} from {held} to {version}");
+        match kind {
+            FrameKind::Leave => return Ok(()),
+            FrameKind::Snapshot => objects.clear(),
+            FrameKind::Delta(_) => {}
+        }
+        for (id, object) in entries {
+            match object {
+                Some(object) => objects.insert(id, object),
+                None => objects.remove(&id),
+            };
+        }
+        let Some(state) = history.at(tenant, version) else {
+            return Err(super::Violation::new("order", format!("{tenant} never had {version}")));
+        };
+        let stray = objects.keys().find(|id| !state.objects.contains_key(id));
+        let wrong = stray.or_else(|| {
+            let is_wrong = |id, stored| !self.is_share(agent, tenant, stored, objects.get(id));
+            state.objects.iter().find(|(id, stored)| is_wrong(id, stored)).map(|(id, _)| id)
+        });
+        require!(
+            wrong.is_none(),
+            "config",
+            "agent {agent} has {wrong:?} wrong in {tenant} {version}"
+        );
+        self.agents[agent].tenants.insert(tenant, (version, objects));
+        Ok(())
+    }
+
+    /// Whether `held` is what an agent should have of a stored object.
+    fn is_share(
+        &self,
+        agent: usize,
+        tenant: TenantId,
+        stored: &Object,
+        held: Option<&Object>,
+    ) -> bool {
+        let me = Fleet::tunnel(agent);
+        let is_whole = match stored {
+            Object::Secret(_) => true,
+            Object::Host(host) => host.role == HostRole::Gateway || host.tunnel == me,
+            Object::Port(port) if self.fleet.is_gateway(agent) => port.is_public(),
+            Object::Port(port) => {
+                let detail = port.detail.as_deref();
+                let bindings = port.binding.iter().chain(detail.iter().flat_map(|d| &d.previous));
+                let mut own = bindings.map(|b| b.host).chain(detail.and_then(|d| d.prepared));
+                if !own.any(|host| host.tunnel == me) {
+                    let common = meshgate_model::Port { detail: None, ..port.clone() };
+                    return held == Some(&Object::Port(common));
+                }
+                true
+            }
+            _ => tenant == TenantId::FLEET || !self.fleet.is_gateway(agent),
+        };
+        held == is_whole.then_some(stored)
+    }
+}

@@ -1,0 +1,66 @@
+//! What a tenant's config means, worked out the slow and obvious way.
+
+use std::net::Ipv4Addr;
+
+use meshgate_model::{Direction, Id, Object, Remote, Version};
+
+use crate::workload::{Connection, History, Party, Protocol, State};
+
+/// Whether a port's rules let this connection in.
+pub fn admits(state: &State, port: Id, connection: &Connection) -> bool {
+    let Some(port) = state.port(port) else { return false };
+    let caller = connection.client.filter(|_| connection.is_private());
+    let caller = caller.and_then(|caller| state.port(caller.id));
+    let service = connection.to.port();
+    state.objects.values().any(|object| {
+        let Object::Rule(rule) = &**object else { return false };
+        let ports = rule.port_min.unwrap_or(0)..=rule.port_max.unwrap_or(u16::MAX);
+        rule.direction == Direction::Ingress
+            && port.groups.contains(&rule.group)
+            && rule.protocol.is_none_or(|protocol| protocol == connection.protocol as u8)
+            && (connection.protocol == Protocol::Icmp || ports.contains(&service))
+            && match rule.remote {
+                Remote::Cidr(_) => true,
+                Remote::Group(group) => caller.is_some_and(|port| port.groups.contains(&group)),
+            }
+    })
+}
+
+/// Whether no change has removed anything that a connection relies on. No other change, and no
+/// fault, may remap it.
+pub fn stands(connection: &Connection, history: &History) -> bool {
+    let Some(callee) = connection.callee else { return false };
+    let public = |address| (!connection.is_private()).then_some(address);
+    let client = |state: &State, port| has(state, port, public(*callee.from.ip()));
+    let server = |state: &State, port| {
+        has(state, port, public(*connection.to.ip())) && admits(state, port, connection)
+    };
+    has_lasted(connection.client, connection.since[0], history, client)
+        && has_lasted(callee.party, connection.since[1], history, server)
+}
+
+/// Whether something has been true of a VM ever since it first was, from `since` on.
+fn has_lasted(
+    party: Party,
+    since: Version,
+    history: &History,
+    is_true: impl Fn(&State, Id) -> bool,
+) -> bool {
+    let Some(vm) = party else { return true };
+    let states = history.since(vm.tenant, since);
+    let Some(first) = states.iter().position(|state| is_true(state, vm.id)) else { return false };
+    // A restore takes back ranges and moves, so it excuses whatever began before it.
+    let epoch = states[first].version.epoch();
+    states[first..].iter().all(|state| is_true(state, vm.id) && state.version.epoch() == epoch)
+}
+
+/// Whether a port exists, and may use `address` if one is given.
+fn has(state: &State, port: Id, address: Option<Ipv4Addr>) -> bool {
+    let Some(port) = state.port(port) else { return false };
+    address.is_none_or(|address| {
+        port.detail.as_ref().is_some_and(|detail| {
+            detail.floating.iter().any(|floating| floating.public == address)
+                || detail.ranges.iter().any(|range| range.address == address)
+        })
+    })
+}

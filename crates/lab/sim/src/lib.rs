@@ -1,0 +1,40 @@
+//! A deterministic simulator. One seed decides a fleet, its workload and its faults, so a seed and
+//! a commit reproduce any failure.
+//!
+//! ```text
+//! world      the clock, the network, and the event loop that joins the rest
+//! checks     a file for each promise; they see only what crosses a process's edge
+//! workload   API clients, VMs and the outside
+//! nodes      API servers, relays and agents around the real cores; a modelled store and disks
+//! scenario   what a seed decides in advance
+//! ```
+//!
+//! A run has a *storm* of changes and faults, a *healed* phase that must converge, and an *outage*
+//! of the control plane. Each of the last two ends in an audit of every connection.
+
+mod checks;
+mod nodes;
+mod scenario;
+mod tally;
+mod workload;
+mod world;
+
+use std::panic::catch_unwind;
+
+pub use checks::Violation;
+pub use tally::Tally;
+
+/// What a clean run came to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    /// How often things happened that the checks need in order to mean anything.
+    pub tally: Tally,
+    /// Of every message's time and path, and every packet's bytes.
+    pub digest: u64,
+}
+
+/// Runs one seed. With `trace`, it prints what happens.
+pub fn run(seed: u64, trace: bool) -> Result<Summary, Violation> {
+    catch_unwind(|| world::World::new(seed, trace)?.run())
+        .unwrap_or_else(|_| Err(Violation::new("panic", "see the message above")))
+}

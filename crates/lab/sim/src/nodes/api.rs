@@ -1,0 +1,170 @@
+//! An API server: the real ledger, and a lane for each tenant.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meshgate_ledger::{Answer, Chance, Lane, Ledger, Scene, Settings, Step, Work, Write};
+use meshgate_model::{Outcome, Revision, TenantId, Transaction};
+use meshgate_neutron::ranges::RangeSizes;
+use meshgate_sync::timing::Now;
+use rand::Rng;
+
+use super::{Io, Message, Observation, Process};
+use crate::scenario::{Fleet, Node, ms};
+
+const TICK: Duration = ms(100);
+const UPKEEP_PERIOD: Duration = ms(1_000);
+/// How long the store's client waits for a reply.
+const STORE_PATIENCE: Duration = ms(4_000);
+
+/// With ranges so small that a burst of connections outgrows one.
+pub fn settings(server: u64) -> Settings {
+    Settings { server, ranges: RangeSizes { active: 64, spare: 64, most: 512 }, ..<_>::default() }
+}
+
+/// A request to the store whose reply a lane waits for.
+struct Call {
+    tenant: TenantId,
+    gives_up: Now,
+    is_commit: bool,
+}
+
+pub struct Api {
+    settings: Settings,
+    chance: Chance,
+    ledger: Ledger,
+    /// A host's request has no client to answer.
+    lanes: BTreeMap<TenantId, Lane<Option<usize>>>,
+    calls: BTreeMap<u64, Call>,
+    last_call: u64,
+    reached: (Revision, Revision),
+    next_tick: Now,
+    next_upkeep: Now,
+}
+
+impl Api {
+    pub fn start(fleet: Fleet, io: &mut Io) -> Self {
+        io.send(Node::Store, Message::Watch);
+        (0..fleet.relays).for_each(|relay| io.send(Node::Relay(relay), Message::Relink));
+        let settings = settings(io.random.random());
+        Self {
+            chance: Chance::new(io.random.random()),
+            ledger: Ledger::new(&settings),
+            settings,
+            lanes: BTreeMap::new(),
+            calls: BTreeMap::new(),
+            // A reply meant for an earlier life must match no call of this one.
+            last_call: io.random.random::<u64>() / 2,
+            reached: Default::default(),
+            next_tick: io.now,
+            next_upkeep: io.now,
+        }
+    }
+
+    fn submit(&mut self, write: Write, client: Option<usize>, io: &mut Io) {
+        if self.ledger.view().revision() == Revision::ZERO {
+            let answer = || Answer::unavailable("starting");
+            return client.into_iter().for_each(|c| io.show(Observation::Answered(c, answer())));
+        }
+        let tenant = write.work.tenant();
+        let lane = self.lanes.entry(tenant).or_insert_with(|| Lane::new(tenant));
+        lane.submit(write, client, io.now, &self.settings);
+    }
+
+    fn caller(&mut self, number: u64) -> Option<&mut Lane<Option<usize>>> {
+        self.lanes.get_mut(&self.calls.remove(&number)?.tenant)
+    }
+
+    /// Sends what the lanes want of the store, and hands out their answers.
+    fn poll(&mut self, io: &mut Io) {
+        let Self { settings, chance, ledger, lanes, calls, last_call, .. } = self;
+        let scene = Scene { view: ledger.view(), settings, chance, unix_seconds: 0, base_url: "" };
+        for (&tenant, lane) in lanes.iter_mut() {
+            while let Some(step) = lane.poll(scene) {
+                *last_call += 1;
+                let is_commit = matches!(step, Step::Commit(_));
+                let request = match step {
+                    Step::Commit(transaction) => Message::Commit(*last_call, transaction.into()),
+                    Step::Confirm => Message::Confirm(*last_call),
+                    Step::Announce(transaction) => {
+                        announce(transaction, io);
+                        continue;
+                    }
+                };
+                let gives_up = io.now + STORE_PATIENCE;
+                calls.insert(*last_call, Call { tenant, gives_up, is_commit });
+                io.send(Node::Store, request);
+            }
+            for (client, answer) in lane.answers().filter_map(|(c, answer)| Some((c?, answer))) {
+                io.show(Observation::Answered(client, answer));
+            }
+        }
+    }
+}
+
+impl Process for Api {
+    fn receive(&mut self, from: Node, message: Message, io: &mut Io) {
+        let now = io.now;
+        let mut followed = Ok(());
+        match (from, message) {
+            (_, Message::Reset(snapshot)) => followed = self.ledger.reset(&snapshot, now),
+            (_, Message::Committed(commit)) => followed = self.ledger.apply(&commit, now),
+            (_, Message::Fresh { .. }) => self.ledger.on_fresh(now),
+            (_, Message::Outcome(number, outcome)) => {
+                self.caller(number).into_iter().for_each(|lane| lane.on_outcome(outcome.clone()));
+            }
+            (_, Message::Confirmed(number, revision)) => {
+                self.caller(number).into_iter().for_each(|lane| lane.on_confirmed(revision));
+            }
+            (Node::Relay(relay), Message::Progress(progress)) => {
+                self.ledger.on_progress(relay, &progress, now);
+            }
+            (Node::Relay(relay), Message::Gone | Message::Relink) => {
+                self.ledger.on_link_lost(relay)
+            }
+            (_, Message::Ranges(host, ask)) => {
+                let write = Write { work: Work::Ranges(host, ask), key: None, limited: false };
+                self.submit(write, None, io);
+            }
+            (_, Message::Request(client, write)) => self.submit(*write, Some(client), io),
+            _ => {}
+        }
+        if let Err(error) = followed {
+            io.show(Observation::Rejected(error.to_string()));
+        }
+        self.poll(io);
+    }
+
+    fn deadline(&self) -> Now {
+        self.next_tick
+    }
+
+    fn on_timer(&mut self, io: &mut Io) {
+        let now = io.now;
+        self.next_tick = now + TICK;
+        for (_, call) in self.calls.extract_if(.., |_, call| call.gives_up <= now) {
+            match self.lanes.get_mut(&call.tenant) {
+                Some(lane) if call.is_commit => lane.on_outcome(Outcome::Unknown),
+                Some(lane) => lane.on_confirmed(None),
+                None => {}
+            }
+        }
+        self.ledger.tick(now);
+        self.lanes.values_mut().for_each(|lane| lane.tick(now));
+        self.poll(io);
+        self.lanes.retain(|_, lane| !lane.is_idle());
+        if now >= self.next_upkeep {
+            self.next_upkeep = now + UPKEEP_PERIOD;
+            self.ledger.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
+        }
+        let view = self.ledger.view();
+        let (live, cleared) = (view.live_revision(), view.cleared_revision());
+        if std::mem::replace(&mut self.reached, (live, cleared)) != (live, cleared) {
+            io.show(Observation::Reached { live, cleared });
+        }
+    }
+}
+
+/// Commits something whose outcome does not matter.
+fn announce(transaction: Transaction, io: &mut Io) {
+    io.send(Node::Store, Message::Commit(0, transaction.into()));
+}

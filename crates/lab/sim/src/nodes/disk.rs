@@ -1,0 +1,128 @@
+//! What outlives an agent's process: its data folder, which faults replace, and its witnesses.
+
+use std::{
+    mem,
+    ops::{Deref, DerefMut},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use meshgate_datapath::FlowMemory;
+use meshgate_sync::follow::log::Witness;
+use meshgate_wire::tunnel::Peers;
+use parking_lot::Mutex;
+use rand::{Rng, rngs::SmallRng};
+
+/// Room for 4,096 flows, or for 64.
+const TABLE_BYTES: usize = 256 << 10;
+const CRAMPED_TABLE_BYTES: usize = 4 << 10;
+/// Room for about 100 ports.
+const WITNESS_BYTES: usize = 17 * (32 << 10);
+const PEER_SLOTS: usize = 16;
+
+/// A copy of a data folder.
+#[derive(Clone, Default)]
+pub struct Files {
+    log: Vec<u8>,
+    table: Vec<u64>,
+}
+
+pub struct Disk {
+    pub log: Vec<u8>,
+    pub log_witness: Option<Witness>,
+    /// A gateway has none.
+    flows: Option<Flows>,
+    peers: Arc<Mutex<Vec<u8>>>,
+}
+
+struct Flows {
+    table: Arc<[AtomicU64]>,
+    witness: Arc<[AtomicU64]>,
+}
+
+impl Disk {
+    pub fn blank() -> Self {
+        let peers = Arc::new(Mutex::new(vec![0; PEER_SLOTS * Peers::SLOT_BYTES]));
+        Self { log: Vec::new(), log_witness: None, flows: None, peers }
+    }
+
+    pub fn flow_memory(&mut self, is_cramped: bool) -> FlowMemory {
+        let Flows { table, witness } = self.flows.get_or_insert_with(|| Flows {
+            table: FlowMemory::heap_words(if is_cramped {
+                CRAMPED_TABLE_BYTES
+            } else {
+                TABLE_BYTES
+            }),
+            witness: FlowMemory::heap_words(WITNESS_BYTES),
+        });
+        FlowMemory { table: Box::new(table.clone()), witness: Box::new(witness.clone()) }
+    }
+
+    pub fn peers(&self, floor: u64) -> Peers {
+        Peers::new(Loan { bytes: self.peers.lock().clone(), home: self.peers.clone() }, floor)
+    }
+
+    pub fn copy(&self) -> Files {
+        Files {
+            log: self.log.clone(),
+            table: self.table().map(|word| word.load(Relaxed)).collect(),
+        }
+    }
+
+    pub fn replace(&mut self, files: Files) {
+        let words = files.table.into_iter().chain(std::iter::repeat(0));
+        self.table().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
+        self.log = files.log;
+    }
+
+    pub fn lose_witnesses(&mut self) {
+        self.log_witness = None;
+    }
+
+    fn table(&self) -> impl Iterator<Item = &AtomicU64> {
+        self.flows.iter().flat_map(|flows| &*flows.table)
+    }
+}
+
+impl Files {
+    /// As after a crash of the file system: each file may end early, or have a page of `older`.
+    pub fn torn(mut self, older: &Self, random: &mut SmallRng) -> Self {
+        if random.random() {
+            self.log.truncate(random.random_range(0..=self.log.len()));
+        }
+        let start = random.random_range(0..256);
+        let page = start..start + random.random_range(1..256);
+        for (at, word) in self.table.iter_mut().enumerate().filter(|(at, _)| page.contains(at)) {
+            *word = older.table.get(at).copied().unwrap_or(0);
+        }
+        self
+    }
+}
+
+/// Stands in for a shared mapping: the bytes go back to the disk when their process ends.
+struct Loan {
+    bytes: Vec<u8>,
+    home: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Deref for Loan {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Loan {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        *self.home.lock() = mem::take(&mut self.bytes);
+    }
+}

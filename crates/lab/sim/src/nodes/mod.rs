@@ -1,0 +1,123 @@
+//! The processes. Each but the store is the real core, in a shell that does what the real shell
+//! does, with messages in place of sockets and memory in place of files.
+
+mod agent;
+mod api;
+mod disk;
+mod relay;
+mod role;
+mod store;
+
+use std::{collections::BTreeMap, rc::Rc};
+
+pub use agent::Agent;
+pub use api::{Api, settings};
+pub use disk::{Disk, Files};
+use meshgate_ledger::{Answer, Write};
+use meshgate_model::{
+    Commit, HostId, Id, Object, ObjectRef, Outcome, RangeAsk, Revision, Snapshot, TenantId,
+    Transaction, Version,
+};
+use meshgate_sync::{fanout::StreamId, timing::Now};
+use meshgate_wire::stream::{Beacon, FrameKind, FromAgent, Progress};
+use rand::rngs::SmallRng;
+pub use relay::Relay;
+pub use store::Store;
+
+use crate::scenario::Node;
+
+pub trait Process {
+    fn receive(&mut self, from: Node, message: Message, io: &mut Io);
+    fn deadline(&self) -> Now;
+    fn on_timer(&mut self, io: &mut Io);
+
+    /// How many packets it has dropped, by reason.
+    fn drops(&self, _now: Now) -> BTreeMap<String, u64> {
+        BTreeMap::new()
+    }
+}
+
+/// All that a process can touch.
+pub struct Io {
+    pub now: Now,
+    pub random: SmallRng,
+    pub outputs: Vec<Output>,
+}
+
+impl Io {
+    pub fn send(&mut self, to: Node, message: Message) {
+        self.outputs.push(Output::Send(to, message));
+    }
+
+    pub fn show(&mut self, observation: Observation) {
+        self.outputs.push(Output::Show(observation));
+    }
+}
+
+pub enum Output {
+    Send(Node, Message),
+    Show(Observation),
+}
+
+#[derive(Clone, Debug)]
+pub enum Message {
+    // To the store. A number pairs a request with its reply.
+    Watch,
+    Commit(u64, Box<Transaction>),
+    Confirm(u64),
+    // From the store.
+    Reset(Rc<Snapshot>),
+    Committed(Rc<Commit>),
+    Fresh {
+        revision: Revision,
+        asked_at: Now,
+    },
+    Outcome(u64, Outcome),
+    Confirmed(u64, Option<Revision>),
+    // Between an agent and a relay.
+    Up(StreamId, FromAgent),
+    Down(StreamId, Vec<u8>),
+    Closed(StreamId),
+    Beacon(Beacon),
+    // Between an API server and a relay.
+    Relink,
+    Progress(Progress),
+    Ranges(HostId, RangeAsk),
+    /// The sender died, and its streams were reset.
+    Gone,
+    // From users. An API request has its client's number.
+    Request(usize, Box<Write>),
+    FromVm(ObjectRef, Vec<u8>),
+    FromOutside(Vec<u8>),
+    Tunnel(Vec<u8>),
+}
+
+/// What users and the checks see of a process.
+#[derive(Debug)]
+pub enum Observation {
+    Saved(Rc<Commit>),
+    /// The store as a backup taken at this revision left it.
+    Restored(Rc<Snapshot>, Revision),
+    Answered(usize, Answer),
+    /// What an API server takes to be live on every host, and confirmed by every gateway.
+    Reached {
+        live: Revision,
+        cleared: Revision,
+    },
+    /// An agent started. Frames from its log follow, and then [`Ready`](Self::Ready).
+    Started,
+    Ready,
+    Applied(AppliedFrame),
+    /// An agent could not use what a relay sent.
+    Rejected(String),
+    /// An IP packet for a VM, or else for the outside.
+    Delivered(Option<ObjectRef>, Vec<u8>),
+}
+
+#[derive(Debug)]
+pub struct AppliedFrame {
+    pub tenant: TenantId,
+    pub kind: FrameKind,
+    pub version: Version,
+    pub entries: Vec<(Id, Option<Object>)>,
+}

@@ -1,0 +1,140 @@
+//! An agent's datapath, in either role, and where its outputs go.
+
+use std::net::SocketAddr;
+
+use meshgate_datapath::{
+    Host, Settings, Sink,
+    gateway::{Gateway, GatewaySettings, GatewaySink},
+};
+use meshgate_model::{ObjectRef, RangeAsk};
+use meshgate_sync::{fanout::StreamId, timing::Now};
+use meshgate_wire::{
+    packet::{ETHERNET_BYTES, Ipv4},
+    stream::{Frame, FromAgent, Want},
+};
+use rand::Rng;
+
+use super::{AppliedFrame, Disk, Io, Message, Observation};
+use crate::scenario::{Fleet, Node};
+
+pub enum Role {
+    Host(Box<Host>),
+    Gateway(Box<Gateway>),
+}
+
+pub struct Outputs<'a> {
+    pub io: &'a mut Io,
+    /// The stream that is serving the agent.
+    pub relay: Option<(Node, StreamId)>,
+}
+
+impl Role {
+    pub fn start(fleet: Fleet, agent: usize, disk: &mut Disk, io: &mut Io) -> Self {
+        let (name, seed) = (Fleet::name(agent), io.random.random());
+        let peers = disk.peers(io.now.as_nanos() as u64);
+        if fleet.is_gateway(agent) {
+            let settings = GatewaySettings { name, seed, protected: Vec::new() };
+            return Self::Gateway(Gateway::new(settings, peers).into());
+        }
+        let memory = disk.flow_memory(fleet.is_cramped);
+        Self::Host(Host::new(Settings { name, seed }, memory, peers, io.now).into())
+    }
+
+    pub fn apply(&mut self, frame: &Frame, out: &mut Outputs) {
+        let now = out.io.now;
+        match self {
+            Self::Gateway(gateway) => gateway.apply(frame, now, out),
+            Self::Host(host) => {
+                if let Err(error) = host.apply(frame, now, out) {
+                    return out.io.show(Observation::Rejected(error.to_string()));
+                }
+            }
+        }
+        let Frame { tenant, kind, version, .. } = *frame;
+        let entries = frame.entries().map(|entry| (entry.id, entry.object())).collect();
+        out.io.show(Observation::Applied(AppliedFrame { tenant, kind, version, entries }));
+    }
+
+    pub fn set_current(&mut self, current: bool) {
+        if let Self::Gateway(gateway) = self {
+            gateway.set_current(current);
+        }
+    }
+
+    pub fn carry(&mut self, from: Node, packet: Message, out: &mut Outputs) {
+        let now = out.io.now;
+        match (self, from, packet) {
+            (Self::Host(host), _, Message::FromVm(port, mut frame)) => {
+                host.from_vm(port, &mut frame, now, out);
+            }
+            (Self::Host(host), Node::Agent(from), Message::Tunnel(mut bytes)) => {
+                host.from_tunnel(Fleet::tunnel(from), &mut bytes, now, out);
+            }
+            (Self::Gateway(gateway), _, Message::FromOutside(packet)) => {
+                gateway.from_outside(&packet, now, out);
+            }
+            (Self::Gateway(gateway), Node::Agent(from), Message::Tunnel(bytes)) => {
+                gateway.from_tunnel(Fleet::tunnel(from), &bytes, now, out);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn deadline(&self) -> Now {
+        let deadline = match self {
+            Self::Host(host) => host.next_deadline(),
+            Self::Gateway(gateway) => gateway.next_deadline(),
+        };
+        deadline.unwrap_or(Now::MAX)
+    }
+
+    pub fn on_timer(&mut self, out: &mut Outputs) {
+        match self {
+            Self::Host(host) => host.on_timer(out.io.now, out),
+            Self::Gateway(gateway) => gateway.on_timer(out.io.now),
+        }
+    }
+}
+
+impl Outputs<'_> {
+    pub fn tell_relay(&mut self, message: FromAgent) {
+        if let Some((relay, stream)) = self.relay {
+            self.io.send(relay, Message::Up(stream, message));
+        }
+    }
+}
+
+impl Sink for Outputs<'_> {
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
+        let packet = frame.get(ETHERNET_BYTES..).unwrap_or_default();
+        self.io.show(Observation::Delivered(Some(port), packet.to_vec()));
+    }
+
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.io.send(Node::Agent(Fleet::agent_at(to)), Message::Tunnel([header, payload].concat()));
+    }
+
+    fn want(&mut self, want: Want) {
+        self.tell_relay(FromAgent::Want(want));
+    }
+
+    fn ask_ranges(&mut self, ask: RangeAsk) {
+        self.tell_relay(FromAgent::Ranges(ask));
+    }
+
+    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+}
+
+impl GatewaySink for Outputs<'_> {
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        Sink::tunnel(self, to, header, payload);
+    }
+
+    fn outside(&mut self, packet: Ipv4<&[u8]>) {
+        self.io.show(Observation::Delivered(None, packet.bytes().to_vec()));
+    }
+
+    fn want(&mut self, want: Want) {
+        Sink::want(self, want);
+    }
+}

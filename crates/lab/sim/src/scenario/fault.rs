@@ -1,0 +1,174 @@
+//! What can go wrong, and when it does.
+
+use std::ops::Range;
+
+use meshgate_sync::timing::Now;
+use rand::{Rng, rngs::SmallRng};
+
+use super::{AUDIT_TIME, Dice, Fleet, Node, ms};
+
+/// What a killed agent finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Damage {
+    None,
+    Empty,
+    /// A copy of its data folder from some time ago.
+    Old,
+    /// Its files cut short or partly overwritten.
+    Torn,
+    /// Another agent's data folder.
+    Foreign,
+    /// An old data folder, and no witness. Only for gateways: a host would lose its VMs too.
+    PowerLoss,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill(Node, Damage),
+    Pause(Node),
+    /// Nothing passes from the first of each pair to the second. Streams stall without a reset.
+    Cut(Vec<(Node, Node)>),
+    /// This percentage of tunnel datagrams is lost, and as many again come twice.
+    Lose(u32),
+    /// Every message takes up to this many milliseconds longer, so datagrams overtake each other.
+    Delay(u64),
+    /// The store has no leader for a moment.
+    Election,
+    NoMajority,
+    /// The store's replies to writes are often lost, and some writes are applied seconds late.
+    LostReplies,
+    /// A server's watch stalls, and the history that it needs is compacted away.
+    Compaction(Node),
+    /// A backup is taken when it begins, and restored when it ends.
+    Restore,
+}
+
+#[derive(Clone, Debug)]
+pub struct Episode {
+    pub fault: Fault,
+    pub during: Range<Now>,
+}
+
+impl Episode {
+    pub fn overlaps(&self, span: &Range<Now>) -> bool {
+        self.during.start <= span.end && span.start <= self.during.end
+    }
+}
+
+impl Fault {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Kill(Node::Agent(_), Damage::None) => "fault: agent killed",
+            Self::Kill(Node::Agent(_), _) => "fault: agent killed, disk lost",
+            Self::Kill(..) => "fault: server killed",
+            Self::Pause(_) => "fault: pause",
+            Self::Cut(_) => "fault: partition",
+            Self::Lose(_) => "fault: loss and duplication",
+            Self::Delay(_) => "fault: delay and reordering",
+            Self::Election => "fault: election",
+            Self::NoMajority => "fault: no majority",
+            Self::LostReplies => "fault: lost replies",
+            Self::Compaction(_) => "fault: compaction",
+            Self::Restore => "fault: restore",
+        }
+    }
+
+    /// Two faults with the same subject never overlap.
+    fn subject(&self) -> Option<Node> {
+        match *self {
+            Self::Kill(node, _) | Self::Pause(node) | Self::Compaction(node) => Some(node),
+            Self::Restore => Some(Node::Store),
+            _ => None,
+        }
+    }
+}
+
+type Draw = fn(Fleet, &mut SmallRng) -> Fault;
+
+const KINDS: &[Draw] = &[
+    |fleet, random| Fault::Kill(agent(fleet, random), Damage::None),
+    lost_disk,
+    |fleet, random| Fault::Kill(server(fleet, random), Damage::None),
+    |fleet, random| Fault::Pause(agent(fleet, random)),
+    |fleet, random| Fault::Pause(server(fleet, random)),
+    // A stale host and a stale gateway are dangerous together, so both are made often.
+    |fleet, random| apart(&[agent(fleet, random)], fleet.servers()),
+    |fleet, random| apart(&[agent(fleet, random), agent(fleet, random)], fleet.servers()),
+    |fleet, random| apart(&[agent(fleet, random)], fleet.processes()),
+    |fleet, random| apart(&[server(fleet, random)], [Node::Store]),
+    |fleet, random| apart(&[server(fleet, random)], fleet.processes()),
+    |fleet, random| {
+        let pairs = fleet.processes().flat_map(|a| fleet.processes().map(move |b| (a, b)));
+        Fault::Cut(pairs.filter(|_| random.random_ratio(1, 6)).collect())
+    },
+    |_, random| Fault::Lose(random.among([2, 10, 40])),
+    |_, random| Fault::Delay(random.among([2, 10, 40])),
+    |_, _| Fault::Election,
+    |_, _| Fault::NoMajority,
+    |_, _| Fault::LostReplies,
+    |fleet, random| Fault::Compaction(server(fleet, random)),
+];
+
+fn agent(fleet: Fleet, random: &mut SmallRng) -> Node {
+    Node::Agent(random.random_range(fleet.agents()))
+}
+
+fn server(fleet: Fleet, random: &mut SmallRng) -> Node {
+    random.pick(fleet.servers()).unwrap_or(Node::Relay(0))
+}
+
+fn lost_disk(fleet: Fleet, random: &mut SmallRng) -> Fault {
+    let agent = random.random_range(fleet.agents());
+    let worst = if fleet.is_gateway(agent) { Damage::PowerLoss } else { Damage::Old };
+    let damage = random.among([Damage::Empty, Damage::Old, Damage::Torn, Damage::Foreign, worst]);
+    Fault::Kill(Node::Agent(agent), damage)
+}
+
+fn apart(few: &[Node], others: impl IntoIterator<Item = Node>) -> Fault {
+    let both_ways = |other| few.iter().flat_map(move |&one| [(one, other), (other, one)]);
+    Fault::Cut(others.into_iter().flat_map(both_ways).collect())
+}
+
+/// Faults that all begin and end within `span`.
+pub fn storm(fleet: Fleet, span: Range<Now>, random: &mut SmallRng) -> Vec<Episode> {
+    let mut kinds = random.mix(KINDS);
+    if random.random_ratio(1, 6) {
+        kinds.extend([(|_, _| Fault::Restore) as Draw; 3]);
+    }
+    let span_ms = (span.end - span.start).as_millis() as u64;
+    let mut episodes: Vec<Episode> = Vec::new();
+    for _ in 0..random.among([2, 6, 12, 24]) {
+        let Some(fault) = random.pick(&kinds).map(|draw| draw(fleet, random)) else { break };
+        let longest = match fault {
+            Fault::Election => 1_500,
+            _ => random.among([30, 700, 3_000, span_ms]),
+        };
+        let start = span.start + random.millis(0..span_ms);
+        let during = start..span.end.min(start + random.millis(1..longest));
+        let is_taken = |other: &Episode| {
+            fault.subject().is_some()
+                && other.fault.subject() == fault.subject()
+                && other.overlaps(&during)
+        };
+        if !episodes.iter().any(is_taken) {
+            episodes.push(Episode { fault, during });
+        }
+    }
+    episodes
+}
+
+/// The store has no majority from the start of `span` until after the audit at its end. Some
+/// servers die too, and some agents restart meanwhile.
+pub fn outage(fleet: Fleet, span: Range<Now>, random: &mut SmallRng) -> Vec<Episode> {
+    let whole = span.start..span.end + 2 * AUDIT_TIME;
+    let mut episodes = vec![Episode { fault: Fault::NoMajority, during: whole.clone() }];
+    let share = random.among([0.0, 0.5, 1.0]);
+    for node in fleet.processes() {
+        let start = span.start + random.millis(0..1_000);
+        let end = if let Node::Agent(_) = node { start + ms(100) } else { whole.end };
+        if random.random_bool(share) {
+            episodes.push(Episode { fault: Fault::Kill(node, Damage::None), during: start..end });
+        }
+    }
+    episodes
+}

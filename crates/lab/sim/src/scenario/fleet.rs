@@ -1,0 +1,70 @@
+//! Who there is.
+
+use std::{net::SocketAddr, ops::Range};
+
+use meshgate_model::{Host, HostRole};
+
+const FIRST_TUNNEL_PORT: u16 = 6000;
+
+/// One end of a message. Agents are numbered hosts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    Store,
+    Api(usize),
+    Relay(usize),
+    Agent(usize),
+    /// API clients, VMs and the outside. No fault comes between them and the rest.
+    Users,
+}
+
+/// How many there are of each.
+#[derive(Clone, Copy, Debug)]
+pub struct Fleet {
+    pub apis: usize,
+    pub relays: usize,
+    pub hosts: usize,
+    pub gateways: usize,
+    /// Flow tables are so small that they fill. Connections may then fail, but never go wrong.
+    pub is_cramped: bool,
+}
+
+impl Fleet {
+    pub fn agents(self) -> Range<usize> {
+        0..self.hosts + self.gateways
+    }
+
+    pub fn gateway_agents(self) -> Range<usize> {
+        self.hosts..self.agents().end
+    }
+
+    pub fn is_gateway(self, agent: usize) -> bool {
+        agent >= self.hosts
+    }
+
+    /// The nodes that follow the store.
+    pub fn servers(self) -> impl Iterator<Item = Node> {
+        (0..self.apis).map(Node::Api).chain((0..self.relays).map(Node::Relay))
+    }
+
+    /// The nodes that can be killed.
+    pub fn processes(self) -> impl Iterator<Item = Node> {
+        self.servers().chain(self.agents().map(Node::Agent))
+    }
+
+    pub fn enrolment(self, agent: usize) -> Host {
+        let role = if self.is_gateway(agent) { HostRole::Gateway } else { HostRole::Host };
+        Host { name: Self::name(agent), tunnel: Self::tunnel(agent), role }
+    }
+
+    pub fn name(agent: usize) -> String {
+        format!("agent-{agent}")
+    }
+
+    pub fn tunnel(agent: usize) -> SocketAddr {
+        ([192, 168, 0, 1], FIRST_TUNNEL_PORT + agent as u16).into()
+    }
+
+    pub fn agent_at(tunnel: SocketAddr) -> usize {
+        tunnel.port().wrapping_sub(FIRST_TUNNEL_PORT).into()
+    }
+}

@@ -1,0 +1,97 @@
+//! What a seed decides in advance: the fleet, the mix of changes, and every fault.
+//!
+//! Each seed leaves out some kinds of change and fault altogether (swarm testing), because a bug
+//! that needs much of one kind hides when all kinds come evenly.
+
+mod fault;
+mod fleet;
+
+use std::{ops::Range, time::Duration};
+
+pub use fault::{Damage, Episode, Fault};
+pub use fleet::{Fleet, Node};
+use meshgate_sync::timing::Now;
+use rand::{Rng, rngs::SmallRng};
+
+/// The storm begins once the fleet has started.
+pub const STORM_BEGINS: Now = ms(500);
+/// From the end of the last fault to the first audit.
+const HEALING_TIME: Duration = ms(7_000);
+/// From an audit's first packet to its verdict.
+pub const AUDIT_TIME: Duration = ms(600);
+
+pub const fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Chance, in the shapes that the simulator needs.
+pub trait Dice: Rng {
+    fn millis(&mut self, range: Range<u64>) -> Duration {
+        Duration::from_micros(self.random_range(range.start * 1000..range.end * 1000))
+    }
+
+    fn pick<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
+        let mut choices: Vec<_> = choices.into_iter().collect();
+        (!choices.is_empty()).then(|| choices.swap_remove(self.random_range(0..choices.len())))
+    }
+
+    fn among<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices[self.random_range(0..N)]
+    }
+
+    /// Each of `kinds` none, one or several times.
+    fn mix<T: Copy>(&mut self, kinds: &[T]) -> Vec<T> {
+        kinds.iter().flat_map(|&kind| vec![kind; self.among([0, 0, 1, 1, 4])]).collect()
+    }
+}
+
+impl Dice for SmallRng {}
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub fleet: Fleet,
+    pub tenants: usize,
+    /// The longest gap between two changes in the storm.
+    pub change_gap_ms: u64,
+    pub faults: Vec<Episode>,
+    pub storm_ends: Now,
+    pub healed_audit: Now,
+    pub outage_begins: Now,
+    pub outage_audit: Now,
+}
+
+impl Scenario {
+    pub fn draw(random: &mut SmallRng) -> Self {
+        let fleet = Fleet {
+            apis: random.random_range(1..=3),
+            relays: random.random_range(2..=3),
+            hosts: random.random_range(2..=5),
+            gateways: random.random_range(1..=3),
+            is_cramped: random.random_ratio(1, 10),
+        };
+        // A few runs are long enough for timers of 10 s, 30 s and a minute to matter.
+        let is_long = random.random_ratio(1, 16);
+        let storm_ends = random.millis(if is_long { 30_000..75_000 } else { 3_000..12_000 });
+        let healed_audit = storm_ends + HEALING_TIME;
+        let outage_begins = healed_audit + AUDIT_TIME;
+        let outage = if random.random_ratio(1, 32) { 60_000..90_000 } else { 2_000..3_000 };
+        let outage_audit = outage_begins + random.millis(outage);
+        let mut faults = fault::storm(fleet, STORM_BEGINS..storm_ends, random);
+        faults.extend(fault::outage(fleet, outage_begins..outage_audit, random));
+        Self {
+            fleet,
+            tenants: random.random_range(2..=3),
+            change_gap_ms: random.among([100, 200, 600]) * if is_long { 4 } else { 1 },
+            faults,
+            storm_ends,
+            healed_audit,
+            outage_begins,
+            outage_audit,
+        }
+    }
+
+    /// The faults that are in force at any time in `span`.
+    pub fn faults_in(&self, span: Range<Now>) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |episode| episode.overlaps(&span)).map(|e| &e.fault)
+    }
+}

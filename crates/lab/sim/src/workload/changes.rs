@@ -1,0 +1,225 @@
+//! API clients. They choose by what the store holds, race each other, and retry impatiently.
+
+use std::time::Duration;
+
+use meshgate_ledger::{Answer, Write};
+use meshgate_model::{Object, ObjectRef, TenantId};
+use rand::{Rng, rngs::SmallRng};
+use serde_json::{Value, json};
+
+use super::{
+    History, TOGGLED_PORT,
+    founding::{Project, id_in, request},
+};
+use crate::{
+    nodes::{Io, Message},
+    scenario::{Dice, Fleet, Node},
+};
+
+/// What a client does next.
+#[derive(Clone, Copy, Debug)]
+pub enum Errand {
+    Boot,
+    Delete,
+    /// By `binding:host_id` alone.
+    Move,
+    Prepare,
+    Activate(ObjectRef),
+    /// This many moves of one VM, faster than their handoffs.
+    Bounce(Option<ObjectRef>, u32),
+    ToggleRule,
+    ToggleFriendship,
+    ClaimFloatingIp,
+    MoveFloatingIp,
+    ReleaseFloatingIp,
+    /// Gives up the router's public address with all its NAT ranges, or takes one.
+    ToggleGateway,
+    /// Sends a request again with the same `Idempotency-Key`, unless it has been settled.
+    Retry(usize),
+}
+
+const KINDS: &[&[Errand]] = &[
+    &[Errand::Boot, Errand::Boot, Errand::Delete],
+    &[Errand::Move],
+    &[Errand::Prepare],
+    &[Errand::Bounce(None, 4)],
+    &[Errand::ToggleRule, Errand::ToggleFriendship],
+    &[Errand::ClaimFloatingIp, Errand::ClaimFloatingIp, Errand::ReleaseFloatingIp],
+    &[Errand::ClaimFloatingIp, Errand::MoveFloatingIp],
+    &[Errand::ToggleGateway],
+];
+
+/// A request, and what its client knows of it.
+pub struct Call {
+    write: Write,
+    project: usize,
+    is_floating_ip: bool,
+    /// Whether it makes a resource, which is then described by [`Clients::label`].
+    pub creates: bool,
+    /// How many attempts have not been refused outright.
+    pub open_attempts: u32,
+    pub is_settled: bool,
+}
+
+pub struct Clients {
+    fleet: Fleet,
+    projects: Vec<Project>,
+    mix: Vec<Errand>,
+    /// With their projects.
+    floating_ips: Vec<(usize, String)>,
+    pub calls: Vec<Call>,
+    /// Errands to run later, each after its delay.
+    pub follow_ups: Vec<(Duration, Errand)>,
+}
+
+impl Clients {
+    pub fn new(fleet: Fleet, projects: Vec<Project>, random: &mut SmallRng) -> Self {
+        let mut mix = random.mix(KINDS).concat();
+        mix.push(Errand::Boot);
+        let (floating_ips, calls, follow_ups) = Default::default();
+        Self { fleet, projects, mix, floating_ips, calls, follow_ups }
+    }
+
+    /// The description of what call `number` creates.
+    pub fn label(number: usize) -> String {
+        format!("<call {number:05}>")
+    }
+
+    pub fn any_errand(&self, random: &mut SmallRng) -> Errand {
+        self.mix[random.random_range(0..self.mix.len())]
+    }
+
+    /// Returns `None` if the cloud offers nothing to do it to.
+    pub fn run(&mut self, errand: Errand, history: &History, io: &mut Io) -> Option<()> {
+        if let Errand::Retry(number) = errand {
+            return (!self.calls[number].is_settled).then(|| self.attempt(number, io));
+        }
+        let project = io.random.random_range(0..self.projects.len());
+        let (method, path, mut body) = self.compose(errand, project, history, &mut io.random)?;
+        let number = self.calls.len();
+        let creates = method == "POST" && !path.contains('/');
+        if creates {
+            body.as_object_mut()?.values_mut().next()?["description"] = Self::label(number).into();
+        }
+        let write = request(&self.projects[project].name, (method, &path), &body, Some(number));
+        self.calls.push(Call {
+            write: write.ok()?,
+            project,
+            is_floating_ip: path == "floatingips",
+            creates,
+            open_attempts: 0,
+            is_settled: false,
+        });
+        self.attempt(number, io);
+        Some(())
+    }
+
+    pub fn hear(&mut self, number: usize, answer: &Answer) {
+        let call = &mut self.calls[number];
+        match answer.response.status {
+            503 => call.open_attempts -= 1,
+            504 => {}
+            _ if std::mem::replace(&mut call.is_settled, true) => {}
+            _ if call.is_floating_ip => {
+                self.floating_ips.extend(id_in(&answer.response.body).map(|id| (call.project, id)));
+            }
+            _ => {}
+        }
+    }
+
+    fn attempt(&mut self, number: usize, io: &mut Io) {
+        let call = &mut self.calls[number];
+        call.open_attempts += 1;
+        let api = Node::Api(io.random.random_range(0..self.fleet.apis));
+        io.send(api, Message::Request(number, call.write.clone().into()));
+        if io.random.random_ratio(2, 3) {
+            let patience = io.random.among([1, 300, 3_000]);
+            self.follow_ups.push((io.random.millis(0..patience), Errand::Retry(number)));
+        }
+    }
+
+    fn compose(
+        &mut self,
+        errand: Errand,
+        index: usize,
+        history: &History,
+        random: &mut SmallRng,
+    ) -> Option<(&'static str, String, Value)> {
+        let project = &self.projects[index];
+        let tenant = TenantId::of_project(&project.name);
+        let state = history.latest(tenant)?;
+        let vms = state.ports().filter(|(_, port)| port.binding.is_some());
+        let vm = random.pick(vms).map(|(id, _)| ObjectRef { tenant, id });
+        let host = Fleet::name(random.random_range(0..self.fleet.hosts));
+        let edit = |vm: ObjectRef, fields| ("PUT", port_path(vm), json!({"port": fields}));
+        let own_floating_ip =
+            (0..self.floating_ips.len()).filter(|&at| self.floating_ips[at].0 == index);
+        let own_floating_ip = random.pick(own_floating_ip);
+        Some(match errand {
+            Errand::Boot => {
+                let place = (random.random_range(0..2), random.random_range(10..13));
+                ("POST", "ports".into(), json!({"port": project.port(place, &host)}))
+            }
+            Errand::Delete => ("DELETE", port_path(vm?), Value::Null),
+            Errand::Move => edit(vm?, json!({"binding:host_id": host})),
+            Errand::Prepare => {
+                self.follow_ups.push((random.millis(5..1_500), Errand::Activate(vm?)));
+                ("POST", port_path(vm?) + "/bindings", json!({"binding": {"host": host}}))
+            }
+            Errand::Activate(vm) => {
+                let prepared = history.port(vm)?.detail.as_ref()?.prepared?;
+                let host = Fleet::name(Fleet::agent_at(prepared.tunnel));
+                ("PUT", format!("{}/bindings/{host}/activate", port_path(vm)), Value::Null)
+            }
+            Errand::Bounce(chosen, left) => {
+                let (vm, longest) = (chosen.or(vm)?, random.among([2, 60, 700]));
+                let next = left.checked_sub(1).map(|left| Errand::Bounce(Some(vm), left));
+                self.follow_ups.extend(next.map(|next| (random.millis(0..longest), next)));
+                edit(vm, json!({"binding:host_id": host}))
+            }
+            Errand::ToggleRule => {
+                let is_it =
+                    |o: &Object| matches!(o, Object::Rule(r) if r.port_min == Some(TOGGLED_PORT));
+                let path = "security-group-rules".to_owned();
+                match state.objects.iter().find(|(_, object)| is_it(object)) {
+                    Some((&id, _)) => (
+                        "DELETE",
+                        format!("{path}/{}", ObjectRef { tenant, id }.uuid()),
+                        Value::Null,
+                    ),
+                    None => {
+                        let rule = project.rule("tcp", Some(TOGGLED_PORT));
+                        ("POST", path, json!({"security_group_rule": rule}))
+                    }
+                }
+            }
+            Errand::ToggleFriendship => {
+                let count = if history.port(vm?)?.groups.len() > 1 { 1 } else { 2 };
+                let groups = &[&project.group, &project.friends][..count];
+                edit(vm?, json!({"security_groups": groups}))
+            }
+            Errand::ClaimFloatingIp => {
+                let fields = json!({"floating_network_id": project.public, "port_id": vm?.uuid()});
+                ("POST", "floatingips".into(), json!({"floatingip": fields}))
+            }
+            Errand::MoveFloatingIp => {
+                let path = format!("floatingips/{}", self.floating_ips[own_floating_ip?].1);
+                ("PUT", path, json!({"floatingip": {"port_id": vm?.uuid()}}))
+            }
+            Errand::ReleaseFloatingIp => {
+                let (_, id) = self.floating_ips.swap_remove(own_floating_ip?);
+                ("DELETE", format!("floatingips/{id}"), Value::Null)
+            }
+            Errand::ToggleGateway => {
+                let gateway = (!state.is_external()).then(|| json!({"network_id": project.public}));
+                let body = json!({"router": {"external_gateway_info": gateway}});
+                ("PUT", format!("routers/{}", project.router), body)
+            }
+            Errand::Retry(_) => return None,
+        })
+    }
+}
+
+fn port_path(port: ObjectRef) -> String {
+    format!("ports/{}", port.uuid())
+}

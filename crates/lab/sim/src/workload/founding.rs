@@ -1,0 +1,164 @@
+//! The cloud as it is before a run: made by the real write logic, with no faults.
+
+use meshgate_ledger::{Chance, IdempotencyKey, Lane, Ledger, Scene, Settings, Step, Work, Write};
+use meshgate_neutron::{Caller, Request, Role};
+use meshgate_sync::timing::Now;
+use rand::Rng;
+use serde_json::{Value, json};
+
+use super::{FRIENDS_PORT, OPEN_PORT};
+use crate::{
+    nodes::{Io, Observation, Output, Store, settings},
+    scenario::Scenario,
+};
+
+/// Five addresses to hand out, so that tenants keep getting each other's.
+const PUBLIC_SUBNET: &str = "198.18.0.0/29";
+
+/// A tenant, by the ids that its requests name. All have the same addresses.
+#[derive(Clone, Debug)]
+pub struct Project {
+    pub name: String,
+    pub public: String,
+    /// `10.0.0.0/24` and `10.0.1.0/24`.
+    pub networks: [String; 2],
+    pub router: String,
+    /// Every VM is in it.
+    pub group: String,
+    pub friends: String,
+}
+
+impl Project {
+    /// A VM's port. `place` is its network and the end of its address; its MAC follows from that.
+    pub fn port(&self, (network, end): (usize, u8), host: &str) -> Value {
+        json!({
+            "network_id": self.networks[network],
+            "fixed_ips": [{"ip_address": format!("10.0.{network}.{end}")}],
+            "mac_address": format!("fa:16:3e:00:{network:02x}:{end:02x}"),
+            "security_groups": [self.group],
+            "binding:host_id": host,
+        })
+    }
+
+    pub fn rule(&self, protocol: &str, port: Option<u16>) -> Value {
+        json!({
+            "security_group_id": self.group,
+            "direction": "ingress",
+            "protocol": protocol,
+            "port_range_min": port,
+            "port_range_max": port,
+        })
+    }
+}
+
+/// A request to the Networking API, by an admin of `project`.
+pub fn request(
+    project: &str,
+    (method, path): (&str, &str),
+    body: &Value,
+    key: Option<usize>,
+) -> Result<Write, String> {
+    let caller = Caller { project: project.into(), role: Role::Admin };
+    let path = format!("/v2.0/{path}");
+    let body = if body.is_null() { Vec::new() } else { body.to_string().into_bytes() };
+    let key = key.map(|key| IdempotencyKey::new(&key.to_le_bytes(), &caller, method, &path, &body));
+    let request = Request::parse(caller, method, &path, "", &body, None)
+        .map_err(|error| format!("{method} {path}: {error:?}"))?;
+    Ok(Write { work: Work::Request(request), key, limited: false })
+}
+
+/// The id of the one resource in a reply.
+pub fn id_in(body: &[u8]) -> Option<String> {
+    let body: Value = serde_json::from_slice(body).ok()?;
+    Some(body.as_object()?.values().next()?["id"].as_str()?.to_owned())
+}
+
+/// Enrols the fleet, and gives each tenant two networks behind a router and three VMs.
+pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<Project>, String> {
+    let (settings, chance) = (settings(0), Chance::new(io.random.random()));
+    let mut founder = Founder { ledger: Ledger::new(&settings), settings, chance, store, io };
+    let hosts = scenario.fleet.agents().map(|agent| scenario.fleet.enrolment(agent)).collect();
+    founder.write(Write { work: Work::Enrol(hosts), key: None, limited: false })?;
+    let public = founder.create("admin", "network", json!({"router:external": true}))?;
+    founder.subnet("admin", &public, PUBLIC_SUBNET)?;
+    let names = (0..scenario.tenants).map(|index| format!("tenant-{index}"));
+    names.map(|name| founder.project(name, &public, scenario.fleet.hosts)).collect()
+}
+
+struct Founder<'a> {
+    ledger: Ledger,
+    settings: Settings,
+    chance: Chance,
+    store: &'a mut Store,
+    io: &'a mut Io,
+}
+
+impl Founder<'_> {
+    fn project(&mut self, name: String, public: &str, hosts: usize) -> Result<Project, String> {
+        let router = json!({"external_gateway_info": {"network_id": public}});
+        let router = self.create(&name, "router", router)?;
+        let project = Project {
+            networks: [self.network(&name, &router, 0)?, self.network(&name, &router, 1)?],
+            group: self.create(&name, "security_group", json!({"name": "all"}))?,
+            friends: self.create(&name, "security_group", json!({"name": "friends"}))?,
+            public: public.to_owned(),
+            router,
+            name,
+        };
+        let mut for_friends = project.rule("tcp", Some(FRIENDS_PORT));
+        for_friends["remote_group_id"] = json!(project.friends);
+        let open = [("tcp", Some(OPEN_PORT)), ("udp", Some(OPEN_PORT)), ("icmp", None)];
+        let open = open.map(|(protocol, port)| project.rule(protocol, port));
+        for rule in open.into_iter().chain([for_friends]) {
+            self.create(&project.name, "security_group_rule", rule)?;
+        }
+        for place in [(0, 10), (0, 11), (1, 10)] {
+            let host = crate::scenario::Fleet::name(self.io.random.random_range(0..hosts));
+            self.create(&project.name, "port", project.port(place, &host))?;
+        }
+        Ok(project)
+    }
+
+    fn network(&mut self, project: &str, router: &str, index: u8) -> Result<String, String> {
+        let network = self.create(project, "network", json!({}))?;
+        let subnet = self.subnet(project, &network, &format!("10.0.{index}.0/24"))?;
+        let path = format!("routers/{router}/add_router_interface");
+        self.write(request(project, ("PUT", &path), &json!({"subnet_id": subnet}), None)?)?;
+        Ok(network)
+    }
+
+    fn subnet(&mut self, project: &str, network: &str, cidr: &str) -> Result<String, String> {
+        self.create(
+            project,
+            "subnet",
+            json!({"network_id": network, "cidr": cidr, "ip_version": 4}),
+        )
+    }
+
+    fn create(&mut self, project: &str, kind: &str, fields: Value) -> Result<String, String> {
+        let path = format!("{}s", kind.replace('_', "-"));
+        let body = self.write(request(project, ("POST", &path), &json!({kind: fields}), None)?)?;
+        id_in(&body).ok_or_else(|| format!("a new {kind} has no id"))
+    }
+
+    fn write(&mut self, write: Write) -> Result<Vec<u8>, String> {
+        let Self { ledger, settings, chance, store, io } = self;
+        let mut lane = Lane::new(write.work.tenant());
+        lane.submit(write, (), Now::ZERO, settings);
+        let scene = Scene { view: ledger.view(), settings, chance, unix_seconds: 0, base_url: "" };
+        while let Some(step) = lane.poll(scene) {
+            match step {
+                Step::Commit(transaction) => lane.on_outcome(store.commit(transaction, io)),
+                _ => lane.on_confirmed(Some(scene.view.revision())),
+            }
+        }
+        let response = lane.answers().next().ok_or("a write got no answer")?.1.response;
+        if !response.is_success() {
+            return Err(String::from_utf8_lossy(&response.body).into_owned());
+        }
+        if let Some(Output::Show(Observation::Saved(commit))) = io.outputs.last() {
+            ledger.apply(commit, Now::ZERO).map_err(|error| error.to_string())?;
+        }
+        Ok(response.body)
+    }
+}

@@ -1,0 +1,337 @@
+//! VMs and the outside: where they are, and the connections between them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv4Addr, SocketAddrV4},
+    time::Duration,
+};
+
+use meshgate_model::{ObjectRef, Port, TenantId, Version};
+use meshgate_sync::timing::Now;
+use rand::Rng;
+
+use super::{CLOSED_PORT, FRIENDS_PORT, History, OPEN_PORT, Packet, Protocol, Step, TOGGLED_PORT};
+use crate::{
+    nodes::{Io, Message},
+    scenario::{Dice, Fleet, Node, ms},
+};
+
+const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
+const OUTSIDE_CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 7);
+/// Safely under the 30 s after which hosts forget all but an established TCP connection.
+const IDLE_LIMIT: Duration = ms(25_000);
+/// More than half of a NAT range, so that its host asks for another.
+const BURST_CONNECTIONS: usize = 40;
+
+/// A VM, or else the outside.
+pub type Party = Option<ObjectRef>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Client,
+    Server,
+}
+
+/// Whether an address is one that tenants can be granted.
+pub fn is_public(address: Ipv4Addr) -> bool {
+    address.octets()[0] == 198
+}
+
+/// Who took a call, and how it looked there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Callee {
+    pub party: Party,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+}
+
+#[derive(Clone, Debug)]
+pub struct Connection {
+    pub protocol: Protocol,
+    pub client: Party,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+    pub callee: Option<Callee>,
+    /// For the client and the server: no older version of its tenant had a part in the opening.
+    pub since: [Version; 2],
+    pub opened_at: Now,
+    pub is_accepted: bool,
+    pub is_established: bool,
+    pub is_closed: bool,
+    /// A disk that may have held its state was lost.
+    pub is_forgotten: bool,
+    /// When the latest packet that got through was sent.
+    pub passed_at: Now,
+}
+
+impl Connection {
+    pub fn is_private(&self) -> bool {
+        self.to.ip().is_private()
+    }
+
+    /// Whether its ends still count on it.
+    pub fn is_live(&self, now: Now) -> bool {
+        let is_lasting = self.protocol == Protocol::Tcp && self.is_established;
+        !self.is_closed && (is_lasting || now < self.passed_at + IDLE_LIMIT)
+    }
+}
+
+/// A packet, under its mark.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    pub connection: usize,
+    pub side: Side,
+    pub step: Step,
+    pub at: Now,
+    pub has_arrived: bool,
+}
+
+#[derive(Debug, Default)]
+struct Vm {
+    host: usize,
+    /// It runs on a moment after the store has moved it, so its old host meets stragglers.
+    lingers: Option<(usize, Now)>,
+    hosts_ever: BTreeSet<usize>,
+    /// When it last stopped. A restore may bring its port back, but not its connections.
+    stopped_at: Now,
+    is_running: bool,
+}
+
+pub struct Guests {
+    fleet: Fleet,
+    vms: BTreeMap<ObjectRef, Vm>,
+    pub connections: Vec<Connection>,
+    pub sent: Vec<Sent>,
+}
+
+impl Guests {
+    pub fn new(fleet: Fleet) -> Self {
+        Self { fleet, vms: BTreeMap::new(), connections: Vec::new(), sent: Vec::new() }
+    }
+
+    /// Starts, moves and stops a tenant's VMs, to match the store.
+    pub fn follow(&mut self, tenant: TenantId, history: &History, io: &mut Io) {
+        for (_, vm) in
+            self.vms.iter_mut().filter(|(port, vm)| vm.is_running && history.port(**port).is_none())
+        {
+            (vm.is_running, vm.stopped_at) = (false, io.now);
+        }
+        for (id, port) in history.latest(tenant).into_iter().flat_map(|state| state.ports()) {
+            let Some(binding) = port.binding else { continue };
+            let host = Fleet::agent_at(binding.host.tunnel);
+            let vm =
+                self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm { host, ..Vm::default() });
+            if vm.host != host {
+                let longest = io.random.among([1, 30]);
+                vm.lingers = Some((vm.host, io.now + io.random.millis(0..longest)));
+            }
+            (vm.host, vm.is_running) = (host, true);
+            vm.hosts_ever.insert(host);
+        }
+    }
+
+    pub fn vms(&self) -> Vec<ObjectRef> {
+        self.vms.iter().filter(|(_, vm)| vm.is_running).map(|(&port, _)| port).collect()
+    }
+
+    pub fn host_of(&self, vm: ObjectRef, now: Now) -> Option<usize> {
+        let vm = self.vms.get(&vm).filter(|vm| vm.is_running)?;
+        Some(vm.lingers.filter(|&(_, until)| now < until).map_or(vm.host, |(host, _)| host))
+    }
+
+    pub fn has_run_on(&self, vm: Party, host: usize) -> bool {
+        vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| vm.hosts_ever.contains(&host))
+    }
+
+    /// The connections of every VM that has run on this host may be gone.
+    pub fn forget(&mut self, host: usize) {
+        for index in 0..self.connections.len() {
+            let Connection { client, callee, .. } = self.connections[index];
+            let server = callee.and_then(|callee| callee.party);
+            let is_harmed = self.has_run_on(client, host) || self.has_run_on(server, host);
+            self.connections[index].is_forgotten |= is_harmed;
+        }
+    }
+
+    /// Somebody opens, uses or closes a connection. `held` is what a host has of a tenant.
+    pub fn act(&mut self, history: &History, held: impl Fn(ObjectRef) -> Version, io: &mut Io) {
+        let recent = self.connections.len().saturating_sub(io.random.among([8, 64, usize::MAX]));
+        let index = io.random.random_range(recent..=self.connections.len());
+        let connection = self.connections.get(index).filter(|c| c.is_live(io.now));
+        match (io.random.random_range(0..400), connection) {
+            (0, _) => {
+                let vm = io.random.pick(self.vms());
+                let server = SocketAddrV4::new(OUTSIDE_SERVER, OPEN_PORT);
+                for _ in 0..BURST_CONNECTIONS * usize::from(vm.is_some()) {
+                    self.open((vm, server, Protocol::Tcp), history, &held, io);
+                }
+            }
+            (100..130, Some(c)) if c.protocol == Protocol::Tcp && c.is_established => {
+                self.connections[index].is_closed = true;
+                self.send(index, Side::Client, Step::Close, history, io);
+            }
+            (100.., Some(c)) => {
+                let side = io.random.among([Side::Client, Side::Server]);
+                let may_speak = match side {
+                    Side::Client => c.is_accepted || c.protocol != Protocol::Tcp,
+                    Side::Server => c.is_established,
+                };
+                if may_speak {
+                    self.send(index, side, Step::Data, history, io);
+                }
+            }
+            _ => {
+                let call = self.any_call(history, io);
+                self.open(call, history, held, io);
+            }
+        }
+    }
+
+    /// Any public address or private one, whoever has it now.
+    fn any_call(&self, history: &History, io: &mut Io) -> (Party, SocketAddrV4, Protocol) {
+        let random = &mut io.random;
+        let (vm, other) = (random.pick(self.vms()), random.pick(self.vms()));
+        let public = Ipv4Addr::new(198, 18, 0, random.random_range(2..7));
+        let private = other.and_then(|other| address_of(history.port(other)?));
+        let (client, address) = match (random.random_range(0..8), private) {
+            (0..3, Some(private)) => (vm, private),
+            (3..6, Some(_)) => (vm, OUTSIDE_SERVER),
+            (6, _) => (vm, public),
+            _ => (None, public),
+        };
+        let (protocol, port) = match random.among([Protocol::Tcp, Protocol::Udp, Protocol::Icmp]) {
+            Protocol::Icmp if random.random() => (Protocol::Icmp, 0),
+            protocol @ (Protocol::Tcp | Protocol::Udp) if address == OUTSIDE_SERVER => {
+                (protocol, OPEN_PORT)
+            }
+            Protocol::Udp => (Protocol::Udp, random.among([OPEN_PORT, OPEN_PORT, CLOSED_PORT])),
+            _ => (Protocol::Tcp, random.among([OPEN_PORT, TOGGLED_PORT, FRIENDS_PORT])),
+        };
+        (client, SocketAddrV4::new(address, port), protocol)
+    }
+
+    /// Calls to and from a VM that the latest config allows.
+    pub fn lawful_calls(&self, vm: ObjectRef, history: &History) -> Vec<(Party, SocketAddrV4)> {
+        let Some((state, port)) = history.latest(vm.tenant).zip(history.port(vm)) else {
+            return Vec::new();
+        };
+        let others = state.ports().filter(|(id, port)| *id != vm.id && port.binding.is_some());
+        let private = others.take(2).filter_map(|(_, port)| address_of(port));
+        let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));
+        let floating = port.detail.iter().flat_map(|detail| &detail.floating);
+        let inward = floating.filter_map(|floating| v4(floating.public)).map(|to| (None, to));
+        let calls = outward.map(|to| (Some(vm), to)).chain(inward);
+        calls.map(|(client, to)| (client, SocketAddrV4::new(to, OPEN_PORT))).collect()
+    }
+
+    pub fn open(
+        &mut self,
+        (client, to, protocol): (Party, SocketAddrV4, Protocol),
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        io: &mut Io,
+    ) -> Option<usize> {
+        let index = self.connections.len();
+        let address = client.map_or(Some(OUTSIDE_CLIENT), |vm| address_of(history.port(vm)?));
+        self.connections.push(Connection {
+            protocol,
+            client,
+            from: SocketAddrV4::new(address.filter(|a| a != to.ip())?, 20_000 + index as u16),
+            to,
+            callee: None,
+            since: [client.map_or(Version::ZERO, held), Version::ZERO],
+            opened_at: io.now,
+            is_accepted: false,
+            is_established: false,
+            is_closed: false,
+            is_forgotten: false,
+            passed_at: io.now,
+        });
+        self.send(index, Side::Client, Step::Open, history, io);
+        Some(index)
+    }
+
+    /// A packet has reached the other end of its connection, whose host holds `version`.
+    pub fn receive(
+        &mut self,
+        (party, packet): (Party, Packet),
+        version: Version,
+        history: &History,
+        io: &mut Io,
+    ) {
+        let sent = &mut self.sent[packet.mark];
+        sent.has_arrived = true;
+        let (index, connection) = (sent.connection, &mut self.connections[sent.connection]);
+        connection.passed_at = connection.passed_at.max(sent.at);
+        let (side, step) = match (sent.side, sent.step) {
+            (Side::Client, _) if connection.callee.is_none() => {
+                connection.callee = Some(Callee { party, from: packet.from, to: packet.to });
+                connection.since[1] = version;
+                (Side::Server, Step::Accept)
+            }
+            (Side::Client, Step::Data) if !connection.is_accepted => (Side::Server, Step::Accept),
+            (Side::Client, Step::Data) => return connection.is_established = true,
+            (_, Step::Accept) => {
+                connection.is_accepted = true;
+                (Side::Client, Step::Data)
+            }
+            (_, Step::Close) => (Side::Server, Step::CloseBack),
+            (_, Step::CloseBack) => (Side::Client, Step::LastAck),
+            _ => return,
+        };
+        self.send(index, side, step, history, io);
+    }
+
+    /// Returns the packet's mark, unless its sender no longer runs.
+    pub fn send(
+        &mut self,
+        index: usize,
+        side: Side,
+        step: Step,
+        history: &History,
+        io: &mut Io,
+    ) -> Option<usize> {
+        let (connection, mark) = (&self.connections[index], self.sent.len());
+        let (party, from, to) = match side {
+            Side::Client => (connection.client, connection.from, connection.to),
+            Side::Server => {
+                connection.callee.map(|callee| (callee.party, callee.to, callee.from))?
+            }
+        };
+        let packet = Packet { protocol: connection.protocol, from, to, mark };
+        let bytes = packet.build(step, (index as u32).wrapping_mul(0x9e37_79b9));
+        let (agent, message) = match party {
+            None => {
+                (io.random.random_range(self.fleet.gateway_agents()), Message::FromOutside(bytes))
+            }
+            Some(vm) if connection.opened_at < self.vms.get(&vm)?.stopped_at => return None,
+            Some(vm) => {
+                let frame = [&link_header(vm, packet, history)?[..], &bytes].concat();
+                (self.host_of(vm, io.now)?, Message::FromVm(vm, frame))
+            }
+        };
+        self.sent.push(Sent { connection: index, side, step, at: io.now, has_arrived: false });
+        io.send(Node::Agent(agent), message);
+        Some(mark)
+    }
+}
+
+/// What ARP would have told the VM: a neighbour's MAC follows from its address.
+fn link_header(vm: ObjectRef, packet: Packet, history: &History) -> Option<Vec<u8>> {
+    let (own, [a, b, c, d]) = (history.port(vm)?, packet.to.ip().octets());
+    let to = if packet.from.ip().octets().starts_with(&[a, b, c]) {
+        [0xfa, 0x16, 0x3e, 0, c, d]
+    } else {
+        let mut ports = history.latest(vm.tenant)?.ports().map(|(_, port)| port);
+        ports.find(|port| port.network == own.network && port.router.is_some())?.mac.0
+    };
+    Some([&to[..], &own.mac.0, &[8, 0]].concat())
+}
+
+fn address_of(port: &Port) -> Option<Ipv4Addr> {
+    v4(port.fixed_ips.first()?.address)
+}
+
+fn v4(address: IpAddr) -> Option<Ipv4Addr> {
+    if let IpAddr::V4(address) = address { Some(address) } else { None }
+}

@@ -1,0 +1,75 @@
+//! Every version that the store has had of every tenant. It is what users go by, and what the
+//! checks hold agents against.
+
+use std::{collections::BTreeMap, rc::Rc};
+
+use meshgate_model::{Change, Id, Object, ObjectRef, Port, TenantId, Version};
+
+use crate::scenario::Fleet;
+
+/// One tenant at one version.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    pub version: Version,
+    pub objects: BTreeMap<Id, Rc<Object>>,
+}
+
+impl State {
+    pub fn port(&self, id: Id) -> Option<&Port> {
+        if let Object::Port(port) = &**self.objects.get(&id)? { Some(port) } else { None }
+    }
+
+    pub fn ports(&self) -> impl Iterator<Item = (Id, &Port)> {
+        self.objects.keys().filter_map(|&id| Some((id, self.port(id)?)))
+    }
+
+    /// Whether a VM runs on this host, or is about to.
+    pub fn is_placed_on(&self, agent: usize) -> bool {
+        self.ports().any(|(_, port)| {
+            let prepared = port.detail.as_ref().and_then(|detail| detail.prepared);
+            let mut hosts = port.binding.map(|binding| binding.host).into_iter().chain(prepared);
+            hosts.any(|host| host.tunnel == Fleet::tunnel(agent))
+        })
+    }
+
+    pub fn is_external(&self) -> bool {
+        self.objects.values().any(|object| matches!(&**object, Object::Router(r) if r.external))
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct History(BTreeMap<TenantId, Vec<State>>);
+
+impl History {
+    /// Adds the next version, or with `is_whole`, one that builds on nothing.
+    pub fn push(&mut self, change: &Change, is_whole: bool) {
+        let states = self.0.entry(change.tenant).or_default();
+        let mut state = states.last().filter(|_| !is_whole).cloned().unwrap_or_default();
+        state.version = change.head.version;
+        for (id, record) in &change.records {
+            match record.as_ref().and_then(|record| record.object.clone()) {
+                Some(object) => state.objects.insert(*id, Rc::new(object)),
+                None => state.objects.remove(id),
+            };
+        }
+        states.push(state);
+    }
+
+    pub fn latest(&self, tenant: TenantId) -> Option<&State> {
+        self.0.get(&tenant)?.last()
+    }
+
+    /// `version` and all later ones, oldest first.
+    pub fn since(&self, tenant: TenantId, version: Version) -> &[State] {
+        let states = self.0.get(&tenant).map_or(&[][..], Vec::as_slice);
+        &states[states.partition_point(|state| state.version < version)..]
+    }
+
+    pub fn at(&self, tenant: TenantId, version: Version) -> Option<&State> {
+        self.since(tenant, version).first().filter(|state| state.version == version)
+    }
+
+    pub fn port(&self, port: ObjectRef) -> Option<&Port> {
+        self.latest(port.tenant)?.port(port.id)
+    }
+}

@@ -1,0 +1,22 @@
+//! The users: API clients, VMs and the outside.
+
+mod changes;
+mod founding;
+mod guests;
+mod history;
+mod packet;
+
+pub use changes::{Clients, Errand};
+pub use founding::found;
+pub use guests::{Callee, Connection, Guests, Party, Sent, Side, is_public};
+pub use history::{History, State};
+pub use packet::{Packet, Protocol, Step};
+
+/// Every tenant lets anyone call this port, by TCP or UDP.
+const OPEN_PORT: u16 = 80;
+/// A rule for this TCP port comes and goes.
+const TOGGLED_PORT: u16 = 81;
+/// No rule ever allows this one.
+const CLOSED_PORT: u16 = 82;
+/// Only members of a group may call this TCP port, and VMs join and leave the group.
+const FRIENDS_PORT: u16 = 83;

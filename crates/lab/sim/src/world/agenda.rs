@@ -1,0 +1,202 @@
+//! What happens in a run, and when.
+
+use meshgate_model::{ObjectRef, TenantId, Version};
+
+use super::{World, network::Envelope};
+use crate::{
+    checks::{Verdict, audit::Audit, deadline, require},
+    scenario::{AUDIT_TIME, Damage, Dice, Fault, Node, STORM_BEGINS},
+    workload::{Errand, Guests, Side},
+};
+
+/// The longest gap between two acts of guests, in the storm and while it heals.
+const TRAFFIC_GAP_MS: (u64, u64) = (24, 120);
+
+pub enum Event {
+    Arrive(Envelope),
+    /// The number of a fault in the scenario.
+    FaultBegins(usize),
+    FaultEnds(usize),
+    CopyDisk(usize),
+    /// The storm's next change.
+    Change,
+    Errand(Errand),
+    Traffic,
+    Deadline(TenantId, Version),
+    /// The store's revision once the storm's last write has had time to land.
+    Settled,
+    AuditBegins,
+    AuditTurns,
+    AuditEnds,
+    End,
+}
+
+impl World {
+    pub(super) fn open_agenda(&mut self) -> Verdict {
+        self.trace_scenario();
+        self.collect(Node::Store)?;
+        for node in self.scenario.fleet.processes() {
+            self.machines.start(node, &mut self.io);
+            self.collect(node)?;
+        }
+        for (index, episode) in self.scenario.faults.clone().into_iter().enumerate() {
+            self.plan(episode.during.start, Event::FaultBegins(index));
+            self.plan(episode.during.end, Event::FaultEnds(index));
+            if let Fault::Kill(Node::Agent(agent), damage) = episode.fault
+                && damage != Damage::None
+            {
+                let age = self.io.random.millis(0..3_000);
+                self.plan(episode.during.start.saturating_sub(age), Event::CopyDisk(agent));
+            }
+        }
+        self.plan(STORM_BEGINS, Event::Change);
+        self.plan(STORM_BEGINS, Event::Traffic);
+        self.plan(self.scenario.healed_audit - deadline::LIMIT, Event::Settled);
+        for audit in [self.scenario.healed_audit, self.scenario.outage_audit] {
+            self.plan(audit, Event::AuditBegins);
+            self.plan(audit + AUDIT_TIME / 3, Event::AuditTurns);
+            self.plan(audit + AUDIT_TIME * 2 / 3, Event::AuditEnds);
+        }
+        // It must be refused or left unknown, never acknowledged.
+        self.plan(self.scenario.outage_begins + AUDIT_TIME, Event::Errand(Errand::Boot));
+        self.plan(self.scenario.outage_audit + AUDIT_TIME, Event::End);
+        Ok(())
+    }
+
+    pub(super) fn handle(&mut self, event: Event) -> Verdict {
+        let now = self.io.now;
+        match event {
+            Event::Arrive(envelope) => self.arrive(envelope)?,
+            Event::FaultBegins(index) => self.begin(self.scenario.faults[index].fault.clone())?,
+            Event::FaultEnds(index) => self.end(self.scenario.faults[index].fault.clone())?,
+            Event::CopyDisk(agent) => self.machines.copy_disk(agent),
+            Event::Change => self.change(),
+            Event::Errand(errand) => self.errand(errand),
+            Event::Traffic => self.traffic(),
+            Event::Deadline(tenant, version) => {
+                let order = &self.checks.order;
+                deadline::check((tenant, version), now, &self.scenario, &self.history, order)?;
+            }
+            Event::Settled => self.checks.settled = self.checks.revision,
+            Event::AuditBegins => self.begin_audit()?,
+            Event::AuditTurns => {
+                self.checks.audit.speak(
+                    Side::Client,
+                    &mut self.guests,
+                    &self.history,
+                    &mut self.io,
+                );
+            }
+            Event::AuditEnds if self.scenario.fleet.is_cramped => {}
+            Event::AuditEnds => {
+                std::mem::take(&mut self.checks.audit).end(&self.guests, &mut self.tally)?;
+            }
+            Event::End => {}
+        }
+        self.collect(Node::Users)
+    }
+
+    fn begin(&mut self, fault: Fault) -> Verdict {
+        self.trace(|| format!("BEGIN {fault:?}"));
+        self.tally.count(fault.name());
+        self.network.begin(&fault);
+        self.machines.store.begin(&fault);
+        match fault {
+            Fault::Pause(node) => self.machines.set_paused(node, true),
+            Fault::Kill(node, _) => {
+                self.machines.kill(node, &mut self.io);
+                self.collect(node)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn end(&mut self, fault: Fault) -> Verdict {
+        self.trace(|| format!("END {fault:?}"));
+        self.machines.store.end(&fault, &mut self.io);
+        self.collect(Node::Store)?;
+        match fault {
+            Fault::Pause(node) => self.machines.set_paused(node, false),
+            Fault::Kill(node, damage) => self.restart(node, damage)?,
+            _ => {}
+        }
+        self.network.end(&fault).into_iter().try_for_each(|envelope| self.arrive(envelope))
+    }
+
+    fn restart(&mut self, node: Node, damage: Damage) -> Verdict {
+        self.checks.is_disk_intact = damage == Damage::None;
+        if let Node::Agent(agent) = node
+            && damage != Damage::None
+        {
+            self.machines.damage(agent, damage, &mut self.io);
+            self.guests.forget(agent);
+        }
+        self.machines.start(node, &mut self.io);
+        self.collect(node)
+    }
+
+    fn change(&mut self) {
+        let errand = self.clients.any_errand(&mut self.io.random);
+        self.errand(errand);
+        let next = self.io.now + self.io.random.millis(0..self.scenario.change_gap_ms);
+        if next < self.scenario.storm_ends {
+            self.plan(next, Event::Change);
+        }
+    }
+
+    fn errand(&mut self, errand: Errand) {
+        self.clients.run(errand, &self.history, &mut self.io);
+        for (delay, errand) in std::mem::take(&mut self.clients.follow_ups) {
+            if self.io.now + delay < self.scenario.storm_ends {
+                self.plan(self.io.now + delay, Event::Errand(errand));
+            }
+        }
+    }
+
+    fn traffic(&mut self) {
+        let held = self.held_by_vms();
+        self.guests.act(&self.history, held, &mut self.io);
+        let is_storm = self.io.now < self.scenario.storm_ends;
+        let longest = if is_storm { TRAFFIC_GAP_MS.0 } else { TRAFFIC_GAP_MS.1 };
+        let next = self.io.now + self.io.random.millis(0..longest);
+        if next + AUDIT_TIME < self.scenario.healed_audit {
+            self.plan(next, Event::Traffic);
+        }
+    }
+
+    /// What each VM's host holds of its tenant.
+    fn held_by_vms(&self) -> impl Fn(ObjectRef) -> Version + use<> {
+        let held = |vm: ObjectRef| {
+            Some((vm, self.checks.order.held(self.guests.host_of(vm, self.io.now)?, vm.tenant)?))
+        };
+        let all: Vec<_> = self.guests.vms().into_iter().filter_map(held).collect();
+        move |vm| all.iter().find(|(known, _)| *known == vm).map_or(Version::ZERO, |found| found.1)
+    }
+
+    fn begin_audit(&mut self) -> Verdict {
+        if self.io.now == self.scenario.healed_audit {
+            for (api, &(live, cleared)) in self.checks.reached.iter().enumerate() {
+                let settled = self.checks.settled;
+                require!(
+                    live.min(cleared) >= settled,
+                    "convergence",
+                    "API server {api} has {live} live and {cleared} cleared, not {settled}"
+                );
+            }
+        }
+        // After real loss of state, UDP to the outside may be dropped for 30 s.
+        let held = self.held_by_vms();
+        let may_bar_datagrams = |guests: &Guests, vm| {
+            self.scenario.faults.iter().any(|episode| match episode.fault {
+                Fault::Kill(Node::Agent(host), damage) => {
+                    damage != Damage::None && guests.has_run_on(Some(vm), host)
+                }
+                ref fault => *fault == Fault::Restore,
+            })
+        };
+        self.checks.audit =
+            Audit::begin(&mut self.guests, &self.history, held, may_bar_datagrams, &mut self.io);
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! The processes and their disks, and what killing or pausing does to them.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+
+use meshgate_sync::timing::Now;
+use rand::Rng;
+
+use super::network::Envelope;
+use crate::{
+    nodes::{Agent, Api, Disk, Files, Io, Message, Process, Relay, Store},
+    scenario::{Damage, Fleet, Node},
+};
+
+#[derive(Default)]
+struct Machine {
+    process: Option<Box<dyn Process>>,
+    life: u32,
+    is_paused: bool,
+    deadline: Now,
+}
+
+pub struct Machines {
+    fleet: Fleet,
+    pub store: Store,
+    machines: BTreeMap<Node, Machine>,
+    /// Each agent's, with the last copy taken of it.
+    disks: Vec<(Rc<RefCell<Disk>>, Files)>,
+}
+
+impl Machines {
+    pub fn new(fleet: Fleet) -> Self {
+        let disk = |_| (Rc::new(RefCell::new(Disk::blank())), Files::default());
+        let disks = fleet.agents().map(disk).collect();
+        Self { fleet, store: Store::default(), machines: BTreeMap::new(), disks }
+    }
+
+    pub fn start(&mut self, node: Node, io: &mut Io) {
+        let process: Box<dyn Process> = match node {
+            Node::Api(_) => Box::new(Api::start(self.fleet, io)),
+            Node::Relay(_) => Box::new(Relay::start(self.fleet, io)),
+            Node::Agent(at) => Box::new(Agent::start(self.fleet, at, self.disks[at].0.clone(), io)),
+            Node::Store | Node::Users => return,
+        };
+        let (life, deadline) = (self.life(node) + 1, process.deadline());
+        self.machines
+            .insert(node, Machine { process: Some(process), life, is_paused: false, deadline });
+    }
+
+    pub fn kill(&mut self, node: Node, io: &mut Io) {
+        self.machines.entry(node).or_default().process = None;
+        self.fleet.processes().for_each(|peer| io.send(peer, Message::Gone));
+    }
+
+    pub fn set_paused(&mut self, node: Node, is_paused: bool) {
+        self.machines.entry(node).or_default().is_paused = is_paused;
+    }
+
+    pub fn is_paused(&self, node: Node) -> bool {
+        self.machines.get(&node).is_some_and(|machine| machine.is_paused)
+    }
+
+    pub fn life(&self, node: Node) -> u32 {
+        self.machines.get(&node).map_or(0, |machine| machine.life)
+    }
+
+    pub fn drops(&self, node: Node, now: Now) -> BTreeMap<String, u64> {
+        let process = self.machines.get(&node).and_then(|machine| machine.process.as_ref());
+        process.map(|process| process.drops(now)).unwrap_or_default()
+    }
+
+    pub fn copy_disk(&mut self, agent: usize) {
+        let (disk, copy) = &mut self.disks[agent];
+        *copy = disk.borrow().copy();
+    }
+
+    pub fn damage(&mut self, agent: usize, damage: Damage, io: &mut Io) {
+        let (disk, copy) = &self.disks[agent];
+        let files = match damage {
+            Damage::None => return,
+            Damage::Empty => Files::default(),
+            Damage::Old | Damage::PowerLoss => copy.clone(),
+            Damage::Torn => disk.borrow().copy().torn(copy, &mut io.random),
+            Damage::Foreign => {
+                self.disks[io.random.random_range(self.fleet.agents())].0.borrow().copy()
+            }
+        };
+        disk.borrow_mut().replace(files);
+        if damage == Damage::PowerLoss {
+            disk.borrow_mut().lose_witnesses();
+        }
+    }
+
+    pub fn receive(&mut self, envelope: Envelope, io: &mut Io) {
+        let is_datagram = envelope.is_datagram();
+        let Envelope { from, to, life, message } = envelope;
+        let Some(machine) = self.machines.get_mut(&to) else {
+            return self.store.receive(from, message, io);
+        };
+        match (&mut machine.process, message) {
+            (Some(process), message) if is_datagram || life == machine.life => {
+                process.receive(from, message, io);
+                machine.deadline = process.deadline();
+            }
+            (_, Message::Up(stream, _)) => io.send(from, Message::Closed(stream)),
+            _ => {}
+        }
+    }
+
+    pub fn next_timer(&self) -> (Node, Now) {
+        let running = self.machines.iter().filter(|(_, m)| m.process.is_some() && !m.is_paused);
+        let sooner = |a: (Node, Now), b: (Node, Now)| if b.1 < a.1 { b } else { a };
+        let timers = running.map(|(&node, machine)| (node, machine.deadline));
+        timers.fold((Node::Store, self.store.deadline()), sooner)
+    }
+
+    pub fn on_timer(&mut self, node: Node, io: &mut Io) {
+        match self.machines.get_mut(&node) {
+            Some(Machine { process: Some(process), deadline, .. }) => {
+                process.on_timer(io);
+                *deadline = process.deadline();
+            }
+            _ => self.store.on_timer(io),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The event loop: one clock, one queue and one source of chance for everything in a run.
+
+mod agenda;
+mod machines;
+mod network;
+mod observer;
+mod trace;
+
+use std::{
+    collections::BTreeMap,
+    hash::{DefaultHasher, Hash, Hasher},
+};
+
+use meshgate_sync::timing::Now;
+use rand::{SeedableRng, rngs::SmallRng};
+
+use self::{
+    agenda::Event,
+    machines::Machines,
+    network::{Envelope, Network},
+    observer::Checks,
+};
+use crate::{
+    Summary, Tally, Violation,
+    checks::Verdict,
+    nodes::{Io, Message, Output},
+    scenario::{Node, Scenario},
+    workload::{self, Clients, Guests, History},
+};
+
+/// A run that takes more steps than this has something that never falls quiet.
+const MAX_STEPS: u32 = 2_000_000;
+
+pub struct World {
+    scenario: Scenario,
+    io: Io,
+    /// Events at the same time keep the order in which they were planned.
+    queue: BTreeMap<(Now, u64), Event>,
+    planned: u64,
+    network: Network,
+    machines: Machines,
+    clients: Clients,
+    guests: Guests,
+    history: History,
+    checks: Checks,
+    tally: Tally,
+    digest: DefaultHasher,
+    is_traced: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, is_traced: bool) -> Result<Self, Violation> {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let scenario = Scenario::draw(&mut random);
+        let (fleet, mut io) = (scenario.fleet, Io { now: Now::ZERO, random, outputs: Vec::new() });
+        let mut machines = Machines::new(fleet);
+        let projects = workload::found(&scenario, &mut machines.store, &mut io)
+            .map_err(|error| Violation::new("founding", error))?;
+        Ok(Self {
+            queue: BTreeMap::new(),
+            planned: 0,
+            network: Network::default(),
+            clients: Clients::new(fleet, projects, &mut io.random),
+            guests: Guests::new(fleet),
+            history: History::default(),
+            checks: Checks::new(fleet),
+            tally: Tally::default(),
+            digest: DefaultHasher::new(),
+            is_traced,
+            machines,
+            scenario,
+            io,
+        })
+    }
+
+    pub fn run(mut self) -> Result<Summary, Violation> {
+        match self.play() {
+            Ok(()) => Ok(Summary { tally: self.tally, digest: self.digest.finish() }),
+            Err(violation) => Err(Violation { at: self.io.now, ..violation }),
+        }
+    }
+
+    fn play(&mut self) -> Verdict {
+        self.open_agenda()?;
+        for _ in 0..MAX_STEPS {
+            let (node, timer) = self.machines.next_timer();
+            match self.queue.first_entry().filter(|entry| entry.key().0 <= timer.max(self.io.now)) {
+                Some(entry) => {
+                    let ((at, _), event) = entry.remove_entry();
+                    self.io.now = at;
+                    if let Event::End = event {
+                        return self.checks.writes.refusals_stand(&self.clients);
+                    }
+                    self.handle(event)?;
+                }
+                None => {
+                    self.io.now = self.io.now.max(timer);
+                    self.machines.on_timer(node, &mut self.io);
+                    self.collect(node)?;
+                }
+            }
+        }
+        Err(Violation::new("livelock", "the fleet never falls quiet"))
+    }
+
+    fn plan(&mut self, at: Now, event: Event) {
+        self.planned += 1;
+        self.queue.insert((at, self.planned), event);
+    }
+
+    /// Takes what a node has just put out. What users do in return is theirs.
+    fn collect(&mut self, mut from: Node) -> Verdict {
+        while !self.io.outputs.is_empty() {
+            for output in std::mem::take(&mut self.io.outputs) {
+                self.trace_output(from, &output);
+                match output {
+                    Output::Send(to, message) => self.post(from, to, message)?,
+                    Output::Show(observation) => self.observe(from, observation)?,
+                }
+            }
+            from = Node::Users;
+        }
+        Ok(())
+    }
+
+    fn post(&mut self, from: Node, to: Node, message: Message) -> Verdict {
+        (self.io.now, from, to).hash(&mut self.digest);
+        if let (Node::Agent(from), Node::Agent(to), Message::Tunnel(bytes)) = (from, to, &message) {
+            bytes.hash(&mut self.digest);
+            self.checks.trips.tunnelled((from, to), bytes, self.scenario.fleet, &mut self.tally)?;
+        }
+        let envelope = Envelope { from, to, life: self.machines.life(to), message };
+        for (at, envelope) in self.network.route(envelope, &mut self.io).into_iter().flatten() {
+            self.plan(at, Event::Arrive(envelope));
+        }
+        Ok(())
+    }
+
+    fn arrive(&mut self, envelope: Envelope) -> Verdict {
+        let is_paused = self.machines.is_paused(envelope.to);
+        let Some(envelope) = self.network.admit(envelope, is_paused) else { return Ok(()) };
+        let to = envelope.to;
+        let drops = self.is_traced.then(|| self.machines.drops(to, self.io.now));
+        self.machines.receive(envelope, &mut self.io);
+        drops.into_iter().for_each(|before| self.trace_drops(to, &before));
+        self.collect(to)
+    }
+}

@@ -1,0 +1,94 @@
+//! The network. A stream keeps its order and stalls at a partition; a datagram may be
+//! overtaken, lost or repeated.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meshgate_sync::timing::Now;
+use rand::Rng;
+
+use crate::{
+    nodes::{Io, Message},
+    scenario::{Dice, Fault, Node},
+};
+
+const LEAST_DELAY: Duration = Duration::from_micros(50);
+/// Delays on one stream do not add up beyond this.
+const MAX_STREAM_DELAY: Duration = Duration::from_millis(40);
+
+pub struct Envelope {
+    pub from: Node,
+    pub to: Node,
+    /// Which of the receiver's processes was running when it was sent.
+    pub life: u32,
+    pub message: Message,
+}
+
+impl Envelope {
+    pub fn is_datagram(&self) -> bool {
+        matches!(self.message, Message::Tunnel(_) | Message::Beacon(_))
+    }
+}
+
+#[derive(Default)]
+pub struct Network {
+    /// In force now.
+    faults: Vec<Fault>,
+    /// When the last stream message, and the last undelayed datagram, arrives between each pair.
+    tails: BTreeMap<(Node, Node, bool), Now>,
+    stalled: Vec<Envelope>,
+}
+
+impl Network {
+    pub fn begin(&mut self, fault: &Fault) {
+        self.faults.push(fault.clone());
+    }
+
+    /// Returns all that was stalled, to be tried again at once.
+    pub fn end(&mut self, fault: &Fault) -> Vec<Envelope> {
+        if let Some(at) = self.faults.iter().position(|other| other == fault) {
+            self.faults.remove(at);
+        }
+        std::mem::take(&mut self.stalled)
+    }
+
+    /// When each copy of a message arrives.
+    pub fn route(&mut self, envelope: Envelope, io: &mut Io) -> [Option<(Now, Envelope)>; 2] {
+        let Envelope { from, to, life, ref message } = envelope;
+        if from == Node::Users {
+            return [Some((io.now, envelope)), None];
+        }
+        let delay =
+            self.faults.iter().map(|f| if let Fault::Delay(ms) = f { *ms } else { 0 }).max();
+        let tail = self.tails.entry((from, to, envelope.is_datagram())).or_default();
+        *tail = (io.now + LEAST_DELAY + io.random.millis(0..1)).max(*tail);
+        let at =
+            *tail + delay.filter(|&ms| ms > 0).map_or(Duration::ZERO, |ms| io.random.millis(0..ms));
+        if !envelope.is_datagram() {
+            *tail = at.min(io.now + MAX_STREAM_DELAY).max(*tail);
+            return [Some((*tail, envelope)), None];
+        }
+        let percent = self.faults.iter().filter_map(|fault| match (fault, message) {
+            (Fault::Lose(percent), Message::Tunnel(_)) => Some(*percent),
+            _ => None,
+        });
+        let percent = percent.max().unwrap_or(0);
+        let copy = io.random.random_ratio(percent, 100).then(|| {
+            (at + io.random.millis(0..300), Envelope { from, to, life, message: message.clone() })
+        });
+        [(!io.random.random_ratio(percent, 100)).then_some((at, envelope)), copy]
+    }
+
+    /// Gives a message back if its receiver can have it now.
+    pub fn admit(&mut self, envelope: Envelope, is_paused: bool) -> Option<Envelope> {
+        let pair = (envelope.from, envelope.to);
+        let is_cut =
+            self.faults.iter().any(|f| matches!(f, Fault::Cut(cut) if cut.contains(&pair)));
+        if !is_cut && !is_paused {
+            return Some(envelope);
+        }
+        if !(is_cut && envelope.is_datagram()) {
+            self.stalled.push(envelope);
+        }
+        None
+    }
+}

@@ -1,0 +1,142 @@
+//! Shows what processes do to the checks, and then to the users.
+
+use meshgate_model::{Commit, Revision, Snapshot, Version};
+
+use super::{World, agenda::Event};
+use crate::{
+    Violation,
+    checks::{
+        Arrival, Verdict,
+        audit::Audit,
+        connections::{Connections, Standing},
+        deadline,
+        isolation::Isolation,
+        order::Order,
+        trips::Trips,
+        writes::Writes,
+    },
+    nodes::Observation,
+    scenario::{Fleet, Node},
+    workload::{Packet, Party, is_public},
+};
+
+pub struct Checks {
+    pub writes: Writes,
+    pub order: Order,
+    isolation: Isolation,
+    connections: Connections,
+    pub trips: Trips,
+    pub audit: Audit,
+    /// The store's, now and once the storm has ended.
+    pub revision: Revision,
+    pub settled: Revision,
+    /// What each API server takes to be live and cleared.
+    pub reached: Vec<(Revision, Revision)>,
+    /// For the agent that is starting.
+    pub is_disk_intact: bool,
+}
+
+impl Checks {
+    pub fn new(fleet: Fleet) -> Self {
+        Self {
+            writes: Writes::default(),
+            order: Order::new(fleet),
+            isolation: Isolation::default(),
+            connections: Connections::default(),
+            trips: Trips::default(),
+            audit: Audit::default(),
+            revision: Revision::ZERO,
+            settled: Revision::ZERO,
+            reached: vec![Default::default(); fleet.apis],
+            is_disk_intact: true,
+        }
+    }
+}
+
+impl World {
+    pub(super) fn observe(&mut self, node: Node, observation: Observation) -> Verdict {
+        let checks = &mut self.checks;
+        match (node, observation) {
+            (_, Observation::Saved(commit)) => self.saved(&commit)?,
+            (_, Observation::Restored(snapshot, backup)) => self.restored(&snapshot, backup),
+            (_, Observation::Answered(call, answer)) => {
+                let creates = self.clients.calls[call].creates;
+                checks.writes.answered(call, &answer, creates, &self.history)?;
+                self.clients.hear(call, &answer);
+                self.tally.count(match answer.response.status {
+                    _ if answer.replayed => "write: answer replayed",
+                    ..400 => "write: saved",
+                    504 => "write: unknown",
+                    _ => "write: refused",
+                });
+            }
+            (Node::Api(api), Observation::Reached { live, cleared }) => {
+                checks.reached[api] = (live, cleared);
+            }
+            (Node::Agent(agent), Observation::Started) => checks.order.started(agent),
+            (Node::Agent(agent), Observation::Ready) => {
+                checks.order.ready(agent, checks.is_disk_intact)?;
+            }
+            (Node::Agent(agent), Observation::Applied(frame)) => {
+                checks.order.applied(agent, frame, &self.history)?;
+            }
+            (Node::Agent(agent), Observation::Delivered(party, bytes)) => {
+                self.delivered(agent, party, &bytes)?;
+            }
+            (_, Observation::Rejected(why)) => {
+                return Err(Violation::new("rejected", format!("{node:?}: {why}")));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn saved(&mut self, commit: &Commit) -> Verdict {
+        self.checks.revision = commit.revision;
+        for change in &commit.changes {
+            self.history.push(change, false);
+            self.guests.follow(change.tenant, &self.history, &mut self.io);
+            let due = Event::Deadline(change.tenant, change.head.version);
+            self.plan(self.io.now + deadline::LIMIT, due);
+        }
+        let Checks { writes, isolation, order, .. } = &mut self.checks;
+        writes.saved(commit)?;
+        let cloud = (self.scenario.fleet, &self.history, &*order);
+        isolation.saved(commit, cloud, self.io.now, &mut self.tally)
+    }
+
+    fn restored(&mut self, snapshot: &Snapshot, backup: Revision) {
+        self.checks.revision = snapshot.revision;
+        for change in &snapshot.tenants {
+            self.history.push(change, true);
+            self.guests.follow(change.tenant, &self.history, &mut self.io);
+            let due = Event::Deadline(change.tenant, change.head.version);
+            self.plan(self.io.now + deadline::LIMIT, due);
+        }
+        self.checks.writes.restored(backup, snapshot.revision);
+        self.checks.isolation.restored(snapshot, &self.history, self.io.now);
+    }
+
+    fn delivered(&mut self, agent: usize, party: Party, bytes: &[u8]) -> Verdict {
+        let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
+        let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
+        let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
+        let (checks, now) = (&mut self.checks, self.io.now);
+        checks.trips.arrived(packet)?;
+        // A gateway sends out a call to a public address that it knows no owner of.
+        if party.is_none() && is_public(*packet.to.ip()) {
+            return Ok(());
+        }
+        let version = party.and_then(|vm| checks.order.held(agent, vm.tenant));
+        let (version, all) = (version.unwrap_or(Version::ZERO), &self.guests.connections);
+        let arrival = Arrival { party, packet, version, sent, connection: &all[sent.connection] };
+        checks.isolation.arrived(&arrival)?;
+        let standing = checks.connections.arrived(&arrival, all, &self.history, now)?;
+        self.tally.count("packet delivered");
+        let is_there = party.is_none_or(|vm| self.guests.host_of(vm, now) == Some(agent));
+        if standing == Standing::Expected && is_there {
+            self.guests.receive((party, packet), version, &self.history, &mut self.io);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! A line for each thing that happens, for whoever is looking into a seed.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::Object;
+use meshgate_wire::{
+    packet::ETHERNET_BYTES,
+    tunnel::{Kind, Sealed},
+};
+
+use super::World;
+use crate::{
+    nodes::{Message, Observation, Output},
+    scenario::{Fleet, Node},
+    workload::Packet,
+};
+
+impl World {
+    pub(super) fn trace(&self, line: impl FnOnce() -> String) {
+        if self.is_traced {
+            println!("{:10.6} {}", self.io.now.as_secs_f64(), line());
+        }
+    }
+
+    pub(super) fn trace_scenario(&self) {
+        self.trace(|| format!("{:?}", self.scenario));
+    }
+
+    pub(super) fn trace_drops(&self, node: Node, before: &BTreeMap<String, u64>) {
+        for (reason, count) in self.machines.drops(node, self.io.now) {
+            if before.get(&reason) != Some(&count) {
+                self.trace(|| format!("{node:?} drops: {reason}"));
+            }
+        }
+    }
+
+    pub(super) fn trace_output(&self, from: Node, output: &Output) {
+        let line = match output {
+            _ if !self.is_traced => None,
+            Output::Send(to, message) => describe_message(message).map(|m| format!("> {to:?} {m}")),
+            Output::Show(observation) => describe_observation(observation),
+        };
+        line.into_iter().for_each(|line| self.trace(|| format!("{from:?} {line}")));
+    }
+}
+
+fn describe_message(message: &Message) -> Option<String> {
+    Some(match message {
+        Message::FromVm(port, frame) => {
+            format!("{}/{} {}", port.tenant, port.id.0, describe_packet(&frame[ETHERNET_BYTES..]))
+        }
+        Message::FromOutside(packet) => describe_packet(packet),
+        Message::Tunnel(datagram) => {
+            let sealed = Sealed::parse(datagram).ok()?;
+            let header = sealed.claimed();
+            let inner = match header.kind {
+                Kind::Data => describe_packet(sealed.payload().get(ETHERNET_BYTES..)?),
+                kind => format!("{kind:?} {:?}", sealed.payload().first()),
+            };
+            format!("{}/{} {inner}", header.tenant, header.destination.port.0)
+        }
+        Message::Up(_, message) => format!("{message:?}"),
+        Message::Request(call, _) => format!("call {call}"),
+        Message::Closed(_) | Message::Beacon(_) | Message::Outcome(..) => format!("{message:?}"),
+        _ => return None,
+    })
+}
+
+fn describe_observation(observation: &Observation) -> Option<String> {
+    Some(match observation {
+        Observation::Saved(commit) => {
+            let mut line = format!("saved {}", commit.revision);
+            for change in &commit.changes {
+                line += &format!(" {} {}", change.tenant, change.head.version);
+                for (id, record) in &change.records {
+                    let object = record.as_ref().map(|record| record.object.as_ref());
+                    line += &format!("\n           {}/{} ", change.tenant, id.0);
+                    line += &object.map_or("deleted".into(), describe_object);
+                }
+            }
+            line
+        }
+        Observation::Restored(_, backup) => format!("restored to {backup}"),
+        Observation::Answered(call, answer) => format!("call {call}: {}", answer.response.status),
+        Observation::Applied(f) => format!("applied {} {} {:?}", f.tenant, f.version, f.kind),
+        Observation::Delivered(Some(port), packet) => {
+            format!("delivers to {}/{} {}", port.tenant, port.id.0, describe_packet(packet))
+        }
+        Observation::Delivered(None, packet) => format!("sends out {}", describe_packet(packet)),
+        _ => return None,
+    })
+}
+
+fn describe_object(object: Option<&Object>) -> String {
+    let Some(Object::Port(port)) = object else { return format!("{object:?}") };
+    let binding = port.binding.map(|b| (Fleet::agent_at(b.host.tunnel), b.generation));
+    let mut line = format!("on {binding:?} {:?}", port.groups);
+    if let Some(detail) = &port.detail {
+        line += &format!(" next {:?}", detail.prepared.map(|host| Fleet::agent_at(host.tunnel)));
+        detail.floating.iter().for_each(|floating| line += &format!(" {}", floating.public));
+        for range in &detail.ranges {
+            line +=
+                &format!(" #{}:{}:{}:{:?}", range.id.0, range.address, range.first, range.state);
+        }
+    }
+    line
+}
+
+fn describe_packet(bytes: &[u8]) -> String {
+    match Packet::parse(bytes) {
+        Ok(Some(Packet { protocol, from, to, mark })) => {
+            format!("#{mark} {protocol:?} {from} {to}")
+        }
+        Ok(None) => "an ICMP error".into(),
+        Err(why) => format!("a packet, but {why}"),
+    }
+}
