@@ -81,8 +81,9 @@ impl Outlet {
     /// Says yes once for each hint that should be sent.
     pub fn may_hint(&mut self, hint: Hint, now: Millis) -> bool {
         while self.recent.pop_front_if(|(_, at)| now >= *at + HINT_GAP).is_some() {}
-        // A VM that scans for addresses must not crowd out the hints that other packets wait for.
-        let is_search = matches!(hint, Hint::Want(Want { what: Wanted::Address(_), .. }));
+        // Scans for addresses, and forgeries, must not crowd out the hints that packets wait for.
+        let is_search =
+            matches!(hint, Hint::Want(Want { what: Wanted::Address(_) | Wanted::Tenant, .. }));
         let room = if is_search { MAX_HINTS / 2 } else { MAX_HINTS };
         let is_new = self.recent.len() < room && self.recent.iter().all(|(sent, _)| *sent != hint);
         if is_new {

@@ -35,6 +35,9 @@ impl Host {
             TenantId::FLEET => self.fleet.secret,
             tenant => self.tenants.get(&tenant).and_then(|tenant| tenant.secret),
         };
+        if secret.is_none() && sealed.claimed().kind == Kind::State {
+            self.outlet.want(sealed.claimed().tenant, Wanted::Tenant, self.now, sink);
+        }
         // Nothing vouches for it yet, so all such datagrams share one allowance.
         let unknown = Halt::wait(DropReason::UnknownTenant, Wait::News, ObjectRef::default());
         let (secret, me) = secret.zip(self.id()).ok_or(unknown)?;

@@ -147,6 +147,19 @@ impl Fanout {
         }
     }
 
+    /// Lets a host linger in a tenant that it does not hold, if one of its VMs lately ran there.
+    pub(super) fn lend(&mut self, stream: StreamId, id: TenantId, now: Now) {
+        let Some(reader) = self.readers.get_mut(&stream) else { return };
+        let names =
+            |(host, _)| self.catalog.tenants.get(&id).is_some_and(|tenant| tenant.names(host));
+        if reader.identity.is_some_and(names) && reader.following.insert(id) {
+            reader.lingering.insert(id, now + LINGER);
+            reader.owe(id, Debt { after: self.catalog.revision, since: now });
+            self.followers.entry(id).or_default().hosts.insert(stream);
+            self.enqueue(stream, Lane::Own);
+        }
+    }
+
     pub(super) fn end_lingering(&mut self, stream: StreamId, now: Now) {
         let Some(reader) = self.readers.get_mut(&stream) else { return };
         let ended: Vec<_> = reader.lingering.extract_if(.., |_, until| *until <= now).collect();

@@ -119,6 +119,7 @@ impl Fanout {
                 Wanted::Address(address) => !step.addresses.contains(&address),
                 Wanted::Version(version) => tenant.version < version,
                 Wanted::Policy => true,
+                Wanted::Tenant => false,
             });
             if reader.wants.len() < wants {
                 served.push((*stream, Lane::Own));
@@ -139,9 +140,12 @@ impl Fanout {
         else {
             return;
         };
-        let Some(held) = reader.held.get(&want.tenant).copied() else { return };
+        let Some(held) = reader.held.get(&want.tenant).copied() else {
+            return self.lend(stream, want.tenant, now);
+        };
         let here = match want.what {
             Wanted::Policy => false,
+            Wanted::Tenant => return,
             Wanted::Version(version) if version <= held => return,
             Wanted::Version(version) => version <= tenant.version,
             Wanted::Address(address) => tenant

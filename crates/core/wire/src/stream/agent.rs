@@ -56,6 +56,9 @@ pub enum Wanted {
     /// This host is judging the tenant's new connections in quick succession, so an old rule or
     /// route does more harm here than elsewhere.
     Policy,
+    /// Another host asks for a VM's flows, and this one does not hold the tenant. It may have missed
+    /// the VM's whole stay, but cannot say so without the tenant's secret.
+    Tenant,
 }
 
 /// From a relay.
