@@ -123,7 +123,10 @@ impl Host {
             }
             _ if port.custody.holds != 0 => {
                 self.amend(flow.owner, |custody| custody.translated |= flow.nat.is_some());
-                self.import(&Flow { changed: self.now, ..flow });
+                if self.loses_translation(&Flow { changed: self.now, ..flow }) {
+                    self.amend(flow.owner, |custody| custody.doubt.lose_state(true));
+                    self.wake_ports_at(self.now);
+                }
             }
             _ => {}
         }
@@ -182,7 +185,9 @@ impl Host {
         }
         self.amend(owner, |old| old.translated |= custody.translated);
         self.flows.reserve(arrival.flows().count());
-        arrival.flows().for_each(|flow| self.import(flow));
+        if arrival.flows().filter(|flow| self.loses_translation(flow)).count() > 0 {
+            custody.doubt.lose_state(true);
+        }
         let was_overdue = !is_first || arrival.holdings().any(|(_, holding)| !holding.settled);
         if was_overdue && !custody.doubt.is_blind {
             let is_block = |flow: &Flow| flow.nat_kind() == Some(NatKind::Unknown);
@@ -191,10 +196,12 @@ impl Host {
         self.amend(owner, |old| *old = custody);
     }
 
-    fn import(&mut self, flow: &Flow) {
-        if let Err(reason) = self.flows.import(flow) {
-            self.outlet.stats.drops.count(reason);
-        }
+    /// Imports a flow. Returns whether it was a translated one that found no room, which is lost
+    /// state like any other: its NAT port is still in use, and its tuple must not get another.
+    fn loses_translation(&mut self, flow: &Flow) -> bool {
+        let failure = self.flows.import(flow).err();
+        failure.into_iter().for_each(|reason| self.outlet.stats.drops.count(reason));
+        failure.is_some() && flow.nat.is_some()
     }
 }
 
