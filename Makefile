@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build demo test lint linearizability promises clients tempest terraform rehearse clean help
+.PHONY: build demo test lint explore mutants linearizability promises clients tempest terraform rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -32,6 +32,12 @@ lint: ## Check formatting and lints
 test: lint bin/etcd ## Run the lints and all tests
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
 	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
+
+explore: ## Run the simulator on 10,000 seeds; ARGS='--seeds N', or ARGS='--trace SEED'
+	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
+
+mutants: ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
+	python3 tests/mutants/run.py $(ARGS)
 
 SEEDS ?= 1 2 3
 linearizability: build ## Record API histories under faults, and check them with Porcupine

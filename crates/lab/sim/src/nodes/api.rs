@@ -107,6 +107,8 @@ impl Process for Api {
         let mut followed = Ok(());
         match (from, message) {
             (_, Message::Reset(snapshot)) => followed = self.ledger.reset(&snapshot, now),
+            // The feed of its last life.
+            (Node::Store, _) if self.ledger.view().revision() == Revision::ZERO => {}
             (_, Message::Committed(commit)) => followed = self.ledger.apply(&commit, now),
             (_, Message::Fresh { .. }) => self.ledger.on_fresh(now),
             (_, Message::Outcome(number, outcome)) => {

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use meshgate_model::Revision;
 use meshgate_sync::{
     fanout::{Fanout, Presence, Send, StreamId},
     timing::Now,
@@ -92,6 +93,8 @@ impl Process for Relay {
         let (fanout, now) = (&mut self.fanout, io.now);
         match (from, message) {
             (_, Message::Reset(whole)) => fanout.reset(whole.revision, whole.tenants.clone(), now),
+            // The feed of its last life.
+            (Node::Store, _) if fanout.revision() == Revision::ZERO => {}
             (_, Message::Committed(next)) => {
                 fanout.commit(next.revision, next.changes.clone(), now)
             }

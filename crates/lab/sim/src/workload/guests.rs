@@ -95,6 +95,10 @@ struct Vm {
     /// When it last stopped. A restore may bring its port back, but not its connections.
     stopped_at: Now,
     is_running: bool,
+    /// The version that made its port, until it first moves.
+    born: Option<Version>,
+    /// It left its first host before that had heard of it. No host can then vouch for its past.
+    is_foundling: bool,
 }
 
 pub struct Guests {
@@ -110,18 +114,29 @@ impl Guests {
     }
 
     /// Starts, moves and stops a tenant's VMs, to match the store.
-    pub fn follow(&mut self, tenant: TenantId, history: &History, io: &mut Io) {
+    pub fn follow(
+        &mut self,
+        tenant: TenantId,
+        history: &History,
+        held: impl Fn(usize) -> Option<Version>,
+        io: &mut Io,
+    ) {
+        let Some(state) = history.latest(tenant) else { return };
         for (_, vm) in
             self.vms.iter_mut().filter(|(port, vm)| vm.is_running && history.port(**port).is_none())
         {
             (vm.is_running, vm.stopped_at) = (false, io.now);
         }
-        for (id, port) in history.latest(tenant).into_iter().flat_map(|state| state.ports()) {
+        for (id, port) in state.ports() {
             let Some(binding) = port.binding else { continue };
             let host = Fleet::agent_at(binding.host.tunnel);
-            let vm =
-                self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm { host, ..Vm::default() });
+            let vm = self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm {
+                host,
+                born: Some(state.version),
+                ..Vm::default()
+            });
             if vm.host != host {
+                vm.is_foundling |= held(vm.host) < vm.born.take();
                 let longest = io.random.among([1, 30]);
                 vm.lingers = Some((vm.host, io.now + io.random.millis(0..longest)));
             }
@@ -137,6 +152,10 @@ impl Guests {
     pub fn host_of(&self, vm: ObjectRef, now: Now) -> Option<usize> {
         let vm = self.vms.get(&vm).filter(|vm| vm.is_running)?;
         Some(vm.lingers.filter(|&(_, until)| now < until).map_or(vm.host, |(host, _)| host))
+    }
+
+    pub fn is_foundling(&self, vm: ObjectRef) -> bool {
+        self.vms.get(&vm).is_some_and(|vm| vm.is_foundling)
     }
 
     pub fn has_run_on(&self, vm: Party, host: usize) -> bool {

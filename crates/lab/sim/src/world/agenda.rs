@@ -188,12 +188,13 @@ impl World {
         // After real loss of state, UDP to the outside may be dropped for 30 s.
         let held = self.held_by_vms();
         let may_bar_datagrams = |guests: &Guests, vm| {
-            self.scenario.faults.iter().any(|episode| match episode.fault {
-                Fault::Kill(Node::Agent(host), damage) => {
-                    damage != Damage::None && guests.has_run_on(Some(vm), host)
-                }
-                ref fault => *fault == Fault::Restore,
-            })
+            guests.is_foundling(vm)
+                || self.scenario.faults.iter().any(|episode| match episode.fault {
+                    Fault::Kill(Node::Agent(host), damage) => {
+                        damage != Damage::None && guests.has_run_on(Some(vm), host)
+                    }
+                    ref fault => *fault == Fault::Restore,
+                })
         };
         self.checks.audit =
             Audit::begin(&mut self.guests, &self.history, held, may_bar_datagrams, &mut self.io);

@@ -1,6 +1,6 @@
 //! Shows what processes do to the checks, and then to the users.
 
-use meshgate_model::{Commit, Revision, Snapshot, Version};
+use meshgate_model::{Change, Commit, Revision, Snapshot, Version};
 
 use super::{World, agenda::Event};
 use crate::{
@@ -91,14 +91,17 @@ impl World {
         Ok(())
     }
 
+    fn take_in(&mut self, change: &Change, is_whole: bool) {
+        self.history.push(change, is_whole);
+        let held = |host| self.checks.order.held(host, change.tenant);
+        self.guests.follow(change.tenant, &self.history, held, &mut self.io);
+        let due = Event::Deadline(change.tenant, change.head.version);
+        self.plan(self.io.now + deadline::LIMIT, due);
+    }
+
     fn saved(&mut self, commit: &Commit) -> Verdict {
         self.checks.revision = commit.revision;
-        for change in &commit.changes {
-            self.history.push(change, false);
-            self.guests.follow(change.tenant, &self.history, &mut self.io);
-            let due = Event::Deadline(change.tenant, change.head.version);
-            self.plan(self.io.now + deadline::LIMIT, due);
-        }
+        commit.changes.iter().for_each(|change| self.take_in(change, false));
         let Checks { writes, isolation, order, .. } = &mut self.checks;
         writes.saved(commit)?;
         let cloud = (self.scenario.fleet, &self.history, &*order);
@@ -107,12 +110,7 @@ impl World {
 
     fn restored(&mut self, snapshot: &Snapshot, backup: Revision) {
         self.checks.revision = snapshot.revision;
-        for change in &snapshot.tenants {
-            self.history.push(change, true);
-            self.guests.follow(change.tenant, &self.history, &mut self.io);
-            let due = Event::Deadline(change.tenant, change.head.version);
-            self.plan(self.io.now + deadline::LIMIT, due);
-        }
+        snapshot.tenants.iter().for_each(|change| self.take_in(change, true));
         self.checks.writes.restored(backup, snapshot.revision);
         self.checks.isolation.restored(snapshot, &self.history, self.io.now);
     }

@@ -70,6 +70,9 @@ fn describe_observation(observation: &Observation) -> Option<String> {
     Some(match observation {
         Observation::Saved(commit) => {
             let mut line = format!("saved {}", commit.revision);
+            for (key, value) in commit.side.iter().filter(|(key, _)| key.starts_with("address")) {
+                line += &format!(" {key}={:?}", value.as_ref().map(|claim| claim.first()));
+            }
             for change in &commit.changes {
                 line += &format!(" {} {}", change.tenant, change.head.version);
                 for (id, record) in &change.records {
@@ -80,6 +83,7 @@ fn describe_observation(observation: &Observation) -> Option<String> {
             }
             line
         }
+        Observation::Reached { live, cleared } => format!("has {live} live and {cleared} cleared"),
         Observation::Restored(_, backup) => format!("restored to {backup}"),
         Observation::Answered(call, answer) => format!("call {call}: {}", answer.response.status),
         Observation::Applied(f) => format!("applied {} {} {:?}", f.tenant, f.version, f.kind),

@@ -1,0 +1,40 @@
+//! The seeds that every commit must pass. `make explore` runs many more.
+#![allow(clippy::panic, reason = "tests")]
+
+use meshgate_sim::{Summary, Tally};
+
+const SEEDS: u64 = 300;
+
+fn run(seed: u64) -> Summary {
+    meshgate_sim::run(seed, false).unwrap_or_else(|violation| {
+        panic!("seed {seed}: {violation}\nTo see it happen: make explore ARGS='--trace {seed}'")
+    })
+}
+
+#[test]
+fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
+    let mut tally = Tally::default();
+    (0..SEEDS).for_each(|seed| tally.merge(&run(seed).tally));
+    for case in [
+        "public address passed to another tenant",
+        "NAT range granted again",
+        "packet passed on by an old host",
+        "fault: agent killed, disk lost",
+        "fault: restore",
+        "write: unknown",
+        "write: answer replayed",
+        "audit: packets of old connections",
+        "audit: new connections",
+    ] {
+        assert!(tally.get(case) >= 10, "too few runs reach `{case}`:\n{tally}");
+    }
+}
+
+/// Each thread seeds its hash maps anew, so a core that depended on their order would differ.
+#[test]
+fn a_seed_repeats_its_run_exactly() {
+    let twins = [0, 1].map(|_| std::thread::spawn(|| Vec::from_iter((0..20).map(run))));
+    let [first, second] = twins.map(|twin| twin.join().unwrap_or_default());
+    assert_eq!((first.len(), &first), (20, &second));
+    assert_ne!(first[0].digest, first[1].digest);
+}
