@@ -15,11 +15,14 @@ struct Agent {
     seeker: Seeker,
     relay: Option<usize>,
     ms: u64,
+    /// A relay that lacks a change which the others have.
+    behind: Option<usize>,
 }
 
 impl Agent {
     fn settled(seed: u64) -> Self {
-        let mut agent = Self { seeker: Seeker::new(RELAYS, seed), relay: None, ms: 0 };
+        let mut agent =
+            Self { seeker: Seeker::new(RELAYS, seed), relay: None, ms: 0, behind: None };
         assert_eq!(agent.run(2000, |_| FRESH), 1);
         agent
     }
@@ -41,8 +44,8 @@ impl Agent {
                     Action::Connect(relay) => (self.relay, connects) = (Some(relay), connects + 1),
                     Action::Ask(relay, asked) => {
                         if let Some(stale_ms) = relays(relay) {
-                            self.seeker
-                                .reply(Beacon { revision: Revision(1), stale_ms, ..asked }, now);
+                            let revision = Revision(if self.behind == Some(relay) { 1 } else { 2 });
+                            self.seeker.reply(Beacon { revision, stale_ms, ..asked }, now);
                         }
                     }
                 }
@@ -78,6 +81,16 @@ fn a_frozen_or_stale_half_is_left_in_time_and_returned_to() {
         assert!(agent.relay.is_some_and(|relay| !half(relay)));
         agent.run(11_000, |_| FRESH);
         assert_eq!(agent.relay, home);
+    }
+}
+
+#[test]
+fn a_relay_that_is_behind_is_left_even_during_an_election() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        agent.behind = agent.relay;
+        assert_eq!(agent.run(800, |_| STALE), 1, "seed {seed}");
+        assert_eq!(agent.run(3000, |_| STALE), 0, "seed {seed}");
     }
 }
 

@@ -1,8 +1,8 @@
 //! Chooses an agent's relay, and decides when to leave it.
 //!
 //! An agent leaves a relay only for one that has answered a beacon: at once if its own is silent,
-//! and on a second look if its own is merely stale. So a store election, which makes every relay
-//! stale together, moves nobody.
+//! and on a second look if its own is merely stale and the other is fresh or further on. So a store
+//! election, which makes every relay stale together, moves nobody who lacks nothing.
 
 use std::time::Duration;
 
@@ -217,8 +217,16 @@ impl Seeker {
                 fresh.filter(|relay| self.order.first() == Some(relay) && *relay != link.relay)
             }
             Some(link) if now < link.silent_at => {
+                let own = answered(link.relay);
+                // An election may have made a relay stale that still has more to give than this one.
+                let ahead = || {
+                    self.fallback(
+                        replies,
+                        Revision(own?.revision.max(revision).0.saturating_add(1)),
+                    )
+                };
                 let fresher =
-                    fresh.filter(|_| answered(link.relay).is_none_or(|own| is_stale(own.stale_ms)));
+                    fresh.or_else(ahead).filter(|_| own.is_none_or(|own| is_stale(own.stale_ms)));
                 let second_look = std::mem::replace(&mut self.fresher, fresher).is_some();
                 fresher.filter(|_| second_look)
             }
