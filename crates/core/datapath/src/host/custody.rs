@@ -124,8 +124,10 @@ impl Host {
         let is_suspect = self.flows.witness.is_new();
         self.flows.remove_all(owner);
         self.amend(owner, |custody| {
+            // A restore can bring back a deleted port, after its flows were let go.
+            let is_revived = custody.floor == binding.generation;
             *custody = Custody { holds: binding.generation, settled: true, ..emptied(custody) };
-            if is_suspect {
+            if is_suspect || is_revived {
                 custody.doubt.lose_state(true);
             }
         });
