@@ -77,7 +77,11 @@ impl World {
                 let order = &self.checks.order;
                 deadline::check((tenant, version), now, &self.scenario, &self.history, order)?;
             }
-            Event::Settled => self.checks.settled = self.checks.revision,
+            Event::Settled => {
+                self.checks.settled = self.checks.revision;
+                // A rehearsal, since a VM that a restore left without a range asks only when it calls.
+                self.begin_audit()?;
+            }
             Event::AuditBegins => self.begin_audit()?,
             Event::AuditTurns => {
                 self.checks.audit.speak(
