@@ -48,7 +48,7 @@ impl Writes {
         history: &History,
     ) -> Verdict {
         let status = answer.response.status;
-        require!(status < 500 || status > 502, "write-error", "call {call} got {status}");
+        require!(!matches!(status, 500..=502), "write-error", "call {call} got {status}");
         if status > 500 {
             return Ok(());
         }
