@@ -4,6 +4,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use meshgate_workload::Micros;
 
+const TIMER_LATENESS: Micros = 3000;
+
 /// Counts from the start of the warm-up. Before that it reads 0.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
@@ -39,6 +41,17 @@ impl Clock {
         // The runtime's timer would round even a past deadline up to its next tick.
         if self.instant(at) > Instant::now() {
             tokio::time::sleep_until(self.instant(at).into()).await;
+        }
+    }
+
+    /// For a call that is timed from `at`. The runtime's timer fires a millisecond or two late,
+    /// so a thread sleeps the last of the way.
+    pub async fn until_exactly(self, at: Micros) {
+        self.until(at.saturating_sub(TIMER_LATENESS)).await;
+        let due = self.instant(at);
+        if due > Instant::now() {
+            let rest = move || std::thread::sleep(due.saturating_duration_since(Instant::now()));
+            let _ = tokio::task::spawn_blocking(rest).await;
         }
     }
 }

@@ -77,7 +77,7 @@ impl Turn<'_> {
             self.migrate(vm, to).await;
             return None;
         }
-        self.clock.until(self.change.at).await;
+        self.clock.until_exactly(self.change.at).await;
         match self.change.action {
             Action::CreateTenant => _ = tenancy.create_tenant(tenant, self.errand()).await,
             Action::DeleteTenant => _ = tenancy.delete_tenant(tenant, self.errand()).await,
@@ -149,7 +149,7 @@ impl Turn<'_> {
         }
         let request = Request::put(format!("{bindings}/{new}/activate"), &json!({}));
         let sets = vec![(Thing::Port(vm), Some(new.clone()))];
-        self.clock.until(self.change.at).await;
+        self.clock.until_exactly(self.change.at).await;
         let moved =
             self.commit(Write { tenant, request, sets, needed_by: self.needed_by(vm, to) }).await;
         if moved || Instant::now() < tenancy.deadline() {

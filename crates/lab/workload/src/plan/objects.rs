@@ -49,7 +49,8 @@ pub fn route_of(address: Ipv4Addr) -> Option<u16> {
 /// The MAC of the VM with this address. So MACs are reused when addresses are.
 pub fn mac_of(address: Ipv4Addr) -> [u8; 6] {
     let [_, b, c, d] = address.octets();
-    [0xfa, 0x16, 0x3e, b, c, d]
+    // QEMU's prefix. The API draws routers' MACs from OpenStack's, and one could clash.
+    [0x52, 0x54, 0x00, b, c, d]
 }
 
 /// A project with one router, which joins all its networks and does source NAT.
