@@ -11,6 +11,9 @@ use clap::Parser;
 use meshgate_sim::Tally;
 use parking_lot::Mutex;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Meshgate's deterministic simulator.
 #[derive(Parser)]
 struct Args {

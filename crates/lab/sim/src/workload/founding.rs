@@ -73,7 +73,7 @@ pub fn id_in(body: &[u8]) -> Option<String> {
     Some(body.as_object()?.values().next()?["id"].as_str()?.to_owned())
 }
 
-/// Enrols the fleet, and gives each tenant two networks behind a router and three VMs.
+/// Enrols the fleet, and gives each tenant two networks behind a router.
 pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<Project>, String> {
     let (settings, chance) = (settings(0), Chance::new(io.random.random()));
     let mut founder = Founder { ledger: Ledger::new(&settings), settings, chance, store, io };
@@ -82,7 +82,7 @@ pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<
     let public = founder.create("admin", "network", json!({"router:external": true}))?;
     founder.subnet("admin", &public, PUBLIC_SUBNET)?;
     let names = (0..scenario.tenants).map(|index| format!("tenant-{index}"));
-    names.map(|name| founder.project(name, &public, scenario.fleet.hosts)).collect()
+    names.map(|name| founder.project(name, &public)).collect()
 }
 
 struct Founder<'a> {
@@ -94,7 +94,7 @@ struct Founder<'a> {
 }
 
 impl Founder<'_> {
-    fn project(&mut self, name: String, public: &str, hosts: usize) -> Result<Project, String> {
+    fn project(&mut self, name: String, public: &str) -> Result<Project, String> {
         let router = json!({"external_gateway_info": {"network_id": public}});
         let router = self.create(&name, "router", router)?;
         let project = Project {
@@ -111,10 +111,6 @@ impl Founder<'_> {
         let open = open.map(|(protocol, port)| project.rule(protocol, port));
         for rule in open.into_iter().chain([for_friends]) {
             self.create(&project.name, "security_group_rule", rule)?;
-        }
-        for place in [(0, 10), (0, 11), (1, 10)] {
-            let host = crate::scenario::Fleet::name(self.io.random.random_range(0..hosts));
-            self.create(&project.name, "port", project.port(place, &host))?;
         }
         Ok(project)
     }

@@ -12,6 +12,8 @@ use crate::{
 /// The longest gap between two acts of guests, in the storm and while it heals.
 const TRAFFIC_GAP_MS: (u64, u64) = (24, 120);
 
+const FIRST_BOOTS_PER_TENANT: usize = 4;
+
 pub enum Event {
     Arrive(Envelope),
     /// The number of a fault in the scenario.
@@ -48,6 +50,9 @@ impl World {
                 let age = self.io.random.millis(0..3_000);
                 self.plan(episode.during.start.saturating_sub(age), Event::CopyDisk(agent));
             }
+        }
+        for _ in 0..FIRST_BOOTS_PER_TENANT * self.scenario.tenants {
+            self.plan(STORM_BEGINS / 2, Event::Errand(Errand::Boot));
         }
         self.plan(STORM_BEGINS, Event::Change);
         self.plan(STORM_BEGINS, Event::Traffic);
