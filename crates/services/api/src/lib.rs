@@ -2,22 +2,18 @@
 //! `meshgate_ledger` (how it is saved).
 //!
 //! ```text
-//! http --- identity          operator (/meshgate/v1)
-//!   |                          |            |
-//! engine: follower, lanes -----'          fleet: links to relays, Nova
-//!   |
-//! store
+//! http       /v2.0, /identity and /meshgate/v1
+//! identity   who is calling        relays   links to them        nova   tells it of plugged ports
+//! engine     follows the store, and carries out writes
 //! ```
 
 mod args;
 mod engine;
-mod fleet;
 mod http;
 mod identity;
 mod metrics;
-mod operator;
-
-use std::{sync::Arc, time::Duration};
+mod nova;
+mod relays;
 
 use anyhow::Context;
 pub use args::{Args, Limits};
@@ -31,25 +27,8 @@ use tokio::{
 };
 
 use crate::{
-    engine::Engine,
-    fleet::{Links, Nova},
-    http::Gates,
-    identity::Identity,
-    metrics::Metrics,
+    engine::Engine, http::Server, identity::Identity, metrics::Metrics, nova::Nova, relays::Links,
 };
-
-/// How long Keystone or Nova may take to answer.
-const CALL_TIME: Duration = Duration::from_secs(3);
-
-/// What every handler shares.
-struct Server {
-    args: Args,
-    identity: Identity,
-    engine: Arc<Engine>,
-    links: Links,
-    lists: Gates,
-    large_writes: Gates,
-}
 
 /// Runs an API server until SIGTERM or SIGINT. It needs a multi-threaded runtime.
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -89,18 +68,12 @@ pub async fn serve(
     }
     tracing::info!(address = %listener.local_addr()?, tls = !args.no_tls, "serving the API");
     let tls = (!args.no_tls).then_some(tls);
-    let (lists, large_writes) = Default::default();
-    let server = Server { args, identity, engine: engine.clone(), links, lists, large_writes };
+    let server = Server::new(args, identity, engine.clone(), links);
     tokio::select! {
-        () = http::serve(listener, tls, http::routes(Arc::new(server))) => {}
+        () = http::serve(listener, tls, server.routes()) => {}
         () = stop => {}
         Some(ended) = tasks.join_next() => ended??,
     }
     engine.drain().await;
     Ok(())
-}
-
-/// A client for calls to other OpenStack services, which trusts the system's authorities.
-fn openstack_client() -> anyhow::Result<reqwest::Client> {
-    Ok(reqwest::Client::builder().timeout(CALL_TIME).build()?)
 }

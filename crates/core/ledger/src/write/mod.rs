@@ -88,7 +88,7 @@ impl Answer {
 
     /// Certainly not done.
     pub fn unavailable(why: impl ToString) -> Self {
-        Error::new(503, "ServiceUnavailable", why.to_string()).into()
+        Error::unavailable(why.to_string()).into()
     }
 
     /// Done or not, or yet to be.

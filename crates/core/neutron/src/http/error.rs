@@ -51,6 +51,11 @@ impl Error {
         Self::new(404, "HTTPNotFound", "The resource could not be found.")
     }
 
+    /// 503: nothing was done, and the same request may work later.
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(503, "ServiceUnavailable", message)
+    }
+
     /// 409.
     pub fn conflict(kind: &'static str, message: impl Into<String>) -> Self {
         Self::new(409, kind, message)

@@ -74,6 +74,20 @@ impl Request {
         self.method != Method::Get
     }
 
+    /// Whether it is a read that may show every resource of a kind.
+    pub fn is_list(&self) -> bool {
+        !self.is_write()
+            && matches!(self.route, Route::Collection(..) | Route::Quotas(QuotaRoute::All))
+    }
+
+    /// Whether it joins a router to a subnet or to the outside, or parts them. That touches every
+    /// port behind the router.
+    pub fn is_far_reaching(&self) -> bool {
+        let router = self.body.get("router");
+        matches!(self.route, Route::Part(_, Part::AddInterface | Part::RemoveInterface))
+            || router.is_some_and(|router| router.get("external_gateway_info").is_some())
+    }
+
     /// The tenant that a write belongs to. It is never the fleet.
     ///
     /// Unless the caller is an admin it is always the caller's own, whatever the request names.
@@ -159,4 +173,26 @@ fn read_if_match(header: &str) -> Result<Vec<u64>> {
     };
     let revisions: Option<_> = header.split(',').map(revision).collect();
     revisions.ok_or_else(|| Error::invalid("If-Match", "Write it as revision_number=N"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(method: &str, path: &str, body: &str) -> Request {
+        let caller = Caller { project: "a".into(), role: Role::Member };
+        Request::parse(caller, method, path, "", body.as_bytes(), None).unwrap()
+    }
+
+    #[test]
+    fn no_spelling_makes_costly_work_look_light() {
+        for path in ["/v2.0/ports", "/v2.0//ports/", "/v2.0/ports.json"] {
+            assert!(parse("GET", path, "").is_list(), "{path}");
+        }
+        assert!(!parse("GET", "/v2.0/ports/1", "").is_list());
+        assert!(parse("PUT", "/v2.0/routers/1/add_router_interface.json", "{}").is_far_reaching());
+        let escaped = r#"{"router": {"\u0065xternal_gateway_info": null}}"#;
+        assert!(parse("PUT", "/v2.0/routers/1", escaped).is_far_reaching());
+        assert!(!parse("PUT", "/v2.0/routers/1", r#"{"router": {}}"#).is_far_reaching());
+    }
 }

@@ -120,7 +120,7 @@ impl Engine {
         };
         timeout(READ_TIME, confirmed).await.ok().flatten().ok_or_else(|| {
             let message = "The store has no majority or cannot be reached. Try again later.";
-            Error::new(503, "ServiceUnavailable", message)
+            Error::unavailable(message)
         })
     }
 

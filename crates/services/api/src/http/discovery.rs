@@ -9,7 +9,7 @@ use axum::{
 };
 use serde_json::{Value, json};
 
-use crate::Server;
+use super::Server;
 
 /// The URL at which this client reaches the server, without a final slash.
 pub struct Root(pub String);

@@ -13,11 +13,8 @@ use axum::{
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
-use super::{discovery::Root, read_body};
-use crate::{
-    Server,
-    identity::{RoleName, Session, User, Users, token},
-};
+use super::{Server, body::read_body, discovery::Root};
+use crate::identity::{RoleName, Session, User, Users, token};
 
 const TOKEN_LIFE: SignedDuration = SignedDuration::from_hours(12);
 const MAX_LOGIN_BYTES: usize = 16 << 10;

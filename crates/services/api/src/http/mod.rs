@@ -1,58 +1,56 @@
 //! The HTTP surface.
 
+mod body;
 mod discovery;
 mod gate;
+mod idempotency;
 mod listener;
 mod login;
 mod networking;
+mod operator;
 mod reply;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
-    Router,
-    body::{Body, Bytes},
-    extract::State,
-    middleware::map_response_with_state,
-    response::Response,
-    routing::get,
+    Router, extract::State, middleware::map_response_with_state, response::Response, routing::get,
 };
-pub use gate::Gates;
 pub use listener::{listen, serve};
 use meshgate_neutron::Error;
-pub use networking::idempotency_key;
-pub use reply::Reply;
 
-use crate::{Server, operator};
+use self::{gate::Gates, reply::Reply};
+use crate::{Args, engine::Engine, identity::Identity, relays::Links};
 
-/// Room for a bulk request of some tens of thousands of ports.
-pub const MAX_BODY_BYTES: usize = 8 << 20;
-const BODY_TIME: Duration = Duration::from_secs(30);
+/// What every handler shares.
+pub struct Server {
+    args: Args,
+    identity: Identity,
+    engine: Arc<Engine>,
+    links: Links,
+    lists: Gates,
+    large_writes: Gates,
+}
 
-pub fn routes(server: Arc<Server>) -> Router {
-    let wrong_method = || Error::new(405, "HTTPMethodNotAllowed", "This path has no such method.");
-    Router::new()
-        .route("/", get(discovery::versions))
-        .merge(login::routes())
-        .merge(operator::routes())
-        .method_not_allowed_fallback(move || async move { Reply::from(wrong_method()) })
-        .fallback(networking::handle)
-        .layer(map_response_with_state(server.clone(), count))
-        .with_state(server)
+impl Server {
+    pub fn new(args: Args, identity: Identity, engine: Arc<Engine>, links: Links) -> Self {
+        let (lists, large_writes) = Default::default();
+        Self { args, identity, engine, links, lists, large_writes }
+    }
+
+    pub fn routes(self) -> Router {
+        let server = Arc::new(self);
+        Router::new()
+            .route("/", get(discovery::versions))
+            .merge(login::routes())
+            .merge(operator::routes())
+            .method_not_allowed_fallback(async || Reply::from(Error::no_such_method()))
+            .fallback(networking::handle)
+            .layer(map_response_with_state(server.clone(), count))
+            .with_state(server)
+    }
 }
 
 async fn count(State(server): State<Arc<Server>>, response: Response) -> Response {
     server.engine.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
     response
-}
-
-pub async fn read_body(body: Body, max_bytes: usize) -> Result<Bytes, Error> {
-    match tokio::time::timeout(BODY_TIME, axum::body::to_bytes(body, max_bytes)).await {
-        Ok(Ok(bytes)) => Ok(bytes),
-        Ok(Err(_)) => {
-            let message = format!("The body is over {max_bytes} bytes, or cut short. Split it up.");
-            Err(Error::new(413, "HTTPRequestEntityTooLarge", message))
-        }
-        Err(_) => Err(Error::new(408, "HTTPRequestTimeout", "The body took too long to arrive.")),
-    }
 }

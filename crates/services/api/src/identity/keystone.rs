@@ -17,6 +17,13 @@ use super::{Caller, Role, users::fingerprint};
 /// How long a revoked token may still be accepted. Keystone's own middleware uses the same.
 const CACHE_TIME: Duration = Duration::from_secs(300);
 const MAX_CACHED_TOKENS: usize = 100_000;
+/// How long Keystone or Nova may take to answer.
+const CALL_TIME: Duration = Duration::from_secs(3);
+
+/// A client for calls to other OpenStack services, which trusts the system's authorities.
+pub fn openstack_client() -> anyhow::Result<reqwest::Client> {
+    Ok(reqwest::Client::builder().timeout(CALL_TIME).build()?)
+}
 
 /// Checks tokens at a real Keystone.
 pub struct Keystone {

@@ -7,13 +7,13 @@ mod users;
 use axum::http::{HeaderMap, header};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
-pub use keystone::{Account, Keystone};
+pub use keystone::{Account, Keystone, openstack_client};
 use meshgate_neutron::{Caller, Error, Role};
 use serde::{Deserialize, Serialize};
 pub use token::Session;
 pub use users::{User, Users};
 
-use crate::{Args, openstack_client};
+use crate::Args;
 
 /// A role, as the users file and Keystone spell it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +74,7 @@ impl Identity {
         let Some(keystone) = &self.keystone else { return Ok(None) };
         keystone.validate(token).await.map_err(|error| {
             tracing::warn!("cannot check a token at Keystone: {error:#}");
-            Error::new(503, "ServiceUnavailable", "Keystone does not answer. Try again later.")
+            Error::unavailable("Keystone does not answer. Try again later.")
         })
     }
 }

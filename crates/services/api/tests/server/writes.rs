@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use tokio::task::JoinSet;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+};
 
 use crate::site::*;
 
@@ -127,4 +131,24 @@ async fn bad_requests_get_neutrons_error_body() {
         assert_eq!(reply.status, status, "{reply:?}");
         assert!(reply.body["NeutronError"]["message"].is_string(), "{reply:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_body_needs_a_place_even_if_it_hides_its_length() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let head = "POST /v2.0/networks HTTP/1.1\r\nHost: x\r\nX-Auth-Token: a\r\n\
+                Transfer-Encoding: chunked\r\n\r\n";
+    let unfinished = format!("{head}20000\r\n{}\r\n", " ".repeat(0x20000));
+    let mut replies = JoinSet::new();
+    for _ in 0..5 {
+        let mut stream = TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap();
+        let unfinished = unfinished.clone();
+        replies.spawn(async move {
+            let _ = stream.write_all(unfinished.as_bytes()).await;
+            let mut status = [0; 12];
+            stream.read_exact(&mut status).await.map(|_| status)
+        });
+    }
+    assert_eq!(&replies.join_next().await.unwrap().unwrap().unwrap(), b"HTTP/1.1 429");
 }

@@ -21,8 +21,7 @@ use tokio::{sync::mpsc, time::sleep};
 use crate::{
     Args,
     engine::{Engine, Event},
-    identity::{Account, Keystone},
-    openstack_client,
+    identity::{Account, Keystone, openstack_client},
 };
 
 /// Events that become due within this time share a request.

@@ -10,7 +10,10 @@ use serde::Deserialize;
 use super::Admin;
 use crate::{
     engine::Effort,
-    http::{MAX_BODY_BYTES, Reply, read_body},
+    http::{
+        Reply,
+        body::{MAX_BODY_BYTES, read_body},
+    },
 };
 
 const MAX_QUERY_BYTES: usize = 64 << 10;

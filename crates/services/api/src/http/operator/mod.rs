@@ -17,10 +17,7 @@ use meshgate_model::HostId;
 use meshgate_neutron::{Error, Role};
 use meshgate_wire::{operator::Agent, stream::HostLag};
 
-use crate::{
-    Server,
-    http::{Reply, idempotency_key},
-};
+use super::{Reply, Server, idempotency::idempotency_key};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
