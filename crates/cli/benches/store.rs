@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use members::Members;
-use meshgate_model::{Change, Head, Id, Record, Revision, TenantId, Version};
-use meshgate_store::{Feed, Outcome, Store, Transaction};
+use meshgate_model::{Change, Head, Id, Outcome, Record, Revision, TenantId, Transaction, Version};
+use meshgate_store::{Feed, Store};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
 

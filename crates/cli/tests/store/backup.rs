@@ -1,7 +1,7 @@
 //! Backup and restore, as a follower and a writer see them.
 
-use meshgate_model::{Epoch, Version};
-use meshgate_store::{Feed, Outcome, Snapshot};
+use meshgate_model::{Epoch, Outcome, Snapshot, Version};
+use meshgate_store::Feed;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshgate_store::Transaction;
+use meshgate_model::Transaction;
 use tokio::task::JoinSet;
 
 use crate::members::{Members, eventually};

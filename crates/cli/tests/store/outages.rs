@@ -1,7 +1,7 @@
 //! What a client sees while members die, freeze or fill up.
 
-use meshgate_model::Id;
-use meshgate_store::{Feed, Outcome, Refusal};
+use meshgate_model::{Id, Outcome, Refusal};
+use meshgate_store::Feed;
 use rustix::process::Signal;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;

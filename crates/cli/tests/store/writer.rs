@@ -1,7 +1,7 @@
 //! Writes one tenant's history, and checks later that all that was saved is there.
 
-use meshgate_model::{Change, Head, Id, Record, TenantId, Version};
-use meshgate_store::{Outcome, Store, Transaction};
+use meshgate_model::{Change, Head, Id, Outcome, Record, TenantId, Transaction, Version};
+use meshgate_store::Store;
 
 use crate::members::{Members, eventually};
 

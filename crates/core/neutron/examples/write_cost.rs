@@ -1,6 +1,6 @@
 //! What a write costs as a tenant grows: `cargo run --release -p meshgate-neutron --example write_cost`.
 //!
-//! Each write is a transaction of its own, from parsing to the encoded change, while a reader's
+//! Each write is a draft of its own, from parsing to the encoded change, while a reader's
 //! copy is alive. That is the worst case: in a server, writes share transactions.
 #![allow(clippy::unwrap_used, reason = "a measurement that fails should stop")]
 
@@ -10,7 +10,7 @@ mod cloud;
 use std::time::Instant;
 
 use meshgate_model::Epoch;
-use meshgate_neutron::{Caller, Cloud, Request, Role, Tenant, Transaction, read};
+use meshgate_neutron::{Caller, Cloud, Draft, Request, Role, Tenant, read};
 use serde_json::{Value, json};
 
 const PORTS_PER_NETWORK: usize = 15;
@@ -32,10 +32,10 @@ impl Api {
         }
         let id = request.target().tenant;
         let tenant = self.cloud.tenant(id).unwrap_or_else(|| Tenant::new(id));
-        let mut transaction = Transaction::begin(tenant, Epoch(0));
-        let response = transaction.write(&request, &self.cloud, &mut self.addresses);
+        let mut draft = Draft::begin(tenant, Epoch(0));
+        let response = draft.write(&request, &self.cloud, &mut self.addresses);
         assert!(response.is_success(), "{}", String::from_utf8_lossy(&response.body));
-        self.cloud.tenants.insert(id, transaction.finish().0);
+        self.cloud.tenants.insert(id, draft.finish().0);
         response.body
     }
 

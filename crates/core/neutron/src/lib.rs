@@ -1,26 +1,26 @@
 //! The meaning of each Networking v2.0 request, with no I/O.
 //!
-//! A [`Request`] is either [`read`] from committed [`Tenant`]s, or written in a [`Transaction`],
+//! A [`Request`] is either [`read`] from committed [`Tenant`]s, or written in a [`Draft`],
 //! which ends in the [`Change`](meshgate_model::Change) to store. What lies outside one tenant
 //! is asked of a [`Cloud`], and public addresses of [`Claims`].
 //!
 //! ```text
 //! serve       what every collection shares: routing, ownership, bulk, lists, tags, quotas
 //! resources   what each kind of resource means             ranges   NAT port ranges
-//! transaction, cloud
+//! draft, cloud
 //! state       a tenant and its indexes                     http     fields, queries, errors
 //! ```
 
 mod cloud;
+mod draft;
 mod http;
 pub mod ranges;
 mod resources;
 mod serve;
 pub mod state;
-mod transaction;
 
 pub use cloud::{ClaimError, Claims, Cloud, PublicSubnet};
+pub use draft::{Draft, Edit};
 pub use http::{Caller, Error, Response, Role};
 pub use serve::{Request, Target, read};
-pub use state::{Note, Quotas, Resource, Tenant};
-pub use transaction::{Edit, Transaction};
+pub use state::{Quotas, Resource, Tenant};

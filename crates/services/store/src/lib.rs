@@ -8,8 +8,5 @@ mod keeper;
 pub mod testing;
 
 pub use backup::{BackupArgs, RestoreArgs, backup, restore};
-pub use client::{
-    Commit, Feed, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, MemberStatus, Outcome, Refusal,
-    SideGuard, SideWrite, Snapshot, Store, StoreArgs, Transaction, Unavailable,
-};
+pub use client::{Feed, Store, StoreArgs, Unavailable};
 pub use keeper::{Args, Member, VouchArgs, run, vouch};

@@ -6,10 +6,11 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use meshgate_model::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
-use crate::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Store, StoreArgs};
+use crate::{Store, StoreArgs};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 

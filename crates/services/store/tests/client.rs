@@ -5,11 +5,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use meshgate_model::{Change, Head, Id, Record, Revision, TenantId, Version};
-use meshgate_store::testing::Etcd;
-use meshgate_store::{
-    Commit, Feed, MAX_TRANSACTION_KEYS, Outcome, Refusal, Store, StoreArgs, Transaction,
+use meshgate_model::{
+    Change, Commit, Head, Id, MAX_TRANSACTION_KEYS, Outcome, Record, Refusal, Revision, TenantId,
+    Transaction, Version,
 };
+use meshgate_store::testing::Etcd;
+use meshgate_store::{Feed, Store, StoreArgs};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::Receiver;

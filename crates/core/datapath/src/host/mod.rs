@@ -3,10 +3,10 @@
 mod answers;
 mod apply;
 mod clock;
-mod custody;
 mod gateways;
 mod hold;
 mod inspect;
+mod lifecycle;
 mod moves;
 mod outlet;
 mod ports;

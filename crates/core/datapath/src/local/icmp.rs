@@ -16,8 +16,6 @@ const MAX_QUOTE_BYTES: usize = 576 - IPV4_BYTES - UDP_BYTES;
 pub enum IcmpError {
     /// No route matches.
     NetworkUnreachable,
-    /// Nobody has the address.
-    HostUnreachable,
     /// It reached a router's own address, where nothing listens. This ends a traceroute.
     PortUnreachable,
     /// It exceeds the next network's MTU, and may not be split.
@@ -33,7 +31,6 @@ impl IcmpError {
     fn header(self) -> [u8; UDP_BYTES] {
         let (kind, code, mtu) = match self {
             Self::NetworkUnreachable => (icmp::UNREACHABLE, 0, 0),
-            Self::HostUnreachable => (icmp::UNREACHABLE, 1, 0),
             Self::PortUnreachable => (icmp::UNREACHABLE, 3, 0),
             Self::TooBig { mtu } => (icmp::UNREACHABLE, 4, mtu),
             Self::TimeExceeded => (icmp::TIME_EXCEEDED, 0, 0),

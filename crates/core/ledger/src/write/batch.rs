@@ -1,7 +1,7 @@
 //! Many writes to one tenant, decided in a row, which share one transaction.
 
 use meshgate_model::{Change, Head, TenantId, Transaction};
-use meshgate_neutron::{self as neutron, Resource, Response, Tenant, ranges};
+use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, state::Port};
 
 use super::{Work, Write, addresses::Addresses, hosts};
 use crate::{
@@ -15,7 +15,7 @@ const FULL_RECORDS: usize = 2048;
 pub(super) struct Batch<'a> {
     scene: Scene<'a>,
     base: Tenant,
-    edits: neutron::Transaction,
+    draft: Draft,
     addresses: Addresses<'a>,
     receipts: Vec<Receipt>,
 }
@@ -30,18 +30,18 @@ pub(super) struct Sealed {
 
 impl<'a> Batch<'a> {
     pub fn new(scene: Scene<'a>, base: Tenant) -> Self {
-        let edits = neutron::Transaction::begin(base.clone(), scene.view.revision.epoch());
-        let addresses = Addresses::new(scene, base.id(), edits.version());
-        Self { scene, base, edits, addresses, receipts: Vec::new() }
+        let draft = Draft::begin(base.clone(), scene.view.revision.epoch());
+        let addresses = Addresses::new(scene, base.id(), draft.version());
+        Self { scene, base, draft, addresses, receipts: Vec::new() }
     }
 
     pub fn is_full(&self) -> bool {
-        self.edits.touched().len() + self.receipts.len() >= FULL_RECORDS
+        self.draft.touched().len() + self.receipts.len() >= FULL_RECORDS
     }
 
     /// Whether there is anything to save.
     pub fn is_dirty(&self) -> bool {
-        !self.edits.touched().is_empty() || !self.receipts.is_empty()
+        !self.draft.touched().is_empty() || !self.receipts.is_empty()
     }
 
     pub fn has_key_of(&self, write: &Write) -> bool {
@@ -51,9 +51,9 @@ impl<'a> Batch<'a> {
     /// Adds a write. Returns `None`, having added nothing, if it would change nothing and the
     /// view is not `confirmed` to be as new as the write: a stale view refuses wrongly.
     pub fn decide(&mut self, write: &Write, confirmed: bool) -> Option<Response> {
-        let (touched, addresses) = (self.edits.touched().len(), self.addresses.clone());
+        let (touched, addresses) = (self.draft.touched().len(), self.addresses.clone());
         let response = self.carry_out(&write.work);
-        if self.edits.touched().len() == touched {
+        if self.draft.touched().len() == touched {
             self.addresses = addresses;
             if !confirmed {
                 return None;
@@ -64,14 +64,15 @@ impl<'a> Batch<'a> {
     }
 
     fn carry_out(&mut self, work: &Work) -> Response {
-        let Self { scene, edits, addresses, .. } = self;
+        let Self { scene, draft, addresses, .. } = self;
         let done = match work {
-            Work::Request(request) => Ok(edits.write(request, scene, addresses)),
-            Work::Ranges(host, ask) => edits.attempt(scene, addresses, |edit| {
-                ranges::answer(edit, *host, ask).map(|()| Response::empty(204))
+            Work::Request(request) => Ok(draft.write(request, scene, addresses)),
+            Work::Ranges(host, ask) => draft.attempt(scene, addresses, |edit| {
+                ranges::answer(edit, *host, ask);
+                Ok(Response::empty(204))
             }),
-            Work::Enrol(all) => edits.attempt(scene, addresses, |edit| hosts::enrol(edit, all)),
-            Work::Remove { name, force } => edits
+            Work::Enrol(all) => draft.attempt(scene, addresses, |edit| hosts::enrol(edit, all)),
+            Work::Remove { name, force } => draft
                 .attempt(scene, addresses, |edit| hosts::remove(edit, scene.view, name, *force)),
         };
         done.unwrap_or_else(Response::from)
@@ -80,9 +81,9 @@ impl<'a> Batch<'a> {
     /// Makes the transaction. It raises the version even if only receipts are written, because
     /// that is what stops a stale server from deciding the same key again.
     pub fn seal(self) -> Sealed {
-        let Self { scene, base, edits, addresses, receipts } = self;
-        let (id, version) = (base.id(), edits.version());
-        let (mut tenant, change) = edits.finish();
+        let Self { scene, base, draft, addresses, receipts } = self;
+        let (id, version) = (base.id(), draft.version());
+        let (mut tenant, change) = draft.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
         let head = Head { version, writer: scene.settings.server, ..tenant.head().clone() };
         // A change without records has nothing to fail on.
@@ -114,5 +115,5 @@ fn edits_a_pool(before: &Tenant, change: &Change) -> bool {
 
 fn places_a_port(after: &Tenant, change: &Change) -> bool {
     let mut ports = change.records.iter().filter_map(|(id, _)| after.get(*id));
-    ports.any(|port: &neutron::state::Port| port.object.placed_on().next().is_some())
+    ports.any(|port: &Port| port.object.placed_on().next().is_some())
 }

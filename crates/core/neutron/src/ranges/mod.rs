@@ -15,7 +15,7 @@ use meshgate_model::{HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState};
 
 pub(crate) use self::addresses::gateway_cleared;
 use self::grant::Holder;
-use crate::{Edit, Error, state::Port};
+use crate::{Edit, state::Port};
 
 /// How many NAT ports a VM gets on each of its routers. All are rounded up to a multiple of 64.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +39,7 @@ impl Default for RangeSizes {
 ///
 /// Called before the port is put, whenever its binding, its addresses or its routers changed,
 /// and with no binding before it is removed.
-pub(crate) fn settle(edit: &mut Edit<'_>, _id: Id, port: &mut Port) -> Result<(), Error> {
+pub(crate) fn settle(edit: &mut Edit<'_>, port: &mut Port) {
     let routers = edit.snat_routers(port);
     let is_void = |edit: &Edit<'_>, range: &NatRange| {
         !routers.contains(&range.router) || !addresses::belongs(edit, range)
@@ -47,15 +47,14 @@ pub(crate) fn settle(edit: &mut Edit<'_>, _id: Id, port: &mut Port) -> Result<()
     let mut holder = Holder::new(edit, port);
     holder.retire(is_void);
     routers.iter().for_each(|&router| holder.provide(router));
-    Ok(())
 }
 
 /// Carries out a host's request, unless the port has left that host or it is done already.
-pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) -> Result<(), Error> {
+pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) {
     let is_askers = |port: &&Port| {
         port.object.binding.is_some_and(|b| b.host.id == host && b.generation == ask.generation)
     };
-    let Some(mut port) = edit.get(ask.port.id).filter(is_askers).cloned() else { return Ok(()) };
+    let Some(mut port) = edit.get(ask.port.id).filter(is_askers).cloned() else { return };
     let routers = edit.snat_routers(&port);
     let mut holder = Holder::new(edit, &mut port);
     match ask.need {
@@ -70,7 +69,6 @@ pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) -> Result<(), E
         }
     }
     edit.put(ask.port.id, port);
-    Ok(())
 }
 
 /// How many ports `ranges` have in one state on one router.

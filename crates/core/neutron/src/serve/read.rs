@@ -5,9 +5,8 @@ use serde_json::json;
 
 use super::{
     Request, extensions, list, quotas,
-    route::{Item, Part, Route},
+    route::{Item, Part, Route, require_under},
     tags,
-    write::require_under,
 };
 use crate::{
     Cloud, Error, Response, Tenant,

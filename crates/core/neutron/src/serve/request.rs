@@ -68,7 +68,7 @@ impl Request {
         Ok(Self { caller, method, route, query: Query::parse(query)?, body, if_match })
     }
 
-    /// Whether it goes to [`Transaction::write`](crate::Transaction::write), not to
+    /// Whether it goes to [`Draft::write`](crate::Draft::write), not to
     /// [`read`](crate::read).
     pub fn is_write(&self) -> bool {
         self.method != Method::Get

@@ -1,12 +1,13 @@
 //! What a path names.
 
+use meshgate_model::Id;
 use percent_encoding::percent_decode_str;
 
 use crate::{
-    Error,
+    Error, Tenant,
     http::Result,
     resources::{COLLECTIONS, Collection, forwardings::FORWARDINGS},
-    state::Kind,
+    state::{Kind, PortForwarding},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,6 +137,12 @@ impl Route {
             _ => None,
         }
     }
+}
+
+/// A nested resource is found only under its own parent.
+pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<Id>) -> Result<Id> {
+    let parent = tenant.get::<PortForwarding>(id).map(|forwarding| forwarding.floating_ip);
+    if parent == under { Ok(id) } else { Err(item.collection.not_found(&item.id)) }
 }
 
 fn collection(name: &str) -> Option<&'static Collection> {

@@ -6,7 +6,7 @@ use serde_json::Value;
 use super::{
     Request, quotas,
     request::named_project,
-    route::{Item, Method, Part, QuotaRoute, Route},
+    route::{Item, Method, Part, QuotaRoute, Route, require_under},
     tags,
 };
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
         public,
         routers::{ROUTERS, interfaces, routes},
     },
-    state::{Common, PortForwarding},
+    state::Common,
 };
 
 impl Request {
@@ -189,12 +189,6 @@ fn own(edit: &Edit<'_>, item: &Item) -> Result<Id> {
             missing
         }
     })
-}
-
-/// A nested resource is found only under its own parent.
-pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<Id>) -> Result<Id> {
-    let parent = tenant.get::<PortForwarding>(id).map(|forwarding| forwarding.floating_ip);
-    if parent == under { Ok(id) } else { Err(item.collection.not_found(&item.id)) }
 }
 
 /// Refuses attributes that are neither editable nor in `also`.

@@ -44,10 +44,6 @@ pub enum Key {
     External,
     /// The default security group.
     DefaultGroup,
-    /// The notes of a topic.
-    Topic(u8),
-    /// The notes of a topic with this digest of a key.
-    Note(u8, u64),
     /// Finds nothing, but marks these ports of this public address as taken.
     NatPorts(IpAddr, u16, u16),
     /// The record of this further public address of this router.
@@ -70,11 +66,6 @@ impl Key {
     /// Finds resources by name, and hosts too.
     pub fn named(name: &str) -> Self {
         Self::Named(digest(name))
-    }
-
-    /// Finds notes.
-    pub fn note(topic: u8, key: &[u8]) -> Self {
-        Self::Note(topic, digest(key))
     }
 
     pub(crate) fn rule_like(r: &model::Rule) -> Self {
@@ -121,9 +112,6 @@ pub(super) fn keys(resource: &Resource) -> Keys {
             keys.extend([names(*router), Key::NatAddress(*router, public.address.into())]);
         }
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
-        Resource::Note(note) => {
-            keys.extend([Key::Topic(note.topic), Key::note(note.topic, &note.key)]);
-        }
         _ => {}
     }
     keys

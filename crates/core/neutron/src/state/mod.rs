@@ -16,7 +16,7 @@ pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use tenant::Tenant;
 pub use types::{
-    Association, Common, DhcpOption, FloatingIp, Group, HostBinding, NatAddress, Network, Note,
-    Pool, Port, PortForwarding, PublicAddress, QuotaOverrides, RetiredRanges, Router, Rule, Subnet,
+    Association, Common, DhcpOption, FloatingIp, Group, HostBinding, NatAddress, Network, Pool,
+    Port, PortForwarding, PublicAddress, QuotaOverrides, RetiredRanges, Router, Rule, Subnet,
     SubnetPool,
 };

@@ -68,7 +68,6 @@ resources! {
     FloatingIp(FloatingIp),
     PortForwarding(PortForwarding),
     Quota(QuotaOverrides),
-    Note(Note),
     NatAddress(NatAddress),
     RetiredRanges(RetiredRanges),
     SubnetPool(SubnetPool),

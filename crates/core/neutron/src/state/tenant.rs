@@ -7,7 +7,7 @@ use meshgate_model::{Change, DecodeError, Head, Id, ObjectRef, TenantId};
 use uuid::Uuid;
 
 use super::{
-    Key, Kind, Note, Resource, Stored,
+    Key, Kind, Resource, Stored,
     index::{self, Keys},
     nat_space::NatSpace,
     runs::Runs,
@@ -120,11 +120,6 @@ impl Tenant {
     /// The `T`s that name `id`, oldest first.
     pub fn naming<'a, T: Stored + 'a>(&'a self, id: Id) -> impl Iterator<Item = (Id, &'a T)> {
         self.find(Key::Names(id, T::KIND))
-    }
-
-    /// The note with this topic and key.
-    pub fn note(&self, topic: u8, key: &[u8]) -> Option<(Id, &Note)> {
-        self.find::<Note>(Key::note(topic, key)).find(|(_, note)| note.key == key)
     }
 
     /// Whether every tenant may see a part of this one.

@@ -250,14 +250,3 @@ pub struct RetiredRanges {
 /// The limits that an admin set for this tenant. A negative one is no limit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QuotaOverrides(pub Vec<(Kind, i64)>);
-
-/// A record that the API server keeps for itself, found by topic and key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Note {
-    /// What sort of note it is.
-    pub topic: u8,
-    /// Which one of that sort.
-    pub key: Vec<u8>,
-    /// What it says.
-    pub value: Vec<u8>,
-}

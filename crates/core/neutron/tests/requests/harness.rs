@@ -1,9 +1,7 @@
-//! Sends requests as the API server would, one transaction each.
+//! Sends requests as the API server would, one draft each.
 
 use meshgate_model::{self as model, Change, Epoch, ObjectRef};
-use meshgate_neutron::{
-    Caller, Cloud, Request, Response, Role, Tenant, Transaction, read, state::Port,
-};
+use meshgate_neutron::{Caller, Cloud, Draft, Request, Response, Role, Tenant, read, state::Port};
 use serde_json::{Value, json};
 
 use crate::{
@@ -78,10 +76,10 @@ impl Api {
     fn write(&mut self, request: &Request) -> Response {
         let id = request.target().tenant;
         let mut stored = self.cloud.tenant(id).unwrap_or_else(|| Tenant::new(id));
-        let mut transaction = Transaction::begin(stored.clone(), Epoch(0));
+        let mut draft = Draft::begin(stored.clone(), Epoch(0));
         let mut addresses = self.addresses.clone();
-        let response = transaction.write(request, &self.cloud, &mut addresses);
-        let (written, change) = transaction.finish();
+        let response = draft.write(request, &self.cloud, &mut addresses);
+        let (written, change) = draft.finish();
         if let Some(change) = &change {
             assert!(response.is_success(), "a refused request changed something: {request:?}");
             stored.apply(change).unwrap();

@@ -47,14 +47,14 @@ pub fn header(log: u64) -> Vec<u8> {
 pub fn put_record(out: &mut Vec<u8>, batch: &Batch) {
     let start = out.len();
     put_message(out, batch);
-    let checksum = crc32fast::hash(&out[start..]);
+    let checksum = crc32c::crc32c(&out[start..]);
     out.extend(checksum.to_le_bytes());
 }
 
 fn take_record(bytes: &[u8]) -> Option<(Batch<'_>, usize)> {
     let (batch, length) = take_message(bytes, MAX_DOWN_BYTES).ok()??;
     let (record, rest) = bytes.split_at(length);
-    (*rest.first_chunk()? == crc32fast::hash(record).to_le_bytes()).then_some((batch, length + 4))
+    (*rest.first_chunk()? == crc32c::crc32c(record).to_le_bytes()).then_some((batch, length + 4))
 }
 
 /// Whether a log of this length should be rewritten, when a checkpoint takes about `live_bytes`.

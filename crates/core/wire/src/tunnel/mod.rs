@@ -88,7 +88,7 @@ pub struct Header {
     pub kind: Kind,
     /// Whether it has been passed on already, after which it is delivered or dropped.
     pub forwarded: bool,
-    /// Bits that the datapath gives meaning to.
+    /// Spare bits, which the tag covers. None has a meaning yet.
     pub marks: u8,
     /// Whose it is.
     pub tenant: TenantId,

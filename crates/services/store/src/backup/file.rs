@@ -5,10 +5,8 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use meshgate_model::{DecodeError, STORE_FORMAT};
+use meshgate_model::{DecodeError, STORE_FORMAT, Snapshot};
 use tempfile::NamedTempFile;
-
-use crate::Snapshot;
 
 const MAGIC: &[u8] = b"meshgate backup 1\n";
 

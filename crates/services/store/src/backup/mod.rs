@@ -6,9 +6,10 @@ mod restore;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use meshgate_model::Snapshot;
 
 pub use self::restore::{RestoreArgs, restore};
-use crate::{Snapshot, Store, StoreArgs};
+use crate::{Store, StoreArgs};
 
 /// Saves the whole store, as of one moment, to a file. Writes go on meanwhile.
 #[derive(Clone, Debug, clap::Args)]

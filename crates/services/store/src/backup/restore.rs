@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::{Epoch, Head, Record, Version};
+use meshgate_model::{Epoch, Head, Record, Snapshot, Version};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
@@ -13,7 +13,7 @@ use super::{contents, file};
 use crate::client::Client;
 use crate::client::keys::{EpochKeys, Span, Tip, Token, encode_head};
 use crate::etcd::kv::{Compare, Op, Txn};
-use crate::{Snapshot, Store, StoreArgs};
+use crate::{Store, StoreArgs};
 
 /// 2026-01-01, from which epochs count minutes.
 const EPOCH_ORIGIN: Duration = Duration::from_secs(1_767_225_600);

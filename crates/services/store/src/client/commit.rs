@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use meshgate_model::{Change, Record, Revision};
+use meshgate_model::{
+    Change, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Record, Refusal, Revision,
+    Transaction,
+};
 use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
 use super::keys::{Keys, Tip, Token, decode_head, encode_head};
-use super::{
-    Client, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, PATIENCE, Refusal, Transaction,
-};
+use super::{Client, PATIENCE};
 use crate::etcd::CallError;
 use crate::etcd::kv::{Compare, Op, Range, Txn};
 

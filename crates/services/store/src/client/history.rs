@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{Change, DecodeError, Record, Revision, TenantId, Version};
+use meshgate_model::{Change, Commit, DecodeError, Record, Revision, Snapshot, TenantId, Version};
 
 use super::keys::{EpochKeys, Key, Keys, Tip, decode_head};
-use super::{Commit, Snapshot};
 use crate::etcd::kv::Event;
 
 /// Why a feed cannot go on from where it is.

@@ -1,27 +1,29 @@
 //! The client of the store.
 
 mod commit;
+mod feed;
 mod follow;
 mod history;
 pub(crate) mod keys;
 mod read;
 pub(crate) mod router;
-mod types;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use meshgate_model::Revision;
+use meshgate_model::{Outcome, Revision, Snapshot, Transaction};
 use meshgate_pki::Credentials;
+use meshgate_wire::operator::MemberStatus;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
+pub use self::feed::Feed;
 use self::keys::Keys;
 use self::router::Router;
-pub use self::types::*;
+pub use self::router::Unavailable;
 
 /// How long a read or a commit may try. It outlasts an election, and leaves an API server time to
 /// answer within 5 s.

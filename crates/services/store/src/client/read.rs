@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::{Change, DecodeError, Epoch, Record};
+use meshgate_model::{Change, DecodeError, Epoch, Record, Snapshot};
 use tokio::time::Instant;
 
 use super::keys::{EpochKeys, Key, Span, Tip, decode_head};
-use super::{Client, PATIENCE, Snapshot, Unavailable};
+use super::{Client, PATIENCE, Unavailable};
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
 
 const PAGE_KEYS: u64 = 10_000;

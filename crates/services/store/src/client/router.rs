@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use meshgate_wire::operator::MemberStatus;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{MemberStatus, Unavailable};
 use crate::etcd::membership::{GetStatus, Status};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 
@@ -23,6 +23,11 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 /// A call that takes longer sets off probes.
 const SUSPECT_AFTER: Duration = Duration::from_millis(150);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// A read failed, as it does rather than give a stale answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the store has no majority or cannot be reached ({0})")]
+pub struct Unavailable(pub String);
 
 /// What the last probe of a member found.
 #[derive(Clone)]

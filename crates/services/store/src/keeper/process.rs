@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use meshgate_model::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
 use meshgate_pki::{CA_FILE, CERT_FILE, KEY_FILE};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
@@ -14,7 +15,6 @@ use tokio::time::timeout;
 use super::config::{Config, Member, raft_address};
 use super::data::DataDir;
 use crate::etcd::check_release;
-use crate::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
 
 /// Time to hand over leadership. etcd would also wait for its watchers to leave, which they don't.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);

@@ -37,7 +37,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
         push_inactive(&mut port, HostBinding { host: name.clone(), profile });
         port.detail_mut().prepared = Some(host);
     }
-    settle(edit, id, port)?;
+    settle(edit, id, port);
     show_one(edit, id, &name)
 }
 
@@ -69,7 +69,7 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
         push_inactive(&mut port, old);
     }
     placement::bind(edit, &mut port, name.to_owned(), host);
-    settle(edit, id, port)?;
+    settle(edit, id, port);
     show_one(edit, id, name)
 }
 
@@ -81,7 +81,8 @@ pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
     } else {
         placement::take_inactive(&mut port, host).ok_or_else(|| not_found(edit, id, host))?;
     }
-    settle(edit, id, port)
+    settle(edit, id, port);
+    Ok(())
 }
 
 fn push_inactive(port: &mut Port, binding: HostBinding) {

@@ -110,14 +110,14 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     security::assign(edit, &mut port, fields)?;
     dhcp::assign(&mut port, fields)?;
     placement::assign(edit, &mut port, call)?;
-    settle(edit, id, port)
+    settle(edit, id, port);
+    Ok(())
 }
 
 /// Stores a port, with the NAT ranges that it now needs.
-pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) -> Result<()> {
-    ranges::settle(edit, id, &mut port)?;
+pub fn settle(edit: &mut Edit<'_>, id: Id, mut port: Port) {
+    ranges::settle(edit, &mut port);
     edit.put(id, port);
-    Ok(())
 }
 
 fn assign_device(port: &mut Port, fields: Fields<'_>) -> Result<()> {
@@ -146,7 +146,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
         return Err(owned_by_router(edit, id));
     }
     placement::unbind(&mut port);
-    ranges::settle(edit, id, &mut port)?;
+    ranges::settle(edit, &mut port);
     edit.remove(id);
     Ok(())
 }

@@ -1,18 +1,8 @@
-//! What callers give to the store and get from it.
+//! What a follower of the store is given.
 
 use std::time::Instant;
 
-use meshgate_model::Revision;
-pub use meshgate_model::{
-    Commit, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, SideGuard, SideWrite,
-    Snapshot, Transaction,
-};
-pub use meshgate_wire::operator::MemberStatus;
-
-/// A read failed, as it does rather than give a stale answer.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the store has no majority or cannot be reached ({0})")]
-pub struct Unavailable(pub String);
+use meshgate_model::{Commit, Revision, Snapshot};
 
 /// One item from [`Store::follow`](crate::Store::follow).
 #[derive(Clone, Debug, PartialEq, Eq)]

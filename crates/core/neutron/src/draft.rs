@@ -9,14 +9,14 @@ use crate::{
 
 /// Takes a tenant to its next version. Each write sees those before it, and is all or nothing.
 #[derive(Clone, Debug)]
-pub struct Transaction {
+pub struct Draft {
     before: Tenant,
     tenant: Tenant,
     epoch: Epoch,
     touched: Vec<Id>,
 }
 
-impl Transaction {
+impl Draft {
     /// Starts from `tenant`, in the store's present `epoch`.
     pub fn begin(tenant: Tenant, epoch: Epoch) -> Self {
         Self { before: tenant.clone(), tenant, epoch, touched: Vec::new() }
@@ -27,7 +27,7 @@ impl Transaction {
         &self.tenant
     }
 
-    /// The version that this transaction makes.
+    /// The version that this draft makes.
     pub fn version(&self) -> Version {
         self.before.head.version.next(self.epoch)
     }
@@ -56,7 +56,7 @@ impl Transaction {
         work: impl FnOnce(&mut Edit<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         let saved = (self.tenant.clone(), self.touched.len());
-        let result = work(&mut Edit { transaction: self, cloud, claims });
+        let result = work(&mut Edit { draft: self, cloud, claims });
         if result.is_err() {
             self.tenant = saved.0;
             self.touched.truncate(saved.1);
@@ -84,7 +84,7 @@ impl Transaction {
 
 /// One write in progress. It dereferences to the tenant as edited so far.
 pub struct Edit<'a> {
-    transaction: &'a mut Transaction,
+    draft: &'a mut Draft,
     /// The rest of the cloud.
     pub cloud: &'a dyn Cloud,
     /// Public addresses.
@@ -95,36 +95,36 @@ impl std::ops::Deref for Edit<'_> {
     type Target = Tenant;
 
     fn deref(&self) -> &Tenant {
-        &self.transaction.tenant
+        &self.draft.tenant
     }
 }
 
 impl Edit<'_> {
     /// The version that this write will be part of.
     pub fn version(&self) -> Version {
-        self.transaction.version()
+        self.draft.version()
     }
 
     /// An id that the tenant has never used.
     pub fn take_id(&mut self) -> Id {
-        let head = &mut self.transaction.tenant.head;
+        let head = &mut self.draft.tenant.head;
         head.last_id = head.last_id.max(founding::LAST_ID);
-        head.take_id(self.transaction.epoch)
+        head.take_id(self.draft.epoch)
     }
 
     /// Writes a resource, new or not.
     pub fn put(&mut self, id: Id, resource: impl Into<Resource>) {
         let resource = resource.into();
         if self.resource(id) != Some(&resource) {
-            self.transaction.tenant.set(id, Some(resource));
-            self.transaction.touched.push(id);
+            self.draft.tenant.set(id, Some(resource));
+            self.draft.touched.push(id);
         }
     }
 
     /// Deletes a resource.
     pub fn remove(&mut self, id: Id) {
-        self.transaction.tenant.set(id, None);
-        self.transaction.touched.push(id);
+        self.draft.tenant.set(id, None);
+        self.draft.touched.push(id);
     }
 
     /// Raises a resource's `revision_number`.
@@ -151,7 +151,7 @@ impl Edit<'_> {
                 Error::conflict("ProjectIdCollision", message)
             });
         }
-        project.clone_into(&mut self.transaction.tenant.head.project);
+        project.clone_into(&mut self.draft.tenant.head.project);
         self.put(Id::SECRET, Object::Secret(Secret(self.cloud.random())));
         if self.id() != TenantId::FLEET {
             for (id, resource) in founding::default_group(founding::IDS, self.cloud.now()) {
