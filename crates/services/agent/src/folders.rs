@@ -65,8 +65,7 @@ impl Folders {
 
     /// A witness folder on a real disk survives a power loss, but its word does not.
     fn forget_after_reboot(&self, witness: &Path) -> anyhow::Result<()> {
-        let boot =
-            fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))?;
+        let boot = boot_id()?;
         let noted = self.runtime_file("flows.boot");
         if fs::read(&noted).ok().as_ref() != Some(&boot) {
             let forgotten = open(witness).and_then(|file| file.set_len(0));
@@ -76,6 +75,11 @@ impl Folders {
         }
         Ok(())
     }
+}
+
+/// Differs after each boot of the machine.
+pub fn boot_id() -> anyhow::Result<Vec<u8>> {
+    fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))
 }
 
 fn make(folder: &Path, flag: &str) -> anyhow::Result<PathBuf> {

@@ -80,7 +80,7 @@ impl Fanout {
             return;
         };
         // A gateway that lost its disk may have confirmed releases that this copy has not seen.
-        let amnesiac = role == HostRole::Gateway && reader.floor == Revision::ZERO;
+        let amnesiac = role == HostRole::Gateway && reader.held.is_empty();
         if self.catalog.revision < reader.floor || (amnesiac && self.fresh_at < Some(reader.opened))
         {
             return;

@@ -24,9 +24,21 @@ pub enum Rejected {
 pub struct Follower {
     revision: Revision,
     held: BTreeMap<TenantId, Version>,
+    /// How far it had got before it lost its log.
+    lost_at: Revision,
 }
 
 impl Follower {
+    /// One that holds nothing, but whose witness says that it once had `revision`.
+    pub fn after_loss(revision: Revision) -> Self {
+        Self { lost_at: revision, ..Self::default() }
+    }
+
+    /// A relay that is behind this could take a version back, so it is of no use.
+    pub fn floor(&self) -> Revision {
+        self.revision.max(self.lost_at)
+    }
+
     /// The host has all that it needs up to this.
     pub fn revision(&self) -> Revision {
         self.revision
@@ -40,7 +52,7 @@ impl Follower {
     /// The message that opens a stream.
     pub fn hello(&self) -> FromAgent {
         let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
-        FromAgent::Hello { format: STREAM_FORMAT, revision: self.revision, held }
+        FromAgent::Hello { format: STREAM_FORMAT, revision: self.floor(), held }
     }
 
     /// Whether the whole batch follows from what is held. Call it before logging or using any of it.
@@ -52,7 +64,7 @@ impl Follower {
             if previous.replace(tenant) >= Some(tenant) || frame.check().is_err() {
                 return Err(Rejected::Malformed(tenant));
             }
-            if batch.revision < self.revision || Some(frame.version) < held {
+            if batch.revision < self.floor() || Some(frame.version) < held {
                 return Err(Rejected::Older(tenant));
             }
             if matches!(frame.kind, FrameKind::Delta(from) if held != Some(from)) {
@@ -108,5 +120,13 @@ mod tests {
             follower.check(&batch(51, delta(5), 8, &[1, 9, 0])),
             Err(Rejected::Malformed(TENANT))
         );
+    }
+
+    #[test]
+    fn a_lost_log_does_not_let_versions_go_back() {
+        let follower = Follower::after_loss(Revision(50));
+        assert!(matches!(follower.hello(), FromAgent::Hello { revision: Revision(50), .. }));
+        let snapshot = |revision| follower.check(&batch(revision, FrameKind::Snapshot, 5, &[]));
+        assert_eq!([snapshot(49), snapshot(50)], [Err(Rejected::Older(TENANT)), Ok(())]);
     }
 }

@@ -14,7 +14,8 @@ pub enum FromAgent {
     Hello {
         /// [`STREAM_FORMAT`](super::STREAM_FORMAT).
         format: u16,
-        /// The last batch applied. A relay that is behind it sends nothing until it has caught up.
+        /// The last batch applied, even if it has since been lost. A relay that is behind it
+        /// sends nothing until it has caught up.
         revision: Revision,
         /// The tenants held.
         held: Vec<(TenantId, Version)>,

@@ -15,7 +15,7 @@ use meshgate_sync::follow::Follower;
 use meshgate_sync::follow::log::{Replay, Witness, header, needs_checkpoint, put_record};
 use meshgate_wire::stream::{Batch, Frame, FrameKind};
 
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+use crate::folders::boot_id;
 
 pub(super) struct ConfigLog {
     path: PathBuf,
@@ -43,13 +43,11 @@ impl ConfigLog {
         let witness_file = fs::create_dir_all(witness_dir)
             .and_then(|()| private().open(&witness_path))
             .with_context(|| cannot_write(witness_dir))?;
-        let owner = [
-            &fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))?,
-            name.as_bytes(),
-        ]
-        .concat();
+        let owner = [&boot_id()?, name.as_bytes()].concat();
         let found = read_witness(&fs::read(&witness_path)?, &owner);
-        let fresh = Witness { log: RandomState::new().hash_one(name), revision: Revision::ZERO };
+        // A new log goes on from the revision of the one that it replaces.
+        let revision = found.map_or(Revision::ZERO, |witness| witness.revision);
+        let fresh = Witness { log: RandomState::new().hash_one(name), revision };
         let mut log = Self {
             path: dir.join("config.log"),
             file: None,
@@ -62,7 +60,9 @@ impl ConfigLog {
             return Ok((log, follower));
         }
         log.witness = fresh;
-        log.witness_file.set_len(0)?;
+        if found.is_none() {
+            log.witness_file.set_len(0)?;
+        }
         log.witness_file.write_all_at(
             &[&fresh.revision.0.to_le_bytes()[..], &fresh.log.to_le_bytes(), &owner].concat(),
             0,
@@ -70,7 +70,7 @@ impl ConfigLog {
         fs::create_dir_all(dir)
             .and_then(|()| log.replace(&header(fresh.log)))
             .with_context(|| cannot_write(dir))?;
-        Ok((log, Follower::default()))
+        Ok((log, Follower::after_loss(revision)))
     }
 
     fn replay(&mut self, apply: impl FnMut(&Frame)) -> Option<Follower> {
@@ -188,6 +188,19 @@ mod tests {
         assert_eq!(open(root.path()).1, Revision(2));
         fs::write(&log.path, old).unwrap();
         assert_eq!(open(root.path()).1, Revision::ZERO);
+    }
+
+    #[test]
+    fn the_revision_of_a_lost_log_outlasts_further_restarts() {
+        let root = tempfile::tempdir().unwrap();
+        let (data, witness) = (root.path().join("data"), root.path().join("witness"));
+        let (mut log, _) = open(root.path());
+        (1..=2).for_each(|n| append(&mut log, n, &[]));
+        fs::remove_dir_all(&data).unwrap();
+        for _ in 0..2 {
+            let (_, follower) = ConfigLog::open(&data, &witness, "host-0", |_| {}).unwrap();
+            assert_eq!((follower.revision(), follower.floor()), (Revision::ZERO, Revision(2)));
+        }
     }
 
     #[test]

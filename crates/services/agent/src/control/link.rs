@@ -162,7 +162,7 @@ impl Link {
 
     /// Does all that the seeker has to do now.
     pub fn seek(&mut self, follower: &Follower) {
-        while let Some(action) = self.seeker.poll(follower.revision(), self.now()) {
+        while let Some(action) = self.seeker.poll(follower.floor(), self.now()) {
             match action {
                 Action::Ask(relay, beacon) if !self.cut => {
                     drop(self.beacons.send_to(&beacon.encode(), self.relays[relay]))
