@@ -39,7 +39,7 @@ groups:
         annotations:
           summary: "Writes are refused for lack of space on {{ $labels.instance }}."
       - alert: MeshgateRelayStale
-        expr: meshgate_relay_stale_ms > 3000
+        expr: meshgate_relay_stale_seconds > 3
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -65,7 +65,7 @@ groups:
   - name: meshgate-fleet
     rules:
       - alert: MeshgateChangesLate
-        expr: meshgate_relay_lag_ms > 3000
+        expr: meshgate_relay_lag_seconds > 3
         for: 30s
         labels: {severity: critical}
         annotations:

@@ -1,6 +1,7 @@
-//! The alert rules in `deploy/` fit the metrics that a cluster serves.
+//! The alert rules in `deploy/` fit the metrics that a cluster serves, and those suit Prometheus.
 
-use std::process::Command;
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use meshgate_client::{Request, Transport};
@@ -18,17 +19,30 @@ fn promtool_accepts_the_rules() {
     }
 }
 
+fn lint(role: &str, metrics: &[u8]) {
+    let mut promtool = Command::new("promtool");
+    promtool.args(["check", "metrics"]).stdin(Stdio::piped()).stderr(Stdio::piped());
+    let Ok(mut promtool) = promtool.spawn() else {
+        return eprintln!("skipped: promtool is not installed");
+    };
+    promtool.stdin.take().unwrap().write_all(metrics).unwrap();
+    let checked = promtool.wait_with_output().unwrap();
+    assert!(checked.status.success(), "{role}: {}", String::from_utf8_lossy(&checked.stderr));
+}
+
 #[tokio::test]
-async fn every_metric_in_a_rule_is_served() {
+async fn the_metrics_are_well_formed_and_include_all_that_the_rules_name() {
     let cloud = Cloud::up("--hosts 1 --store-replicas 1");
     let tls = meshgate_pki::client_config_trusting(&cloud.dir().join("ca.pem")).unwrap();
     let (transport, request, mut served) =
         (Transport::new(tls), Request::get("/metrics"), String::new());
-    for name in ["store-0", "api-0", "relay-0", "host-0"] {
+    for name in ["store-0", "api-0", "relay-0", "host-0", "gateway-0"] {
         let url =
             format!("http://{}", cloud.process(name)["addresses"]["metrics"].as_str().unwrap());
         let reply = transport.send(&url, None, &request, Duration::from_secs(60)).await;
-        served += std::str::from_utf8(&reply.into_result().unwrap().body).unwrap();
+        let body = reply.into_result().unwrap().body;
+        lint(name, &body);
+        served += std::str::from_utf8(&body).unwrap();
     }
     let rules = std::fs::read_to_string(format!("{PROMETHEUS}/alerts.yml")).unwrap();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');

@@ -1,5 +1,10 @@
 //! What an API server reports to Prometheus.
 
+use std::time::Duration;
+
+use meshgate_ledger::View;
+use meshgate_model::HostRole;
+use meshgate_telemetry::Seconds;
 use prometheus_client::{
     metrics::{
         counter::Counter,
@@ -22,13 +27,13 @@ pub struct Metrics {
     pub turns_asked: Counter,
     pub range_asks: Counter,
     pub nova_events: Family<Label<&'static str>, Counter>,
-    pub store_stale_milliseconds: Gauge,
-    pub relays_linked: Gauge,
-    pub agents_enrolled: Family<Label<&'static str>, Gauge>,
-    pub agents_connected: Family<Label<&'static str>, Gauge>,
-    pub revisions_not_live: Gauge,
-    pub revisions_not_cleared: Gauge,
-    pub public_addresses: Gauge,
+    store_stale_seconds: Seconds,
+    relays_linked: Gauge,
+    agents_enrolled: Family<Label<&'static str>, Gauge>,
+    agents_connected: Family<Label<&'static str>, Gauge>,
+    revisions_not_live: Gauge,
+    revisions_not_cleared: Gauge,
+    public_addresses: Gauge,
 }
 
 impl Metrics {
@@ -42,9 +47,9 @@ impl Metrics {
             turns_asked: add(r, "turns_asked", "Tickets taken for a tenant that others write too"),
             range_asks: add(r, "range_asks", "Hosts' requests about NAT ranges"),
             nova_events: add(r, "nova_events", "network-vif-plugged events: sent or failed"),
-            store_stale_milliseconds: add(
+            store_stale_seconds: add(
                 r,
-                "store_stale_milliseconds",
+                "store_stale_seconds",
                 "Since the store's leader last confirmed this server's copy",
             ),
             relays_linked: add(r, "relays_linked", "Relays that report to this server"),
@@ -57,6 +62,25 @@ impl Metrics {
                 "Not yet confirmed by every gateway; what they release cannot be reused",
             ),
             public_addresses: add(r, "public_addresses", "Held, or released and not yet free"),
+        }
+    }
+
+    /// Sets the gauges.
+    pub fn observe(&self, view: &View, store_stale: Duration, relays_linked: usize) {
+        self.store_stale_seconds.set(store_stale.as_secs_f64());
+        self.relays_linked.set(relays_linked as i64);
+        self.public_addresses.set(view.public_addresses() as i64);
+        let behind = |reached| view.revision().since(reached) as i64;
+        self.revisions_not_live.set(behind(view.live_revision()));
+        self.revisions_not_cleared.set(behind(view.cleared_revision()));
+        for (role, name) in [(HostRole::Host, "host"), (HostRole::Gateway, "gateway")] {
+            let (mut enrolled, mut connected) = (0, 0);
+            for (id, _) in view.hosts().filter(|(_, host)| host.role == role) {
+                enrolled += 1;
+                connected += i64::from(view.is_present(id));
+            }
+            self.agents_enrolled.get_or_create(&[("role", name)]).set(enrolled);
+            self.agents_connected.get_or_create(&[("role", name)]).set(connected);
         }
     }
 }

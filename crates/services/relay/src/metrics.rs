@@ -2,9 +2,9 @@
 
 use meshgate_model::Revision;
 use meshgate_sync::timing::is_stale;
-use meshgate_telemetry::Health;
 use meshgate_telemetry::prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use meshgate_telemetry::prometheus_client::registry::Registry;
+use meshgate_telemetry::{Health, Seconds};
 use meshgate_wire::stream::HostLag;
 
 #[derive(Debug, Default)]
@@ -16,8 +16,8 @@ pub(crate) struct Metrics {
     pub wants: Counter,
     pub bad_streams: Counter,
     agents: Gauge,
-    lag_ms: Gauge,
-    stale_ms: Gauge,
+    lag: Seconds,
+    stale: Seconds,
     revision: Gauge,
     health: Health,
 }
@@ -41,13 +41,13 @@ impl Metrics {
         }
         for (name, help, gauge) in [
             ("agents", "Agents being served", &metrics.agents),
-            (
-                "lag_ms",
-                "Age of the oldest change that an agent has yet to confirm",
-                &metrics.lag_ms,
-            ),
-            ("stale_ms", "Time since the store's leader confirmed this copy", &metrics.stale_ms),
             ("revision", "The store revision held, within its epoch", &metrics.revision),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        for (name, help, gauge) in [
+            ("lag_seconds", "Age of the oldest change that an agent lacks", &metrics.lag),
+            ("stale_seconds", "Time since the store's leader confirmed this copy", &metrics.stale),
         ] {
             registry.register(name, help, gauge.clone());
         }
@@ -56,8 +56,9 @@ impl Metrics {
 
     pub fn observe(&self, revision: Revision, stale_ms: u32, lags: &[HostLag]) {
         self.agents.set(lags.len() as i64);
-        self.lag_ms.set(lags.iter().map(|lag| lag.lag_ms).max().unwrap_or(0).into());
-        self.stale_ms.set(stale_ms.into());
+        let seconds = |ms: u32| f64::from(ms) / 1000.0;
+        self.lag.set(seconds(lags.iter().map(|lag| lag.lag_ms).max().unwrap_or(0)));
+        self.stale.set(seconds(stale_ms));
         self.revision.set(revision.number() as i64);
         if is_stale(stale_ms) {
             self.health

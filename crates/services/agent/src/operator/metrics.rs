@@ -1,5 +1,7 @@
 //! `/metrics` in Prometheus's text format, and `/healthz`.
 
+use std::fmt::Display;
+
 use meshgate_wire::admin::Counters;
 
 /// The whole response to an HTTP request.
@@ -23,17 +25,67 @@ pub fn serve(request: &str, trouble: Option<&str>, counters: impl FnOnce() -> Co
 }
 
 fn render(all: &Counters) -> String {
-    let family = |name: &str, kind: &str| {
-        let help = name.replace('_', " ");
-        format!("# HELP meshgate_agent_{name} {help}\n# TYPE meshgate_agent_{name} {kind}\n")
+    let single = |key: &str, name: &str, kind, value: &dyn Display| {
+        heading(key, name, kind) + &format!("meshgate_agent_{name} {value}\n")
     };
-    let single =
-        |name: &str, kind, value| family(name, kind) + &format!("meshgate_agent_{name} {value}\n");
     let totals =
-        all.counters.iter().map(|(name, n)| single(&format!("{name}_total"), "counter", n));
-    let levels = all.gauges.iter().map(|(name, level)| single(name, "gauge", level));
+        all.counters.iter().map(|(key, n)| single(key, &format!("{key}_total"), "counter", n));
+    let levels = all.gauges.iter().map(|(key, level)| match key.strip_suffix("_ms") {
+        Some(name) => single(key, &format!("{name}_seconds"), "gauge", &(*level as f64 / 1000.0)),
+        None => single(key, key, "gauge", level),
+    });
     let drops = (all.drops.iter()).map(|(reason, count)| {
         format!("meshgate_agent_drops_total{{reason=\"{reason}\"}} {count}\n")
     });
-    totals.chain(levels).chain([family("drops_total", "counter")]).chain(drops).collect()
+    totals.chain(levels).chain([heading("drops", "drops_total", "counter")]).chain(drops).collect()
+}
+
+fn heading(key: &str, name: &str, kind: &str) -> String {
+    format!("# HELP meshgate_agent_{name} {}\n# TYPE meshgate_agent_{name} {kind}\n", help(key))
+}
+
+/// A test has `promtool` check that no metric is left without one.
+fn help(key: &str) -> &'static str {
+    match key {
+        "behind_hints_sent" => "Times that another host was told that its config is old",
+        "connected" => "1 while a relay serves this agent",
+        "control_received_bytes" => "Bytes of config and heartbeats from relays",
+        "control_rejected" => "Messages from relays that were malformed or out of order",
+        "devices_attached" => "Ports here that have their TAP device",
+        "devices_missing" => "Ports here whose TAP device has not been found",
+        "drops" => "Packets dropped, by reason",
+        "flow_capacity" => "The most flows that the table can hold",
+        "flow_tables_refused" => "Times that the flow table was found old, empty or damaged",
+        "flows" => "Live flows",
+        "flows_opened" => "Flows opened",
+        "gateway_probes_sent" => "Probes sent because no gateway answered",
+        "handoffs_completed" => "Moves to this host that have stopped waiting for flows",
+        "handoffs_overdue" => "Moves to this host that went on without word from the old one",
+        "healthy" => "1 while /healthz answers 200",
+        "held" => "Packets that waited for config, a move or a first fragment",
+        "held_packets" => "Packets that are waiting now",
+        "inbound" => "Packets sent on from the outside to a host",
+        "known_ports" => "Ports in this agent's config",
+        "local_ports" => "Ports that are active on this host",
+        "nat_flows" => "Live flows that use source NAT",
+        "nat_ports" => "Source NAT ports that this host's VMs may use",
+        "outbound" => "Packets sent on from a host to the outside",
+        "passed_on" => "Packets passed on to a VM's new host",
+        "probes_answered" => "Probes from hosts that were answered",
+        "public_claims" => "Floating IPs, port forwardings and NAT ranges known",
+        "range_asks_sent" => "Requests to grow, rotate or release NAT ranges",
+        "relay_stale_ms" => "How old the relay last said that its copy is",
+        "revision" => "The store revision held, within its epoch",
+        "state_messages_sent" => "Messages about the flows of moving VMs",
+        "tenants" => "Tenants held",
+        "tunnel_received" => "Datagrams from other agents",
+        "tunnel_sent" => "Tenants' packets sent to other agents",
+        "turned_round" => "Packets from a VM to a public address of this cloud",
+        "underlay_sent" => "Datagrams of every kind sent to other agents",
+        "underlay_sent_bytes" => "Bytes of those datagrams",
+        "vm_received" => "Frames from VMs",
+        "vm_sent" => "Frames given to VMs",
+        "wants_sent" => "Requests to the relay for config that a packet waits for",
+        _ => "",
+    }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use meshgate_ledger::{Ledger, RelayState};
-use meshgate_model::{Change, Commit, HostId, HostRole, Revision};
+use meshgate_model::{Change, Commit, HostId, Revision};
 use meshgate_store::Feed;
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
@@ -151,27 +151,9 @@ impl Follower {
                 self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
             }
         }
-        self.measure();
-    }
-
-    fn measure(&self) {
-        let (metrics, view, report) = (&self.engine.metrics, self.ledger.view(), self.report());
-        let stale = report.store_stale.unwrap_or(self.engine.now());
-        metrics.store_stale_milliseconds.set(stale.as_millis() as i64);
-        metrics.relays_linked.set(report.relays.len() as i64);
-        metrics.public_addresses.set(view.public_addresses() as i64);
-        let behind = |reached| view.revision().since(reached) as i64;
-        metrics.revisions_not_live.set(behind(view.live_revision()));
-        metrics.revisions_not_cleared.set(behind(view.cleared_revision()));
-        for (role, name) in [(HostRole::Host, "host"), (HostRole::Gateway, "gateway")] {
-            let (mut enrolled, mut connected) = (0, 0);
-            for (id, _) in view.hosts().filter(|(_, host)| host.role == role) {
-                enrolled += 1;
-                connected += i64::from(view.is_present(id));
-            }
-            metrics.agents_enrolled.get_or_create(&[("role", name)]).set(enrolled);
-            metrics.agents_connected.get_or_create(&[("role", name)]).set(connected);
-        }
+        let FleetReport { store_stale, relays, .. } = self.report();
+        let stale = store_stale.unwrap_or(self.engine.now());
+        self.engine.metrics.observe(self.ledger.view(), stale, relays.len());
     }
 }
 
