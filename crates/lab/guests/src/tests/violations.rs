@@ -1,8 +1,11 @@
 //! Each violation can fire, and each excuse covers no more than it should.
 
-use std::{collections::HashSet, net::SocketAddrV4};
+use std::{
+    collections::{HashMap, HashSet},
+    net::SocketAddrV4,
+};
 
-use meshgate_workload::{Action, Change, DENIED_PORT, Victims};
+use meshgate_workload::{Action, Change, DENIED_PORT, Plan, Protocol, Victims, VmIx};
 
 use super::fabric::{APPLY_TIME, Fabric, Trip, plan};
 use crate::{
@@ -131,6 +134,59 @@ fn a_fault_excuses_its_own_time_and_no_more() {
 fn a_connection_must_outlive_a_fault_that_outlasts_a_guests_patience() {
     assert_eq!(kill("kept", 15, 0).violations, Default::default());
     assert_eq!(found(&kill("kept", 15, 100 * SECOND)), [BrokenConnections]);
+}
+
+/// The host that a VM has moved to by `now`, and when, if it has moved.
+fn last_move(plan: &Plan, vm: VmIx, now: Time) -> Option<(u32, Time)> {
+    let mut changes = plan.vm(vm).changes.iter().rev().map(|&change| plan.change(change));
+    changes.find_map(|change| match change.action {
+        Action::Move { to, .. } if change.at as Time <= now => Some((to, change.at as Time)),
+        _ => None,
+    })
+}
+
+/// Three hosts are cut off until 9 s, and catch up a second later. Until then, the established
+/// connections of VMs that moved to them hang. If `one_never_recovers`, that goes for good for a
+/// connection whose late retransmission fell in that second.
+fn move_to_cut_off_hosts(one_never_recovers: bool) -> Tally {
+    let event = "[[event]]\nat_s = 1\nkind = 'cut'\ntarget = 'hosts'\ncount = 3\nfor_s = 7";
+    // Any other change could lawfully cut the connection.
+    let only_moves = [
+        "churn.vm_boots_per_s=0",
+        "churn.rule_edits_per_s=0",
+        "churn.route_edits_per_s=0",
+        "churn.floating_ip_moves_per_s=0",
+    ];
+    let plan =
+        plan(event, &[&only_moves[..], &["churn.vm_moves_per_s=15", "duration_s=30"]].concat());
+    let Victims::Agents(victims) = plan.faults[0].victims.clone() else { panic!("no victims") };
+    let (from, until) = (plan.faults[0].at as Time, plan.faults[0].until as Time);
+    let (mut first_drops, mut chosen) = (HashMap::new(), None);
+    let hang = |trip: &mut Trip| {
+        let (mark, now) = (trip.segment.mark, trip.now);
+        let connection = (mark.caller, mark.caller_port);
+        if now < 0 && trip.segment.protocol == Protocol::Tcp {
+            first_drops.insert(connection, None);
+        }
+        let Some(first_drop) = first_drops.get_mut(&connection) else { return };
+        let vms = [mark.caller, mark.callee].into_iter().filter_map(Party::vm);
+        let mut moves = vms.filter_map(|vm| last_move(&plan, vm, now));
+        let is_unknown = now < until + SECOND
+            && moves.any(|(to, at)| victims.contains(&to) && (from..until).contains(&at));
+        if is_unknown && now - *first_drop.get_or_insert(now) >= 3 * SECOND && now > until {
+            chosen.get_or_insert(connection);
+        }
+        trip.copies &= u8::from(!(is_unknown || one_never_recovers && chosen == Some(connection)));
+    };
+    let tally = Fabric::new(plan.clone(), 2, hang).run();
+    assert!(chosen.is_some(), "no late retransmission met a host that was catching up");
+    tally
+}
+
+#[test]
+fn a_host_that_is_catching_up_excuses_one_drop_and_not_a_dead_connection() {
+    assert_eq!(move_to_cut_off_hosts(false).violations, Default::default());
+    assert_eq!(found(&move_to_cut_off_hosts(true)), [BrokenConnections]);
 }
 
 fn late(events: &str, is_late: impl Fn(&Change) -> bool, by: Time) -> Tally {
