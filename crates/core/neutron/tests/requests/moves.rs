@@ -1,5 +1,6 @@
 //! Placing and moving ports.
 
+use meshgate_model::MAX_PREVIOUS_BINDINGS;
 use serde_json::json;
 
 use crate::harness::{Api, column};
@@ -52,12 +53,14 @@ fn a_rollback_unprepares() {
 }
 
 #[test]
-fn the_host_alone_moves_a_port_and_a_few_earlier_hosts_are_remembered() {
+fn the_host_alone_moves_a_port_and_its_latest_hosts_are_remembered() {
     let (mut api, port) = booted();
-    for host in [2, 1, 3, 4, 5] {
+    let hosts: Vec<u64> = [2, 1, 3, 4].repeat(MAX_PREVIOUS_BINDINGS / 4 + 1);
+    for host in hosts.iter().chain(&[5]) {
         api.set("port", &port, json!({"binding:host_id": format!("host-{host}")}));
     }
-    assert_eq!(places(&api, &port), (Some(5), None, vec![4, 3, 1, 2]));
+    let latest = hosts.into_iter().rev().take(MAX_PREVIOUS_BINDINGS).collect();
+    assert_eq!(places(&api, &port), (Some(5), None, latest));
     let typo = json!({"port": {"binding:host_id": "hots-6"}});
     api.refused(&format!("PUT ports/{port}"), typo, 400, "binding:host_id");
     let shown = api.set("port", &port, json!({"binding:host_id": null}));
