@@ -124,7 +124,7 @@ impl Process for Agent {
         if self.role.deadline() <= io.now {
             self.role.on_timer(&mut self.outputs(io));
         }
-        while let Some(action) = self.seeker.poll(self.follower.revision(), io.now) {
+        while let Some(action) = self.seeker.poll(self.follower.floor(), io.now) {
             match action {
                 Action::Ask(relay, beacon) => io.send(Node::Relay(relay), Message::Beacon(beacon)),
                 Action::Connect(relay) => {
@@ -143,9 +143,10 @@ fn replay(disk: &mut Disk, role: &mut Role, io: &mut Io) -> Follower {
     let read = disk.log_witness.and_then(|witness| Replay::read(&disk.log, witness).ok());
     let Some(Replay { batches, follower, good_bytes }) = read else {
         let log = io.random.random();
-        disk.log_witness = Some(Witness { log, revision: Revision::ZERO });
+        let revision = disk.log_witness.map_or(Revision::ZERO, |witness| witness.revision);
+        disk.log_witness = Some(Witness { log, revision });
         disk.log = log::header(log);
-        return Follower::default();
+        return Follower::after_loss(revision);
     };
     let mut out = Outputs { io, relay: None };
     batches.iter().flat_map(|batch| &batch.frames).for_each(|frame| role.apply(frame, &mut out));
