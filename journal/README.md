@@ -1,0 +1,33 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, and what went wrong.
+Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are now.
+
+**Foundations**
+
+- [language](language.md): Rust or Go for an agent that runs 4,000 times on one machine.
+- [store-choice](store-choice.md): why etcd, and why hosts do not watch it themselves.
+- [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
+- [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
+
+**The control plane**
+
+- [keeper](keeper.md): keeping an old disk from voting.
+- [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
+- [writes](writes.md): one transaction and no read; rival servers; retries.
+- [public-addresses](public-addresses.md): when an address or a range may have a new owner.
+
+**Packets**
+
+- [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
+- [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
+- [handoff](handoff.md): moving a VM's connections.
+- [tunnel](tunnel.md): authenticating packets, and refusing replays.
+- [packet-io](packet-io.md): batched system calls against io_uring; offloads for real guests.
+- [one-host](one-host.md): throughput and new connections beside OVN.
+
+**The lab**
+
+- [launcher](launcher.md): running 4,000 processes from one command.
+- [benchmark](benchmark.md): one plan and one conductor, on many machines.
+- [oracle](oracle.md): judging every frame while generating the traffic.
