@@ -111,3 +111,35 @@ pub(crate) enum KeptBody {
     /// The body's one member, and the resources in it.
     Many(String, Vec<uuid::Uuid>),
 }
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Id, STORE_FORMAT};
+
+    use super::*;
+
+    #[test]
+    fn names_and_values_change_only_with_the_format() {
+        let (tenant, version, id) = (TenantId(1), Version(2), uuid::Uuid::from_u128(3));
+        let bodies = [
+            KeptBody::Whole(vec![4]),
+            KeptBody::One("a".into(), id),
+            KeptBody::Many("b".into(), vec![id]),
+        ];
+        let receipts =
+            bodies.map(|body| Receipt { key: [5; 16], request: [6; 8], status: 201, body });
+        let address = SideKey::Address(Ipv4Addr::new(198, 18, 0, 7));
+        let writes = [
+            address.holding(Some(&Claim::Held(ObjectRef { tenant, id: Id(8) }))),
+            address.holding(Some(&Claim::Released(tenant, version))),
+            SideKey::Receipts(tenant, version).holding(Some(&receipts.to_vec())),
+            SideKey::Ticket.holding(Some(&Ticket { tenant, server: 9, since: version })),
+            SideKey::ConfirmedEpoch.deleted(),
+            SideKey::LastClaim.deleted(),
+            SideKey::LastPoolEdit.deleted(),
+        ];
+        let digest =
+            siphasher::sip::SipHasher13::new().hash(&postcard::to_stdvec(&writes).unwrap());
+        assert_eq!((STORE_FORMAT, format!("{digest:x}").as_str()), (1, "7c987a02a6e5f398"));
+    }
+}

@@ -273,4 +273,29 @@ mod tests {
         let owner = witness.add(&custody).unwrap();
         assert_eq!(witness.custodies().collect::<Vec<_>>(), [(owner, custody)]);
     }
+
+    #[test]
+    fn the_words_change_only_with_the_format() {
+        let words = FlowMemory::heap_words(HEAD_SHARE << 12);
+        let witness = Witness::open(Box::new(words.clone()));
+        let host = HostRef { id: HostId(1), tunnel: ([2; 4], 3).into() };
+        let custody = Custody {
+            port: ObjectRef { tenant: TenantId(4), id: Id(5) },
+            known_at: meshgate_model::Version(6),
+            holds: 7,
+            settled: true,
+            successor: Some(Binding { host, generation: 8 }),
+            floor: 9,
+            retiring: Some(Id(10)),
+            ..Custody::default()
+        };
+        witness.remove(witness.add(&custody).unwrap(), &custody);
+        witness.set_shadow(11, Some([12, 13]));
+        witness.set_slots(14);
+        witness.set_clock(15);
+        witness.set_digest(16);
+        let digest =
+            words.iter().fold(0u64, |sum, word| sum.wrapping_mul(257).wrapping_add(load(word)));
+        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (1, "c83fae7d0ebc49bd"));
+    }
 }

@@ -135,3 +135,56 @@ impl Message {
         postcard::from_bytes(bytes.strip_prefix(&[STATE_FORMAT])?).ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddrV4;
+
+    use meshgate_model::{HostId, Id, Version};
+    use meshgate_wire::packet::Tuple;
+
+    use super::*;
+    use crate::flows::{Nat, NatKind, Rotation, Side};
+
+    /// A flow's words are the same in the mapped table, so raise that format too if they change.
+    #[test]
+    fn the_bytes_change_only_with_the_format() {
+        let (source, destination) = ([1; 4].into(), [2; 4].into());
+        let flow = Flow {
+            tuple: Tuple { protocol: 6, source, source_port: 3, destination, destination_port: 4 },
+            peer: Id(5),
+            opener: Side::Peer,
+            opening: 7,
+            nat: Some(Nat { kind: NatKind::Source, public: SocketAddrV4::new([8; 4].into(), 9) }),
+            judged: Version(10),
+            ..Flow::unpack([0, 0, 0, 0, 0, 0x0b00_0c0d, 0x0e_0000_000f])
+        };
+        let (record, mark) = (Record::new(&flow, 100), Mark { era: 1, time: 2 });
+        let asker = HostRef { id: HostId(3), tunnel: (source, 4).into() };
+        let doubt =
+            Doubt { since: Some(5), is_blind: true, rotation: Rotation::NeedsSpare, spare: Id(6) };
+        let covers = Some(Cover { generation: 7, had_doubts: false });
+        let holding = Some(Holding { settled: true, covers, translated: false, doubt });
+        let runs = vec![(8, Run::Unchanged(9)), (17, Run::Changed(record))];
+        let slots = vec![1..2, 3..4];
+        let messages = [
+            Message::Pull(Pull {
+                asker,
+                generation: 1,
+                freeze: Some(2),
+                round: 3,
+                since: Some(mark),
+                slots,
+            }),
+            Message::Chunk(Chunk { round: 4, mark, holding, slots: 5..6, runs, pause: true }),
+            Message::Done { generation: 7 },
+            Message::Late(record),
+            Message::Straggler(vec![8]),
+            Message::Behind,
+        ];
+        let bytes = messages.map(|message| message.encode()).concat();
+        let digest =
+            bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
+        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (1, "fea3657f9bbd6f6c"));
+    }
+}

@@ -3,7 +3,7 @@
 //! Refusals are recorded too. Otherwise a retry could be refused while the first attempt waits
 //! in a paused server, which then wakes and succeeds.
 
-use std::{collections::BTreeMap, hash::Hash};
+use std::{collections::BTreeMap, hash::Hasher};
 
 use meshgate_neutron::{Caller, Cloud, Error, Request, Response};
 use serde::{Deserialize, de::DeserializeOwned};
@@ -29,9 +29,10 @@ pub struct IdempotencyKey {
 impl IdempotencyKey {
     /// The header's value `key`, on this request.
     pub fn new(key: &[u8], caller: &Caller, method: &str, path: &str, body: &[u8]) -> Self {
-        let request = digest((caller.role as u8, method, path, body)) as u64;
+        let request =
+            digest(&[&[caller.role as u8], method.as_bytes(), path.as_bytes(), body]) as u64;
         Self {
-            digest: digest((&caller.project, key)).to_le_bytes(),
+            digest: digest(&[caller.project.as_bytes(), key]).to_le_bytes(),
             request: request.to_le_bytes(),
             caller: caller.clone(),
             path: path.to_owned(),
@@ -74,9 +75,13 @@ impl IdempotencyKey {
     }
 }
 
-fn digest(value: impl Hash) -> u128 {
+/// It is stored, so it cannot use `Hash`, whose bytes may differ from one compiler to the next.
+fn digest(parts: &[&[u8]]) -> u128 {
     let mut hasher = SipHasher13::new();
-    value.hash(&mut hasher);
+    for part in parts {
+        hasher.write(&(part.len() as u64).to_le_bytes());
+        hasher.write(part);
+    }
     hasher.finish128().as_u128()
 }
 
@@ -95,4 +100,23 @@ fn ids_in(body: &[u8]) -> Option<KeptBody> {
 fn only_member<T: DeserializeOwned>(body: &[u8]) -> Option<(String, T)> {
     let mut members: BTreeMap<String, T> = serde_json::from_slice(body).ok()?;
     members.pop_first().filter(|_| members.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::STORE_FORMAT;
+    use meshgate_neutron::Role;
+
+    use super::*;
+
+    #[test]
+    fn digests_change_only_with_the_format() {
+        let caller = Caller { project: "red".into(), role: Role::Member };
+        let key = IdempotencyKey::new(b"key", &caller, "POST", "/v2.0/ports", b"{}");
+        let digests = (u128::from_le_bytes(key.digest), u64::from_le_bytes(key.request));
+        assert_eq!(
+            (STORE_FORMAT, format!("{digests:x?}").as_str()),
+            (1, "(25f702293b3a292a356c28f464146c67, 8b529fdf21981de3)")
+        );
+    }
 }

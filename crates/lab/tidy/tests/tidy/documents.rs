@@ -1,0 +1,37 @@
+//! What the documents point at is there.
+
+use crate::tree::{files, root};
+
+/// A span of code that starts with one of these is a path in this repository.
+const FOLDERS: [&str; 7] =
+    ["benchmarks/", "crates/", "deploy/", "docs/", "journal/", "tests/", "workloads/"];
+
+#[test]
+fn links_lead_somewhere() {
+    for (path, text) in files(&root(), ".md") {
+        let targets = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
+        for target in targets.filter(|target| !target.contains("://")) {
+            let is_there = path.with_file_name(target).exists();
+            assert!(is_there, "{} links to {target}", path.display());
+        }
+    }
+}
+
+/// The journal is history, and may name what has since been removed.
+#[test]
+fn paths_and_make_targets_exist() {
+    let makefile = std::fs::read_to_string(root().join("Makefile")).unwrap();
+    let current = files(&root(), ".md").into_iter();
+    for (path, text) in current.filter(|(path, _)| !path.starts_with(root().join("journal"))) {
+        for span in text.lines().flat_map(|line| line.split('`').skip(1).step_by(2)) {
+            let is_there = match span.split(' ').collect::<Vec<_>>()[..] {
+                ["make", target, ..] => makefile.contains(&format!("\n{target}:")),
+                [word, ..] if FOLDERS.iter().any(|folder| word.starts_with(folder)) => {
+                    word.contains(['*', '{', '<']) || root().join(word).exists()
+                }
+                _ => true,
+            };
+            assert!(is_there, "{} names `{span}`", path.display());
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Rules about the repository as a whole, which no one crate can check.
+
+#![cfg(test)]
+
+mod documents;
+mod formats;
+mod layering;
+mod samples;
+mod tree;
