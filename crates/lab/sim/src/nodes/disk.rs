@@ -77,8 +77,11 @@ impl Disk {
         self.log = files.log;
     }
 
+    /// Replay windows stay, or the underlay's own duplicates would count against the agent.
     pub fn lose_witnesses(&mut self) {
         self.log_witness = None;
+        let words = self.flows.iter().flat_map(|flows| &*flows.witness);
+        words.for_each(|word| word.store(0, Relaxed));
     }
 
     fn table(&self) -> impl Iterator<Item = &AtomicU64> {

@@ -18,8 +18,8 @@ pub enum Damage {
     Torn,
     /// Another agent's data folder.
     Foreign,
-    /// An old data folder, and no witness. Only for gateways: a host would lose its VMs too.
-    PowerLoss,
+    /// No witness, and an old data folder. A host's VMs run on.
+    NoWitness,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -118,10 +118,8 @@ fn server(fleet: Fleet, random: &mut SmallRng) -> Node {
 }
 
 fn lost_disk(fleet: Fleet, random: &mut SmallRng) -> Fault {
-    let agent = random.random_range(fleet.agents());
-    let worst = if fleet.is_gateway(agent) { Damage::PowerLoss } else { Damage::Old };
-    let damage = random.among([Damage::Empty, Damage::Old, Damage::Torn, Damage::Foreign, worst]);
-    Fault::Kill(Node::Agent(agent), damage)
+    let kinds = [Damage::Empty, Damage::Old, Damage::Torn, Damage::Foreign, Damage::NoWitness];
+    Fault::Kill(agent(fleet, random), random.among(kinds))
 }
 
 fn apart(few: &[Node], others: impl IntoIterator<Item = Node>) -> Fault {

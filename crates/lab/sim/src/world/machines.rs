@@ -78,14 +78,14 @@ impl Machines {
         let files = match damage {
             Damage::None => return,
             Damage::Empty => Files::default(),
-            Damage::Old | Damage::PowerLoss => copy.clone(),
+            Damage::Old | Damage::NoWitness => copy.clone(),
             Damage::Torn => disk.borrow().copy().torn(copy, &mut io.random),
             Damage::Foreign => {
                 self.disks[io.random.random_range(self.fleet.agents())].0.borrow().copy()
             }
         };
         disk.borrow_mut().replace(files);
-        if damage == Damage::PowerLoss {
+        if damage == Damage::NoWitness {
             disk.borrow_mut().lose_witnesses();
         }
     }
