@@ -29,6 +29,12 @@ pub struct Custody {
 }
 
 impl Custody {
+    /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.
+    pub fn lose_imports(&mut self) {
+        self.doubt.lose_state(true);
+        self.covers.iter_mut().for_each(|cover| cover.had_doubts = true);
+    }
+
     /// The least generation that may be active here.
     pub fn fence(&self) -> u64 {
         self.holds.max(self.floor).max(self.successor.map_or(0, |binding| binding.generation))

@@ -124,7 +124,7 @@ impl Host {
             _ if port.custody.holds != 0 => {
                 self.amend(flow.owner, |custody| custody.translated |= flow.nat.is_some());
                 if self.loses_translation(&Flow { changed: self.now, ..flow }) {
-                    self.amend(flow.owner, |custody| custody.doubt.lose_state(true));
+                    self.amend(flow.owner, Custody::lose_imports);
                     self.wake_ports_at(self.now);
                 }
             }
@@ -186,7 +186,7 @@ impl Host {
         self.amend(owner, |old| old.translated |= custody.translated);
         self.flows.reserve(arrival.flows().count());
         if arrival.flows().filter(|flow| self.loses_translation(flow)).count() > 0 {
-            custody.doubt.lose_state(true);
+            custody.lose_imports();
         }
         let was_overdue = !is_first || arrival.holdings().any(|(_, holding)| !holding.settled);
         if was_overdue && !custody.doubt.is_blind {
