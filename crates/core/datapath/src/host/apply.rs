@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::{ObjectRef, TenantId, Version};
+use meshgate_model::{HostId, ObjectRef, Port, RangeState, TenantId, Version};
 use meshgate_wire::stream::{Frame, FrameKind};
 
 use super::Host;
@@ -87,9 +87,13 @@ impl Host {
                 Some(me) => config.placed_on().any(|host| host == me),
                 None => config.detail.is_some(),
             });
-            let custody = || Custody { port, known_at: frame.version, ..Custody::default() };
-            let owner =
-                if is_mine { ports.adopt(custody(), flows, seed) } else { ports.owner_of(port) };
+            let custody = Custody { port, known_at: frame.version, ..Custody::default() };
+            let unwitnessed = config.as_ref().zip(me).filter(|_| flows.witness.is_new());
+            let owner = match unwitnessed.and_then(|(config, me)| as_if_lost(custody, config, me)) {
+                Some(lost) => ports.adopt(lost, flows, seed),
+                None if is_mine => ports.adopt(custody, flows, seed),
+                None => ports.owner_of(port),
+            };
             if let Some((owner, local)) =
                 owner.and_then(|owner| Some((owner, ports.get_mut(owner)?)))
             {
@@ -125,4 +129,19 @@ impl Host {
         self.tenants.insert(frame.tenant, tenant);
         owners
     }
+}
+
+/// For a port in a new witness's first config, which may have run here under a witness that was
+/// lost. To say that it never did would make this host or a later one trust an older copy.
+fn as_if_lost(custody: Custody, config: &Port, me: HostId) -> Option<Custody> {
+    let detail = config.detail.as_ref();
+    let mut bindings = config.binding.iter().chain(detail.into_iter().flat_map(|d| &d.previous));
+    let holds = bindings.find(|binding| binding.host.id == me)?.generation;
+    let mut custody = Custody { holds, settled: true, translated: true, ..custody };
+    custody.doubt.lose_state(true);
+    // It may have turned to the spare as well.
+    let ranges = detail.into_iter().flat_map(|detail| &detail.ranges);
+    let spares = ranges.filter(|range| range.state == RangeState::Spare);
+    custody.doubt.spare = spares.map(|range| range.id).max().unwrap_or_default();
+    Some(custody)
 }

@@ -121,13 +121,12 @@ impl Host {
 
     /// The VM has never run anywhere else, and the witness would know if it had run here.
     fn start_afresh(&mut self, owner: Owner, binding: Binding) {
-        let is_suspect = self.flows.witness.is_new();
         self.flows.remove_all(owner);
         self.amend(owner, |custody| {
             // A restore can bring back a deleted port, after its flows were let go.
             let is_revived = custody.floor == binding.generation;
             *custody = Custody { holds: binding.generation, settled: true, ..emptied(custody) };
-            if is_suspect || is_revived {
+            if is_revived {
                 custody.doubt.lose_state(true);
             }
         });

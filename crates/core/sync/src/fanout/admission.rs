@@ -112,7 +112,13 @@ impl Fanout {
         let Some((host, role)) = reader.identity else { return };
         reader.following = self.catalog.needed_by(host, role);
         reader.lingering.clear();
-        for id in reader.held.keys().copied().collect::<Vec<_>>() {
+        let mut known: Vec<_> = reader.held.keys().copied().collect();
+        // A host that has lost its memory must learn which VMs have left it, to answer for them.
+        if reader.floor == Revision::ZERO && known.is_empty() {
+            let named = self.catalog.tenants.iter().filter(|(_, tenant)| tenant.names(host));
+            known.extend(named.map(|(id, _)| id));
+        }
+        for id in known {
             let lately_here =
                 self.catalog.tenants.get(&id).is_some_and(|tenant| tenant.names(host));
             if lately_here && reader.following.insert(id) {
