@@ -60,6 +60,8 @@ pub struct Seeker {
     random: u64,
     link: Option<Link>,
     round: Option<Round>,
+    /// The nonce of the round before, and when that ended.
+    last_round: Option<(u64, Now)>,
     next_round: Now,
     next_homing: Now,
     /// Rounds since the link was last healthy.
@@ -77,6 +79,7 @@ impl Seeker {
             random: seed,
             link: None,
             round: None,
+            last_round: None,
             next_round: Now::ZERO,
             next_homing: Now::ZERO,
             rounds: 0,
@@ -127,15 +130,19 @@ impl Seeker {
     /// A beacon came back.
     pub fn reply(&mut self, beacon: Beacon, now: Now) {
         let Some(round) = &mut self.round else { return };
-        let Some(relay) = usize::try_from(beacon.nonce ^ round.nonce)
-            .ok()
-            .filter(|relay| *relay < self.order.len())
-        else {
-            return;
+        let sender = |nonce: u64| {
+            usize::try_from(beacon.nonce ^ nonce).ok().filter(|relay| *relay < self.order.len())
         };
-        round.replies.push((relay, beacon));
-        if self.order.first() == Some(&relay) && !is_stale(beacon.stale_ms) {
-            round.ends = now;
+        if let Some(relay) = sender(round.nonce) {
+            round.replies.insert(0, (relay, beacon));
+            if self.order.first() == Some(&relay) && !is_stale(beacon.stale_ms) {
+                round.ends = now;
+            }
+        } else if let Some((nonce, ended)) = self.last_round
+            && now <= ended + 2 * SEEK_PAUSE.1
+        {
+            // A reply that missed its round counts in the next, or a distant relay never would.
+            round.replies.extend(sender(nonce).map(|relay| (relay, beacon)));
         }
     }
 
@@ -158,7 +165,10 @@ impl Seeker {
     pub fn poll(&mut self, revision: Revision, now: Now) -> Option<Action> {
         if self.actions.is_empty() && self.deadline() <= now {
             match self.round.take() {
-                Some(round) => self.decide(&round.replies, revision, now),
+                Some(round) => {
+                    self.last_round = Some((round.nonce, now));
+                    self.decide(&round.replies, revision, now);
+                }
                 None => self.ask(now),
             }
         }

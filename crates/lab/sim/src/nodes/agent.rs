@@ -11,7 +11,7 @@ use meshgate_sync::{
     },
     timing::Now,
 };
-use meshgate_wire::stream::{Batch, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
+use meshgate_wire::stream::{Batch, Beacon, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
 use rand::Rng;
 
 use super::{
@@ -35,6 +35,8 @@ pub struct Agent {
     follower: Follower,
     seeker: Seeker,
     stream: Option<Stream>,
+    /// Replies that wait in the socket, which is read only while the seeker is asking.
+    beacons: Vec<Beacon>,
     disk: Rc<RefCell<Disk>>,
 }
 
@@ -46,7 +48,7 @@ impl Agent {
         role.set_current(follower.revision() > Revision::ZERO);
         io.show(Observation::Ready);
         let seeker = Seeker::new(fleet.relays, io.random.random());
-        Self { role, follower, seeker, stream: None, disk }
+        Self { role, follower, seeker, stream: None, beacons: Vec::new(), disk }
     }
 
     fn outputs<'a>(&self, io: &'a mut Io) -> Outputs<'a> {
@@ -85,6 +87,12 @@ impl Agent {
         self.seeker.served(batch.stale_ms);
     }
 
+    fn read_beacons(&mut self, io: &Io) {
+        if self.seeker.is_asking() {
+            self.beacons.drain(..).for_each(|beacon| self.seeker.reply(beacon, io.now));
+        }
+    }
+
     fn hang_up(&mut self, io: &mut Io) {
         if let Some(stream) = self.stream.take() {
             io.send(stream.relay, Message::Closed(stream.id));
@@ -104,7 +112,10 @@ impl Process for Agent {
             Message::Down(stream, bytes) if id == Some(stream) => self.read(&bytes, io),
             Message::Closed(stream) if id == Some(stream) => self.lose_stream(io),
             Message::Gone if relay == Some(from) => self.lose_stream(io),
-            Message::Beacon(beacon) => self.seeker.reply(beacon, io.now),
+            Message::Beacon(beacon) => {
+                self.beacons.push(beacon);
+                self.read_beacons(io);
+            }
             packet => self.role.carry(from, packet, &mut self.outputs(io)),
         }
     }
@@ -124,6 +135,7 @@ impl Process for Agent {
         if self.role.deadline() <= io.now {
             self.role.on_timer(&mut self.outputs(io));
         }
+        self.read_beacons(io);
         while let Some(action) = self.seeker.poll(self.follower.floor(), io.now) {
             match action {
                 Action::Ask(relay, beacon) => io.send(Node::Relay(relay), Message::Beacon(beacon)),
