@@ -2,7 +2,6 @@
 //! a control plane, every connection that should work must, at the first try.
 
 use meshgate_model::{ObjectRef, Version};
-use rand::Rng;
 
 use super::{Verdict, policy::stands, require};
 use crate::{
@@ -37,9 +36,12 @@ impl Audit {
         for vm in guests.vms() {
             for (client, to) in guests.lawful_calls(vm, history) {
                 let is_outward = client.is_some() && !to.ip().is_private();
-                let is_tcp = io.random.random() || is_outward && may_bar_datagrams(guests, vm);
-                let protocol = if is_tcp { Protocol::Tcp } else { Protocol::Udp };
-                audit.new.extend(guests.open((client, to, protocol), history, &held, io));
+                let is_barred = is_outward && may_bar_datagrams(guests, vm);
+                for protocol in
+                    [Protocol::Tcp].into_iter().chain((!is_barred).then_some(Protocol::Udp))
+                {
+                    audit.new.extend(guests.open((client, to, protocol), history, &held, io));
+                }
             }
         }
         audit

@@ -235,7 +235,7 @@ impl Guests {
             return Vec::new();
         };
         let others = state.ports().filter(|(id, port)| *id != vm.id && port.binding.is_some());
-        let private = others.take(2).filter_map(|(_, port)| address_of(port));
+        let private = others.take(1).filter_map(|(_, port)| address_of(port));
         let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));
         let floating = port.detail.iter().flat_map(|detail| &detail.floating);
         let inward = floating.filter_map(|floating| v4(floating.public)).map(|to| (None, to));

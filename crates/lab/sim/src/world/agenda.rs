@@ -140,6 +140,7 @@ impl World {
         {
             self.machines.damage(agent, damage, &mut self.io);
             self.guests.forget(agent);
+            self.checks.amnesiacs.extend((damage == Damage::NoWitness).then_some(agent));
         }
         self.machines.start(node, &mut self.io);
         self.collect(node)

@@ -1,5 +1,7 @@
 //! Shows what processes do to the checks, and then to the users.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{Change, Commit, Revision, Snapshot, Version};
 
 use super::{World, agenda::Event};
@@ -34,6 +36,8 @@ pub struct Checks {
     pub reached: Vec<(Revision, Revision)>,
     /// For the agent that is starting.
     pub is_disk_intact: bool,
+    /// Hosts whose new witness has yet to see config. VMs placed on them until then lose their state.
+    pub amnesiacs: BTreeSet<usize>,
 }
 
 impl Checks {
@@ -49,6 +53,7 @@ impl Checks {
             settled: Revision::ZERO,
             reached: vec![Default::default(); fleet.apis],
             is_disk_intact: true,
+            amnesiacs: BTreeSet::new(),
         }
     }
 }
@@ -79,6 +84,9 @@ impl World {
             }
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
+                if checks.amnesiacs.remove(&agent) {
+                    self.guests.forget(agent);
+                }
             }
             (Node::Agent(agent), Observation::Delivered(party, bytes)) => {
                 self.delivered(agent, party, &bytes)?;
