@@ -7,7 +7,7 @@ use meshgate_model::{
     Transaction,
 };
 use prost::Message;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::keys::{Keys, Tip, Token, decode_head, encode_head};
 use super::{Client, PATIENCE};
@@ -17,6 +17,9 @@ use crate::etcd::kv::{Compare, Op, Range, Txn};
 /// After this long without word from a majority, a read goes first. A write that is not sent can be
 /// refused; one that is sent into an outage can only be called unknown.
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
+
+/// Less than the time that an API server keeps in hand for a write that it has queued for long.
+const READ_FIRST_PATIENCE: Duration = Duration::from_millis(400);
 
 /// What a tenant's history says about the version that a change tried to write.
 enum Fate {
@@ -35,7 +38,7 @@ impl Client {
             Err(outcome) => return outcome,
         };
         let lately = self.confirmed_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
-        if !lately && self.tip().await.is_err() {
+        if !lately && !matches!(timeout(READ_FIRST_PATIENCE, self.tip()).await, Ok(Ok(_))) {
             return Outcome::Refused(Refusal::NoMajority);
         }
         let fate = async || self.fate(transaction.changes.first()?, token, deadline).await;
