@@ -7,7 +7,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use meshgate_telemetry::LogFormat;
 
 use crate::exit::{self, Exit};
-use crate::{cluster, operator};
+use crate::{cluster, guest, operator};
 
 /// Isolated virtual networks for every tenant of a cloud, with no central controller.
 #[derive(Parser)]
@@ -30,7 +30,7 @@ pub enum Command {
     /// Show a small cluster at work, and remove it
     Demo,
     /// Run a small VM on a port of such a cluster, without root
-    Guest(cluster::GuestArgs),
+    Guest(guest::Args),
 
     /// Show the store, relays, gateways and hosts, and who lags
     Status(operator::status::Args),
@@ -87,7 +87,7 @@ impl Command {
             Self::Up(args) => cluster::up(args).await?.into(),
             Self::Down(args) => cluster::down(args).await?.into(),
             Self::Demo => meshgate_demo::play().await?.into(),
-            Self::Guest(args) => cluster::guest(args).await?.into(),
+            Self::Guest(args) => guest::run(args).await?.into(),
             Self::Status(args) => operator::status::run(args).await?.into(),
             Self::Wait(args) => operator::wait::run(args).await?.into(),
             Self::Trace(args) => operator::trace::run(args).await?.into(),

@@ -3,6 +3,7 @@
 mod cluster;
 mod command;
 mod exit;
+mod guest;
 mod operator;
 
 use std::process::ExitCode;

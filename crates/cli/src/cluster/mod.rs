@@ -1,14 +1,12 @@
-//! `up`, `down` and `guest`: a whole cluster on this machine, kept in one folder.
+//! `up` and `down`: a whole cluster on this machine, kept in one folder.
 
 mod down;
-mod guest;
 mod lock;
 mod manifest;
 mod settings;
 mod up;
 
 pub use down::{DownArgs, down};
-pub use guest::{GuestArgs, guest};
 pub use manifest::Manifest;
 pub use up::{UpArgs, up};
 

@@ -11,7 +11,7 @@ use meshgate_wire::admin::{Answer, CapturedFrame, Query};
 use meshgate_wire::pcap;
 
 use super::output::count;
-use super::{Connection, lookup, wait::parse_seconds};
+use super::{Connection, lookup, parse_seconds};
 
 const EXAMPLES: &str = "\
 It runs until Ctrl-C, and follows the port if it moves.

@@ -12,4 +12,12 @@ pub mod status;
 pub mod trace;
 pub mod wait;
 
+use std::time::Duration;
+
+use anyhow::Result;
 pub use connection::Connection;
+
+/// The value of a flag such as `--timeout 0.5`.
+pub fn parse_seconds(text: &str) -> Result<Duration> {
+    Ok(Duration::try_from_secs_f32(text.parse()?)?)
+}

@@ -7,7 +7,7 @@ use meshgate_model::{Epoch, Revision};
 use meshgate_wire::operator::Wait;
 
 use super::output::{Output, count};
-use super::{Connection, status};
+use super::{Connection, parse_seconds, status};
 
 const EXAMPLES: &str = "\
 It exits with 1, and names the stragglers, if the time runs out. Agents that are not
@@ -70,8 +70,4 @@ fn parse_revision(text: &str) -> Result<Revision> {
         Some((epoch, number)) => Revision::new(Epoch(epoch.parse()?), number.parse()?),
         None => Revision(text.parse()?),
     })
-}
-
-pub fn parse_seconds(text: &str) -> Result<Duration> {
-    Ok(Duration::try_from_secs_f32(text.parse()?)?)
 }

@@ -8,8 +8,8 @@ use meshgate_client::{Client, Port};
 use meshgate_demo::{Greeting, Guest};
 use tokio::time::{sleep, timeout};
 
-use super::Manifest;
-use crate::operator::{Connection, lookup, wait::parse_seconds};
+use crate::cluster::Manifest;
+use crate::operator::{Connection, lookup, parse_seconds};
 
 const EXAMPLES: &str = "\
 The guest has a real TCP stack, and answers each line with its name and its caller's address.
@@ -25,7 +25,7 @@ const CALL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
-pub struct GuestArgs {
+pub struct Args {
     /// A port's name or id; or an IP address, for a machine outside the cloud
     port: String,
     /// Answer on these TCP ports until Ctrl-C
@@ -44,7 +44,7 @@ pub struct GuestArgs {
     connection: Connection,
 }
 
-pub async fn guest(args: GuestArgs) -> Result<bool> {
+pub async fn run(args: Args) -> Result<bool> {
     let dir =
         args.connection.dir.as_deref().context("give --dir: guests need a cluster from `up`")?;
     let manifest = Manifest::load(dir)?;
@@ -70,7 +70,7 @@ fn vm_socket(manifest: &Manifest, port: &Port) -> Result<SocketAddr> {
     socket.copied().with_context(|| format!("{host} was not started by `up`"))
 }
 
-async fn act(guest: &Guest, args: &GuestArgs) -> Result<bool> {
+async fn act(guest: &Guest, args: &Args) -> Result<bool> {
     args.serve.iter().for_each(|&port| guest.serve(port));
     let Some(to) = args.call else {
         println!("{} is up at {}, serving {:?}", args.port, guest.address(), args.serve);
