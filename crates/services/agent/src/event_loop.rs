@@ -11,10 +11,10 @@ use anyhow::Context;
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::stream::Frame;
 use mio::{Events, Poll, Token};
-use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     Args,
+    clock::now,
     control::{Control, Listener},
     net::{Rings, Source, Tunnel},
     operator::{Caller, ControlView, Desk, Server},
@@ -28,11 +28,6 @@ const RING_BATCH: usize = 64;
 
 /// After this much config has been decoded and freed, it is worth giving pages back.
 const TRIM_AFTER_BYTES: usize = 256 << 10;
-
-/// The time since the machine booted, which runs on across a restart.
-pub fn now() -> Duration {
-    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
-}
 
 pub struct EventLoop<R> {
     poll: Poll,

@@ -5,7 +5,8 @@
 //! shutdown, because its files are valid after every instruction; any signal may end it.
 
 mod args;
-pub mod control;
+mod clock;
+mod control;
 mod event_loop;
 mod folders;
 mod net;

@@ -6,13 +6,12 @@ mod apply_log;
 mod config_log;
 mod link;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use meshgate_model::{RangeAsk, Revision, TenantId, Version};
+use meshgate_model::{RangeAsk, Revision};
 use meshgate_sync::follow::Follower;
 use meshgate_wire::stream::{Batch, Frame, FromAgent, MAX_DOWN_BYTES, ToAgent, Want, take_message};
 use mio::{Registry, Token};
@@ -46,11 +45,9 @@ pub trait Listener {
 
 /// How the control side is doing.
 #[derive(Clone, Copy, Debug)]
-pub struct ControlStatus<'a> {
+pub struct ControlStatus {
     /// The host has all that it needs up to this.
     pub revision: Revision,
-    /// Each tenant held.
-    pub versions: &'a BTreeMap<TenantId, Version>,
     /// The relay that is serving it.
     pub relay: Option<SocketAddr>,
     /// How old that relay last said its copy is.
@@ -134,11 +131,10 @@ impl Control {
     }
 
     /// How it is doing.
-    pub fn status(&self) -> ControlStatus<'_> {
+    pub fn status(&self) -> ControlStatus {
         let State { follower, stale_ms, received_bytes, rejected, .. } = &self.state;
         ControlStatus {
             revision: follower.revision(),
-            versions: follower.held(),
             relay: self.link.serving_relay(),
             stale_ms: *stale_ms,
             // A relay sends a gateway without config nothing until the store's leader has vouched.

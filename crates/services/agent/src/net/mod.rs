@@ -8,6 +8,7 @@ mod rings;
 mod socket;
 mod taps;
 mod tunnel;
+mod unix;
 mod vm_socket;
 
 use std::{io, os::fd::AsRawFd};
@@ -20,6 +21,7 @@ pub use outside::Outside;
 pub use rings::Rings;
 pub use taps::Taps;
 pub use tunnel::Tunnel;
+pub use unix::listen_unix;
 pub use vm_socket::VmSocket;
 
 /// Something that the event loop waits on.

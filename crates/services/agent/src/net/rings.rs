@@ -1,15 +1,11 @@
 //! Short cuts through shared memory, which emulated guests on this machine may offer.
 
 use std::{
-    fs::{self, Permissions},
     io::{self, ErrorKind, Read},
     net::SocketAddr,
     os::{
         fd::{AsFd, AsRawFd},
-        unix::{
-            fs::{FileTypeExt, PermissionsExt},
-            net::{UnixListener, UnixStream},
-        },
+        unix::net::{UnixListener, UnixStream},
     },
     path::Path,
 };
@@ -18,7 +14,7 @@ use anyhow::Context;
 use meshgate_ring::AgentEnd;
 use mio::{Registry, unix::SourceFd};
 
-use super::Source;
+use super::{Source, listen_unix};
 
 /// Every turn looks at every ring. Further peers keep to UDP.
 const MAX_PEERS: usize = 64;
@@ -41,7 +37,7 @@ struct Peer {
 
 impl Rings {
     pub fn open(path: &Path, registry: &Registry) -> anyhow::Result<Self> {
-        let listener = listen(path).with_context(|| {
+        let listener = listen_unix(path).with_context(|| {
             format!("cannot listen on {}; choose another --ring-socket", path.display())
         })?;
         Source::RingSocket.watch(&listener, registry)?;
@@ -124,16 +120,4 @@ impl Peer {
 /// Nothing follows an offer, so anything to read is the end.
 fn has_hung_up(mut connection: &UnixStream) -> bool {
     !connection.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-}
-
-fn listen(path: &Path) -> io::Result<UnixListener> {
-    // A killed agent leaves its socket behind.
-    let is_socket = fs::symlink_metadata(path).is_ok_and(|about| about.file_type().is_socket());
-    if is_socket && UnixStream::connect(path).is_err() {
-        fs::remove_file(path)?;
-    }
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o600))?;
-    listener.set_nonblocking(true)?;
-    Ok(listener)
 }

@@ -7,8 +7,8 @@ use uuid::Uuid;
 use super::{metrics, server::Protocol};
 use crate::{
     Args,
+    clock::now,
     control::{Control, ControlStatus},
-    event_loop::now,
     net::Tunnel,
     role::Inspect,
 };
@@ -36,8 +36,8 @@ pub struct ControlView {
     rejected: u64,
 }
 
-impl From<ControlStatus<'_>> for ControlView {
-    fn from(status: ControlStatus<'_>) -> Self {
+impl From<ControlStatus> for ControlView {
+    fn from(status: ControlStatus) -> Self {
         let ControlStatus { revision, relay, stale_ms, received_bytes, rejected, .. } = status;
         Self { revision, connected: relay.is_some(), stale_ms, received_bytes, rejected }
     }

@@ -2,20 +2,20 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, Permissions},
     io::{self, ErrorKind, Read, Write},
-    os::unix::fs::{FileTypeExt, PermissionsExt},
-    path::Path,
 };
 
 use anyhow::Context;
 use mio::{
     Interest, Registry,
     event::Source as Pollable,
-    net::{TcpListener, UnixListener, UnixStream},
+    net::{TcpListener, UnixListener},
 };
 
-use crate::{Args, net::Source};
+use crate::{
+    Args,
+    net::{Source, listen_unix},
+};
 
 /// Beyond this many, the oldest connection is closed.
 const MAX_CONNECTIONS: usize = 32;
@@ -55,7 +55,7 @@ impl Server {
         let token = Source::Operator(LISTENERS).into();
         let (mut admin, mut http) = (None, None);
         if let Some(path) = &args.admin_socket {
-            let listener = bind_unix(path).with_context(|| {
+            let listener = listen_unix(path).map(UnixListener::from_std).with_context(|| {
                 format!("cannot listen on {}; choose another --admin-socket", path.display())
             })?;
             registry.register(admin.insert(listener), token, Interest::READABLE)?;
@@ -135,15 +135,4 @@ impl Connection {
         let at = self.received.windows(end.len()).position(|window| window == end)?;
         Some(self.received.drain(..at + end.len()).collect())
     }
-}
-
-/// Replaces the socket of an agent that was killed, but never a live one or another kind of file.
-fn bind_unix(path: &Path) -> io::Result<UnixListener> {
-    let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
-    if is_socket && UnixStream::connect(path).is_err() {
-        fs::remove_file(path)?;
-    }
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o600))?;
-    Ok(listener)
 }

@@ -15,7 +15,7 @@ use mio::Registry;
 
 use super::{Inspect, Role, Uplink};
 use crate::{
-    Args, event_loop,
+    Args, clock,
     folders::Folders,
     net::{DeviceReader, Losses, Rings, Source, Taps, VmSocket},
     operator::Captures,
@@ -54,7 +54,7 @@ impl HostShell {
         };
         let settings = Settings { name: args.name.clone(), seed: rand::random() };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
-        let host = Host::new(settings, memory, folders.peers()?, event_loop::now());
+        let host = Host::new(settings, memory, folders.peers()?, clock::now());
         Ok(Self { host, vms, reader: DeviceReader::default() })
     }
 
