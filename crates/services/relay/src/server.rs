@@ -12,15 +12,17 @@ use meshgate_pki::Peer;
 use meshgate_store::Feed;
 use meshgate_sync::fanout::{Fanout, Send, StreamId};
 use meshgate_sync::timing::Now;
-use meshgate_wire::stream::{
-    Beacon, FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, ToAgent, take_message,
-};
+use meshgate_wire::stream::{Beacon, FromAgent, MAX_UP_BYTES, ToAgent};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::ServerConfig;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
-use crate::{errands::Errands, metrics::Metrics, streams::Streams};
+use crate::{
+    errands::Errands,
+    metrics::Metrics,
+    streams::{Message, Streams},
+};
 
 const FEED: Token = Token(0);
 const BEACONS: Token = Token(1);
@@ -218,55 +220,18 @@ impl Server {
         let now = self.now();
         let Some(stream) = self.streams.get_mut(id) else { return Ok(()) };
         stream.channel.receive(&mut self.scratch, MAX_UP_BYTES)?;
-        if stream.peer.is_none() && !stream.channel.is_handshaking() {
-            let peer = meshgate_pki::peer(stream.channel.peer_certificates());
-            stream.peer =
-                Some(peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?);
-        }
         let mut used = 0;
-        loop {
-            let unread = &stream.channel.inbox()[used..];
-            used += match &stream.peer {
-                None => break,
-                Some(Peer::Control(_)) => {
-                    let Some((message, length)) =
-                        take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)?
-                    else {
-                        break;
-                    };
-                    greet(
-                        &mut stream.greeted,
-                        if let FromApi::Hello { format } = message { Some(format) } else { None },
-                    )?;
-                    self.errands.on_api(&self.fanout, id, message, now);
-                    length
+        while let Some(message) = stream.next_message(&mut used)? {
+            match message {
+                Message::Api(message) => self.errands.on_api(&self.fanout, id, message, now),
+                Message::Agent(FromAgent::Hello { revision, held, .. }) => {
+                    self.fanout.open(id, stream.name().to_owned(), revision, held, now);
                 }
-                Some(Peer::Agent(name)) => {
-                    let Some((message, length)) =
-                        take_message(unread, MAX_UP_BYTES).map_err(io::Error::other)?
-                    else {
-                        break;
-                    };
-                    greet(
-                        &mut stream.greeted,
-                        if let FromAgent::Hello { format, .. } = message {
-                            Some(format)
-                        } else {
-                            None
-                        },
-                    )?;
-                    if matches!(message, FromAgent::Want(_)) {
-                        self.metrics.wants.inc();
-                    }
-                    match message {
-                        FromAgent::Hello { revision, held, .. } => {
-                            self.fanout.open(id, name.clone(), revision, held, now)
-                        }
-                        other => self.errands.on_agent(&mut self.fanout, id, other, now),
-                    }
-                    length
+                Message::Agent(message) => {
+                    self.metrics.wants.inc_by(matches!(message, FromAgent::Want(_)).into());
+                    self.errands.on_agent(&mut self.fanout, id, message, now);
                 }
-            };
+            }
         }
         stream.channel.consume(used);
         Ok(())
@@ -276,7 +241,7 @@ impl Server {
         let Some(mut stream) = self.streams.remove(id) else { return };
         self.fanout.close(id);
         self.errands.close(id);
-        let peer = stream.peer.as_ref().map_or("unknown", Peer::name);
+        let peer = stream.name();
         if error.kind() == ErrorKind::Other {
             self.metrics.bad_streams.inc();
             tracing::warn!(peer, %error, "closed a stream");
@@ -324,16 +289,5 @@ impl Server {
                 self.close(stream, &io::Error::other("it neither speaks nor reads"));
             }
         }
-    }
-}
-
-/// A stream has one hello, at its start. `format` is the message's, if it is a hello.
-fn greet(greeted: &mut bool, format: Option<u16>) -> io::Result<()> {
-    match (std::mem::replace(greeted, true), format) {
-        (false, Some(STREAM_FORMAT)) | (true, None) => Ok(()),
-        (false, Some(other)) => Err(io::Error::other(format!(
-            "stream format {other} is not this relay's {STREAM_FORMAT}; run matching releases"
-        ))),
-        _ => Err(io::Error::other("a stream must begin with one hello")),
     }
 }

@@ -1,4 +1,4 @@
-//! The relay's open streams: accepting them, writing to them, and ending those that are stuck.
+//! The relay's open streams: accepting them, reading and writing them, and ending those that are stuck.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,9 +9,11 @@ use hashbrown::HashMap;
 use meshgate_channel::Channel;
 use meshgate_pki::Peer;
 use meshgate_sync::{fanout::StreamId, timing::Now};
+use meshgate_wire::stream::{FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, take_message};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustls::{ServerConfig, ServerConnection};
+use serde::de::DeserializeOwned;
 use socket2::{Domain, SockRef, Socket, Type};
 
 /// A whole fleet may connect in the same moment.
@@ -28,9 +30,63 @@ pub(crate) struct Stream {
     pub channel: Channel,
     /// Known once the handshake is done.
     pub peer: Option<Peer>,
-    pub greeted: bool,
+    greeted: bool,
     /// Since when the relay has been waiting for it.
     waiting_since: Option<Now>,
+}
+
+/// What a stream carries depends on who its certificate names.
+pub(crate) enum Message {
+    Agent(FromAgent),
+    Api(FromApi),
+}
+
+impl Stream {
+    pub fn name(&self) -> &str {
+        self.peer.as_ref().map_or("unknown", Peer::name)
+    }
+
+    /// The message after the `used` bytes of the inbox, which it adds to.
+    pub fn next_message(&mut self, used: &mut usize) -> io::Result<Option<Message>> {
+        if self.peer.is_none() && !self.channel.is_handshaking() {
+            let peer = meshgate_pki::peer(self.channel.peer_certificates());
+            self.peer = Some(peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?);
+        }
+        let unread = &self.channel.inbox()[*used..];
+        let taken = match self.peer {
+            None => return Ok(None),
+            Some(Peer::Agent(_)) => take(unread, Message::Agent)?,
+            Some(Peer::Control(_)) => take(unread, Message::Api)?,
+        };
+        let Some((message, length)) = taken else { return Ok(None) };
+        *used += length;
+        self.check_greeting(&message)?;
+        Ok(Some(message))
+    }
+
+    /// A stream has one hello, at its start.
+    fn check_greeting(&mut self, message: &Message) -> io::Result<()> {
+        let format = match *message {
+            Message::Agent(FromAgent::Hello { format, .. })
+            | Message::Api(FromApi::Hello { format }) => Some(format),
+            _ => None,
+        };
+        match (std::mem::replace(&mut self.greeted, true), format) {
+            (false, Some(STREAM_FORMAT)) | (true, None) => Ok(()),
+            (false, Some(other)) => Err(io::Error::other(format!(
+                "stream format {other} is not this relay's {STREAM_FORMAT}; run matching releases"
+            ))),
+            _ => Err(io::Error::other("a stream must begin with one hello")),
+        }
+    }
+}
+
+fn take<T: DeserializeOwned>(
+    bytes: &[u8],
+    wrap: fn(T) -> Message,
+) -> io::Result<Option<(Message, usize)>> {
+    let taken = take_message(bytes, MAX_UP_BYTES).map_err(io::Error::other)?;
+    Ok(taken.map(|(message, length)| (wrap(message), length)))
 }
 
 #[derive(Debug)]
