@@ -169,7 +169,9 @@ fn replay(disk: &mut Disk, role: &mut Role, io: &mut Io) -> Follower {
 
 fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
     let Some(witness) = &mut disk.log_witness else { return };
-    if io.random.random_ratio(1, BATCHES_PER_CHECKPOINT) {
+    // A real agent rewrites only a long log. A new one is behind its witness until its first batch.
+    let has_batches = disk.log != log::header(witness.log);
+    if io.random.random_ratio(1, BATCHES_PER_CHECKPOINT) && has_batches {
         match Replay::read(&disk.log, *witness) {
             Ok(replay) => disk.log = replay.checkpoint(witness.log),
             Err(error) => io.show(Observation::Rejected(format!("its own log: {error}"))),
