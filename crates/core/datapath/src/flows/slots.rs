@@ -48,7 +48,7 @@ impl Slots {
             let packed = Flow::lost(shadow).pack();
             record[1..].iter().zip(packed).for_each(|(word, value)| store(word, value));
             store(&record[0], check(slot, &packed));
-            digest ^= check(slot, &packed);
+            digest ^= share(slot, &packed);
             self.mark_used(slot);
         }
         witness.set_slots(count);
@@ -78,11 +78,14 @@ impl Slots {
     }
 
     /// Stores the words that may change.
-    pub fn update(&self, slot: Slot, packed: &Packed) {
+    pub fn update(&self, slot: Slot, packed: &Packed, witness: &Witness) {
         // Backwards, so that progress is stored after the sequence numbers that it relies on.
-        for (word, &value) in self.record(slot)[1..].iter().zip(packed).skip(FIXED_WORDS).rev() {
-            if load(word) != value {
-                store(word, value);
+        for index in (FIXED_WORDS..packed.len()).rev() {
+            let word = &self.record(slot)[1 + index];
+            let (old, new) = (load(word), packed[index]);
+            if old != new {
+                witness
+                    .toggle(trace(slot, index, old) ^ trace(slot, index, new), || store(word, new));
             }
         }
     }
@@ -108,15 +111,13 @@ impl Slots {
         }
         let packed = flow.pack();
         record[1..].iter().zip(packed).for_each(|(word, value)| store(word, value));
-        let check = check(slot, &packed);
-        witness.toggle(check, || store(&record[0], check));
+        witness.toggle(share(slot, &packed), || store(&record[0], check(slot, &packed)));
         self.mark_used(slot);
         Some(slot)
     }
 
     pub fn remove(&mut self, slot: Slot, flow: &Flow, witness: &Witness) {
-        let check = &self.record(slot)[0];
-        witness.toggle(load(check), || store(check, 0));
+        witness.toggle(share(slot, &self.read(slot)), || store(&self.record(slot)[0], 0));
         if flow.shadow().is_some() {
             witness.set_shadow(slot, None);
         }
@@ -132,7 +133,9 @@ impl Slots {
         for slot in 0..count {
             match load(&self.record(slot)[0]) {
                 0 => continue,
-                stored if stored == check(slot, &self.read(slot)) => digest ^= stored,
+                stored if stored == check(slot, &self.read(slot)) => {
+                    digest ^= share(slot, &self.read(slot))
+                }
                 _ => return None,
             }
             self.mark_used(slot);
@@ -154,9 +157,21 @@ impl Slots {
 
 /// Never zero. It is part of the file format, so it is not left to a library that may change it.
 fn check(slot: Slot, packed: &Packed) -> u64 {
-    let mix = |sum: u64, word: &u64| {
-        let product = (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        product ^ product >> 29
-    };
     packed[..FIXED_WORDS].iter().fold(mix(1, &u64::from(slot)), mix).max(1)
+}
+
+/// A record's part in the digest. It covers the words that change in place, because an old copy
+/// may have the very same flows with older times, and they would then expire while in use.
+fn share(slot: Slot, packed: &Packed) -> u64 {
+    let traces = (FIXED_WORDS..packed.len()).map(|index| trace(slot, index, packed[index]));
+    traces.fold(check(slot, packed), |share, trace| share ^ trace)
+}
+
+fn trace(slot: Slot, index: usize, word: u64) -> u64 {
+    mix(mix(mix(index as u64, &(u64::from(slot) << 8)), &word), &0)
+}
+
+fn mix(sum: u64, word: &u64) -> u64 {
+    let product = (sum ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    product ^ product >> 29
 }

@@ -197,7 +197,7 @@ impl FlowTable {
 
     /// Stores a flow's new version, times and progress.
     pub fn update(&mut self, old: Found, new: &Flow) {
-        self.slots.update(old.slot, &new.pack());
+        self.slots.update(old.slot, &new.pack(), &self.witness);
         self.note_life(new);
         if old.flow.state() != new.state() {
             self.count(&old.flow, -1);

@@ -14,7 +14,7 @@ use super::{Custody, Millis};
 use crate::{Words, table::Slot};
 
 /// "mgflow", and the format of both files. Raise it when either changes.
-const FORMAT: u64 = u64::from_be_bytes(*b"mgflow\0\x01");
+const FORMAT: u64 = u64::from_be_bytes(*b"mgflow\0\x02");
 
 const FORMAT_AT: usize = 0;
 const DIGEST_AT: usize = 1;
@@ -121,7 +121,7 @@ impl Witness {
         self.set(DIGEST_AT, digest);
     }
 
-    /// Lets `commit` add or remove the record with this check. Meanwhile both digests are right.
+    /// Lets `commit` make one store, which changes the digest by `check`. Meanwhile both are right.
     pub fn toggle(&self, check: u64, commit: impl FnOnce()) {
         let digest = self.get(DIGEST_AT) ^ check;
         self.set(NEXT_DIGEST_AT, digest);
@@ -296,6 +296,6 @@ mod tests {
         witness.set_digest(16);
         let digest =
             words.iter().fold(0u64, |sum, word| sum.wrapping_mul(257).wrapping_add(load(word)));
-        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (1, "c83fae7d0ebc49bd"));
+        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "f993e528dadf48be"));
     }
 }

@@ -95,6 +95,20 @@ fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() 
 }
 
 #[test]
+fn an_old_copy_with_the_same_flows_expires_none_of_them() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    let old = world.hosts[0].copy_disk();
+    for _ in 0..4 {
+        world.wait(10_000);
+        assert!(world.works(&stream));
+    }
+    world.restart(0, old);
+    assert!(world.is_dead(&stream));
+}
+
+#[test]
 fn without_its_witness_a_host_confirms_nothing_about_the_ports_that_it_finds() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
