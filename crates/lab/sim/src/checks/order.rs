@@ -16,6 +16,9 @@ struct Copy {
     tenants: BTreeMap<TenantId, (Version, Objects)>,
     /// The versions before its last start.
     before: Vec<(TenantId, Version)>,
+    /// The highest that it has held, through any loss but its witness's.
+    highest: BTreeMap<TenantId, Version>,
+    is_replaying: bool,
 }
 
 pub struct Order {
@@ -37,10 +40,20 @@ impl Order {
     }
 
     pub fn started(&mut self, agent: usize) {
-        self.agents[agent] = Copy { before: self.versions(agent).collect(), ..Copy::default() };
+        let before = self.versions(agent).collect();
+        let copy = &mut self.agents[agent];
+        for (tenant, (version, _)) in std::mem::take(&mut copy.tenants) {
+            copy.highest.insert(tenant, version);
+        }
+        (copy.before, copy.is_replaying) = (before, true);
     }
 
-    pub fn ready(&self, agent: usize, is_disk_intact: bool) -> Verdict {
+    pub fn lose_witness(&mut self, agent: usize) {
+        self.agents[agent] = Copy::default();
+    }
+
+    pub fn ready(&mut self, agent: usize, is_disk_intact: bool) -> Verdict {
+        self.agents[agent].is_replaying = false;
         let (before, after) = (&self.agents[agent].before, Vec::from_iter(self.versions(agent)));
         let is_sound = *before == after || after.is_empty() && !is_disk_intact;
         require!(is_sound, "restart", "agent {agent} held {before:?} and came back with {after:?}");
@@ -49,11 +62,27 @@ impl Order {
 
     pub fn applied(&mut self, agent: usize, frame: AppliedFrame, history: &History) -> Verdict {
         let AppliedFrame { tenant, kind, version, entries } = frame;
-        let (held, mut objects) = self.agents[agent].tenants.remove(&tenant).unwrap_or_default();
+        let copy = &mut self.agents[agent];
+        let (held, mut objects) = copy.tenants.remove(&tenant).unwrap_or_default();
+        let held =
+            copy.highest.get(&tenant).filter(|_| !copy.is_replaying).map_or(held, |&v| v.max(held));
         require!(held <= version, "order", "agent {agent} took {tenant} from {held} to {version}");
         match kind {
             FrameKind::Leave => return Ok(()),
-            FrameKind::Snapshot => objects.clear(),
+            FrameKind::Snapshot => {
+                let has_use = tenant == TenantId::FLEET
+                    || self.fleet.is_gateway(agent)
+                    || history
+                        .since(tenant, Version::ZERO)
+                        .iter()
+                        .any(|state| state.has_named(agent));
+                require!(
+                    has_use,
+                    "config",
+                    "agent {agent} got {tenant}, which was never placed on it"
+                );
+                objects.clear();
+            }
             FrameKind::Delta(_) => {}
         }
         for (id, object) in entries {

@@ -89,6 +89,7 @@ pub struct Sent {
 #[derive(Debug, Default)]
 struct Vm {
     host: usize,
+    generation: u64,
     /// It runs on a moment after the store has moved it, so its old host meets stragglers.
     lingers: Option<(usize, Now)>,
     hosts_ever: BTreeSet<usize>,
@@ -132,10 +133,11 @@ impl Guests {
             let host = Fleet::agent_at(binding.host.tunnel);
             let vm = self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm {
                 host,
+                generation: binding.generation,
                 born: Some(state.version),
                 ..Vm::default()
             });
-            if vm.host != host {
+            if std::mem::replace(&mut vm.generation, binding.generation) != binding.generation {
                 vm.is_foundling |= held(vm.host) < vm.born.take();
                 let longest = io.random.among([1, 30]);
                 vm.lingers = Some((vm.host, io.now + io.random.millis(0..longest)));

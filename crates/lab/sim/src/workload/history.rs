@@ -32,6 +32,14 @@ impl State {
         })
     }
 
+    /// Whether a VM runs on this host, is about to, or did.
+    pub fn has_named(&self, agent: usize) -> bool {
+        let details = self.ports().filter_map(|(_, port)| port.detail.as_ref());
+        let mut earlier = details.flat_map(|detail| &detail.previous);
+        self.is_placed_on(agent)
+            || earlier.any(|binding| binding.host.tunnel == Fleet::tunnel(agent))
+    }
+
     pub fn is_external(&self) -> bool {
         self.objects.values().any(|object| matches!(&**object, Object::Router(r) if r.external))
     }

@@ -47,7 +47,8 @@ impl World {
             if let Fault::Kill(Node::Agent(agent), damage) = episode.fault
                 && damage != Damage::None
             {
-                let age = self.io.random.millis(0..3_000);
+                let oldest = self.io.random.among([300, 3_000, 40_000]);
+                let age = self.io.random.millis(0..oldest);
                 self.plan(episode.during.start.saturating_sub(age), Event::CopyDisk(agent));
             }
         }
@@ -140,7 +141,10 @@ impl World {
         {
             self.machines.damage(agent, damage, &mut self.io);
             self.guests.forget(agent);
-            self.checks.amnesiacs.extend((damage == Damage::NoWitness).then_some(agent));
+            if damage == Damage::NoWitness {
+                self.checks.amnesiacs.insert(agent);
+                self.checks.order.lose_witness(agent);
+            }
         }
         self.machines.start(node, &mut self.io);
         self.collect(node)
