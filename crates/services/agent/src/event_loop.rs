@@ -23,8 +23,8 @@ use crate::{
 
 const MAX_EVENTS: usize = 64;
 
-/// The rings' share of a turn.
-const RING_BATCH: usize = 64;
+/// The rings' share of a turn. With more than the tunnel's, a busy agent would starve that.
+const RING_BATCH: usize = 16;
 
 /// After this much config has been decoded and freed, it is worth giving pages back.
 const TRIM_AFTER_BYTES: usize = 256 << 10;
