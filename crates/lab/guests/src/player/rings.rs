@@ -27,6 +27,8 @@ const BATCH_DATAGRAMS: usize = 64;
 
 pub(super) struct Rings {
     pub board: Board,
+    /// Datagrams that found their ring full.
+    pub drops: u64,
     /// The shard's UDP address, which the rings stand in for.
     address: SocketAddr,
     slots: Vec<Slot>,
@@ -55,6 +57,7 @@ impl Rings {
             sockets.map(|(agent, socket)| Slot { agent, socket, link: None }).collect();
         Ok(Self {
             board: Board::new(slots.len())?,
+            drops: 0,
             address,
             slot_of: slots.iter().map(|slot| slot.agent).zip(0..).collect(),
             slots,
@@ -93,11 +96,13 @@ impl Rings {
         true
     }
 
-    /// Returns `false` if that agent has no ring, or no room in it.
+    /// Returns `false` if that agent has no ring.
     pub fn send(&mut self, agent: HostIx, datagram: &[u8]) -> bool {
         let Some(&slot) = self.slot_of.get(&agent) else { return false };
+        let Some((end, _)) = &self.slots[slot].link else { return false };
+        self.drops += u64::from(!end.send(datagram));
         self.written.push(slot);
-        self.slots[slot].link.as_ref().is_some_and(|(end, _)| end.send(datagram))
+        true
     }
 
     /// Wakes the agents that were sent something and sleep.

@@ -88,7 +88,7 @@ impl Source {
 /// Packets that the shell lost, as opposed to those that the datapath refused.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Losses {
-    /// The kernel would not take it.
+    /// The kernel would not take it, or a ring was full.
     pub send_failed: u64,
     /// No VM is attached to the port, or the outside has no way to the address.
     pub not_attached: u64,

@@ -91,14 +91,12 @@ impl Rings {
         None
     }
 
-    /// Returns `false` if that address has no ring, or no room in it.
-    pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) -> bool {
-        let Some(peer) = self.peers.iter_mut().find(|peer| peer.end.address() == to) else {
-            return false;
-        };
+    /// Says whether there was room, or `None` if that address has no ring.
+    pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Option<bool> {
+        let peer = self.peers.iter_mut().find(|peer| peer.end.address() == to)?;
         self.joined.clear();
         parts.iter().for_each(|part| self.joined.extend_from_slice(part));
-        peer.end.send(&self.joined)
+        Some(peer.end.send(&self.joined))
     }
 
     pub fn flush(&mut self) {

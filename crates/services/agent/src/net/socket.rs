@@ -54,7 +54,8 @@ impl Socket {
 
     /// Queues a datagram until the next [`flush`](Self::flush), or until the batch is full.
     pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) {
-        if self.rings.as_mut().is_some_and(|rings| rings.send(to, parts)) {
+        if let Some(had_room) = self.rings.as_mut().and_then(|rings| rings.send(to, parts)) {
+            self.losses.send_failed += u64::from(!had_room);
             return;
         }
         self.outbox.push(to, parts);
