@@ -99,16 +99,6 @@ impl AgentEnd {
         self.rings.pop(Way::ToAgent, datagram)
     }
 
-    /// Says that the agent is watching, and needs no bell.
-    pub fn disarm(&self) {
-        self.rings.wants_bell().store(0, SeqCst);
-    }
-
-    /// Whether nothing waits.
-    pub fn is_empty(&self) -> bool {
-        self.rings.is_empty(Way::ToAgent)
-    }
-
     /// Asks for the bell, and returns whether the agent may sleep until it rings.
     pub fn arm(&self) -> bool {
         if self.rings.is_empty(Way::ToAgent) && self.rings.wants_bell().load(SeqCst) == 0 {

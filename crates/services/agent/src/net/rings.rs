@@ -28,9 +28,6 @@ pub struct Rings {
     /// Whose ring is being read.
     turn: usize,
     joined: Vec<u8>,
-    /// How long to wait for an answer to a delivery, before sleeping.
-    linger: std::time::Duration,
-    has_sent: bool,
 }
 
 struct Peer {
@@ -45,21 +42,7 @@ impl Rings {
         })?;
         Source::RingSocket.watch(&listener, registry)?;
         let (peers, callers, joined) = Default::default();
-        Ok(Self {
-            peers,
-            callers,
-            listener,
-            registry: registry.try_clone()?,
-            turn: 0,
-            joined,
-            has_sent: false,
-            linger: std::time::Duration::from_micros(
-                std::env::var("MESHGATE_LINGER_US")
-                    .ok()
-                    .and_then(|us| us.parse().ok())
-                    .unwrap_or(0),
-            ),
-        })
+        Ok(Self { peers, callers, listener, registry: registry.try_clone()?, turn: 0, joined })
     }
 
     /// Forgets the peers that have hung up, and takes new offers.
@@ -111,7 +94,6 @@ impl Rings {
     /// Says whether there was room, or `None` if that address has no ring.
     pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Option<bool> {
         let peer = self.peers.iter_mut().find(|peer| peer.end.address() == to)?;
-        self.has_sent = true;
         self.joined.clear();
         parts.iter().for_each(|part| self.joined.extend_from_slice(part));
         Some(peer.end.send(&self.joined))
@@ -122,16 +104,7 @@ impl Rings {
     }
 
     /// Asks for the bells, and returns whether every ring is empty.
-    pub fn arm(&mut self) -> bool {
-        if std::mem::take(&mut self.has_sent) && !self.linger.is_zero() {
-            let until = std::time::Instant::now() + self.linger;
-            self.peers.iter().for_each(|peer| peer.end.disarm());
-            while std::time::Instant::now() < until
-                && self.peers.iter().all(|peer| peer.end.is_empty())
-            {
-                std::hint::spin_loop();
-            }
-        }
+    pub fn arm(&self) -> bool {
         self.peers.iter().all(|peer| peer.end.arm())
     }
 }
