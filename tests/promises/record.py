@@ -3,6 +3,7 @@
 It is a folder of JSON lines, `[type, field, ...]`. Times are Unix seconds on one machine.
 """
 
+import gzip
 import json
 from collections import defaultdict, namedtuple
 
@@ -10,32 +11,32 @@ TYPES = {}
 OUTSIDE = "outside"
 
 
-def _entry(name, fields):
+def entry(name, fields):
     TYPES[name] = namedtuple(name, fields)
     return TYPES[name]
 
 
 # `host` is where it starts. `part` is fixed, mover, front (takes floating IPs) or linux.
-Vm = _entry("Vm", "name tenant part host address mac port router_mac")
+Vm = entry("Vm", "name tenant part host address mac port router_mac")
 # One HTTP attempt. `status` is 0 without an answer. Attempts at one write share `op`.
-Call = _entry("Call", "op action subject tenant server start end status replayed tenant_id version")
-Listing = _entry("Listing", "tenant server names")
-Move = _entry("Move", "vm source target start end")
+Call = entry("Call", "op action subject tenant server start end status replayed tenant_id version")
+Listing = entry("Listing", "tenant server names")
+Move = entry("Move", "vm source target start end")
 
 # `kind` is inside, nat, floating, rule or forbidden. A floating flow's `server` is an address.
-Flow = _entry("Flow", "id kind protocol client server source destination opened")
-Closed = _entry("Closed", "flow time")
-Sent = _entry("Sent", "packet time flow reply sender source destination")
-Got = _entry("Got", "packet time receiver agent source destination intact")
-Hop = _entry("Hop", "packet agent")
+Flow = entry("Flow", "id kind protocol client server source destination opened")
+Closed = entry("Closed", "flow time")
+Sent = entry("Sent", "packet time flow reply sender source destination")
+Got = entry("Got", "packet time receiver agent source destination intact")
+Hop = entry("Hop", "packet agent")
 
-Stream = _entry("Stream", "id vm start end outcome blocks sent_hash echoed_hash")
-Served = _entry("Served", "id peer hash")
+Stream = entry("Stream", "id vm start end outcome blocks sent_hash echoed_hash")
+Served = entry("Served", "id peer hash")
 
-Fault = _entry("Fault", "kind target start end")
-NoMajority = _entry("NoMajority", "start end")
-Calm = _entry("Calm", "after start end healed")
-Applied = _entry("Applied", "agent tenant_id before version time")
+Fault = entry("Fault", "kind target start end")
+NoMajority = entry("NoMajority", "start end")
+Calm = entry("Calm", "after start end healed")
+Applied = entry("Applied", "agent tenant_id before version time")
 
 
 class Recorder:
@@ -44,8 +45,8 @@ class Recorder:
     def __init__(self, folder, name):
         self._file = open(folder / f"{name}.jsonl", "ab")  # noqa: SIM115 (closed on exit)
 
-    def add(self, entry):
-        self._file.write(json.dumps((type(entry).__name__, *entry)).encode() + b"\n")
+    def add(self, item):
+        self._file.write(json.dumps((type(item).__name__, *item)).encode() + b"\n")
 
     def __enter__(self):
         return self
@@ -57,7 +58,8 @@ class Recorder:
 def load(folder):
     """Returns the entries, as a list for each type."""
     entries = defaultdict(list)
-    for path in sorted(folder.glob("*.jsonl")):
-        for name, *fields in json.loads("[" + ",".join(path.read_text().splitlines()) + "]"):
+    for path in sorted(folder.glob("*.jsonl*")):
+        data = gzip.decompress(path.read_bytes()) if path.suffix == ".gz" else path.read_bytes()
+        for name, *fields in json.loads(b"[" + b",".join(data.splitlines()) + b"]"):
             entries[TYPES[name]].append(TYPES[name](*fields))
     return entries

@@ -15,6 +15,7 @@ from .cluster import Cluster
 from .episodes import EPISODES
 from .faults import Nemesis
 from .traffic import Traffic
+from .wires import Wires
 
 WARM_UP = 2
 LAST_APPLIES = 3
@@ -103,7 +104,7 @@ def _build_tenants(world, recorder):
             guests.boot(vm)
 
 
-def _in_threads(jobs):
+def in_threads(jobs):
     with ThreadPoolExecutor(len(jobs)) as pool:
         for future in [pool.submit(*job) for job in jobs]:
             future.result()
@@ -129,18 +130,19 @@ def _write(world):
             jobs.append(
                 (writers.pass_address_round, world, clients, world.random(address), address)
             )
-        _in_threads(jobs)
+        in_threads(jobs)
 
 
 def _talk(world):
     with Recorder(world.out, "packets") as recorder:
-        Traffic(world, recorder, world.random("traffic")).run()
+        random = world.random("traffic")
+        Traffic(world, recorder, random, Wires(world, recorder, random)).run()
 
 
 def _stream(world):
     with Recorder(world.out, "streams") as recorder:
         threading.Thread(target=guests.serve, args=(guests.listen(), recorder), daemon=True).start()
-        _in_threads([(guests.run, world, recorder, vm) for vm in world.vms if vm.part == "linux"])
+        in_threads([(guests.run, world, recorder, vm) for vm in world.vms if vm.part == "linux"])
 
 
 LOADS = _write, _talk, _stream

@@ -9,7 +9,6 @@ from record import OUTSIDE, Closed, Flow
 
 from .packets import ACK, MARK, RST, SYN, Packet, Tcp
 from .tenants import OPEN_PORT
-from .wires import Wires
 from .writers import FLOATING_ADDRESSES
 
 # All call one server, so that a reused NAT port would collide.
@@ -47,9 +46,9 @@ def _reply_to(call):
 class Traffic:
     """Runs activities: generators that yield how long to sleep."""
 
-    def __init__(self, world, recorder, random):
+    def __init__(self, world, recorder, random, wires):
         self._world, self._recorder, self._random = world, recorder, random
-        self._wires = Wires(world, recorder, random)
+        self._wires = wires
         self._conversations, self._due, self._order = [], [], itertools.count()
         self._ports = defaultdict(lambda: itertools.count(20000))
 

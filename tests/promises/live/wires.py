@@ -34,8 +34,11 @@ class Wires:
         self._neighbours = {(vm.tenant, vm.address): vm for vm in self._vms.values()}
         self._hosts = {n.name: endpoint(n.addresses["vm"]) for n in world.cluster.of("host")}
         self._host_names = {address: name for name, address in self._hosts.items()}
-        self._inside = _open(socket.AF_INET, ("127.0.0.1", 0))
-        self._outside = [_open(socket.AF_PACKET, (device, IPV4)) for device in OUTSIDE_DEVICES]
+        self._inside, self._outside = self._plug_in()
+
+    def _plug_in(self):
+        inside = open_wire(socket.AF_INET, ("127.0.0.1", 0))
+        return inside, [open_wire(socket.AF_PACKET, (device, IPV4)) for device in OUTSIDE_DEVICES]
 
     def attach(self, vm):
         """Listens for the VM on every host, so that a delivery on the wrong one is seen too."""
@@ -76,7 +79,7 @@ class Wires:
                     yield receiver, packet
 
 
-def _open(family, address):
+def open_wire(family, address):
     wire = socket.socket(family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, RECEIVE_BUFFER)
     wire.bind(address)
@@ -87,5 +90,5 @@ def _drain(wire):
     try:
         while True:
             yield wire.recvfrom(2048)
-    except BlockingIOError:
+    except (BlockingIOError, ConnectionRefusedError):
         return
