@@ -23,7 +23,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
 - [handoff](handoff.md): moving a VM's connections.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
-- [packet-io](packet-io.md): batched system calls against io_uring; offloads for real guests.
+- [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [one-host](one-host.md): throughput and new connections beside OVN.
 
 **The lab**

@@ -61,6 +61,60 @@ and removing it gained nothing that I could measure.
 
 What would help is fewer wake-ups, not cheaper calls: at 2 packets a wake-up the cost halves.
 
+## Emulated VMs: a socket against shared memory
+
+At 4,000 hosts and 50,000 connections a second, 32 cores were full. Half of all sends and receives were
+on the emulated VMs' socket. A real VM would use vhost-user there, so I built rings (d24e0db).
+
+| design question | choice | why |
+|---|---|---|
+| what a ring is | a short cut for one UDP address | no new state to keep; gateways get it too; UDP works while there is none |
+| who makes it | the guests, as sealed memory, offered on a Unix socket | a restarted agent gets a fresh one, so nothing comes twice; a file could be cut short under the agent |
+| size | 4 MiB each way, starting over when empty, the two interleaved | light traffic touches one page |
+| how a thread finds news among hundreds | one shared page of flags | looking at each ring would be a page each |
+| bells | an eventfd, only for a side that sleeps | an agent makes no call to deliver to a busy thread |
+
+`meshgate bench workloads/corvale.toml --vm-transport udp|ring`, in the order run within each group:
+
+| run | transport | µs a connection | generator's cores | PSS, MiB | set-up p50, ms |
+|---|---|---|---|---|---|
+| 200 hosts, 12,500/s, cores to spare | ring | 405 | 1.21 | 0.62 | 1.3 |
+| | UDP | 489 | 1.55 | 0.64 | 1.7 |
+| 400 hosts, 5,000/s, starved | UDP | 258 | 0.17 | 0.79 | 4,850 |
+| | ring | 212 | 0.10 | 0.81 | 4,129 |
+| | UDP | 313 | 0.33 | 0.79 | 46 |
+| | ring | 289 | 0.18 | 0.80 | 221 |
+
+Only the first pair is sound, and it is one pair: 17% less. The other four got 1 to 1.8 cores beside
+other people's builds. All four broke connections, and the ring's runs broke more (5,066 and 1,276
+against 19 and 99). A starved run looks cheap because it batches.
+
+I hoped for more than 17%. The ring removes system calls but no wake-up, and waking is the larger cost.
+
+**A full ring must drop.** At first it overflowed to UDP, to lose nothing. In a starved fault run the
+busiest host fell 26 s behind, and the oracle counted 10,714 frames with a changed translation. My
+reading: new frames overtook the ring, so a connection ended and its old SYN then opened it again. Since
+bb7249c a full ring drops, as a NIC's does. I did not repeat that overload.
+
+**Fault runs.** Four runs of `corvale-faults.toml --scale 0.03` with rings failed, all on starved cores,
+and so did one with UDP. The two least starved (one at a fifth of the rate) had only late answers, 190
+and 200. Those began around 100 s, when the hosts' share fell to half or less, and ended as it came
+back. That fits starvation but does not prove it.
+
+What did not pay, by `benchmarks/compare-agents.py`:
+
+| option | µs a packet, plain | option | change |
+|---|---|---|---|
+| after a delivery, watch the ring for 5 µs before sleeping (7b21a39, removed in 163e685) | 24.0 | 26.1 | +9% |
+| the same for 30 µs | 24.0 | 37.5 | +56% |
+| one clock read fewer, and three small buffers moved to warmer pages | 32.5, 32.6 | 32.5, 32.2 | under 1% |
+
+Watching saved no wake-ups: the generator answers on a 250 µs tick, so the answer is almost never there.
+
+**The generator's threads.** At 2,400 hosts and 25,000 connections a second, four threads at 0.58 cores
+each ran 4.5 s late, with builds beside them. There is now one thread for each 3,000 a second, not 7,000.
+With four threads and 400 hosts, the busiest used at most 9% more CPU than the mean.
+
 ## Real guests: offloads at the edge
 
 A guest hands over up to 64 KiB of TCP at once. There were two places to split it.
