@@ -113,6 +113,10 @@ impl Progress {
         self.bits |= GROWN;
     }
 
+    pub fn has_answered(self, side: Side) -> bool {
+        self.bits & side.bit(SPOKE) != 0
+    }
+
     pub fn has_finished(self, side: Side) -> bool {
         self.bits & side.bit(FIN) != 0
     }

@@ -311,7 +311,7 @@ impl FlowTable {
         self.count(&flow, 1);
     }
 
-    fn remove(&mut self, Found { slot, flow }: Found) {
+    pub fn remove(&mut self, Found { slot, flow }: Found) {
         self.slots.remove(slot, &flow, &self.witness);
         self.by_private.remove(slot, private_key(&flow));
         if let Some(key) = public_key(&flow) {

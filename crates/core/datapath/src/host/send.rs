@@ -176,6 +176,7 @@ impl Host {
             }
             Remedy::Grow => self.note_demand(sender.owner, packet.tuple(), true, sink),
             Remedy::Cut(found) => self.cut(found, Side::Vm),
+            Remedy::Forget(found) => self.flows.remove(found),
             Remedy::Block(flow) => _ = self.open_flow(&flow),
             Remedy::Report(from, error) => {
                 _ = self.report_to_vm(sender.id, link, from, error, packet, sink)

@@ -61,6 +61,8 @@ pub enum Remedy {
     Grow,
     /// Keep this flow, so that the connection cannot come back as a new one, but not for long.
     Cut(Found),
+    /// Remove this flow, which is not the one that its VM takes it for.
+    Forget(Found),
     /// Record this flow, which blocks its tuple.
     Block(Flow),
     /// Tell the sender, from this address.

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use meshgate_model::{Direction, Id};
 use meshgate_wire::{
-    packet::{Ipv4, Transport, Tuple, icmp},
+    packet::{Ipv4, TcpFlags, Transport, Tuple, icmp},
     tunnel::End,
 };
 
@@ -12,7 +12,7 @@ use super::{Refusal, Remedy, View};
 use crate::{
     DropReason,
     config::Caller,
-    flows::{Flow, Found, Progress, Side, State},
+    flows::{Flow, Found, NatKind, Progress, Side, State},
 };
 
 /// On what grounds a packet passes.
@@ -111,6 +111,10 @@ impl View<'_> {
             // Another port with the same address is no news about this connection.
             _ if flow.peer != seen.peer => return Err(DropReason::FlowCut.into()),
             _ if self.is_stray(&flow, seen) => return Err(DropReason::NoFlow.into()),
+            _ if self.is_mistaken(&flow, seen) => {
+                let remedy = Remedy::Forget(found);
+                return Err(Refusal { reason: DropReason::Unconfirmed, remedy });
+            }
             _ if flow.is_block() => Err(DropReason::Unconfirmed),
             Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
             _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
@@ -153,10 +157,25 @@ impl View<'_> {
         self.tenant.rules.explain(&self.port.groups, direction, other, service)
     }
 
+    /// A copy from before a loss may not know how far its flow has got.
+    fn is_current(&self, flow: &Flow) -> bool {
+        self.pool.doubt.since.is_none_or(|since| flow.changed >= since)
+    }
+
+    /// The VM acknowledges an answer that this flow never carried. It came through an earlier flow
+    /// for the same SYN, so the peer knows the connection by another port.
+    fn is_mistaken(&self, flow: &Flow, seen: &Sighting) -> bool {
+        let Transport::Tcp(tcp) = seen.transport else { return false };
+        !flow.progress.has_answered(Side::Peer)
+            && seen.side == Side::Vm
+            && tcp.flags.has(TcpFlags::ACK)
+            && !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST)
+            && flow.nat_kind() == Some(NatKind::Source)
+            && self.is_current(flow)
+    }
+
     fn is_stray(&self, flow: &Flow, seen: &Sighting) -> bool {
-        // A copy from before a loss may not know that its flow has grown.
-        let is_current = self.pool.doubt.since.is_none_or(|since| flow.changed >= since);
-        matches!(seen.transport, Transport::Tcp(tcp) if seen.side == Side::Peer && is_current && flow.is_stray(tcp))
+        matches!(seen.transport, Transport::Tcp(tcp) if seen.side == Side::Peer && self.is_current(flow) && flow.is_stray(tcp))
     }
 
     fn judge(&self, flow: &Flow, groups: &[Id]) -> Result<(), DropReason> {

@@ -216,3 +216,21 @@ fn a_dead_gateway_costs_one_packet() {
         assert!(world.client_speaks(&connection) && world.works(&connection));
     }
 }
+
+/// A guest that stalls can repeat its SYN, and then read the answer to the first.
+#[test]
+fn an_answer_to_a_forgotten_syn_is_not_acknowledged_under_another_port() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let (server, first) = world.send(vm, &syn).unwrap();
+    world.send(server, &first.reply(Kind::tcp("SA", 499, 100))).unwrap();
+    world.wait(40_000);
+
+    let (_, second) = world.send(vm, &syn).unwrap();
+    assert_ne!(first.from, second.from);
+    let request = Packet { kind: Kind::tcp("A", 100, 500), ..syn };
+    assert!(world.send(vm, &request).is_none());
+    assert!(world.send(server, &second.reply(Kind::tcp("SA", 499, 100))).is_none());
+    assert!(world.send(vm, &request).is_none());
+}
