@@ -29,6 +29,19 @@ pub struct Custody {
 }
 
 impl Custody {
+    /// Notes a later binding on another host.
+    pub fn yield_to(&mut self, later: Binding) {
+        // A restore may have erased the last one, and the VM's newest flows went there.
+        let is_erased = |last: Binding| {
+            last.generation > self.holds
+                && Version(last.generation).epoch() < Version(later.generation).epoch()
+        };
+        if self.holds != 0 && self.successor.is_some_and(is_erased) {
+            self.doubt.lose_state(true);
+        }
+        self.successor = Some(later);
+    }
+
     /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.
     pub fn lose_imports(&mut self) {
         self.doubt.lose_state(true);

@@ -41,7 +41,7 @@ impl Host {
         match (binding.filter(|binding| binding.generation >= fence), me) {
             (Some(binding), Some(me)) if binding.host.id == me.id => self.settle_in(owner, binding),
             (Some(later), Some(_)) if later.generation > fence => {
-                self.amend(owner, |custody| custody.successor = Some(later));
+                self.amend(owner, |custody| custody.yield_to(later));
                 self.stand_by(owner, me);
             }
             _ => self.stand_by(owner, me),

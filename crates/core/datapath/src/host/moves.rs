@@ -104,7 +104,7 @@ impl Host {
             if successor.generation < port.custody.fence().max(own.unwrap_or(0)) {
                 return;
             }
-            self.amend(owner, |custody| custody.successor = Some(successor));
+            self.amend(owner, |custody| custody.yield_to(successor));
             self.tend(owner, sink);
         }
         let port = self.ports.find(id).filter(|(_, port)| port.custody.holds == pull.generation);
