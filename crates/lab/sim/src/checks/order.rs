@@ -52,10 +52,20 @@ impl Order {
         self.agents[agent] = Copy::default();
     }
 
-    pub fn ready(&mut self, agent: usize, is_disk_intact: bool) -> Verdict {
+    pub fn ready(&mut self, agent: usize, is_disk_intact: bool, history: &History) -> Verdict {
         self.agents[agent].is_replaying = false;
         let (before, after) = (&self.agents[agent].before, Vec::from_iter(self.versions(agent)));
-        let is_sound = *before == after || after.is_empty() && !is_disk_intact;
+        // A tenant with no VM here comes and goes without the store moving on, so a copy from just
+        // before that is as current as any.
+        let lingers = |&(tenant, version): &(TenantId, Version)| {
+            tenant != TenantId::FLEET
+                && !self.fleet.is_gateway(agent)
+                && history.at(tenant, version).is_some_and(|state| !state.is_placed_on(agent))
+        };
+        let covers =
+            |all: &[_], other: &[_]| all.iter().all(|one| other.contains(one) || lingers(one));
+        let is_current = after.is_empty() || covers(before, &after) && covers(&after, before);
+        let is_sound = *before == after || !is_disk_intact && is_current;
         require!(is_sound, "restart", "agent {agent} held {before:?} and came back with {after:?}");
         Ok(())
     }

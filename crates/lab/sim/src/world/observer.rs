@@ -80,7 +80,7 @@ impl World {
             }
             (Node::Agent(agent), Observation::Started) => checks.order.started(agent),
             (Node::Agent(agent), Observation::Ready) => {
-                checks.order.ready(agent, checks.is_disk_intact)?;
+                checks.order.ready(agent, checks.is_disk_intact, &self.history)?;
             }
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
