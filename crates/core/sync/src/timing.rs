@@ -13,10 +13,10 @@ const fn ms(count: u64) -> Duration {
 pub const PROMISE: Duration = ms(3000);
 
 /// The slow lane visits each agent once in this time, and merges what came in between.
-pub const MERGE_PERIOD: Duration = ms(160);
+pub const MERGE_PERIOD: Duration = ms(200);
 
 /// A relay that has nothing to say still speaks this often.
-pub const HEARTBEAT: Duration = ms(4 * 160);
+pub const HEARTBEAT: Duration = ms(3 * 200);
 
 /// An agent looks for another relay after hearing nothing for this long.
 pub const SILENCE: Duration = ms(1300);

@@ -90,6 +90,10 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     pub ring_socket: Option<PathBuf>,
 
+    /// When packets come faster than this, collect them for this long; saves CPU on a shared machine
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    pub moderation_us: u16,
+
     /// Serve /metrics and /healthz on this address
     #[arg(long, help_heading = "Watching", value_name = "ADDR")]
     pub metrics_listen: Option<SocketAddr>,

@@ -16,6 +16,7 @@ use crate::{
     Args,
     clock::now,
     control::{Control, Listener},
+    moderation::Moderation,
     net::{Rings, Source, Tunnel},
     operator::{Caller, ControlView, Desk, Server},
     role::{Role, Uplink},
@@ -39,6 +40,7 @@ pub struct EventLoop<R> {
     agent: Agent<R>,
     /// What may have more to read. Sources signal only when they become readable.
     ready: Ready,
+    moderation: Moderation,
 }
 
 /// All that the control link and operators act on.
@@ -52,6 +54,7 @@ struct Agent<R> {
 #[derive(Default)]
 struct Ready {
     edge: Vec<Source>,
+    rings: bool,
     ring_socket: bool,
     control: bool,
     tunnel: bool,
@@ -70,7 +73,8 @@ impl<R: Role> EventLoop<R> {
         control.set_cut(args.start_cut);
         tracing::info!(name = args.name, role = ?args.role, tunnel = %args.tunnel, "started");
         let (inbox, datagram, ready) = Default::default();
-        Ok(Self { poll, control, server, inbox, datagram, agent, ready })
+        let moderation = Moderation::new(Duration::from_micros(args.moderation_us.into()));
+        Ok(Self { poll, control, server, inbox, datagram, agent, ready, moderation })
     }
 
     pub fn run(mut self) -> anyhow::Result<Infallible> {
@@ -111,6 +115,7 @@ impl<R: Role> EventLoop<R> {
         let now = now();
         if self.ready.tunnel {
             self.ready.tunnel = self.inbox.receive(&uplink.tunnel.socket(), |from, datagram| {
+                self.moderation.count(1);
                 role.read_tunnel(from, datagram, now, uplink);
             });
         }
@@ -128,11 +133,14 @@ impl<R: Role> EventLoop<R> {
         if mem::take(&mut self.ready.ring_socket) {
             role.rings().into_iter().for_each(Rings::on_socket_event);
         }
+        self.ready.rings = true;
         for _ in 0..RING_BATCH {
             let Some(from) = role.rings().and_then(|rings| rings.receive(&mut self.datagram))
             else {
+                self.ready.rings = false;
                 break;
             };
+            self.moderation.count(1);
             role.read_guest(from, &mut self.datagram, now, uplink);
         }
     }
@@ -157,15 +165,22 @@ impl<R: Role> EventLoop<R> {
         }
     }
 
-    /// How long it may sleep.
+    /// How long it may sleep. A busy agent takes a nap first, from which no packet wakes it.
     fn patience(&mut self) -> Duration {
-        let is_busy = self.ready.tunnel || !self.ready.edge.is_empty();
-        if is_busy || self.agent.role.rings().is_some_and(|rings| !rings.arm()) {
+        if self.ready.tunnel || self.ready.rings || !self.ready.edge.is_empty() {
+            return Duration::ZERO;
+        }
+        let now = now();
+        if let Some(nap) = self.moderation.on_idle(now) {
+            std::thread::sleep(nap);
+            return Duration::ZERO;
+        }
+        if self.agent.role.rings().is_some_and(|rings| !rings.arm()) {
             return Duration::ZERO;
         }
         let control = self.control.deadline().saturating_duration_since(Instant::now());
         let role = self.agent.role.next_deadline();
-        role.map_or(control, |deadline| control.min(deadline.saturating_sub(now())))
+        role.map_or(control, |deadline| control.min(deadline.saturating_sub(now)))
     }
 }
 

@@ -9,6 +9,7 @@ mod clock;
 mod control;
 mod event_loop;
 mod folders;
+mod moderation;
 mod net;
 mod operator;
 mod role;

@@ -5,6 +5,7 @@ mod rig;
 
 use meshgate_model::*;
 use meshgate_sync::fanout::{Fanout, Presence};
+use meshgate_sync::timing::MERGE_PERIOD;
 use meshgate_wire::stream::{Want, Wanted};
 use proptest::prelude::*;
 use rig::{GATEWAY, Objects, Rig, address, host, port};
@@ -125,7 +126,7 @@ fn a_move_reaches_its_own_hosts_at_once_and_the_rest_within_a_period() {
     let mut rig = large_tenant();
     rig.write(TENANT, 7, Some(Object::Port(port(7, 9))));
     assert_eq!(rig.current(TENANT), [7, 9]);
-    rig.pass(180);
+    rig.pass(MERGE_PERIOD.as_millis() as u64 + 20);
     assert_eq!(rig.current(TENANT).len(), 50);
 }
 

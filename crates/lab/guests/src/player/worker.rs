@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Timers fire on this grid, so that many share one wake-up.
-const TICK: Time = 250;
+const TICK: Time = 500;
 const PROGRESS_EVERY: Time = 100 * MILLISECOND;
 const ATTACH_ROUND: Duration = Duration::from_millis(20);
 const ATTACH_PATIENCE: Duration = Duration::from_secs(30);

@@ -18,6 +18,9 @@ const RUNTIME_BYTES_PER_AGENT: u64 = 4 << 20;
 /// tenant's edit to a fifth of them, and leaves the rest to packets.
 const RELAY_SENDS_PER_CORE_PER_S: usize = 2000;
 
+/// For emulated guests at full load, where wake-ups are most of the cost.
+const MODERATION_US: u16 = 500;
+
 /// Where a machine keeps a cluster's files.
 #[derive(Clone, Debug)]
 pub(crate) struct Folders {
@@ -164,11 +167,10 @@ impl Launch {
             [_] => std::thread::available_parallelism().map_or(1, usize::from),
             many => many.iter().map(|machine| machine.weight as usize).sum(),
         };
-        let per_core: usize = std::env::var("X_PACE")
-            .ok()
-            .and_then(|v| v.parse().ok())
-            .unwrap_or(RELAY_SENDS_PER_CORE_PER_S);
-        self.flag("--sends-per-s", (cores * per_core).div_ceil(layout.shape().relays));
+        self.flag(
+            "--sends-per-s",
+            (cores * RELAY_SENDS_PER_CORE_PER_S).div_ceil(layout.shape().relays),
+        );
     }
 
     fn store_client(&mut self, place: &Place, options: &Options, folders: &Folders) {
@@ -198,6 +200,7 @@ impl Launch {
         self.admin_socket = self.path("--admin-socket", home.join("admin.sock"));
         if options.rings && (id.role == Role::Host || options.outside_tun.is_none()) {
             self.ring_socket = self.path("--ring-socket", home.join("ring.sock"));
+            self.flag("--moderation-us", MODERATION_US);
         }
         if options.apply_logs {
             self.apply_log = self.path("--apply-log", home.join("apply.log"));
