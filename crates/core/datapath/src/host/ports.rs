@@ -160,6 +160,7 @@ impl Host {
         change(&mut port.custody);
         if port.custody != before {
             self.flows.witness.write(owner, &port.custody);
+            self.shortcuts.void_all();
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use meshgate_model::{Binding, ObjectRef, TenantId};
+use meshgate_model::{Binding, ObjectRef, Secret, TenantId};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
     stream::Wanted,
@@ -42,9 +42,7 @@ impl Host {
         let unknown = Halt::wait(DropReason::UnknownTenant, Wait::News, ObjectRef::default());
         let (secret, me) = secret.zip(self.id()).ok_or(unknown)?;
         let header = sealed.verify(&secret, me).map_err(|_| DropReason::Forged)?;
-        let reply =
-            |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
-        if !self.outlet.peers.accept(&header, me, reply) {
+        if !self.is_first_copy(&header, &secret, from, sink) {
             return Err(DropReason::Replayed.into());
         }
         let payload = &mut datagram[HEADER_BYTES..];
@@ -59,6 +57,19 @@ impl Host {
             _ => return Err(DropReason::Unsupported.into()),
         }
         Ok(())
+    }
+
+    /// Takes a verified header through the replay window.
+    pub(super) fn is_first_copy(
+        &mut self,
+        header: &Header,
+        secret: &Secret,
+        from: SocketAddr,
+        sink: &mut dyn Sink,
+    ) -> bool {
+        let reply =
+            |resync: Header| sink.tunnel(from, &resync.seal(secret, header.sender, &[]), &[]);
+        self.id().is_some_and(|me| self.outlet.peers.accept(header, me, reply))
     }
 
     pub(super) fn receive(
@@ -89,7 +100,7 @@ impl Host {
     }
 
     /// A packet shows that its gateway is alive, or where its VM now runs.
-    fn learn_from(&mut self, header: &Header) {
+    pub(super) fn learn_from(&mut self, header: &Header) {
         if header.forwarded {
             return;
         }
@@ -104,6 +115,7 @@ impl Host {
             && let Some(host) = self.hosts.slot_of(header.sender)
         {
             tenant.ports.place(port, host, generation);
+            self.shortcuts.void_all();
         }
     }
 
@@ -141,6 +153,7 @@ impl Host {
             }
         };
         self.record(passage, &packet.view(), sink)?;
+        self.pave_inward(passage, &packet.view(), rewrite.crossing);
         let is_first = is_first_fragment(&packet.view());
         rewrite.translate(&mut packet, Side::Peer);
         let length = ETHERNET_BYTES + packet.bytes().len();
@@ -151,7 +164,7 @@ impl Host {
         Ok(())
     }
 
-    fn admit(
+    pub(super) fn admit(
         &self,
         owner: Owner,
         header: &Header,

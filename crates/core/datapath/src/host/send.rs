@@ -14,6 +14,7 @@ use super::{
     moves::STRAGGLER_TIME,
     ports::{LocalPort, Phase},
     record::{Passage, is_first_fragment},
+    shortcuts::{Outward, Passed},
 };
 use crate::{
     DropReason, Sink,
@@ -30,16 +31,16 @@ pub struct Sender {
     pub id: ObjectRef,
     pub owner: Owner,
     /// Where it has gone, if it is frozen and the frame was sent before it left.
-    successor: Option<Binding>,
+    pub successor: Option<Binding>,
 }
 
 /// A decision that no longer borrows the tables.
-struct Departure {
-    passage: Passage,
-    rewrite: Rewrite,
-    header: Header,
+pub struct Departure {
+    pub passage: Passage,
+    pub rewrite: Rewrite,
+    pub header: Header,
     /// `None` for a gateway.
-    to: Option<HostRef>,
+    pub to: Option<HostRef>,
 }
 
 impl Host {
@@ -105,9 +106,13 @@ impl Host {
             Ok(None) => return Ok(self.answer_for_router(sender.id, link, packet.view(), sink)?),
             Err(refusal) => return Err(self.refuse(sender, link, packet.view(), refusal, sink)),
         };
-        let gateway = || self.gateways.choose(expectation(passage, &packet.view()), self.now);
+        let passed = Passed { crossing: rewrite.crossing, ttl: packet.ttl() };
+        let outward = Outward { passed, link, destination: header.destination, to };
+        let opener = passage.admission.flow().map(|flow| flow.opener);
+        let gateway = || self.gateways.choose(expectation(opener, packet.transport()), self.now);
         let to = to.or_else(gateway).ok_or(DropReason::NoGateway)?;
         let changed = self.record(passage, &packet.view(), sink)?;
+        self.pave_outward(passage, &packet.view(), outward);
         if let Some((successor, flow)) = sender.successor.zip(changed) {
             self.tell(
                 successor.host,
@@ -127,7 +132,7 @@ impl Host {
     }
 
     /// `None` if a router answers it.
-    fn decide(
+    pub(super) fn decide(
         &self,
         sender: Sender,
         link: Ethernet,
@@ -223,15 +228,15 @@ fn needs_translation(decision: &Result<Option<Departure>, Refusal>) -> bool {
     }
 }
 
-fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {
-    let is_bare = match packet.transport() {
+pub fn expectation(opener: Option<Side>, transport: Transport) -> Expectation {
+    let is_bare = match transport {
         Transport::Tcp(tcp) => {
             tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN)
         }
         Transport::IcmpError { .. } | Transport::LaterFragment => true,
         Transport::Udp | Transport::Icmp { .. } | Transport::Other => false,
     };
-    match passage.admission.flow().map(|flow| flow.opener) {
+    match opener {
         _ if is_bare => Expectation::None,
         Some(Side::Vm) => Expectation::Strong,
         _ => Expectation::Weak,
