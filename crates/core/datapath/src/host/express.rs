@@ -38,6 +38,9 @@ impl Host {
         let shortcut = self.shortcuts.find(&Key::of(port, Side::Vm, &packet.view())?)?;
         let Outward { passed, destination, to, .. } =
             shortcut.outward.filter(|out| out.link == link && out.passed.suits(&packet.view()))?;
+        if to.is_none() && !self.gateways.is_trusted(self.now) {
+            return None;
+        }
         let (found, secret) = (self.flow_of(shortcut, Side::Vm, &packet.view())?, shortcut.secret);
         let header = Header {
             tenant: port.tenant,

@@ -2,14 +2,15 @@
 //!
 //! Any packet from a gateway shows that it is alive, and a host moves to one that it has heard
 //! when its own falls silent. It probes only when packets that call for an answer got none from
-//! any gateway. So a host that is idle, or is getting answers, sends no probes.
+//! any gateway, or when it has a packet to send and has heard none lately. That packet waits for the
+//! answer. So a host that is idle, or is getting answers, sends no probes.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use meshgate_model::{HostId, HostRef, TenantId};
+use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
 use meshgate_wire::tunnel::{Header, Kind};
 
-use super::Host;
+use super::{Host, hold::Wait};
 use crate::{Sink, flows::Millis};
 
 /// A gateway that has been silent for this long gives way to one that was heard later.
@@ -22,6 +23,13 @@ const ANSWER_TIME: Millis = 60;
 /// Gateways that answer probes slowly are busy, and probes from every host would make that worse.
 /// So the wait grows with the probes' round trip, up to this much more.
 const MAX_ALLOWANCE: Millis = 400;
+
+/// After this long without a word from any gateway, one must answer before it is given a packet.
+/// Sending first, and again elsewhere, would make two copies if it was only paused.
+const TRUST_TIME: Millis = 800;
+
+/// How long packets wait for that answer, before they take their chance.
+const CHECK_TIME: Millis = 150;
 
 /// How many gateways are probed at a time. The one in use comes last.
 const PER_PROBE: usize = 2;
@@ -50,7 +58,11 @@ pub struct Gateways {
     /// When the first of those left.
     probed: Millis,
     allowance: Millis,
-    pub probe_at: Millis,
+    probe_at: Millis,
+    /// Until then a packet may be sent without a check.
+    trusted_until: Millis,
+    /// When the packets that wait for a check go on. An answer makes it zero.
+    release_at: Millis,
     seed: u64,
 }
 
@@ -67,6 +79,8 @@ impl Gateways {
             probed: 0,
             allowance: 0,
             probe_at: Millis::MAX,
+            trusted_until: 0,
+            release_at: Millis::MAX,
             seed,
         }
     }
@@ -76,7 +90,7 @@ impl Gateways {
         if !list.clone().eq(self.list.iter().map(|&(host, _)| host)) {
             let current = self.seed.checked_rem(gateways.len() as u64).unwrap_or(0) as usize;
             let list = list.map(|host| (host, 0)).collect();
-            *self = Self { list, current, ..Self::new(self.seed) };
+            *self = Self { list, current, release_at: self.release_at, ..Self::new(self.seed) };
         }
     }
 
@@ -88,7 +102,20 @@ impl Gateways {
                 _ => (2 * (now - self.probed)).min(MAX_ALLOWANCE),
             };
             (self.unanswered, self.probe_at, self.probes_sent) = (None, Millis::MAX, 0);
+            self.trusted_until = now + TRUST_TIME;
+            if self.release_at != Millis::MAX {
+                self.release_at = 0;
+            }
         }
+    }
+
+    /// When there is next something to do.
+    pub fn due(&self) -> Millis {
+        self.probe_at.min(self.release_at)
+    }
+
+    pub fn is_trusted(&self, now: Millis) -> bool {
+        now < self.trusted_until
     }
 
     /// The gateway that a packet would go to now.
@@ -139,13 +166,41 @@ impl Gateways {
 }
 
 impl Host {
+    /// Whether a port's packet for the outside should wait. If so, a gateway has been probed.
+    pub(super) fn checks_gateway(&mut self, port: ObjectRef, sink: &mut dyn Sink) -> bool {
+        if self.gateways.is_trusted(self.now) || !self.held.has_room((Wait::Gateway, port)) {
+            return false;
+        }
+        if self.gateways.release_at == Millis::MAX {
+            let Some(gateway) = self.gateways.choose(Expectation::Strong, self.now) else {
+                return false;
+            };
+            self.gateways.release_at = self.now + CHECK_TIME;
+            self.probe(gateway, sink);
+        }
+        true
+    }
+
+    /// Sends on the packets that have waited for a check, if it is over.
+    pub(super) fn end_gateway_check(&mut self, sink: &mut dyn Sink) {
+        if self.now >= self.gateways.release_at {
+            self.gateways.release_at = Millis::MAX;
+            self.gateways.trusted_until = self.now + TRUST_TIME;
+            self.retry_for(Wait::Gateway, sink);
+        }
+    }
+
     pub(super) fn probe_gateways(&mut self, sink: &mut dyn Sink) {
         for gateway in self.gateways.due_for_probe(self.now) {
-            let Some((secret, sender)) = self.fleet.secret.zip(self.id()) else { return };
-            let header =
-                Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
-            self.outlet.stats.gateway_probes_sent += 1;
-            self.outlet.tunnel(gateway, header, &secret, &[], sink);
+            self.probe(gateway, sink);
         }
+    }
+
+    fn probe(&mut self, gateway: HostRef, sink: &mut dyn Sink) {
+        let Some((secret, sender)) = self.fleet.secret.zip(self.id()) else { return };
+        let header =
+            Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
+        self.outlet.stats.gateway_probes_sent += 1;
+        self.outlet.tunnel(gateway, header, &secret, &[], sink);
     }
 }

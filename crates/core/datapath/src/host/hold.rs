@@ -31,11 +31,17 @@ pub enum Wait {
     News,
     /// Its port's activation and flows. A handoff waits 500 ms for a silent host.
     Handoff,
+    /// A gateway's answer to a probe. A timer ends that wait, which may follow one of the others.
+    Gateway,
 }
 
 impl Wait {
     fn limit(self) -> Millis {
-        if self == Self::News { 200 } else { 700 }
+        match self {
+            Self::News => 200,
+            Self::Handoff => 700,
+            Self::Gateway => 900,
+        }
     }
 
     fn packets_per_port(self) -> u32 {
@@ -107,9 +113,9 @@ impl Held {
         self.packets.iter().filter(move |packet| now >= packet.deadline()).map(|p| p.reason)
     }
 
-    fn has_room(&self, account: (Wait, ObjectRef)) -> bool {
-        // Waiting for news leaves room for handoffs, which carry established connections.
-        let room = if account.0 == Wait::News { MAX_HELD_BYTES / 4 } else { MAX_HELD_BYTES };
+    pub fn has_room(&self, account: (Wait, ObjectRef)) -> bool {
+        // The rest leave room for handoffs, which carry established connections.
+        let room = if account.0 == Wait::Handoff { MAX_HELD_BYTES } else { MAX_HELD_BYTES / 4 };
         self.bytes < room && self.counts.get(&account) < Some(&account.0.packets_per_port())
     }
 
@@ -148,7 +154,7 @@ impl Host {
         let stats = &mut self.outlet.stats;
         match wait {
             Some(account) if self.held.has_room(account) => {
-                stats.held += u64::from(came == self.now);
+                stats.held += u64::from(came == self.now && account.0 != Wait::Gateway);
                 self.held.push(Packet { entry, bytes: bytes.to_vec(), reason, account, came });
             }
             Some((Wait::Handoff, _)) => stats.drops.count(DropReason::HoldFull),
@@ -170,6 +176,10 @@ impl Host {
 
     pub(super) fn retry_fragments(&mut self, port: ObjectRef, sink: &mut dyn Sink) {
         self.retry(sink, |p| p.account.1 == port && p.reason == DropReason::OrphanFragment);
+    }
+
+    pub(super) fn retry_for(&mut self, wait: Wait, sink: &mut dyn Sink) {
+        self.retry(sink, |packet| packet.account.0 == wait);
     }
 
     fn retry(&mut self, sink: &mut dyn Sink, wanted: impl Fn(&Packet) -> bool) {

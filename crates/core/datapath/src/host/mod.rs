@@ -131,6 +131,7 @@ impl Host {
         if self.receive_express(from, datagram, sink).is_none() {
             self.process(Entry::Sealed { from }, datagram, self.now, sink);
         }
+        self.end_gateway_check(sink);
     }
 
     /// Does what was due by `now`.
@@ -139,12 +140,13 @@ impl Host {
         if self.now >= self.ports_due {
             self.tend_all(sink);
         }
+        self.end_gateway_check(sink);
         self.probe_gateways(sink);
     }
 
     /// When to call [`on_timer`](Self::on_timer). `None` on a quiet host.
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.clock.deadline(&self.flows, self.ports_due.min(self.gateways.probe_at))
+        self.clock.deadline(&self.flows, self.ports_due.min(self.gateways.due()))
     }
 
     /// Its id in the fleet, once it has been told.

@@ -106,6 +106,9 @@ impl Host {
             Ok(None) => return Ok(self.answer_for_router(sender.id, link, packet.view(), sink)?),
             Err(refusal) => return Err(self.refuse(sender, link, packet.view(), refusal, sink)),
         };
+        if to.is_none() && sender.successor.is_none() && self.checks_gateway(sender.id, sink) {
+            return Err(Halt::wait(DropReason::NoGateway, Wait::Gateway, sender.id));
+        }
         let passed = Passed { crossing: rewrite.crossing, ttl: packet.ttl() };
         let outward = Outward { passed, link, destination: header.destination, to };
         let opener = passage.admission.flow().map(|flow| flow.opener);

@@ -27,7 +27,7 @@ fn source_nat_carries_tcp_udp_and_pings_and_lets_nothing_else_in() {
     let (_, seen) = world.send(vm, &ping).unwrap();
     assert_eq!(world.send(Party::Outside, &seen.reply(Kind::Pong)).unwrap().1.to, ping.from);
     world.wait(1_000);
-    assert_eq!(world.count("gateway_probes_sent"), 0);
+    assert_eq!(world.count("gateway_probes_sent"), 1, "only the first packet is sent on no news");
 }
 
 #[test]
@@ -199,6 +199,36 @@ fn a_late_segment_does_not_reach_the_next_user_of_its_port() {
         assert!(world.send(Party::Outside, &seen.reply(Kind::tcp("A", 0, sequence))).is_some());
         world.send(vm, &Packet { kind: Kind::tcp("A", sequence, 0), ..syn.clone() }).unwrap();
     }
+}
+
+#[test]
+fn a_quiet_host_loses_nothing_to_a_gateway_that_died_a_second_ago() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connection = world.connect(vm, SERVER, UDP).unwrap();
+    world.wait(1_000);
+    assert!(world.client_speaks(&connection));
+    let used = world.capture.last().unwrap().to - HOSTS;
+    assert!(world.server_speaks(&connection));
+    world.gateways[used].is_dead = true;
+    world.wait(1_000);
+    assert!(!world.client_speaks(&connection), "it waits");
+    world.wait(100);
+    assert_eq!(world.arrived.len(), 1);
+    world.arrived.clear();
+    world.wait(1_000);
+    assert!(world.arrived.is_empty());
+}
+
+#[test]
+fn a_packet_goes_on_though_no_probe_is_answered() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.network = Box::new(|datagram| (usize::from(datagram.from < HOSTS), false));
+    let ping = world.packet(vm, "203.0.113.9:0", Kind::Ping);
+    assert!(world.send(vm, &ping).is_none());
+    world.wait(190);
+    assert_eq!(world.arrived.len(), 1);
 }
 
 #[test]
