@@ -13,7 +13,7 @@ use std::{
 
 use etherparse::PacketBuilder;
 use ipnet::Ipv4Net;
-use meshgate_datapath::{FlowMemory, Host, Settings, Sink};
+use meshgate_datapath::{FlowMemory, Host, Settings, Sink, Words};
 use meshgate_model::{self as model, *};
 use meshgate_wire::{
     stream::{Frame, FrameKind, Want, put_entry},
@@ -111,7 +111,7 @@ fn files() -> Files {
 }
 
 fn start(index: u32, [table, witness]: Files, entries: &[u8]) -> Host {
-    let memory = FlowMemory { table: Box::new(table), witness: Box::new(witness) };
+    let memory = FlowMemory { table: Words::Heap(table), witness: Words::Heap(witness) };
     let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
     let mut host = Host::new(settings, memory, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
     let (HostRef { id, tunnel }, mut fleet) = (host_ref(index), Vec::new());

@@ -27,11 +27,27 @@ pub trait Sink {
     fn port_present(&mut self, port: ObjectRef, present: bool);
 }
 
-/// Memory that outlives the process: a shared file mapping, or an `Arc<[AtomicU64]>` in a test.
+/// Memory that outlives the process.
 ///
 /// The words are atomic so that stores reach memory whole and in program order, which is what
 /// keeps the table valid if the process is killed between any two of them.
-pub type Words = Box<dyn Deref<Target = [AtomicU64]> + Send>;
+pub enum Words {
+    /// A shared mapping of a file.
+    Mapped(&'static [AtomicU64]),
+    /// Stands in for one in a test.
+    Heap(Arc<[AtomicU64]>),
+}
+
+impl Deref for Words {
+    type Target = [AtomicU64];
+
+    fn deref(&self) -> &[AtomicU64] {
+        match self {
+            Self::Mapped(words) => words,
+            Self::Heap(words) => words,
+        }
+    }
+}
 
 /// The two files that hold connection state. New ones are all zeroes, and should be sparse: pages
 /// are touched from the start, as they are needed.

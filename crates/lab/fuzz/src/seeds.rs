@@ -88,8 +88,8 @@ fn local_questions() -> Vec<Vec<u8>> {
     let mut arp = link.to_bytes().to_vec();
     let (sender_ip, target_ip) = (MOVER_IP.into(), [10, 1, 0, 1].into());
     let operation = ArpOperation::Request;
-    Arp { operation, sender_mac: source, sender_ip, target_mac: Mac::default(), target_ip }
-        .write(&mut arp);
+    let target_mac = Mac::default();
+    arp.extend(Arp { operation, sender_mac: source, sender_ip, target_mac, target_ip }.to_bytes());
     let discover =
         [&[1, 1, 6][..], &[0; 25], &source.0, &[0; 202], &[99, 130, 83, 99, 53, 1, 1, 255]];
     let _ =

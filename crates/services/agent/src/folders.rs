@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use meshgate_datapath::FlowMemory;
+use meshgate_datapath::{FlowMemory, Words};
 use meshgate_sys::{MappedBytes, MappedWords};
 use meshgate_wire::tunnel::Peers;
 
@@ -48,10 +48,12 @@ impl Folders {
     pub fn flow_memory(&self, table_bytes: u64) -> anyhow::Result<FlowMemory> {
         let witness = self.runtime_file("flows.witness");
         self.forget_after_reboot(&witness)?;
-        let words = |path: &Path, bytes| map(path, bytes, |file| MappedWords::new(&file));
+        let words = |path: &Path, bytes| {
+            map(path, bytes, |file| MappedWords::new(&file)).map(|words| &**forever(words))
+        };
         Ok(FlowMemory {
-            table: Box::new(words(&self.data.join("flows.table"), table_bytes)?),
-            witness: Box::new(words(&witness, FlowMemory::WITNESS_BYTES as u64)?),
+            table: Words::Mapped(words(&self.data.join("flows.table"), table_bytes)?),
+            witness: Words::Mapped(words(&witness, FlowMemory::WITNESS_BYTES as u64)?),
         })
     }
 
@@ -60,7 +62,7 @@ impl Folders {
         let bytes = (PEER_SLOTS * Peers::SLOT_BYTES) as u64;
         let memory = map(&self.runtime_file("peers.table"), bytes, MappedBytes::new)?;
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(Peers::new(memory, clock.as_nanos() as u64))
+        Ok(Peers::mapped(forever(memory), clock.as_nanos() as u64))
     }
 
     /// A witness folder on a real disk survives a power loss, but its word does not.
@@ -100,6 +102,11 @@ fn lock(folder: &Path, flag: &str) -> anyhow::Result<File> {
 fn map<M>(path: &Path, bytes: u64, new: impl FnOnce(File) -> io::Result<M>) -> anyhow::Result<M> {
     let sized = open(path).and_then(|file| file.set_len(bytes).map(|()| file));
     sized.and_then(new).with_context(|| cannot_write(path))
+}
+
+/// The tables last as long as the process, and a plain slice saves each packet a cold call.
+fn forever<M>(mapping: M) -> &'static mut M {
+    Box::leak(Box::new(mapping))
 }
 
 fn open(path: &Path) -> io::Result<File> {

@@ -1,6 +1,6 @@
 //! The flow table: the mapped records, and indexes that are rebuilt from them at each start.
 //!
-//! No timer expires flows. A lookup ignores one that has expired, and each new flow sweeps a few.
+//! No timer expires flows. A lookup ignores one that has expired, and new flows sweep a few each.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -35,6 +35,9 @@ const MODEST_FLOWS: u32 = 2_048;
 
 /// How many flows each new one looks at. With 3, about a sixth of the table is waiting to go.
 const SWEEP_PER_INSERT: usize = 3;
+
+/// One in this many sweeps for them all, since neighbouring records come cheaply together.
+const INSERTS_PER_SWEEP: usize = 8;
 
 /// How often pressure may cause a sweep of the whole table.
 const FULL_SWEEP_GAP: Millis = 1_000;
@@ -177,7 +180,9 @@ impl FlowTable {
 
     /// Records a new connection, within its VM's quotas. It replaces any that shares a tuple.
     pub fn open_flow(&mut self, flow: &Flow, now: Millis) -> Result<(), DropReason> {
-        self.sweep(SWEEP_PER_INSERT, now);
+        if self.opened.is_multiple_of(INSERTS_PER_SWEEP as u64) {
+            self.sweep(INSERTS_PER_SWEEP * SWEEP_PER_INSERT, now);
+        }
         self.make_room(flow.owner, flow.opener, now);
         if self.check_quota(flow.owner, flow.opener).is_err() {
             self.sweep_all(now);

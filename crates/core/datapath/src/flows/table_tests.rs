@@ -11,6 +11,7 @@ use meshgate_wire::packet::Transport;
 use proptest::{collection::vec, prelude::*};
 
 use super::*;
+use crate::Words;
 use crate::flows::{DATAGRAM_IDLE, Nat, Progress, witness::load};
 
 type Files = [Arc<[AtomicU64]>; 2];
@@ -31,7 +32,7 @@ pub fn before_store() {
 }
 
 fn open([table, witness]: Files) -> FlowTable {
-    FlowTable::open(FlowMemory { table: Box::new(table), witness: Box::new(witness) }, 0)
+    FlowTable::open(FlowMemory { table: Words::Heap(table), witness: Words::Heap(witness) }, 0)
 }
 
 fn flow(private: u16, public: u16, now: Millis) -> Flow {

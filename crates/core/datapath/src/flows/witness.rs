@@ -269,7 +269,7 @@ mod tests {
             },
             retiring: Some(id),
         };
-        let witness = Witness::open(Box::new(FlowMemory::heap_words(64 << 10)));
+        let witness = Witness::open(Words::Heap(FlowMemory::heap_words(64 << 10)));
         let owner = witness.add(&custody).unwrap();
         assert_eq!(witness.custodies().collect::<Vec<_>>(), [(owner, custody)]);
     }
@@ -277,7 +277,7 @@ mod tests {
     #[test]
     fn the_words_change_only_with_the_format() {
         let words = FlowMemory::heap_words(HEAD_SHARE << 12);
-        let witness = Witness::open(Box::new(words.clone()));
+        let witness = Witness::open(Words::Heap(words.clone()));
         let host = HostRef { id: HostId(1), tunnel: ([2; 4], 3).into() };
         let custody = Custody {
             port: ObjectRef { tenant: TenantId(4), id: Id(5) },

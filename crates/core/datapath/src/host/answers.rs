@@ -66,9 +66,7 @@ impl Host {
             );
             return Err(Halt::wait(DropReason::NoSuchAddress, Wait::News, sender.id));
         };
-        let mut reply = Vec::new();
-        local::arp_reply(&mut reply, &arp, mac);
-        self.outlet.deliver(sender.id, &reply, sink);
+        self.outlet.deliver(sender.id, &local::arp_reply(&arp, mac), sink);
         Ok(())
     }
 

@@ -6,17 +6,17 @@ pub mod dhcp;
 mod icmp;
 
 use meshgate_model::Mac;
-use meshgate_wire::packet::{Arp, ArpOperation, EtherType, Ethernet};
+use meshgate_wire::packet::{ARP_BYTES, Arp, ArpOperation, ETHERNET_BYTES, EtherType, Ethernet};
 
 pub use self::icmp::{IcmpError, echo_reply, icmp_error};
 
 /// The time to live of a packet that an agent makes.
 const TTL: u8 = 64;
 
-/// Appends the frame that says `mac` has the address that `request` asked for.
-pub fn arp_reply(out: &mut Vec<u8>, request: &Arp, mac: Mac) {
+/// The frame that says `mac` has the address that `request` asked for.
+pub fn arp_reply(request: &Arp, mac: Mac) -> [u8; ETHERNET_BYTES + ARP_BYTES] {
     let to = request.sender_mac;
-    out.extend(Ethernet { destination: to, source: mac, ether_type: EtherType::ARP }.to_bytes());
+    let link = Ethernet { destination: to, source: mac, ether_type: EtherType::ARP };
     let reply = Arp {
         operation: ArpOperation::Reply,
         sender_mac: mac,
@@ -24,5 +24,8 @@ pub fn arp_reply(out: &mut Vec<u8>, request: &Arp, mac: Mac) {
         target_mac: to,
         target_ip: request.sender_ip,
     };
-    reply.write(out);
+    let mut frame = [0; _];
+    frame[..ETHERNET_BYTES].copy_from_slice(&link.to_bytes());
+    frame[ETHERNET_BYTES..].copy_from_slice(&reply.to_bytes());
+    frame
 }

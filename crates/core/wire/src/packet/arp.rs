@@ -4,9 +4,10 @@ use std::net::Ipv4Addr;
 
 use meshgate_model::Mac;
 
-use super::{BadPacket, array, be16};
+use super::{BadPacket, array, be16, put16};
 
-const ARP_BYTES: usize = 28;
+/// The bytes of a message.
+pub const ARP_BYTES: usize = 28;
 
 /// Hardware type, protocol type, and the lengths of their addresses.
 const ETHERNET_AND_IPV4: [u8; 6] = [0, 1, 8, 0, 6, 4];
@@ -49,13 +50,15 @@ impl Arp {
         })
     }
 
-    /// Appends the message.
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.extend(ETHERNET_AND_IPV4);
-        out.extend((self.operation as u16).to_be_bytes());
-        out.extend(self.sender_mac.0);
-        out.extend(self.sender_ip.octets());
-        out.extend(self.target_mac.0);
-        out.extend(self.target_ip.octets());
+    /// The message on the wire.
+    pub fn to_bytes(self) -> [u8; ARP_BYTES] {
+        let mut bytes = [0; ARP_BYTES];
+        bytes[..6].copy_from_slice(&ETHERNET_AND_IPV4);
+        put16(&mut bytes, 6, self.operation as u16);
+        bytes[8..14].copy_from_slice(&self.sender_mac.0);
+        bytes[14..18].copy_from_slice(&self.sender_ip.octets());
+        bytes[18..24].copy_from_slice(&self.target_mac.0);
+        bytes[24..].copy_from_slice(&self.target_ip.octets());
+        bytes
     }
 }

@@ -10,7 +10,7 @@ mod ipv4;
 mod rewrite;
 mod transport;
 
-pub use arp::{Arp, ArpOperation};
+pub use arp::{ARP_BYTES, Arp, ArpOperation};
 pub use ethernet::{ETHERNET_BYTES, EtherType, Ethernet};
 pub(crate) use ipv4::fill_checksum;
 pub use ipv4::{Fragment, IPV4_BYTES, Ipv4, Ipv4Header};

@@ -29,8 +29,13 @@ struct Slot {
 /// The table is plain bytes, so that an agent can keep it in a mapped file and refuse replays
 /// across its own restart. Host ids count up, so a fleet fills it densely from the start.
 pub struct Peers {
-    memory: Box<dyn DerefMut<Target = [u8]> + Send>,
+    memory: Memory,
     floor: u64,
+}
+
+enum Memory {
+    Mapped(&'static mut [u8]),
+    Owned(Box<dyn DerefMut<Target = [u8]> + Send>),
 }
 
 impl Peers {
@@ -42,7 +47,12 @@ impl Peers {
     /// A new peer's sequences start above `floor`. The wall clock in nanoseconds is nearly always
     /// beyond what this host sent while it had other memory, and saves a [`Kind::Resync`].
     pub fn new(memory: impl DerefMut<Target = [u8]> + Send + 'static, floor: u64) -> Self {
-        Self { memory: Box::new(memory), floor }
+        Self { memory: Memory::Owned(Box::new(memory)), floor }
+    }
+
+    /// The same, in memory that is never given back. It is quicker to reach.
+    pub fn mapped(memory: &'static mut [u8], floor: u64) -> Self {
+        Self { memory: Memory::Mapped(memory), floor }
     }
 
     /// A table for about `peers` hosts that ends with the process.
@@ -94,7 +104,11 @@ impl Peers {
 
     /// `None` only if the memory is too small for one slot.
     fn slot(&mut self, host: HostId) -> Option<&mut Slot> {
-        let (slots, _) = <[Slot]>::mut_from_prefix(&mut self.memory).ok()?;
+        let bytes: &mut [u8] = match &mut self.memory {
+            Memory::Mapped(bytes) => bytes,
+            Memory::Owned(bytes) => bytes,
+        };
+        let (slots, _) = <[Slot]>::mut_from_prefix(bytes).ok()?;
         // Each store epoch numbers its hosts from the start again, so shift those apart.
         let home = (host.0 as usize).wrapping_add((host.0 >> 40) as usize * 4099);
         let home = home.checked_rem(slots.len())?;

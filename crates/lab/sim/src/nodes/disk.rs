@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use meshgate_datapath::FlowMemory;
+use meshgate_datapath::{FlowMemory, Words};
 use meshgate_sync::follow::log::Witness;
 use meshgate_wire::tunnel::Peers;
 use parking_lot::Mutex;
@@ -57,7 +57,7 @@ impl Disk {
             }),
             witness: FlowMemory::heap_words(WITNESS_BYTES),
         });
-        FlowMemory { table: Box::new(table.clone()), witness: Box::new(witness.clone()) }
+        FlowMemory { table: Words::Heap(table.clone()), witness: Words::Heap(witness.clone()) }
     }
 
     pub fn peers(&self, floor: u64) -> Peers {

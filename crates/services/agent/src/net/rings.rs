@@ -13,21 +13,25 @@ use std::{
 use anyhow::Context;
 use meshgate_ring::AgentEnd;
 use mio::{Registry, unix::SourceFd};
+use smallvec::SmallVec;
 
 use super::{Source, listen_unix};
 
 /// Every turn looks at every ring. Further peers keep to UDP.
 const MAX_PEERS: usize = 64;
 
+/// A datagram of up to this size is put together on the stack.
+const USUAL_BYTES: usize = 1_536;
+
 pub struct Rings {
-    peers: Vec<Peer>,
+    /// There is seldom more than one, and every turn looks at it.
+    peers: SmallVec<[Peer; 1]>,
     /// Connections whose offer has yet to come.
     callers: Vec<UnixStream>,
     listener: UnixListener,
     registry: Registry,
     /// Whose ring is being read.
     turn: usize,
-    joined: Vec<u8>,
 }
 
 struct Peer {
@@ -41,13 +45,14 @@ impl Rings {
             format!("cannot listen on {}; choose another --ring-socket", path.display())
         })?;
         Source::RingSocket.watch(&listener, registry)?;
-        let (peers, callers, joined) = Default::default();
-        Ok(Self { peers, callers, listener, registry: registry.try_clone()?, turn: 0, joined })
+        let (peers, callers) = Default::default();
+        Ok(Self { peers, callers, listener, registry: registry.try_clone()?, turn: 0 })
     }
 
     /// Forgets the peers that have hung up, and takes new offers.
     pub fn on_socket_event(&mut self) {
-        for gone in self.peers.extract_if(.., |peer| peer.has_hung_up()) {
+        while let Some(at) = self.peers.iter().position(Peer::has_hung_up) {
+            let gone = self.peers.remove(at);
             // Closing it is not enough while another process holds the same bell.
             _ = self.registry.deregister(&mut SourceFd(&gone.end.as_fd().as_raw_fd()));
         }
@@ -94,9 +99,9 @@ impl Rings {
     /// Says whether there was room, or `None` if that address has no ring.
     pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Option<bool> {
         let peer = self.peers.iter_mut().find(|peer| peer.end.address() == to)?;
-        self.joined.clear();
-        parts.iter().for_each(|part| self.joined.extend_from_slice(part));
-        Some(peer.end.send(&self.joined))
+        let mut joined = SmallVec::<[u8; USUAL_BYTES]>::new();
+        parts.iter().for_each(|part| joined.extend_from_slice(part));
+        Some(peer.end.send(&joined))
     }
 
     pub fn flush(&mut self) {

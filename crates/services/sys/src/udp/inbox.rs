@@ -6,7 +6,7 @@ use std::{
     ptr,
 };
 
-use super::{Control, Plain, address::RawAddress};
+use super::{Control, address::RawAddress};
 use crate::check;
 
 /// The most messages in one call.
@@ -17,11 +17,17 @@ const SLOT_BYTES: usize = (64 << 10) + 192;
 
 /// Room for one batch. Pages that no datagram has reached take no memory.
 pub struct Inbox {
-    bytes: Vec<u8>,
-    slots: Box<[Slot; BATCH_MESSAGES]>,
-    headers: Box<[libc::mmsghdr; BATCH_MESSAGES]>,
+    batch: Box<Batch>,
     /// How many headers the last call overwrote. Most calls use one, so only those are set again.
     used: usize,
+}
+
+/// In this order, a batch of one short datagram touches one page.
+#[repr(C)]
+struct Batch {
+    headers: [libc::mmsghdr; BATCH_MESSAGES],
+    slots: [Slot; BATCH_MESSAGES],
+    bytes: [u8; BATCH_MESSAGES * SLOT_BYTES],
 }
 
 #[derive(Clone, Copy)]
@@ -31,19 +37,13 @@ struct Slot {
     control: Control<libc::c_int>,
 }
 
-// SAFETY: its pointers lead only into its own allocations, which move with it.
+// SAFETY: its pointers lead only into its own allocation, which moves with it.
 unsafe impl Send for Inbox {}
 
 impl Default for Inbox {
     fn default() -> Self {
-        let slot =
-            Slot { from: Plain::zeroed(), buffer: Plain::zeroed(), control: Plain::zeroed() };
-        Self {
-            bytes: vec![0; BATCH_MESSAGES * SLOT_BYTES],
-            slots: Box::new([slot; BATCH_MESSAGES]),
-            headers: Box::new([Plain::zeroed(); BATCH_MESSAGES]),
-            used: BATCH_MESSAGES,
-        }
+        // SAFETY: a batch holds only integers and raw pointers, for which zeros are valid.
+        Self { batch: unsafe { Box::new_zeroed().assume_init() }, used: BATCH_MESSAGES }
     }
 }
 
@@ -56,7 +56,7 @@ impl Inbox {
         mut each: impl FnMut(SocketAddr, &mut [u8]),
     ) -> bool {
         self.arm();
-        let (fd, headers) = (socket.as_fd().as_raw_fd(), self.headers.as_mut_ptr());
+        let (fd, headers) = (socket.as_fd().as_raw_fd(), self.batch.headers.as_mut_ptr());
         // SAFETY: `arm` pointed each header at its own slot and buffer, with their true lengths.
         // They are on the heap, are never resized, and nothing else refers to them now.
         let result = check(unsafe {
@@ -73,8 +73,9 @@ impl Inbox {
             // Any other error is a past send's, reported once, and datagrams may be behind it.
             Err(error) => return error.kind() == std::io::ErrorKind::ConnectionRefused,
         };
-        let buffers = self.bytes.chunks_mut(SLOT_BYTES).take(self.used);
-        for ((buffer, slot), header) in buffers.zip(&*self.slots).zip(&*self.headers) {
+        let Batch { headers, slots, bytes } = &mut *self.batch;
+        let buffers = bytes.chunks_mut(SLOT_BYTES).take(self.used);
+        for ((buffer, slot), header) in buffers.zip(slots).zip(headers) {
             let (from, message) = (slot.from.into(), &mut buffer[..header.msg_len as usize]);
             match slot.segment_bytes(header) {
                 Some(bytes) => message.chunks_mut(bytes).for_each(|datagram| each(from, datagram)),
@@ -85,8 +86,9 @@ impl Inbox {
     }
 
     fn arm(&mut self) {
-        let bytes = self.bytes.as_mut_ptr();
-        let pairs = self.slots.iter_mut().zip(&mut *self.headers).take(self.used);
+        let Batch { headers, slots, bytes } = &mut *self.batch;
+        let bytes = bytes.as_mut_ptr();
+        let pairs = slots.iter_mut().zip(headers).take(self.used);
         for (index, (slot, header)) in pairs.enumerate() {
             let iov_base = bytes.wrapping_add(index * SLOT_BYTES).cast();
             slot.buffer = libc::iovec { iov_base, iov_len: SLOT_BYTES };

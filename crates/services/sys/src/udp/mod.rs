@@ -47,10 +47,7 @@ trait Plain: Copy {
 }
 
 impl Plain for libc::mmsghdr {}
-impl Plain for libc::iovec {}
-impl Plain for address::RawAddress {}
 impl Plain for Control<u16> {}
-impl Plain for Control<libc::c_int> {}
 
 #[cfg(test)]
 mod tests {

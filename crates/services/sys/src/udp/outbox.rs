@@ -7,6 +7,8 @@ use std::{
     os::fd::{AsFd, AsRawFd, BorrowedFd},
 };
 
+use smallvec::SmallVec;
+
 use super::{Control, Plain, address::RawAddress};
 use crate::check;
 
@@ -22,7 +24,8 @@ const FULL_MESSAGES: usize = 64;
 #[derive(Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
-    runs: Vec<Run>,
+    /// Most wake-ups send one, and then touch no other page of the heap.
+    runs: SmallVec<[Run; 1]>,
     parts: Vec<Parts>,
     headers: Vec<libc::mmsghdr>,
 }
@@ -86,12 +89,18 @@ impl Outbox {
     fn take_apart(&mut self, index: usize) {
         let Run { to, bytes, segment_bytes } = self.runs[index].clone();
         let single = |at| Run { to, bytes: at..bytes.end.min(at + segment_bytes), segment_bytes };
-        self.runs.splice(index..=index, bytes.clone().step_by(segment_bytes).map(single));
+        self.runs.remove(index);
+        self.runs.insert_many(index, bytes.clone().step_by(segment_bytes).map(single));
     }
 
     /// Sends runs from `first` on. An error is about that first one.
     fn send(&mut self, socket: BorrowedFd<'_>, first: usize) -> io::Result<usize> {
         let runs = &self.runs[first..self.runs.len().min(first + FULL_MESSAGES)];
+        if let [run] = runs
+            && !run.is_many()
+        {
+            return send_to(socket, &self.bytes[run.bytes.clone()], run.to.into()).map(|_| 1);
+        }
         self.parts.clear();
         self.parts.extend(runs.iter().map(|run| run.parts(&self.bytes)));
         self.headers.clear();
@@ -112,6 +121,12 @@ impl Outbox {
         // changed since. The kernel only reads those, and writes only the headers.
         check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers, count, 0) })
     }
+}
+
+fn send_to(socket: BorrowedFd<'_>, datagram: &[u8], to: RawAddress) -> io::Result<usize> {
+    let (fd, bytes, to) = (socket.as_raw_fd(), datagram.as_ptr().cast(), (&raw const to).cast());
+    // SAFETY: both pointers lead to live values of the lengths given, which the kernel only reads.
+    check(unsafe { libc::sendto(fd, bytes, datagram.len(), 0, to, RawAddress::LENGTH) } as _)
 }
 
 impl Run {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use meshgate_datapath::{
-    FlowMemory, Host, Settings, Sink,
+    FlowMemory, Host, Settings, Sink, Words,
     gateway::{Gateway, GatewaySettings, GatewaySink},
 };
 use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeAsk, TenantId, Version};
@@ -177,7 +177,7 @@ impl Node {
         self.lives += 1;
         let seed = (self.lives << 8 | self.index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let settings = Settings { name: format!("agent-{}", self.index), seed };
-        let (table, witness) = (Box::new(self.table.clone()), Box::new(self.witness.clone()));
+        let (table, witness) = (Words::Heap(self.table.clone()), Words::Heap(self.witness.clone()));
         let peers = Peers::in_memory(16, self.lives << 32);
         let mut host = Host::new(settings, FlowMemory { table, witness }, peers, now);
         self.log.from(0).for_each(|frame| host.apply(&frame, now, &mut self.outputs).unwrap());
