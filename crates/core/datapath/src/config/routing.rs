@@ -1,4 +1,6 @@
 //! A packet's whole trip through a tenant's switches and routers, from one version.
+//!
+//! Every packet takes the walk. It costs a few lookups, and leaves no cache to invalidate.
 
 use std::net::Ipv4Addr;
 

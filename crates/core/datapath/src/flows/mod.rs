@@ -14,7 +14,7 @@ mod witness;
 pub use custody::{Cover, Custody, Doubt, Rotation};
 pub use flow::{Flow, Nat, NatKind, Packed};
 pub use progress::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Progress, Side, State};
-pub use table::{Bookmark, FlowTable, Found};
+pub use table::{FlowTable, Found};
 pub use witness::Owner;
 
 /// A time or a span, in milliseconds. The clock stands still while the agent is down or

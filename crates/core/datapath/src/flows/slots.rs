@@ -77,11 +77,6 @@ impl Slots {
         std::array::from_fn(|index| load(&record[1 + index]))
     }
 
-    /// `None` if it has been freed.
-    pub fn read_used(&self, slot: Slot) -> Option<Packed> {
-        (load(&self.record(slot)[0]) != 0).then(|| self.read(slot))
-    }
-
     /// Stores the words that may change.
     pub fn update(&self, slot: Slot, packed: &Packed, witness: &Witness) {
         // Backwards, so that progress is stored after the sequence numbers that it relies on.

@@ -8,7 +8,6 @@ use meshgate_wire::packet::{Tuple, protocol};
 
 use super::{
     Custody, Flow, Millis, NatKind, Owner, Side, State,
-    flow::FIXED_WORDS,
     keys::{Key, destination_key, key, private_key, public_key},
     slots::Slots,
     witness::Witness,
@@ -47,20 +46,6 @@ const FULL_SWEEP_GAP: Millis = 1_000;
 pub struct Found {
     pub slot: Slot,
     pub flow: Flow,
-}
-
-impl Found {
-    pub fn bookmark(&self) -> Bookmark {
-        let packed = self.flow.pack();
-        Bookmark { slot: self.slot, fixed: std::array::from_fn(|index| packed[index]) }
-    }
-}
-
-/// Leads back to a flow without the indexes, and to nothing once the flow has gone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bookmark {
-    slot: Slot,
-    fixed: [u64; FIXED_WORDS],
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -114,11 +99,6 @@ impl FlowTable {
         table
     }
 
-    /// It counts some that have expired.
-    pub fn len(&self) -> usize {
-        self.slots.len()
-    }
-
     pub fn capacity(&self) -> usize {
         self.slots.capacity()
     }
@@ -136,12 +116,6 @@ impl FlowTable {
     /// The same, by the tuple that the outside sees.
     pub fn find_public(&self, owner: Owner, tuple: Tuple, now: Millis) -> Option<Found> {
         self.lookup_public(key(owner, tuple)).filter(|found| !found.flow.is_expired(now))
-    }
-
-    #[inline]
-    pub fn at_bookmark(&self, &Bookmark { slot, fixed }: &Bookmark, now: Millis) -> Option<Found> {
-        let packed = self.slots.read_used(slot).filter(|packed| packed[..FIXED_WORDS] == fixed)?;
-        Some(Found { slot, flow: Flow::unpack(packed) }).filter(|found| !found.flow.is_expired(now))
     }
 
     /// How many source NAT ports are taken towards the tuple's destination. It may count some that

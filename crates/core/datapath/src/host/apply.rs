@@ -35,7 +35,6 @@ impl Host {
     ) -> Result<(), ApplyError> {
         self.check_order(frame)?;
         self.set_time(now);
-        self.shortcuts.void_all();
         let touched = if frame.tenant == TenantId::FLEET {
             self.fleet.apply(frame, &self.settings.name);
             if self.flows.witness.is_new() {

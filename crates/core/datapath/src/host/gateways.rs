@@ -114,7 +114,7 @@ impl Gateways {
         self.probe_at.min(self.release_at)
     }
 
-    pub fn is_trusted(&self, now: Millis) -> bool {
+    fn is_trusted(&self, now: Millis) -> bool {
         now < self.trusted_until
     }
 

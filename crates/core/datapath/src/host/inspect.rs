@@ -27,7 +27,6 @@ impl Host {
             ("vm_sent", stats.delivered),
             ("tunnel_received", stats.from_tunnels),
             ("tunnel_sent", stats.tunnelled),
-            ("shortcuts_taken", stats.shortcuts_taken),
             ("passed_on", stats.passed_on),
             ("held", stats.held),
             ("wants_sent", stats.wants_sent),

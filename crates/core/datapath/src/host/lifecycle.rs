@@ -27,7 +27,6 @@ impl Host {
     }
 
     pub(super) fn tend(&mut self, owner: Owner, sink: &mut dyn Sink) {
-        self.shortcuts.void_all();
         self.follow_restore(owner);
         let me = self.fleet.me;
         let Some(port) = self.ports.get_mut(owner) else { return };

@@ -3,7 +3,6 @@
 mod answers;
 mod apply;
 mod clock;
-mod express;
 mod gateways;
 mod hold;
 mod inspect;
@@ -15,7 +14,6 @@ mod ranges;
 mod receive;
 mod record;
 mod send;
-mod shortcuts;
 mod trace;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
@@ -31,7 +29,6 @@ use self::{
     hold::{Entry, Held},
     outlet::Outlet,
     ports::LocalPorts,
-    shortcuts::Shortcuts,
 };
 use crate::{
     FlowMemory, Sink,
@@ -60,7 +57,6 @@ pub struct Host {
     tenants: BTreeMap<TenantId, Box<Tenant>>,
     ports: LocalPorts,
     flows: FlowTable,
-    shortcuts: Shortcuts,
     fragments: Fragments,
     held: Held,
     gateways: Gateways,
@@ -88,7 +84,6 @@ impl Host {
             tenants: BTreeMap::new(),
             ports: LocalPorts::restore(&flows, settings.seed),
             flows,
-            shortcuts: Shortcuts::default(),
             fragments: Fragments::default(),
             held: Held::default(),
             gateways: Gateways::new(settings.seed),
@@ -113,9 +108,7 @@ impl Host {
     ) {
         self.wake(now, sink);
         self.outlet.stats.from_vms += 1;
-        if self.send_express(port, frame, sink).is_none() {
-            self.process(Entry::Vm { port, relayed: false }, frame, self.now, sink);
-        }
+        self.process(Entry::Vm { port, relayed: false }, frame, self.now, sink);
     }
 
     /// A UDP datagram from another agent. It is rewritten in place.
@@ -128,9 +121,7 @@ impl Host {
     ) {
         self.wake(now, sink);
         self.outlet.stats.from_tunnels += 1;
-        if self.receive_express(from, datagram, sink).is_none() {
-            self.process(Entry::Sealed { from }, datagram, self.now, sink);
-        }
+        self.process(Entry::Sealed { from }, datagram, self.now, sink);
         self.end_gateway_check(sink);
     }
 

@@ -23,7 +23,6 @@ pub struct Stats {
     pub from_tunnels: u64,
     pub delivered: u64,
     pub tunnelled: u64,
-    pub shortcuts_taken: u64,
     pub passed_on: u64,
     pub held: u64,
     pub wants_sent: u64,
@@ -53,7 +52,7 @@ impl Outlet {
         Self { peers, stats: Stats::default(), recent: VecDeque::new() }
     }
 
-    pub fn deliver(&mut self, port: ObjectRef, frame: &[u8], sink: &mut (impl Sink + ?Sized)) {
+    pub fn deliver(&mut self, port: ObjectRef, frame: &[u8], sink: &mut dyn Sink) {
         self.stats.delivered += 1;
         sink.deliver(port, frame);
     }
@@ -64,7 +63,7 @@ impl Outlet {
         header: Header,
         secret: &Secret,
         payload: &[u8],
-        sink: &mut (impl Sink + ?Sized),
+        sink: &mut dyn Sink,
     ) {
         self.stats.tunnelled += u64::from(header.kind == Kind::Data);
         let header = Header { sequence: self.peers.next_sequence(to.id), ..header };

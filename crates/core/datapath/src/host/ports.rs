@@ -160,7 +160,6 @@ impl Host {
         change(&mut port.custody);
         if port.custody != before {
             self.flows.witness.write(owner, &port.custody);
-            self.shortcuts.void_all();
         }
     }
 }

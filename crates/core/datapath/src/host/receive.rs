@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use meshgate_model::{Binding, ObjectRef, Secret, TenantId};
+use meshgate_model::{Binding, ObjectRef, TenantId};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
     stream::Wanted,
@@ -42,7 +42,9 @@ impl Host {
         let unknown = Halt::wait(DropReason::UnknownTenant, Wait::News, ObjectRef::default());
         let (secret, me) = secret.zip(self.id()).ok_or(unknown)?;
         let header = sealed.verify(&secret, me).map_err(|_| DropReason::Forged)?;
-        if !self.is_first_copy(&header, &secret, from, sink) {
+        let reply =
+            |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
+        if !self.outlet.peers.accept(&header, me, reply) {
             return Err(DropReason::Replayed.into());
         }
         let payload = &mut datagram[HEADER_BYTES..];
@@ -57,19 +59,6 @@ impl Host {
             _ => return Err(DropReason::Unsupported.into()),
         }
         Ok(())
-    }
-
-    /// Takes a verified header through the replay window.
-    pub(super) fn is_first_copy(
-        &mut self,
-        header: &Header,
-        secret: &Secret,
-        from: SocketAddr,
-        sink: &mut dyn Sink,
-    ) -> bool {
-        let reply =
-            |resync: Header| sink.tunnel(from, &resync.seal(secret, header.sender, &[]), &[]);
-        self.id().is_some_and(|me| self.outlet.peers.accept(header, me, reply))
     }
 
     pub(super) fn receive(
@@ -100,7 +89,7 @@ impl Host {
     }
 
     /// A packet shows that its gateway is alive, or where its VM now runs.
-    pub(super) fn learn_from(&mut self, header: &Header) {
+    fn learn_from(&mut self, header: &Header) {
         if header.forwarded {
             return;
         }
@@ -115,7 +104,6 @@ impl Host {
             && let Some(host) = self.hosts.slot_of(header.sender)
         {
             tenant.ports.place(port, host, generation);
-            self.shortcuts.void_all();
         }
     }
 
@@ -153,7 +141,6 @@ impl Host {
             }
         };
         self.record(passage, &packet.view(), sink)?;
-        self.pave_inward(passage, &packet.view(), rewrite.crossing);
         let is_first = is_first_fragment(&packet.view());
         rewrite.translate(&mut packet, Side::Peer);
         let length = ETHERNET_BYTES + packet.bytes().len();
@@ -164,7 +151,7 @@ impl Host {
         Ok(())
     }
 
-    pub(super) fn admit(
+    fn admit(
         &self,
         owner: Owner,
         header: &Header,

@@ -2,7 +2,7 @@
 
 use meshgate_model::{Id, TenantId, Version};
 use meshgate_wire::{
-    packet::{Fragment, Ipv4, Transport},
+    packet::{Fragment, Ipv4},
     stream::Wanted,
 };
 
@@ -50,8 +50,12 @@ impl Host {
                 Some(flow)
             }
             Admission::Known(found) => {
-                let flow = self.advance(found, passage.side, packet.transport(), passage.version);
-                (flow.progress != found.flow.progress).then_some(flow)
+                let mut flow =
+                    Flow { judged: found.flow.judged.max(passage.version), ..found.flow };
+                let progress = flow.progress_after(passage.side, packet.transport());
+                flow.see(progress, self.now);
+                self.flows.update(found, &flow);
+                (progress != found.flow.progress).then_some(flow)
             }
             Admission::Untracked | Admission::Related(_) | Admission::Fragment(_) => None,
         };
@@ -77,21 +81,6 @@ impl Host {
         {
             self.outlet.want(id, Wanted::Policy, self.now, sink);
         }
-    }
-
-    /// Notes one more packet of a flow, which this `version` admitted.
-    #[inline]
-    pub(super) fn advance(
-        &mut self,
-        found: Found,
-        side: Side,
-        transport: Transport,
-        version: Version,
-    ) -> Flow {
-        let mut flow = Flow { judged: found.flow.judged.max(version), ..found.flow };
-        flow.see(flow.progress_after(side, transport), self.now);
-        self.flows.update(found, &flow);
-        flow
     }
 
     pub(super) fn open_flow(&mut self, flow: &Flow) -> Result<(), DropReason> {

@@ -14,7 +14,6 @@ use super::{
     moves::STRAGGLER_TIME,
     ports::{LocalPort, Phase},
     record::{Passage, is_first_fragment},
-    shortcuts::{Outward, Passed},
 };
 use crate::{
     DropReason, Sink,
@@ -31,16 +30,16 @@ pub struct Sender {
     pub id: ObjectRef,
     pub owner: Owner,
     /// Where it has gone, if it is frozen and the frame was sent before it left.
-    pub successor: Option<Binding>,
+    successor: Option<Binding>,
 }
 
 /// A decision that no longer borrows the tables.
-pub struct Departure {
-    pub passage: Passage,
-    pub rewrite: Rewrite,
-    pub header: Header,
+struct Departure {
+    passage: Passage,
+    rewrite: Rewrite,
+    header: Header,
     /// `None` for a gateway.
-    pub to: Option<HostRef>,
+    to: Option<HostRef>,
 }
 
 impl Host {
@@ -109,13 +108,9 @@ impl Host {
         if to.is_none() && sender.successor.is_none() && self.checks_gateway(sender.id, sink) {
             return Err(Halt::wait(DropReason::NoGateway, Wait::Gateway, sender.id));
         }
-        let passed = Passed { crossing: rewrite.crossing, ttl: packet.ttl() };
-        let outward = Outward { passed, link, destination: header.destination, to };
-        let opener = passage.admission.flow().map(|flow| flow.opener);
-        let gateway = || self.gateways.choose(expectation(opener, packet.transport()), self.now);
+        let gateway = || self.gateways.choose(expectation(passage, &packet.view()), self.now);
         let to = to.or_else(gateway).ok_or(DropReason::NoGateway)?;
         let changed = self.record(passage, &packet.view(), sink)?;
-        self.pave_outward(passage, &packet.view(), outward);
         if let Some((successor, flow)) = sender.successor.zip(changed) {
             self.tell(
                 successor.host,
@@ -135,7 +130,7 @@ impl Host {
     }
 
     /// `None` if a router answers it.
-    pub(super) fn decide(
+    fn decide(
         &self,
         sender: Sender,
         link: Ethernet,
@@ -231,15 +226,15 @@ fn needs_translation(decision: &Result<Option<Departure>, Refusal>) -> bool {
     }
 }
 
-pub fn expectation(opener: Option<Side>, transport: Transport) -> Expectation {
-    let is_bare = match transport {
+fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {
+    let is_bare = match packet.transport() {
         Transport::Tcp(tcp) => {
             tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN)
         }
         Transport::IcmpError { .. } | Transport::LaterFragment => true,
         Transport::Udp | Transport::Icmp { .. } | Transport::Other => false,
     };
-    match opener {
+    match passage.admission.flow().map(|flow| flow.opener) {
         _ if is_bare => Expectation::None,
         Some(Side::Vm) => Expectation::Strong,
         _ => Expectation::Weak,

@@ -15,7 +15,7 @@ pub use fragments::Fragments;
 use meshgate_model::{Id, Port};
 use meshgate_wire::packet::Ipv4;
 pub use nat::Pool;
-pub use rewrite::{Crossing, Rewrite};
+pub use rewrite::Rewrite;
 pub use tracking::Admission;
 
 use crate::{

@@ -8,47 +8,24 @@ use crate::flows::Side;
 #[derive(Clone, Copy, Debug)]
 pub struct Rewrite {
     admission: Admission,
-    pub crossing: Crossing,
-}
-
-/// What the routers of a [`Trip`](crate::config::Trip) do to a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Crossing {
-    pub link: Option<Ethernet>,
-    pub hops: u8,
-    pub mtu: u16,
-}
-
-impl Crossing {
-    pub const NONE: Self = Self { link: None, hops: 0, mtu: u16::MAX };
-
-    pub fn age(&self, packet: &mut Ipv4<&mut [u8]>) {
-        if self.hops > 0 {
-            packet.set_ttl(packet.ttl().saturating_sub(self.hops));
-        }
-    }
-
-    pub fn relink(&self, frame: &mut [u8]) {
-        if let (Some(routed), Ok((link, _))) = (self.link, Ethernet::split(frame)) {
-            *link = routed.to_bytes();
-        }
-    }
+    link: Option<Ethernet>,
+    hops: u8,
+    mtu: u16,
 }
 
 impl Plan<'_> {
     pub fn rewrite(&self) -> Rewrite {
         let Self { admission, trip } = *self;
-        Rewrite {
-            admission,
-            crossing: Crossing { link: trip.link, hops: trip.hops, mtu: trip.mtu },
-        }
+        Rewrite { admission, link: trip.link, hops: trip.hops, mtu: trip.mtu }
     }
 }
 
 impl Rewrite {
     /// Does what the routers and NAT do to a packet that `side` sent.
     pub fn translate(&self, packet: &mut Ipv4<&mut [u8]>, side: Side) {
-        self.crossing.age(packet);
+        if self.hops > 0 {
+            packet.set_ttl(packet.ttl().saturating_sub(self.hops));
+        }
         let own = packet.tuple();
         let with_vm_address = |address| match side {
             Side::Vm => Tuple { source: address, ..own },
@@ -73,13 +50,15 @@ impl Rewrite {
 
     /// Gives a translated frame its new header, and hands it on, in pieces if it is too long.
     pub fn emit(&self, frame: &mut [u8], mut each: impl FnMut(&mut [u8])) {
-        let mtu = usize::from(self.crossing.mtu);
-        self.crossing.relink(frame);
-        if frame.len() <= ETHERNET_BYTES + mtu {
+        let Ok((link, packet)) = Ethernet::split(frame) else { return };
+        if let Some(routed) = self.link {
+            *link = routed.to_bytes();
+        }
+        if packet.len() <= self.mtu.into() {
             return each(frame);
         }
         if let Ok(packet) = Ipv4::parse(&frame[ETHERNET_BYTES..]) {
-            packet.split(mtu, |header, piece| {
+            packet.split(self.mtu.into(), |header, piece| {
                 each(&mut [&frame[..ETHERNET_BYTES], header, piece].concat());
             });
         }

@@ -157,12 +157,6 @@ impl<'a> Sealed<'a> {
     pub fn parse(datagram: &'a [u8]) -> Result<Self, BadTunnel> {
         let (bytes, payload) =
             datagram.split_first_chunk::<HEADER_BYTES>().ok_or(BadTunnel::Malformed)?;
-        Self::from_parts(bytes, payload)
-    }
-
-    /// The same, for a datagram that has been split already.
-    #[inline]
-    pub fn from_parts(bytes: &'a [u8; HEADER_BYTES], payload: &'a [u8]) -> Result<Self, BadTunnel> {
         if bytes[8..11] != OPTION[..3] {
             return Err(BadTunnel::Malformed);
         }
