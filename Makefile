@@ -9,6 +9,8 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 # private pages; see journal/launcher.md. That needs the static C library.
 ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
+# The functions that packets use go side by side; see journal/cold-packets.md.
+AGENT_FLAGS += -C link-arg=-Wl,-T,$(CURDIR)/crates/services/agent/hot-code.ld
 endif
 
 .PHONY: build demo test lint explore mutants linearizability promises clients tempest terraform rehearse clean help

@@ -24,6 +24,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [handoff](handoff.md): moving a VM's connections.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
+- [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.
 
 **The lab**

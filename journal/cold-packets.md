@@ -1,0 +1,1 @@
+# What a packet costs an agent that has slept
