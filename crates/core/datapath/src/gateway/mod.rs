@@ -8,6 +8,7 @@ mod config;
 mod forward;
 mod fragments;
 mod hold;
+mod pushed;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -15,15 +16,15 @@ mod trace;
 use std::{net::SocketAddr, time::Duration};
 
 use ipnet::IpNet;
-use meshgate_model::{HostId, TenantId, Version};
+use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     admin::Counters,
-    packet::Ipv4,
+    packet::{Ipv4, Tuple},
     stream::{Frame, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
-use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold};
+use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold, pushed::Pushed};
 use crate::{DropCounts, DropReason};
 
 /// Takes a gateway's outputs. No call may block.
@@ -69,6 +70,7 @@ pub struct Gateway {
     /// Packets from hosts that had a grant before this gateway did.
     early: Hold<TenantId, Outbound>,
     fragments: Fragments,
+    pushed: Pushed,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
     stats: Stats,
@@ -83,6 +85,7 @@ impl Gateway {
             peers,
             early: Hold::default(),
             fragments: Fragments::new(settings.seed),
+            pushed: Pushed::new(settings.seed),
             frame: Vec::new(),
             stats: Stats::default(),
         }
@@ -130,7 +133,8 @@ impl Gateway {
                 Kind::Data => self.data(Outbound { header, from }, payload, now, sink),
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
                 Kind::Resync => Ok(()),
-                Kind::State | Kind::ProbeReply => Err(DropReason::Unsupported),
+                Kind::State => self.take_push(&header, payload, now),
+                Kind::ProbeReply => Err(DropReason::Unsupported),
             }
         });
         self.count(result);
@@ -176,6 +180,7 @@ impl Gateway {
         let levels = [
             ("known_ports", self.config.port_count()),
             ("public_claims", self.config.claims.len()),
+            ("pushed_flows", self.pushed.len()),
             ("tenants", self.versions().count()),
         ];
         Counters {
@@ -207,6 +212,18 @@ impl Gateway {
             |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
         let fresh = self.peers.accept(&header, id, reply);
         if fresh { Ok(header) } else { Err(DropReason::Replayed) }
+    }
+
+    /// Whether the port may use the address is checked when a reply comes.
+    fn take_push(
+        &mut self,
+        header: &Header,
+        payload: &[u8],
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        let tuple = Tuple::from_bytes(payload.try_into().map_err(|_| DropReason::MalformedTunnel)?);
+        self.pushed.insert(tuple, ObjectRef { tenant: header.tenant, id: header.source.port }, now);
+        Ok(())
     }
 
     fn answer_probe(

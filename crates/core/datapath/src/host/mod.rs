@@ -10,6 +10,7 @@ mod lifecycle;
 mod moves;
 mod outlet;
 mod ports;
+mod push;
 mod ranges;
 mod receive;
 mod record;
