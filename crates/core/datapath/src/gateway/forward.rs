@@ -51,8 +51,7 @@ impl Gateway {
     ) -> Result<(), DropReason> {
         let Header { tenant, source, sender, version, .. } = trip.header;
         let port = ObjectRef { tenant, id: source.port };
-        let sender_claim = self.check_sender(port, packet);
-        if let Err(reason) = sender_claim {
+        if let Err(reason) = self.check_sender(port, packet) {
             // The grant may be on its way here.
             if self.config.secret(tenant)?.1 >= version {
                 return Err(reason);
@@ -64,12 +63,6 @@ impl Gateway {
             return Ok(());
         }
         let host = HostRef { id: sender, tunnel: trip.from };
-        if sender_claim.is_ok_and(|claim| claim.tenure == Tenure::Range)
-            && packet.transport() != Transport::LaterFragment
-        {
-            // A gateway that has restarted learns again from the packets that it forwards.
-            self.pushed.insert(flow_of(packet), port, now);
-        }
         self.config.learn(port, Binding { host, generation: source.generation }, version);
 
         if self.config.claims.first_on(packet.destination()).is_some() {
@@ -84,16 +77,16 @@ impl Gateway {
         Ok(())
     }
 
-    fn check_sender(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Result<Claim, DropReason> {
+    fn check_sender(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Result<(), DropReason> {
         if packet.transport() == Transport::LaterFragment {
             // It has no port, but a public address is only ever shared within one tenant.
-            return self.claim_of(port, |claim| claim.address == packet.source());
+            return self.claim_of(port, |claim| claim.address == packet.source()).map(drop);
         }
         let flow = flow_of(packet);
         if (flow.source, flow.destination) != (packet.source(), packet.destination()) {
             return Err(DropReason::Spoofed);
         }
-        self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))
+        self.claim_of(port, |claim| claim.covers(Endpoint::source(flow))).map(drop)
     }
 
     /// The claim that entitles a port to something.
@@ -139,10 +132,6 @@ impl Gateway {
             return Err(DropReason::Spoofed);
         }
         let (claim, owner) = self.config.claims.owner(end).ok_or(DropReason::NoSuchAddress)?;
-        let is_pushed = || self.pushed.owner(flow_of(packet).reversed()) == Some(owner);
-        if claim.tenure == Tenure::Range && !is_pushed() {
-            return Err(DropReason::NoFlow);
-        }
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.tenure != Tenure::Floating {
             let datagram = Datagram::of(packet);

@@ -8,7 +8,6 @@ mod config;
 mod forward;
 mod fragments;
 mod hold;
-mod pushed;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -16,15 +15,15 @@ mod trace;
 use std::{net::SocketAddr, time::Duration};
 
 use ipnet::IpNet;
-use meshgate_model::{HostId, ObjectRef, TenantId, Version};
+use meshgate_model::{HostId, TenantId, Version};
 use meshgate_wire::{
     admin::Counters,
-    packet::{Ipv4, Tuple},
+    packet::Ipv4,
     stream::{Frame, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
-use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold, pushed::Pushed};
+use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold};
 use crate::{DropCounts, DropReason};
 
 /// Takes a gateway's outputs. No call may block.
@@ -70,7 +69,6 @@ pub struct Gateway {
     /// Packets from hosts that had a grant before this gateway did.
     early: Hold<TenantId, Outbound>,
     fragments: Fragments,
-    pushed: Pushed,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
     stats: Stats,
@@ -85,7 +83,6 @@ impl Gateway {
             peers,
             early: Hold::default(),
             fragments: Fragments::new(settings.seed),
-            pushed: Pushed::new(settings.seed),
             frame: Vec::new(),
             stats: Stats::default(),
         }
@@ -133,8 +130,7 @@ impl Gateway {
                 Kind::Data => self.data(Outbound { header, from }, payload, now, sink),
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
                 Kind::Resync => Ok(()),
-                Kind::State => self.take_push(&header, payload, now),
-                Kind::ProbeReply => Err(DropReason::Unsupported),
+                Kind::State | Kind::ProbeReply => Err(DropReason::Unsupported),
             }
         });
         self.count(result);
@@ -180,7 +176,6 @@ impl Gateway {
         let levels = [
             ("known_ports", self.config.port_count()),
             ("public_claims", self.config.claims.len()),
-            ("pushed_flows", self.pushed.len()),
             ("tenants", self.versions().count()),
         ];
         Counters {
@@ -212,18 +207,6 @@ impl Gateway {
             |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
         let fresh = self.peers.accept(&header, id, reply);
         if fresh { Ok(header) } else { Err(DropReason::Replayed) }
-    }
-
-    /// Whether the port may use the address is checked when a reply comes.
-    fn take_push(
-        &mut self,
-        header: &Header,
-        payload: &[u8],
-        now: Duration,
-    ) -> Result<(), DropReason> {
-        let tuple = Tuple::from_bytes(payload.try_into().map_err(|_| DropReason::MalformedTunnel)?);
-        self.pushed.insert(tuple, ObjectRef { tenant: header.tenant, id: header.source.port }, now);
-        Ok(())
     }
 
     fn answer_probe(

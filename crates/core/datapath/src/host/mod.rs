@@ -10,7 +10,6 @@ mod lifecycle;
 mod moves;
 mod outlet;
 mod ports;
-mod push;
 mod ranges;
 mod receive;
 mod record;

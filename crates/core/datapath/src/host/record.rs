@@ -46,7 +46,6 @@ impl Host {
                 self.open_flow(&flow)?;
                 if flow.nat_kind() == Some(NatKind::Source) {
                     self.note_demand(flow.owner, flow.tuple, false, sink);
-                    self.push(&flow, sink);
                 }
                 Some(flow)
             }
@@ -56,7 +55,6 @@ impl Host {
                 let progress = flow.progress_after(passage.side, packet.transport());
                 flow.see(progress, self.now);
                 self.flows.update(found, &flow);
-                self.refresh(&found.flow, sink);
                 (progress != found.flow.progress).then_some(flow)
             }
             Admission::Untracked | Admission::Related(_) | Admission::Fragment(_) => None,

@@ -31,27 +31,6 @@ impl Tuple {
         }
     }
 
-    /// As a host pushes it to a gateway.
-    pub fn to_bytes(self) -> [u8; 13] {
-        let mut bytes = [self.protocol; 13];
-        bytes[..4].copy_from_slice(&self.source.octets());
-        bytes[4..8].copy_from_slice(&self.destination.octets());
-        bytes[8..10].copy_from_slice(&self.source_port.to_be_bytes());
-        bytes[10..12].copy_from_slice(&self.destination_port.to_be_bytes());
-        bytes
-    }
-
-    /// The reverse of [`to_bytes`](Self::to_bytes).
-    pub fn from_bytes(bytes: &[u8; 13]) -> Self {
-        Self {
-            protocol: bytes[12],
-            source: array::<4>(bytes, 0).into(),
-            source_port: be16(bytes, 8),
-            destination: array::<4>(bytes, 4).into(),
-            destination_port: be16(bytes, 10),
-        }
-    }
-
     /// Reads it from a checked IP header and as much of what follows as `ports` points into.
     pub(super) fn read(packet: &[u8], ports: PortOffsets) -> Self {
         let port = |at: Option<usize>| at.map_or(0, |at| be16(packet, at));
