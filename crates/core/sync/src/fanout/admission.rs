@@ -79,8 +79,12 @@ impl Fanout {
             }
             return;
         };
-        // A gateway that lost its disk may have confirmed releases that this copy has not seen.
-        let amnesiac = role == HostRole::Gateway && reader.held.is_empty();
+        // A gateway that lost its disk may have confirmed releases that this copy has not seen, and
+        // a host that lost its witness too may be running VMs that this copy does not place there.
+        let amnesiac = match role {
+            HostRole::Gateway => reader.held.is_empty(),
+            HostRole::Host => reader.floor == Revision::ZERO,
+        };
         if self.catalog.revision < reader.floor || (amnesiac && self.fresh_at < Some(reader.opened))
         {
             return;

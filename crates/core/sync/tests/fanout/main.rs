@@ -213,15 +213,17 @@ fn a_silent_host_holds_up_progress_for_a_second_and_a_silent_gateway_never_confi
 }
 
 #[test]
-fn a_gateway_without_a_disk_waits_for_the_leaders_word() {
-    let mut rig = large_tenant();
-    rig.disconnect(GATEWAY);
-    rig.agents.remove(&GATEWAY);
-    rig.now += std::time::Duration::from_millis(1);
-    rig.connect(GATEWAY);
-    assert!(rig.agents[&GATEWAY].objects.is_empty());
-    rig.pass(20);
-    assert!(rig.current(TENANT).contains(&GATEWAY));
+fn an_agent_that_remembers_nothing_waits_for_the_leaders_word() {
+    for n in [GATEWAY, 3] {
+        let mut rig = large_tenant();
+        rig.disconnect(n);
+        rig.agents.remove(&n);
+        rig.now += std::time::Duration::from_millis(1);
+        rig.connect(n);
+        assert!(rig.agents[&n].objects.is_empty());
+        rig.pass(20);
+        assert!(rig.current(TENANT).contains(&n));
+    }
 }
 
 #[test]

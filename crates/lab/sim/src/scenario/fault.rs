@@ -152,28 +152,7 @@ pub fn storm(fleet: Fleet, span: Range<Now>, random: &mut SmallRng) -> Vec<Episo
             episodes.push(Episode { fault, during });
         }
     }
-    spare_witnesses(fleet, &mut episodes);
     episodes
-}
-
-/// The one known gap (see `docs/datapath.md`): a host that has lost its witness cannot tell that a
-/// relay is behind what it once held. So it keeps its witness if a relay is behind when it dies.
-fn spare_witnesses(fleet: Fleet, episodes: &mut [Episode]) {
-    let starves_a_relay = |episode: &&Episode| match &episode.fault {
-        Fault::Compaction(node) | Fault::Pause(node) => matches!(node, Node::Relay(_)),
-        Fault::Cut(pairs) => pairs.iter().any(|pair| matches!(pair, (Node::Store, Node::Relay(_)))),
-        _ => false,
-    };
-    let starved: Vec<_> =
-        episodes.iter().filter(starves_a_relay).map(|e| e.during.clone()).collect();
-    for Episode { fault, during } in episodes {
-        if let Fault::Kill(Node::Agent(agent), damage @ Damage::NoWitness) = fault
-            && !fleet.is_gateway(*agent)
-            && starved.iter().any(|span| span.contains(&during.start) && span.contains(&during.end))
-        {
-            *damage = Damage::Old;
-        }
-    }
 }
 
 /// The store has no majority from the start of `span` until after the audit at its end. Some
