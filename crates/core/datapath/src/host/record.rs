@@ -34,7 +34,7 @@ impl Passage {
 }
 
 impl Host {
-    /// Returns its flow, if that is new or has progressed.
+    /// Returns its flow, if that is new, has progressed or has had its timer restarted.
     pub(super) fn record(
         &mut self,
         passage: Passage,
@@ -55,7 +55,8 @@ impl Host {
                 let progress = flow.progress_after(passage.side, packet.transport());
                 flow.see(progress, self.now);
                 self.flows.update(found, &flow);
-                (progress != found.flow.progress).then_some(flow)
+                let is_news = progress != found.flow.progress || flow.changed != found.flow.changed;
+                is_news.then_some(flow)
             }
             Admission::Untracked | Admission::Related(_) | Admission::Fragment(_) => None,
         };
