@@ -62,3 +62,24 @@ a second, so the wait now grows with the probes' own round trip.
 A host that was idle when its gateway died loses one packet. Holding that packet for a probe would
 save it, but would add a round trip to every first connection after a quiet second. One run of
 `corvale-faults.toml` at 4,000 connections a second had 4 such retries, so we left it.
+
+## Two drops that `reuse.toml` found
+
+At scale 0.05 and commit e4b1024, seeds 1 and 5 had 4 and 2 connections `wrongly_dropped`.
+
+**A gateway that was cut off kept its traffic.** It did not know a VM's new public address, yet it
+answered probes, so nobody left it. We weighed three cures and built only the last. It could tell the
+host that it is behind, but that does nothing for replies from the outside. It could pass what it
+refuses to another gateway, but with a moving VM that makes three tunnels. Or it can stop answering
+probes while it has no relay and another gateway says that it has one. That needs no change in hosts,
+copies no packet, and leaves all gateways serving when the whole control plane is down. The price is
+that the connected gateways carry everything.
+
+**A VM that had never run was treated as one whose flows were lost.** It was booted on a host that was
+cut off, and then moved. We thought that 14375ce had cured this, by letting that host answer. But
+"I have nothing" from the only earlier host counted as a loss, which bars new UDP for 30 s. Now the bar
+is lifted if every host that the VM ever had says so, unless a restore came in between. A host without
+a witness never says so. The ranges still turn over, because a host forgets unclaimed flows after 10
+minutes and TCP lives longer.
+
+Both seeds then passed, on a busy machine.

@@ -206,7 +206,7 @@ impl World {
 
     fn wait(&mut self, time: Duration) {
         self.now += time;
-        self.gateway.on_timer(self.now);
+        self.gateway.on_timer(self.now, &mut self.underlay);
         self.hosts.iter_mut().for_each(|host| host.on_timer(self.now, &mut self.underlay));
     }
 

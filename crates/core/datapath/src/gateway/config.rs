@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
 };
 
 use ipnet::IpNet;
@@ -19,6 +19,8 @@ pub(super) struct Config {
     id: Option<HostId>,
     tenants: BTreeMap<TenantId, Tenant>,
     pub claims: Claims,
+    /// This one too.
+    pub gateways: BTreeMap<HostId, SocketAddr>,
     protected: Vec<IpNet>,
     /// Every tunnel address seen. One that falls out of use is forgotten at the next start.
     underlay: BTreeSet<IpAddr>,
@@ -41,8 +43,8 @@ pub(super) struct PublicPort {
 
 impl Config {
     pub fn new(name: String, protected: Vec<IpNet>) -> Self {
-        let (tenants, claims, underlay) = Default::default();
-        Self { name, id: None, tenants, claims, protected, underlay }
+        let (tenants, claims, gateways, underlay) = Default::default();
+        Self { name, id: None, tenants, claims, gateways, protected, underlay }
     }
 
     pub fn apply(&mut self, frame: &Frame<'_>) {
@@ -52,7 +54,10 @@ impl Config {
             for (id, port) in std::mem::take(&mut tenant).ports {
                 self.release(object_ref(id), &port);
             }
-            self.id = self.id.filter(|_| frame.tenant != TenantId::FLEET);
+            if frame.tenant == TenantId::FLEET {
+                self.id = None;
+                self.gateways.clear();
+            }
         }
         if frame.kind == FrameKind::Leave {
             return;
@@ -68,6 +73,7 @@ impl Config {
         let old = tenant.ports.remove(&at.id).inspect(|port| self.release(at, port));
         if at.tenant == TenantId::FLEET {
             self.id = self.id.filter(|&id| id != at.id.into());
+            self.gateways.remove(&at.id.into());
         }
         match object {
             Some(Object::Secret(secret)) if at.id == Id::SECRET => tenant.secret = Some(secret),
@@ -86,8 +92,11 @@ impl Config {
 
     fn enrol(&mut self, id: Id, host: &Host) {
         self.underlay.insert(host.tunnel.ip());
-        if host.name == self.name && host.role == HostRole::Gateway {
-            self.id = Some(id.into());
+        if host.role == HostRole::Gateway {
+            self.gateways.insert(id.into(), host.tunnel);
+            if host.name == self.name {
+                self.id = Some(id.into());
+            }
         }
     }
 

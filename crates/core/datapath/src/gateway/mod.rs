@@ -8,6 +8,7 @@ mod config;
 mod forward;
 mod fragments;
 mod hold;
+mod standby;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -23,7 +24,7 @@ use meshgate_wire::{
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
-use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold};
+use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold, standby::Standby};
 use crate::{DropCounts, DropReason};
 
 /// Takes a gateway's outputs. No call may block.
@@ -65,6 +66,7 @@ struct Stats {
 pub struct Gateway {
     config: Config,
     current: bool,
+    standby: Standby,
     peers: Peers,
     /// Packets from hosts that had a grant before this gateway did.
     early: Hold<TenantId, Outbound>,
@@ -80,6 +82,7 @@ impl Gateway {
         Self {
             config: Config::new(settings.name, settings.protected),
             current: false,
+            standby: Standby::default(),
             peers,
             early: Hold::default(),
             fragments: Fragments::new(settings.seed),
@@ -91,7 +94,7 @@ impl Gateway {
     /// Applies one tenant's step, which must build on the version held.
     pub fn apply(&mut self, frame: &Frame<'_>, now: Duration, sink: &mut impl GatewaySink) {
         self.config.apply(frame);
-        self.on_timer(now);
+        self.expire(now);
         let caught_up = |trip: &Outbound| trip.header.version <= frame.version;
         for (trip, packet) in self.early.take(frame.tenant, caught_up) {
             let packet = Ipv4::parse(&packet[..]).map_err(|_| DropReason::Malformed);
@@ -106,7 +109,7 @@ impl Gateway {
         self.current = current;
     }
 
-    /// Whether it forwards, and answers probes.
+    /// Whether it forwards.
     pub fn in_service(&self) -> bool {
         self.serving_as().is_ok()
     }
@@ -128,9 +131,14 @@ impl Gateway {
             let payload = &datagram[HEADER_BYTES..];
             match header.kind {
                 Kind::Data => self.data(Outbound { header, from }, payload, now, sink),
+                Kind::Probe if self.standby.is_on(now) => Ok(()),
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
                 Kind::Resync => Ok(()),
-                Kind::State | Kind::ProbeReply => Err(DropReason::Unsupported),
+                Kind::ProbeReply => {
+                    self.standby.hear(&header, now);
+                    Ok(())
+                }
+                Kind::State => Err(DropReason::Unsupported),
             }
         });
         self.count(result);
@@ -142,8 +150,13 @@ impl Gateway {
         self.count(result);
     }
 
-    /// Drops what has waited too long.
-    pub fn on_timer(&mut self, now: Duration) {
+    /// Drops what has waited too long, and sends the probes that are due.
+    pub fn on_timer(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+        self.expire(now);
+        self.probe_others(now, sink);
+    }
+
+    fn expire(&mut self, now: Duration) {
         for _ in 0..self.early.expire(now) {
             self.stats.drops.count(DropReason::NotOwner);
         }
@@ -154,7 +167,10 @@ impl Gateway {
 
     /// When to call [`on_timer`](Self::on_timer). `None` while nothing waits.
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.early.deadline().into_iter().chain(self.fragments.early.deadline()).min()
+        [self.early.deadline(), self.fragments.early.deadline(), self.standby.probe_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The tenants held, in order of id.
@@ -219,6 +235,7 @@ impl Gateway {
         let (secret, version) = self.config.secret(probe.tenant)?;
         let reply = Header {
             kind: Kind::ProbeReply,
+            marks: self.standby.marks(),
             tenant: probe.tenant,
             sender: self.serving_as()?,
             version,

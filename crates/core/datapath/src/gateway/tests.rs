@@ -371,3 +371,48 @@ fn a_trace_names_the_next_host() {
     let outcome = TraceOutcome::Tunnelled { host: HostId(1), next: TraceQuery { entry, ..query } };
     assert_eq!(Bench::new().gateway.trace(&query).outcome, outcome);
 }
+
+/// Datagrams on their way to another gateway.
+impl GatewaySink for Vec<Vec<u8>> {
+    fn tunnel(&mut self, _: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.push([header, payload].concat());
+    }
+
+    fn outside(&mut self, _: Ipv4<&[u8]>) {}
+
+    fn want(&mut self, _: Want) {}
+}
+
+#[test]
+fn without_a_relay_it_draws_no_traffic_while_another_gateway_has_one() {
+    let (mut bench, mut other) = (Bench::new(), Bench::new());
+    let (fleet, tunnel) = (TenantId::FLEET, binding(101).host.tunnel);
+    let host = |name: &str| {
+        Some(Object::Host(Host { name: name.into(), tunnel, role: HostRole::Gateway }))
+    };
+    bench.write(ObjectRef { tenant: fleet, id: Id(101) }, 2, host("other"));
+    other.write(ObjectRef { tenant: fleet, id: Id(101) }, 2, host("gateway"));
+    // A second later: whether hosts and the outside get an answer. `None` is a dead other gateway.
+    let mut answers = |connected, other_connected: Option<bool>| {
+        bench.now += Duration::from_secs(1);
+        let (now, mut probes, mut replies) =
+            (bench.now, Vec::<Vec<u8>>::new(), Vec::<Vec<u8>>::new());
+        bench.gateway.set_connected(connected);
+        assert_eq!(bench.gateway.next_deadline().is_none(), connected);
+        bench.gateway.on_timer(now, &mut probes);
+        if let Some(connected) = other_connected {
+            other.gateway.set_connected(connected);
+            probes.iter().for_each(|it| other.gateway.from_tunnel(tunnel, it, now, &mut replies));
+        }
+        replies.iter().for_each(|it| bench.gateway.from_tunnel(tunnel, it, now, &mut probes));
+        assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.1:1000")), reaches(LOW, 1));
+        let probe = bench.seal(Kind::Probe, ObjectRef { tenant: fleet, id: Id(0) }, &[]);
+        let is_answered = bench.tunnel(&probe) == Ok(vec![Output::ProbeReply]);
+        assert_eq!(bench.gateway.invites_traffic(now), is_answered);
+        is_answered
+    };
+    for (connected, other_connected) in [(true, Some(true)), (false, Some(false)), (false, None)] {
+        assert!(!answers(false, Some(true)));
+        assert!(answers(connected, other_connected));
+    }
+}

@@ -3,7 +3,7 @@
 //! A VM may move again before its flows have. So the new host asks its earlier hosts in turn,
 //! newest first, until one says that it had heard from all before it. Each is frozen by the asking.
 
-use meshgate_model::{Binding, HostId, HostRef};
+use meshgate_model::{Binding, HostId, HostRef, MAX_PREVIOUS_BINDINGS, Version};
 
 use super::{
     Holding, Pull,
@@ -34,6 +34,8 @@ pub struct Arrival {
     began: Millis,
     last_news: Millis,
     next_round: u64,
+    /// This arrival, and not one before a restart, let the port go on without all its flows.
+    pub was_overdue: bool,
     /// Flows that changed after the freeze.
     pub late: Vec<Flow>,
 }
@@ -54,7 +56,16 @@ impl Arrival {
     /// of its own there. `seed` must differ from any earlier arrival's.
     pub fn ahead(me: HostRef, from: Binding, into_table: bool, seed: u64, now: Millis) -> Self {
         let (sources, late) = (vec![Source::new(from, into_table)], Vec::new());
-        Self { me, generation: None, sources, began: now, last_news: now, next_round: seed, late }
+        Self {
+            me,
+            generation: None,
+            sources,
+            began: now,
+            last_news: now,
+            next_round: seed,
+            was_overdue: false,
+            late,
+        }
     }
 
     /// Whether the port's flows in the table are this arrival's copy.
@@ -157,6 +168,17 @@ impl Arrival {
             _ if now >= self.last_news + PATIENCE => Conclusion::Overdue,
             _ => Conclusion::Waiting,
         }
+    }
+
+    /// Whether every host that the VM was ever bound to says that it has nothing. Then the VM never
+    /// ran there, or left so long ago that no datagram flow is alive. That does not follow if a
+    /// restore before `version` may have erased a move, or the oldest bindings are forgotten.
+    pub fn found_nothing(&self, version: Version) -> bool {
+        let has_nothing = |source: &Source| {
+            source.answer == Some(None)
+                && Version(source.binding.generation).epoch() >= version.epoch()
+        };
+        self.sources.len() < MAX_PREVIOUS_BINDINGS && self.sources.iter().all(has_nothing)
     }
 
     /// All that has come and is not yet in the table, oldest host first.

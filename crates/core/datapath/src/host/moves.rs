@@ -151,6 +151,7 @@ impl Host {
             Conclusion::Overdue if is_waiting => {
                 self.install(owner, &arrival, conclusion);
                 arrival.leave_table();
+                arrival.was_overdue = true;
                 self.outlet.stats.handoffs_overdue += 1;
             }
             Conclusion::Overdue | Conclusion::Waiting => {}
@@ -176,6 +177,11 @@ impl Host {
             // A host that cannot be heard may have turned to the spare as well.
             custody.doubt.lose_state(true);
             custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
+        }
+        let version = self.tenants.get(&custody.port.tenant).map(|tenant| tenant.version);
+        if (is_first || arrival.was_overdue) && version.is_some_and(|v| arrival.found_nothing(v)) {
+            // The ranges still turn over, since TCP outlasts the time that an old host keeps flows.
+            custody.doubt.is_blind = false;
         }
         let is_wanted =
             arrival.fills_table() || arrival.holdings().any(|(from, _)| Some(from.host.id) == me);

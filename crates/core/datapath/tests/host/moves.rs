@@ -186,6 +186,28 @@ fn without_the_old_host_every_datagram_tuple_is_in_doubt_for_one_idle_time() {
 }
 
 #[test]
+fn datagrams_are_in_no_doubt_once_the_only_old_host_says_that_it_never_ran_the_vm() {
+    for silence in [0, 5_000] {
+        let mut world = World::new();
+        world.cut(0, true);
+        if silence > 0 {
+            world.hosts[0].pause();
+        }
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(silence);
+        let query = world.packet(vm, SERVER, Kind::Udp);
+        if silence > 0 {
+            assert!(world.send(vm, &query).is_none());
+            world.hosts[0].resume(world.now);
+        }
+        world.cut(0, false);
+        world.wait(1_500);
+        assert!(world.send(vm, &query).is_some() && world.connect(vm, SERVER, UDP).is_some());
+    }
+}
+
+#[test]
 fn a_loss_on_the_old_host_is_a_loss_on_the_new() {
     let (mut world, vm, all) = talking();
     world.store_down = true;

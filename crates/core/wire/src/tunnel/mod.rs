@@ -88,7 +88,7 @@ pub struct Header {
     pub kind: Kind,
     /// Whether it has been passed on already, after which it is delivered or dropped.
     pub forwarded: bool,
-    /// Spare bits, which the tag covers. None has a meaning yet.
+    /// In a probe's reply, the lowest bit says that the gateway has a relay. The rest are spare.
     pub marks: u8,
     /// Whose it is.
     pub tenant: TenantId,

@@ -91,7 +91,7 @@ impl Role {
     pub fn on_timer(&mut self, out: &mut Outputs) {
         match self {
             Self::Host(host) => host.on_timer(out.io.now, out),
-            Self::Gateway(gateway) => gateway.on_timer(out.io.now),
+            Self::Gateway(gateway) => gateway.on_timer(out.io.now, out),
         }
     }
 }

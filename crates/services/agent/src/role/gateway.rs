@@ -83,6 +83,10 @@ impl Role for GatewayShell {
         self.gateway.set_current(current && !self.tun_gone);
     }
 
+    fn set_connected(&mut self, connected: bool) {
+        self.gateway.set_connected(connected);
+    }
+
     fn read_edge(
         &mut self,
         _: Source,
@@ -119,7 +123,7 @@ impl Role for GatewayShell {
         now: Duration,
         uplink: &mut Uplink,
     ) {
-        if self.outside.accept(from, datagram, self.gateway.in_service()) {
+        if self.outside.accept(from, datagram, self.gateway.invites_traffic(now)) {
             let mut out = Outputs { outside: &mut self.outside, uplink };
             self.gateway.from_outside(datagram, now, &mut out);
         }
@@ -140,8 +144,8 @@ impl Role for GatewayShell {
         self.gateway.next_deadline()
     }
 
-    fn on_timer(&mut self, now: Duration, _: &mut Uplink) {
-        self.gateway.on_timer(now);
+    fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
+        self.gateway.on_timer(now, &mut Outputs { outside: &mut self.outside, uplink });
     }
 
     fn flush(&mut self) {

@@ -27,6 +27,9 @@ pub trait Role: Inspect {
     /// Says whether the config is no older than any that this agent has confirmed.
     fn set_current(&mut self, _current: bool) {}
 
+    /// Says whether a relay is serving this agent.
+    fn set_connected(&mut self, _connected: bool) {}
+
     /// Takes one batch from the VMs or the outside, and returns whether more may be waiting.
     fn read_edge(
         &mut self,
