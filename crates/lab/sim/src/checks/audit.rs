@@ -27,7 +27,7 @@ impl Audit {
         io: &mut Io,
     ) -> Self {
         let must_work = |c: &Connection| {
-            c.is_established && !c.is_forgotten && c.is_live(io.now) && stands(c, history)
+            c.is_established && !guests.is_lost(c) && c.is_live(io.now) && stands(c, history)
         };
         let all = 0..guests.connections.len();
         let old = all.filter(|&index| must_work(&guests.connections[index])).collect();

@@ -100,6 +100,8 @@ struct Vm {
     born: Option<Version>,
     /// It left its first host before that had heard of it. No host can then vouch for its past.
     is_foundling: bool,
+    /// Its tenant's version when one of its hosts last lost a disk.
+    harmed_at: Version,
 }
 
 pub struct Guests {
@@ -143,7 +145,9 @@ impl Guests {
                 vm.lingers = Some((vm.host, io.now + io.random.millis(0..longest)));
             }
             (vm.host, vm.is_running) = (host, true);
-            vm.hosts_ever.insert(host);
+            // Moves that share a change show only among the earlier bindings.
+            let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
+            vm.hosts_ever.extend(earlier.chain([&binding]).map(|b| Fleet::agent_at(b.host.tunnel)));
         }
     }
 
@@ -165,13 +169,26 @@ impl Guests {
     }
 
     /// The connections of every VM that has run on this host may be gone.
-    pub fn forget(&mut self, host: usize) {
+    pub fn forget(&mut self, host: usize, history: &History) {
+        for (port, vm) in self.vms.iter_mut().filter(|(_, vm)| vm.hosts_ever.contains(&host)) {
+            vm.harmed_at = history.latest(port.tenant).map_or(Version::ZERO, |state| state.version);
+        }
         for index in 0..self.connections.len() {
             let Connection { client, callee, .. } = self.connections[index];
             let server = callee.and_then(|callee| callee.party);
             let is_harmed = self.has_run_on(client, host) || self.has_run_on(server, host);
             self.connections[index].is_forgotten |= is_harmed;
         }
+    }
+
+    /// Whether a connection's state may be gone. A host that opened it on config from before the
+    /// loss gives it up when it hears of that.
+    pub fn is_lost(&self, connection: &Connection) -> bool {
+        let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+        let predates = |(vm, since): (Party, Version)| {
+            vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| since < vm.harmed_at)
+        };
+        connection.is_forgotten || ends.into_iter().zip(connection.since).any(predates)
     }
 
     /// Somebody opens, uses or closes a connection. `held` is what a host has of a tenant.

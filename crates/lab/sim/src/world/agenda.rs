@@ -140,7 +140,7 @@ impl World {
             && damage != Damage::None
         {
             self.machines.damage(agent, damage, &mut self.io);
-            self.guests.forget(agent);
+            self.guests.forget(agent, &self.history);
             if damage == Damage::NoWitness {
                 self.checks.amnesiacs.insert(agent);
                 self.checks.order.lose_witness(agent);

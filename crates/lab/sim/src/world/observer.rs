@@ -85,7 +85,7 @@ impl World {
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
                 if checks.amnesiacs.remove(&agent) {
-                    self.guests.forget(agent);
+                    self.guests.forget(agent, &self.history);
                 }
             }
             (Node::Agent(agent), Observation::Delivered(party, bytes)) => {
