@@ -165,7 +165,7 @@ impl Host {
         let is_behind = port.config.iter().flat_map(|c| c.binding).any(|b| b.generation < fence);
         let (tenant, is_needed) = (port.custody.port.tenant, port.present || is_behind);
         // In this order, so that a kill in between cannot leave a holding without its flows.
-        self.amend(owner, |custody| *custody = emptied(custody));
+        self.amend(owner, |custody| *custody = Custody { floor: fence, ..emptied(custody) });
         self.flows.remove_all(owner);
         if is_needed {
             return;

@@ -170,6 +170,52 @@ fn hosts_follow_a_store_that_was_restored_to_before_a_move() {
 }
 
 #[test]
+fn a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let backup = world.cloud.read(vm).clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| {
+        *cloud.port(vm) = backup;
+        cloud.bind(vm, 2);
+        cloud.port(vm).binding.as_mut().unwrap().generation = Version::new(Epoch(8), 1).0;
+        cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
+    });
+    assert!(world.send(vm, &stream.request).is_none());
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
+fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    let backup = world.cloud.tenants[&vm.tenant].1.clone();
+    world.edit(|cloud| cloud.delete(vm.id));
+    world.edit(|cloud| {
+        cloud.tenants.insert(vm.tenant, (Version::new(Epoch(8), 0), backup));
+        cloud.port(vm).up = true;
+    });
+    assert!(world.send(vm, &stream.request).is_none());
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
+fn without_its_witness_a_host_does_not_deny_having_run_a_vm_that_has_left() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.bind(vm, 1));
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.hosts[1].kill();
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.restart(1, Disk::Blank);
+    world.wait(200);
+    assert!(world.send(vm, &stream.request).is_none());
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
 fn a_long_pause_expires_no_translation() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
