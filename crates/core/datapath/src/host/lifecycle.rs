@@ -91,7 +91,9 @@ impl Host {
         if binding.generation < custody.fence() && is_erased {
             let holds = if Some(binding.host.id) == self.id() { binding.generation } else { 0 };
             self.amend(owner, |custody| {
-                *custody = Custody { holds, settled: true, successor: None, floor: 0, ..*custody };
+                let (successor, covers) = (None, None);
+                *custody =
+                    Custody { holds, settled: true, successor, covers, floor: 0, ..*custody };
                 custody.doubt.lose_state(true);
             });
         }
