@@ -150,6 +150,9 @@ impl Arrival {
             return;
         };
         self.last_news = now;
+        if source.starts_over(chunk, now) {
+            return;
+        }
         source.stage(chunk, owner, flows, now);
         if source.advance(chunk, now) && self.generation.is_some() {
             let holding = chunk.holding.map(|holding| holding.flipped(now));

@@ -101,6 +101,17 @@ impl Source {
             .is_some_and(|round| round.id == chunk.round && round.missing.iter().any(overlaps))
     }
 
+    /// Starts over if the host has restarted or taken in flows between two chunks of a round, which
+    /// may come in either order. Together they would describe no table that it ever had.
+    pub fn starts_over(&mut self, chunk: &Chunk, now: Millis) -> bool {
+        let began = self.round.as_ref().and_then(|round| round.began);
+        let is_mixed = began.is_some_and(|began| began.era != chunk.mark.era);
+        if is_mixed {
+            (self.round, self.copied, self.pull_at) = (None, None, now);
+        }
+        is_mixed
+    }
+
     /// Makes the copy of the chunk's slots what the chunk says.
     pub fn stage(&mut self, chunk: &Chunk, owner: Owner, table: &mut FlowTable, now: Millis) {
         let mut next = chunk.slots.start;
@@ -126,8 +137,10 @@ impl Source {
         let Range { start, end } = chunk.slots;
         let rest = |gap: &Range<Slot>| [gap.start..gap.end.min(start), gap.start.max(end)..gap.end];
         round.missing = round.missing.iter().flat_map(rest).filter(|gap| !gap.is_empty()).collect();
-        let (began, is_complete) =
-            (*round.began.get_or_insert(chunk.mark), round.missing.is_empty());
+        // The answer to a repeated pull may overtake the first, and the copy is as old as the older.
+        let began = round.began.filter(|began| began.time <= chunk.mark.time).unwrap_or(chunk.mark);
+        round.began = Some(began);
+        let is_complete = round.missing.is_empty();
         (self.contact, self.retry) = (Some(now), FIRST_RETRY);
         self.pull_at = if chunk.pause { now } else { now + FIRST_RETRY };
         if is_complete {
