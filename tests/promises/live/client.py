@@ -2,6 +2,8 @@
 
 import http.client
 import json
+import socket
+import struct
 import time
 import uuid
 from collections import namedtuple
@@ -14,6 +16,8 @@ TIMEOUT = 8
 RETRY_PAUSE = 0.1
 RETRY_LIMIT = 60
 UNSETTLED = (0, 429, 503, 504)
+# Closing by a reset frees our port at once. In TIME_WAIT, a few hundred calls a second use up all.
+NO_LINGER = socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
 
 Answer = namedtuple("Answer", "status body headers")
 
@@ -31,6 +35,8 @@ class Client:
         address = endpoint(server.addresses["listen"])
         connection = http.client.HTTPConnection(*address, timeout=timeout)
         try:
+            connection.connect()
+            connection.sock.setsockopt(*NO_LINGER)
             connection.request(method, path, body and json.dumps(body), headers)
             reply = connection.getresponse()
             return Answer(reply.status, json.loads(reply.read() or "null"), reply.headers)
