@@ -12,7 +12,7 @@ pub mod udp;
 use std::io;
 
 pub use mapped::{MappedBytes, MappedWords};
-pub use process::{die_with_parent, release_free_memory};
+pub use process::{die_with_parent, release_free_memory, wake_without_preempting};
 
 /// Turns C's "negative means see errno" into a result.
 fn check(result: libc::c_int) -> io::Result<usize> {

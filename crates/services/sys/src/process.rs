@@ -21,6 +21,13 @@ pub fn die_with_parent(command: &mut Command) -> &mut Command {
     unsafe { command.pre_exec(arm) }
 }
 
+/// From now on this thread, and what it spawns, waits for a core on waking instead of seizing one.
+pub fn wake_without_preempting() -> io::Result<()> {
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: it only reads `parameters`, which outlives the call.
+    check(unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &parameters) }).map(drop)
+}
+
 /// Gives freed heap pages back to the kernel, which glibc does not do for the middle of its heap.
 pub fn release_free_memory() {
     #[cfg(target_env = "gnu")]

@@ -37,6 +37,10 @@ pub(super) fn with_priority_of<T: Send>(role: Role, spawn: impl FnOnce() -> T + 
     let nice = *FIRST + if role == Role::Host { NICE_STEP } else { 0 };
     let adjusted = move || {
         let _ = setpriority_process(None, nice);
+        if role == Role::Host {
+            // Whoever wakes a host is about to sleep. Interrupting it costs two more switches.
+            let _ = meshgate_sys::wake_without_preempting();
+        }
         spawn()
     };
     thread::scope(|scope| scope.spawn(adjusted).join().ok())
