@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use meshgate_pki::Credentials;
 use meshgate_store::{Store, StoreArgs};
-use meshgate_sync::fanout::{Fanout, Placement};
+use meshgate_sync::fanout::Fanout;
 use meshgate_telemetry::{Health, MetricsArgs, registry};
 use tokio::sync::{mpsc, oneshot};
 
@@ -40,9 +40,6 @@ pub struct Args {
     /// How fast a large tenant's rule or route edit goes to its quiet hosts; lower it if they share cores
     #[arg(long, value_name = "N", default_value = "100000")]
     pub sends_per_s: NonZeroU32,
-    /// Send every placement change to all hosts of its tenant at once
-    #[arg(long, env = "MESHGATE_PUSH_ALL")]
-    pub push_all: bool,
     /// Where to serve metrics.
     #[command(flatten)]
     pub metrics: MetricsArgs,
@@ -55,12 +52,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     health.set_waiting("loading the store");
     let metrics = Metrics::register(&mut registry, health.clone());
     let (to_server, feed) = mpsc::channel(FEED_QUEUE_ITEMS);
-    let placement = if args.push_all { Placement::PushAll } else { Placement::Lanes };
     let (server, waker) =
-        Server::bind(args.listen, tls, feed, metrics, Fanout::new(placement, args.sends_per_s))
-            .with_context(|| {
-                format!("cannot listen on {}; choose another --listen", args.listen)
-            })?;
+        Server::bind(args.listen, tls, feed, metrics, Fanout::new(args.sends_per_s)).with_context(
+            || format!("cannot listen on {}; choose another --listen", args.listen),
+        )?;
     args.metrics.serve(registry, health).await?;
 
     let (stopped, why_stopped) = oneshot::channel();

@@ -22,16 +22,6 @@ const SMALL_TENANT_HOSTS: usize = 32;
 /// An agent's oldest want is forgotten beyond this many.
 const MAX_WANTS: usize = 64;
 
-/// How a VM's placement reaches the hosts that the change does not name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Placement {
-    /// At once for hosts that ask or while it is cheap, and merged for the rest.
-    #[default]
-    Lanes,
-    /// At once for all.
-    PushAll,
-}
-
 impl Fanout {
     /// The store's next transaction.
     pub fn commit(&mut self, revision: Revision, changes: Vec<Change>, now: Now) {
@@ -105,8 +95,7 @@ impl Fanout {
         } else {
             let per_s = agents * PLACEMENT_SENDS_PER_AGENT_PER_S;
             step.concerns_all()
-                && (self.placement == Placement::PushAll
-                    || self.placement_budget.spend(sends, per_s, SMALL_TENANT_HOSTS, now))
+                && self.placement_budget.spend(sends, per_s, SMALL_TENANT_HOSTS, now)
         };
         let mut served = Vec::new();
         for stream in &followers.hosts {

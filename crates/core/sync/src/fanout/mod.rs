@@ -20,7 +20,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-pub use dispatch::Placement;
 use meshgate_model::{HostId, Revision, TenantId};
 use meshgate_wire::stream::{ToAgent, put_message};
 pub use progress::Presence;
@@ -73,7 +72,6 @@ pub struct Fanout {
     /// The time between two sends from the paced lane.
     pace: Duration,
     next_paced: Now,
-    placement: Placement,
     placement_budget: Budget,
     policy_budget: Budget,
     scratch: Vec<u8>,
@@ -81,8 +79,8 @@ pub struct Fanout {
 
 impl Fanout {
     /// With nothing in it. A large tenant's policy edit goes to its quiet hosts at `sends_per_s`.
-    pub fn new(placement: Placement, sends_per_s: NonZeroU32) -> Self {
-        Self { placement, pace: Duration::from_secs(1) / sends_per_s.get(), ..Self::default() }
+    pub fn new(sends_per_s: NonZeroU32) -> Self {
+        Self { pace: Duration::from_secs(1) / sends_per_s.get(), ..Self::default() }
     }
 
     /// What it holds.

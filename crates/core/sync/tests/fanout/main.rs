@@ -166,7 +166,7 @@ fn policy_goes_to_all_at_once_until_it_is_a_storm_which_spares_other_tenants() {
 #[test]
 fn a_large_tenants_policy_reaches_busy_hosts_first_and_the_rest_at_the_relays_pace() {
     let mut rig = large_tenant();
-    rig.fanout = Fanout::new(Default::default(), 500.try_into().unwrap());
+    rig.fanout = Fanout::new(500.try_into().unwrap());
     rig.reload();
     (1..=50).for_each(|n| rig.connect(n));
     let busy = |rig: &mut Rig, n: u64| {
