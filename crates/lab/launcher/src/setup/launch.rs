@@ -15,8 +15,8 @@ use crate::{Place, ProcessId, Role};
 const RUNTIME_BYTES_PER_AGENT: u64 = 4 << 20;
 
 /// A send costs a relay and its agent about 100 µs. Where agents share cores, this keeps a large
-/// tenant's edit to a fifth of them, and leaves the rest to packets.
-const RELAY_SENDS_PER_CORE_PER_S: usize = 2000;
+/// tenant's edit to a tenth of them, and leaves the rest to packets.
+const RELAY_SENDS_PER_CORE_PER_S: usize = 1000;
 
 /// For emulated guests at full load, where wake-ups are most of the cost.
 const MODERATION_US: u16 = 500;
