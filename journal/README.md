@@ -32,3 +32,5 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [launcher](launcher.md): running 4,000 processes from one command.
 - [benchmark](benchmark.md): one plan and one conductor, on many machines.
 - [oracle](oracle.md): judging every frame while generating the traffic.
+- [simulator](simulator.md): the real cores under seeded faults, and the bugs that it found.
+- [mutants](mutants.md): breaking each rule on purpose, to see which check notices.

@@ -9,6 +9,7 @@ The plan was a rising counter in a witness outside the data folder. A counter ca
 wholly old. It misses one whose header is new and one of whose pages is not, and a missing UDP flow
 then comes back with another translation. So the witness holds the XOR of every record's check word.
 Adding or removing a flow costs two more stores. During one, either digest is accepted.
+The [simulator](simulator.md) showed that it must cover the words that change in place too.
 
 The table is `AtomicU64` words, so stores reach memory in program order. A property test copies both
 files before every single store, starts on each copy, and compares with a plain map.

@@ -77,7 +77,7 @@ def judge(mutant, seeds):
     source = path.read_text()
     try:
         path.write_text(mutate(source, mutant))
-        caught = mutant.get("simulate", True) and simulate(mutant.get("seeds", seeds))
+        caught = mutant.get("simulate", True) and simulate(seeds)
         return caught or "tests" in mutant and test(mutant["tests"]) or "SURVIVED"
     except Unusable as why:
         return f"UNUSABLE: {why}"
@@ -96,6 +96,10 @@ def main():
     copy_tree()
     if failure := simulate(args.seeds):
         sys.exit(f"The code fails without any mutant ({failure}). Fix that first.")
+    chosen = [mutants[name] for name in args.names or mutants]
+    for selection in sorted({mutant["tests"] for mutant in chosen if "tests" in mutant}):
+        if failure := test(selection):
+            sys.exit(f"The code fails without any mutant ({failure}). Fix that first.")
     print("| mutant | what it does | caught by |\n|---|---|---|")
     verdicts = []
     for name in args.names or mutants:

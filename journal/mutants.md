@@ -1,0 +1,69 @@
+# Mutants
+
+A check that has never failed may be unable to. `make mutants` copies the tree, breaks one rule by
+search and replace (`tests/mutants/mutants.toml`), and runs the [simulator](simulator.md) on the 300
+seeds of `make test`. If those pass, it runs that crate's tests. Nothing of it is in a shipped binary.
+
+Of 47 mutants the simulator caught 32, and other tests 15. The table joins three runs, from
+2a99174 to 6d79c14. Seeds move with every commit.
+
+| mutant | what it does | caught by |
+|---|---|---|
+| early-ack | acknowledges a write before the store has it | simulator: write-lost, seed 0 |
+| unknown-as-refused | answers 503 when the outcome is unknown | simulator: write-refused, seed 0 |
+| no-receipts | decides a retried write again | simulator: write-answer, seed 0 |
+| unguarded-claim | claims a public address without a guard | simulator: leak, seed 10 |
+| stale-refusal | refuses a write from a view that may be stale | test: `outcomes::a_refusal_that_rests_on_an_unsaved_write_is_not_given` |
+| ids-rewind | hands out ids again after a restore | simulator: broken, seed 72 |
+| grant-after-restore | grants addresses before gateways confirm a restore | simulator: early-reuse, seed 171 |
+| keeper-trusts-disk | lets a store member vote on an old disk | test: `keeper::witness::tests::rollbacks_copies_and_reboots_are_caught` |
+| keeper-starts-alone | starts a member in doubt without hearing from the rest | test: `keeper::decision::tests::a_cluster_is_founded_only_if_no_disk_was_ever_used` |
+| send-over-gap | sends a delta that skips versions | simulator: config, seed 1 |
+| apply-over-gap | accepts a delta that does not build on what is held | test: `follow::follower::tests::only_the_next_step_is_accepted` |
+| serve-while-behind | serves an agent from a copy older than it has held | simulator: rejected, seed 3 |
+| trust-old-log | starts from an old config log | simulator: restart, seed 13 |
+| checkpoint-first-wins | checkpoints each object as it first was | simulator: config, seed 1 |
+| stay-with-frozen | waits 13 s for a frozen relay | simulator: deadline, seed 48 |
+| stay-with-stale | never leaves a relay that has lost the store | simulator: deadline, seed 207 |
+| all-tenants | sends every tenant to every host | simulator: config, seed 0 |
+| no-tenant-check | delivers to a port with that id, whoever's it is | simulator: leak, seed 0 |
+| no-tag-check | obeys a forged tunnel packet | test: `it_opens_only_with_the_same_secret_at_the_same_host` |
+| no-replay-window | obeys a repeated tunnel packet | simulator: duplicate, seed 9 |
+| no-anti-spoofing | lets a VM use any source address | test: `forwarding::a_vm_sends_only_as_itself_unless_it_is_let` |
+| no-ingress-rules | skips the rules at the receiver | simulator: verdict, seed 0 |
+| never-judge-again | keeps a verdict when its rule is removed | simulator: verdict, seed 0 |
+| flow-by-address | lets a flow match the next port with that address | test: `stale::a_reused_address_inherits_nothing_and_a_stale_sender_is_told` |
+| forward-twice | passes on a packet that was passed on | simulator: loop, seed 51 |
+| forward-back | passes a packet back to its origin | simulator: loop, seed 0 |
+| reuse-address-early | frees a public address as it is released | simulator: early-reuse, seed 1 |
+| reuse-range-early | frees a NAT range as it is released | simulator: early-reuse, seed 4 |
+| reuse-by-timer | waits for the hold-down but not for the gateways | simulator: early-reuse, seed 5 |
+| no-hold-down | waits for the gateways but not for the hold-down | test: `addresses::no_time_frees_an_address_that_a_gateway_has_not_confirmed` |
+| blank-gateway | serves a gateway that lost everything from a stale relay | test: `an_agent_that_remembers_nothing_waits_for_the_leaders_word` |
+| gateway-trusts-host | lets a host speak from another's public address | simulator: leak, seed 2 |
+| gateway-to-underlay | sends a tenant's packet to the underlay | test: `gateway::tests::nothing_passes_to_or_from_the_underlay` |
+| trust-old-table | resumes from an old flow table | simulator: mistranslated, seed 3 |
+| allocate-on-miss | opens a TCP flow for any segment | simulator: mistranslated, seed 0 |
+| no-rest | keeps using its ranges after losing state | simulator: shared-translation, seed 1 |
+| no-datagram-bar | translates UDP anew after losing state | simulator: mistranslated, seed 72 |
+| no-wait-for-flows | lets a moved VM allocate before its flows come | simulator: mistranslated, seed 1 |
+| no-freeze | lets the old host go on after a pull | simulator: mistranslated, seed 11 |
+| trust-partial-handoff | takes an overdue handoff for a whole one | simulator: mistranslated, seed 91 |
+| bug-missed-stay | cannot answer for a tenant that it never got | simulator: unreachable, seed 64 |
+| bug-full-table | ignores flows that find the table full | simulator: mistranslated, seed 123 |
+| bug-revived-port | takes a port that a restore revived for a new one | test: `restarts::a_deleted_port_that_a_restore_brings_back_has_lost_its_state` |
+| bug-left-vm | forgets, with its witness, the VMs that have left it | test: `restarts::without_its_witness_a_host_does_not_deny_having_run_a_vm_that_has_left` |
+| bug-old-times | accepts an old table that has the same flows | test: `restarts::an_old_copy_with_the_same_flows_expires_none_of_them` |
+| bug-behind-in-election | stays with a relay that is behind during an election | test: `a_relay_that_is_behind_is_left_even_during_an_election` |
+| bug-erased-move | vouches for flows after a restore erased the move that took them | test: `restarts::a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted` |
+
+## What it showed
+
+- The simulator ran and missed two: `flow-by-address` and `blank-gateway`. The other rows that name a
+  test are marked as not modelled or too rare, and were not simulated.
+- Writing the test for `bug-revived-port` showed that the fix did nothing for a VM that had never
+  moved. Its seed had passed only because the run had changed.
+- Some mutants were first "caught" by a seed or a test that failed without them. Those results were
+  thrown away, and the script now runs every check on the unchanged code first.
+- No mutant touches the shells of the agent, relay or API server, or a rule about cost or fairness.
+  The benchmark's oracle was not run on any.
