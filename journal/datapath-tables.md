@@ -16,13 +16,15 @@ lookup. We did not build it: all of `Index::find` is under 2% of an agent's CPU 
 
 **No cache of decisions.** Every packet walks the routers. OVN and MidoNet cache the result and must
 then evict it; our largest tenant changes 60 times a second, so such a cache would seldom be warm.
-Only the firewall's verdict is kept, with the version that gave it.
+Only the firewall's verdict is kept, with the version that gave it. We built such a cache later, and it
+[saved 1 to 2.5%](cold-packets.md).
 
 **Rules are compiled per group, when a packet first needs them.** Rules only allow, so those with
 one remote merge into sorted runs. Prefixes nest, so one binary search and a few links find every
 remote that matches. A scan of the raw rules stays, for `trace` and as the property test's model.
 
-**Nothing expires on a timer.** Each new flow looks at three old ones.
+**Nothing expires on a timer.** Each new flow looks at three old ones; since
+[cold-packets](cold-packets.md), every eighth looks at 24.
 
 ## Figures
 

@@ -59,9 +59,19 @@ evidence, and a host probes only after 60 ms without an answer from any. The fir
 probed three gateways every 60 ms. By arithmetic, busy gateways would have drawn up to 200,000 probes
 a second, so the wait now grows with the probes' own round trip.
 
-A host that was idle when its gateway died loses one packet. Holding that packet for a probe would
-save it, but would add a round trip to every first connection after a quiet second. One run of
-`corvale-faults.toml` at 4,000 connections a second had 4 such retries, so we left it.
+At first a host that was idle when its gateway died lost one packet. Sending it and then again
+elsewhere would make two copies, if the gateway was only paused. So a host that has heard no gateway
+for 800 ms now probes first, and holds the packet. That adds a round trip to a quiet host's first
+connection, and at most one probe every 800 ms while gateways answer.
+
+`gateways.toml` with 200 quiet hosts (150 connections a second, none standing) and 16 gateways, of
+which up to 8 die at once. One run each:
+
+| | first tries that worked | set-up p99, ms | probes |
+|---|---|---|---|
+| send at once | 98.86% | 205 | 764 |
+| probe first; then two more gateways at a time | 99.81% | 61 | 2,760 |
+| then four at a time | 100% | 62 | 3,118 |
 
 ## Two drops that `reuse.toml` found
 

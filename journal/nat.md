@@ -4,8 +4,8 @@
 connection can wait for the store. A translation must survive an agent's restart, a VM's move and a
 gateway's death, and must never send one tenant's replies to another.
 
-This choice was argued from published designs. Only the third was built, so there is no measurement
-of the other two.
+This choice was argued from published designs. The third was built first. MidoNet's way of getting
+replies back was built afterwards, and is [measured below](#against-a-push-of-each-flow).
 
 | option | who does it | against |
 |---|---|---|
@@ -33,3 +33,54 @@ nothing away.
 Three consequences have entries of their own: [public-addresses](public-addresses.md) on when a
 range may change hands, [handoff](handoff.md) on one allocator at a time, and
 [flow-table](flow-table.md) on knowing that state was lost.
+
+## Against a push of each flow
+
+MidoNet's gateways find a reply's VM by state that the VM's host pushes to all of them. We built that
+in 1c53e00, and removed it in f215fb3. A host pushes each new source NAT flow ahead of its first
+packet, waits for no answer, and pushes again every 30 s of use. A gateway also learns from what it
+forwards, and drops a reply that matches no flow. Ports still came from the VM's ranges.
+
+One run of each, 80 hosts on four cores of a busy machine:
+
+```sh
+bin/meshgate bench workloads/nat.toml --scale 0.02 --out DIR \
+    --set fleet.gateways=16 --set traffic.connections_per_s=700
+```
+
+| | ranges | push |
+|---|---|---|
+| **16 gateways:** connections that needed a second try | 0 | 1.3% |
+| replies dropped for want of a flow | 0 | 520 |
+| set-up p99, ms | 3.3 | 205 |
+| state messages for each connection | 0.008 | 15.4 |
+| datagrams between agents | 229,000 | 819,000 |
+| cores: hosts, gateways | 0.24, 0.20 | 0.33, 0.33 |
+| memory of all gateways, MiB | 17 | 69 |
+| **2 gateways:** second tries | 0 | 0.33% |
+| state messages for each connection | 0.008 | 1.9 |
+| cores: hosts, gateways | 0.19, 0.11 | 0.18, 0.11 |
+| **16 gateways at 2,000 a second:** second tries | 0 | 14%; the surge saturated the cores |
+
+**First replies.** A reply can come back through a gateway that has yet to read the push. Our outside
+answers at once, which is the worst case; a server 10 ms away would seldom win that race.
+
+**Gateway failure.** `gateways.toml` at the same scale, with 16 gateways, 1,000 connections a second,
+and 8, then 4, failing at a time:
+
+| | ranges | push |
+|---|---|---|
+| standing connections broken | 0 | 262 |
+| their gap around a fault, p99, ms | 204 | 3,015 |
+| packets dropped for want of a flow | 58 | 18,015 |
+
+A gateway that restarts has forgotten every flow, and the outside uses it at once. We did not build a
+transfer of state to it, which would mend that and delay its return. It would not mend the race.
+
+**Ports wasted** is where the push should win, since any VM could then use any port. We did not build
+the hosts' leases, so this is arithmetic. A VM holds 640 ports, and at 12.5 new connections a second a host's 23
+VMs had about 10 translated connections between them: over 99.9% lay idle. MidoNet leases 64 at a time
+to each host for each router. A host's VMs are nearly all of different tenants, so that is about 64 a
+VM, a tenth of ours. But most tenants have under 100 VMs, and need one address either way.
+
+So ranges stay. They pay in addresses for the largest tenants, and the push pays on every connection.

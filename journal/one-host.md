@@ -46,3 +46,21 @@ for the second thread that got there.
 The ceilings are floors: the agent got only 0.4 to 0.9 of a core. The restart is with 154,000 flows and
 a tenant of 40,000 VMs, at which the agent's PSS is 13.5 MiB. The first packets go to one VM, so they
 show that no step walks the rules or the VMs, and not what a larger table costs in cache misses.
+
+## Again, later
+
+Two more rounds, alternately, at f215fb3, with everything on four cores. The machine's load average
+was 95, mostly on other cores.
+
+| | Meshgate | OVN | ratio | goal |
+|---|---|---|---|---|
+| TCP, Gbit/s | 2.51, 2.07 | 0.57, 0.57 | 4.4, 3.6 | 3 |
+| connections/s, 32 threads | 8,283, 7,554 | 5,362, 6,371 | 1.5, 1.2 | 3 |
+| CPU for each, µs | 164, 143 | 229, 283 | 0.71, 0.51 | 0.33 |
+| from spawn to first packet, ms | 27 to 37 in all ten | | | 50 |
+
+Connections still miss. A new profile showed the same as the old: the guests' TCP and the UDP send.
+A [cache of decisions](cold-packets.md) saved under 1% on busy emulated hosts, so we did not try it here.
+
+The restart was not made faster; it depends on having a core. With a compiler on the same four, ten
+restarts took 64 to 147 ms. Its CPU goes about equally to indexing the flows and replaying the config.

@@ -34,6 +34,9 @@ const CHECK_TIME: Millis = 150;
 /// How many gateways are probed at a time. The one in use comes last.
 const PER_PROBE: usize = 2;
 
+/// The same while packets wait, which have time for only two rounds.
+const PER_CHECK: usize = 4;
+
 /// How much a packet calls for an answer.
 #[derive(Clone, Copy, Debug)]
 pub enum Expectation {
@@ -150,14 +153,15 @@ impl Gateways {
             return Vec::new();
         }
         let (count, current) = (self.list.len(), self.current);
-        let turns = (self.probes_sent..).take(PER_PROBE.min(count));
+        let width = if self.release_at == Millis::MAX { PER_PROBE } else { PER_CHECK };
+        let turns = (self.probes_sent..).take(width.min(count));
         let due = turns.map(|turn| self.list[(current + 1 + turn) % count].0).collect();
         // The first two rounds are quick, since those probed first may have died too.
         let rounds = self.probes_sent / PER_PROBE;
         if rounds == 0 {
             self.probed = now;
         }
-        self.probes_sent += PER_PROBE;
+        self.probes_sent += width;
         let wait = (ANSWER_TIME + self.allowance) << rounds.min(2);
         self.probe_at =
             if self.probes_sent < self.probes_wanted { now + wait } else { Millis::MAX };
