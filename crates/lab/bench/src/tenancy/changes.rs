@@ -22,7 +22,7 @@ use crate::clock::Clock;
 /// A host need never hear of a VM that stays for less than the lawful 3 s.
 const SHORT_STAY: Micros = 4 * SECOND;
 /// A new port's status is read this often at first, and ever less often.
-const STATUS_PAUSE: Duration = Duration::from_millis(10);
+const STATUS_PAUSE: Duration = Duration::from_millis(30);
 
 /// Hears what becomes of changes.
 pub(crate) trait Audience: Send + Sync + 'static {
