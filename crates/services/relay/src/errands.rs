@@ -51,7 +51,7 @@ impl Errands {
     ) {
         match message {
             FromAgent::Hello { .. } => {}
-            FromAgent::Applied => fanout.applied(stream, now),
+            FromAgent::Applied => fanout.applied(stream),
             FromAgent::Want(want) => fanout.want(stream, want, now),
             FromAgent::Ranges(ask) => {
                 // In turn, so that a repeated request gets past a frozen API server.

@@ -9,7 +9,6 @@
 
 mod admission;
 mod catalog;
-mod congestion;
 mod dispatch;
 mod encoded;
 mod lanes;
@@ -27,7 +26,6 @@ pub use progress::Presence;
 
 use self::{
     catalog::Catalog,
-    congestion::Congestion,
     lanes::{Budget, Lane, Lanes, Wheel},
     reader::Reader,
 };
@@ -71,7 +69,6 @@ pub struct Fanout {
     refused: Vec<(StreamId, String)>,
     lanes: Lanes,
     wheel: Wheel,
-    congestion: Congestion,
     /// The time between two sends from the paced lane.
     pace: Duration,
     next_paced: Now,
@@ -96,11 +93,6 @@ impl Fanout {
         self.fresh_at.map_or(u32::MAX, |at| whole_ms(now.saturating_sub(at)))
     }
 
-    /// Whether agents confirm so slowly that the slow lane has backed off.
-    pub fn is_congested(&self, now: Now) -> bool {
-        self.congestion.is_on(now)
-    }
-
     /// The leader said, in answer to a question put at `asked_at`, that nothing is missing.
     pub fn confirm_fresh(&mut self, revision: Revision, asked_at: Now, now: Now) {
         self.catalog.revision = self.catalog.revision.max(revision);
@@ -119,9 +111,9 @@ impl Fanout {
     }
 
     /// The agent applied the oldest batch that asked for confirmation.
-    pub fn applied(&mut self, stream: StreamId, now: Now) {
-        if let Some(extra) = self.readers.get_mut(&stream).and_then(|reader| reader.confirm(now)) {
-            self.congestion.observe(extra, now);
+    pub fn applied(&mut self, stream: StreamId) {
+        if let Some(reader) = self.readers.get_mut(&stream) {
+            reader.confirm();
         }
     }
 
@@ -147,9 +139,7 @@ impl Fanout {
             let Some(reader) = self.readers.get(&stream) else { continue };
             // The next turn would come too late for the heartbeat; half a period absorbs jitter.
             let quiet = now + MERGE_PERIOD / 2 >= reader.last_sent + HEARTBEAT;
-            // Public addresses cannot change hands until every gateway has confirmed.
-            let can_wait = self.congestion.is_on(now) && !self.gateways.contains(&stream);
-            let due = (reader.is_owed() && !can_wait) || quiet || stale != reader.told_stale;
+            let due = reader.is_owed() || quiet || stale != reader.told_stale;
             if due && reader.lane != Some(Lane::Join) {
                 self.enqueue(stream, Lane::Turn);
             }

@@ -48,10 +48,8 @@ pub(super) struct Reader {
     pub told_stale: bool,
     dirty: BTreeSet<TenantId>,
     unsent: Option<Debt>,
-    /// Each batch that awaits confirmation, with when it was sent.
-    unconfirmed: VecDeque<(Debt, Now)>,
-    /// The least time that a confirmation has taken. `None` until it has caught up once.
-    quickest: Option<Duration>,
+    unconfirmed: VecDeque<Debt>,
+    caught_up_once: bool,
 }
 
 impl Reader {
@@ -80,21 +78,17 @@ impl Reader {
         !self.blocked && self.unconfirmed.len() < MAX_UNCONFIRMED_BATCHES
     }
 
-    /// Says how much longer this confirmation took than its quickest.
-    pub fn confirm(&mut self, now: Now) -> Option<Duration> {
-        let took = now.saturating_sub(self.unconfirmed.pop_front()?.1);
-        let quickest = self.quickest.insert(self.quickest.map_or(took, |best| best.min(took)));
-        Some(took - *quickest)
+    pub fn confirm(&mut self) {
+        self.caught_up_once |= self.unconfirmed.pop_front().is_some();
     }
 
     pub fn oldest_debt(&self) -> Option<Debt> {
-        self.unconfirmed.front().map(|(debt, _)| *debt).or(self.unsent)
+        self.unconfirmed.front().copied().or(self.unsent)
     }
 
     /// Whether it has caught up and keeps up.
     pub fn is_present(&self, now: Now) -> bool {
-        self.quickest.is_some()
-            && self.oldest_debt().is_none_or(|debt| now < debt.since + UNRESPONSIVE)
+        self.caught_up_once && self.oldest_debt().is_none_or(|debt| now < debt.since + UNRESPONSIVE)
     }
 
     /// Appends one batch with all that it lacks. `scratch` is only there to be reused.
@@ -121,7 +115,7 @@ impl Reader {
         });
         let revision = if self.identity.is_some() { catalog.revision } else { Revision::ZERO };
         let debt = self.unsent.take();
-        self.unconfirmed.extend(debt.map(|debt| (debt, self.last_sent)));
+        self.unconfirmed.extend(debt);
         self.told_stale = is_stale(stale_ms);
         put_message(
             out,

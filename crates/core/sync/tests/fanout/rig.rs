@@ -157,7 +157,7 @@ impl Rig {
                         .filter(|frame| frame.kind == FrameKind::Snapshot)
                         .count();
                     if batch.confirm && !agent.mute {
-                        self.fanout.applied(stream, self.now);
+                        self.fanout.applied(stream);
                     }
                 }
                 _ => agent.refused = true,

@@ -44,7 +44,7 @@ impl Relay {
                 self.streams.insert(stream, Node::Agent(agent));
                 self.fanout.open(stream, Fleet::name(agent), revision, held, io.now);
             }
-            FromAgent::Applied => self.fanout.applied(stream, io.now),
+            FromAgent::Applied => self.fanout.applied(stream),
             FromAgent::Want(want) => self.fanout.want(stream, want, io.now),
             FromAgent::Ranges(ask) => {
                 let api = Node::Api(io.random.random_range(0..self.apis.len()));
