@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::BufReader,
     net::{TcpSocket, TcpStream},
-    sync::mpsc,
+    sync::{Notify, mpsc},
 };
 
 use super::{Down, Encoded, Inbox, Spoke, Up, encode, receive, spawn_writer};
@@ -31,6 +31,7 @@ pub(crate) struct Hub {
     others: Mutex<Vec<Option<mpsc::UnboundedSender<Encoded>>>>,
     reports: mpsc::UnboundedSender<(usize, Up)>,
     fingerprint: u64,
+    all_joined: Notify,
 }
 
 /// What the machines say, each with its index.
@@ -47,7 +48,8 @@ impl Hub {
         let spoke = Spoke::beside_hub(reports.clone(), epoch);
         let others = Mutex::new(vec![None; site.machines()]);
         let (own, fingerprint) = (spoke.inbox.clone(), site.fingerprint);
-        let hub = Arc::new(Self { epoch, own, others, reports, fingerprint });
+        let hub =
+            Arc::new(Self { epoch, own, others, reports, fingerprint, all_joined: Notify::new() });
         let address = site.hub_address()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -56,7 +58,11 @@ impl Hub {
             .with_context(|| format!("cannot listen on {address}; check --machine and --ports"))?;
         let accepting = hub.clone();
         tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
+            // A machine that has gone on to the next run must find nobody here, and try again.
+            while let Ok((stream, _)) = tokio::select! {
+                accepted = listener.accept() => accepted,
+                () = accepting.all_joined.notified() => return,
+            } {
                 tokio::spawn(accepting.clone().serve(stream));
             }
         });
@@ -121,9 +127,13 @@ impl Hub {
                 "its workload or flags differ from machine 0's; only --machine, --out, --work-dir and --threads may",
             );
         }
-        match self.others.lock().get_mut(machine) {
+        let mut others = self.others.lock();
+        match others.get_mut(machine) {
             Some(seat @ None) if machine > 0 => *seat = Some(writer.clone()),
             _ => return Err("another machine has the same --machine"),
+        }
+        if others.iter().skip(1).all(Option::is_some) {
+            self.all_joined.notify_one();
         }
         Ok(())
     }
