@@ -36,9 +36,11 @@ class Client:
         connection = http.client.HTTPConnection(*address, timeout=timeout)
         try:
             connection.connect()
-            connection.sock.setsockopt(*NO_LINGER)
+            sock = connection.sock
             connection.request(method, path, body and json.dumps(body), headers)
             reply = connection.getresponse()
+            # Only now: a reset after a timeout would call off a write that might have landed late.
+            sock.setsockopt(*NO_LINGER)
             return Answer(reply.status, json.loads(reply.read() or "null"), reply.headers)
         except (OSError, http.client.HTTPException):
             return Answer(0, None, {})
