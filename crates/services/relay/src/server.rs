@@ -36,7 +36,7 @@ const BEACONS_PER_TURN: usize = 256;
 /// A long fan-out looks at the store's feed this often, for a change with more urgent readers.
 const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
 
-const REPORT_PERIOD: Duration = Duration::from_millis(25);
+const REPORT_PERIOD: Duration = Duration::from_millis(100);
 const SWEEP_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) struct Server {
