@@ -10,6 +10,7 @@ use super::{DATAGRAM_IDLE, Millis};
 pub struct Custody {
     pub port: ObjectRef,
     /// The port existed at this version, so a later one without it means that it was deleted.
+    /// Its epoch is the latest restore that the rest allows for.
     pub known_at: Version,
     /// The generation of the binding whose flows are in the table, or zero.
     pub holds: u64,
@@ -40,6 +41,13 @@ impl Custody {
             self.doubt.lose_state(true);
         }
         self.successor = Some(later);
+    }
+
+    /// A restore may have erased a move that this host never heard of. The host that had the VM
+    /// meanwhile got no answer from here and so kept off these ranges, but its tuples are unknown.
+    pub fn suspect_erased_move(&mut self) {
+        (self.doubt.since, self.doubt.is_blind) = (Some(Doubt::NOT_YET), true);
+        self.covers.iter_mut().for_each(|cover| cover.had_doubts = true);
     }
 
     /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.

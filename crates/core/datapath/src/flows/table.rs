@@ -2,6 +2,8 @@
 //!
 //! No timer expires flows. A lookup ignores one that has expired, and new flows sweep a few each.
 
+use std::cmp::Ordering;
+
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_wire::packet::{Tuple, protocol};
@@ -183,7 +185,10 @@ impl FlowTable {
                 self.update(found, &merged);
                 return Ok(());
             }
-            if rank(&held) > rank(flow) {
+            // A host that is behind still sends to an address's former owner, however late it is.
+            let is_contested = held.peer != flow.peer && held.nat.or(flow.nat).is_none();
+            let config = if is_contested { held.judged.cmp(&flow.judged) } else { Ordering::Equal };
+            if config.then(rank(&held).cmp(&rank(flow))).is_gt() {
                 return Ok(());
             }
         }

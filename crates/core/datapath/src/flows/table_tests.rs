@@ -115,3 +115,14 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn of_two_peers_on_one_tuple_the_newer_config_decides_and_not_the_later_packet() {
+    let current = Flow { nat: None, peer: Id(2), judged: Version(9), ..flow(1, 1, 10) };
+    let stale = Flow { nat: None, peer: Id(1), ..flow(1, 1, 20) };
+    for order in [[current, stale], [stale, current]] {
+        let mut table = open([(); 2].map(|()| FlowMemory::heap_words(64 << 10)));
+        order.iter().for_each(|flow| table.import(flow).unwrap());
+        assert_eq!(table.of(Owner(0), 20).collect::<Vec<_>>(), [current]);
+    }
+}

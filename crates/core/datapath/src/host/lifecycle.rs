@@ -77,6 +77,20 @@ impl Host {
         }
     }
 
+    /// The port exists at `version`. If that is the first sign of a restore, its flows may not be all.
+    pub(super) fn note_epoch(&mut self, owner: Owner, version: Version) {
+        let is_news = |port: &&mut LocalPort| port.custody.known_at.epoch() < version.epoch();
+        let Some(port) = self.ports.get_mut(owner).filter(is_news) else { return };
+        // Earlier hosts may have answered before they knew, so they are asked again.
+        port.arrival = None;
+        self.amend(owner, |custody| {
+            custody.known_at = version;
+            if custody.holds != 0 {
+                custody.suspect_erased_move();
+            }
+        });
+    }
+
     /// A restored store may bind the port by a generation that the erased history had replaced.
     /// The store wins, and the port's state counts as lost.
     fn follow_restore(&mut self, owner: Owner) {
@@ -87,7 +101,8 @@ impl Host {
         else {
             return;
         };
-        let is_erased = Version(custody.fence()).epoch() < tenant.version.epoch();
+        let version = tenant.version;
+        let is_erased = Version(custody.fence()).epoch() < version.epoch();
         if binding.generation < custody.fence() && is_erased {
             let holds = if Some(binding.host.id) == self.id() { binding.generation } else { 0 };
             self.amend(owner, |custody| {
@@ -96,7 +111,10 @@ impl Host {
                     Custody { holds, settled: true, successor, covers, floor: 0, ..*custody };
                 custody.doubt.lose_state(true);
             });
+            // A handoff that belongs to the erased history must not conclude later.
+            self.ports.get_mut(owner).into_iter().for_each(|port| port.arrival = None);
         }
+        self.note_epoch(owner, version);
     }
 
     /// The port is bound here.
@@ -130,6 +148,8 @@ impl Host {
             *custody = Custody { holds: binding.generation, settled: true, ..emptied(custody) };
             if is_revived {
                 custody.doubt.lose_state(true);
+            } else if Version(binding.generation).epoch() < custody.known_at.epoch() {
+                custody.suspect_erased_move();
             }
         });
     }

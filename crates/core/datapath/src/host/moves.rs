@@ -104,6 +104,7 @@ impl Host {
             if successor.generation < port.custody.fence().max(own.unwrap_or(0)) {
                 return;
             }
+            self.note_epoch(owner, header.version);
             self.amend(owner, |custody| custody.yield_to(successor));
             self.tend(owner, sink);
         }

@@ -187,6 +187,55 @@ fn a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted() {
 }
 
 #[test]
+fn a_restore_may_have_erased_a_move_that_the_old_host_never_heard_of() {
+    for moves_again in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let known = world.connect(vm, SERVER, UDP).unwrap();
+        let backup = world.cloud.read(vm).clone();
+        world.cut(0, true);
+        world.network = Box::new(|datagram| (usize::from(datagram.to != 0), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(600);
+        world.edit(|cloud| {
+            *cloud.port(vm) = backup;
+            cloud.runs_on.insert(vm, 0);
+            if moves_again {
+                cloud.bind(vm, 2);
+            }
+            cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
+        });
+        world.network = Box::new(|_| (1, false));
+        // A host that is still cut off learns of the restore from the next host's pull.
+        world.cut(0, moves_again);
+        world.wait(100);
+        assert!(world.works(&known) && world.connect(vm, SERVER, TCP).is_some());
+        assert!(world.connect(vm, SERVER, UDP).is_none());
+        world.wait(31_000);
+        assert!(world.connect(vm, SERVER, UDP).is_some());
+    }
+}
+
+#[test]
+fn a_handoff_that_a_restore_erased_costs_no_second_spare() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let backup = world.cloud.read(vm).clone();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.hosts[1].pause();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.edit(|cloud| {
+        *cloud.port(vm) = backup;
+        cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
+    });
+    world.store_down = true;
+    let before = world.connect(vm, SERVER, TCP).unwrap();
+    world.wait(400_000);
+    let after = world.connect(vm, SERVER, TCP).unwrap();
+    assert_eq!(after.response.to.ip(), before.response.to.ip());
+}
+
+#[test]
 fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
