@@ -1,6 +1,9 @@
 //! One connection of one local port, and its seven words.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::{
+    cmp::Ordering,
+    net::{Ipv4Addr, SocketAddrV4},
+};
 
 use meshgate_model::{Direction, Id, Version};
 use meshgate_wire::packet::{Tcp, TcpFlags, Transport, Tuple, protocol};
@@ -184,6 +187,32 @@ impl Flow {
     /// Whether both describe the same connection, perhaps at different times.
     pub fn is_same(&self, other: &Self) -> bool {
         self.pack()[..FIXED_WORDS] == other.pack()[..FIXED_WORDS]
+    }
+
+    /// Of two flows that share a tuple, the greater one stays. That is the later one, unless it was
+    /// opened by a host that was behind.
+    pub fn precedence(&self, other: &Self) -> Ordering {
+        let rank =
+            |flow: &Self| (!flow.is_block(), flow.nat_kind() == Some(NatKind::Lost), flow.changed);
+        let standing = if self.peer != other.peer && self.nat.or(other.nat).is_none() {
+            // The address has changed hands.
+            self.judged.cmp(&other.judged)
+        } else {
+            other.retranslates(self).cmp(&self.retranslates(other))
+        };
+        standing.then(rank(self).cmp(&rank(other)))
+    }
+
+    /// Whether it is an unanswered second translation of datagrams that have a live, answered one.
+    /// Only a host that did not know of `first` can have made it.
+    fn retranslates(&self, first: &Self) -> bool {
+        let publics = self.public_tuple().zip(first.public_tuple());
+        self.tuple == first.tuple
+            && self.tuple.protocol != protocol::TCP
+            && publics.is_some_and(|(own, other)| own != other)
+            && (self.opener, self.state()) == (Side::Vm, State::HalfOpen)
+            && first.state() == State::Established
+            && !first.is_expired(self.changed)
     }
 
     pub fn pack(&self) -> Packed {

@@ -2,8 +2,6 @@
 //!
 //! No timer expires flows. A lookup ignores one that has expired, and new flows sweep a few each.
 
-use std::cmp::Ordering;
-
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_wire::packet::{Tuple, protocol};
@@ -170,10 +168,8 @@ impl FlowTable {
         Ok(())
     }
 
-    /// Takes in a flow from another host. Of two that share a tuple, the later one stays.
+    /// Takes in a flow from another host. Of two that share a tuple, one stays.
     pub fn import(&mut self, flow: &Flow) -> Result<(), DropReason> {
-        let rank =
-            |flow: &Flow| (!flow.is_block(), flow.nat_kind() == Some(NatKind::Lost), flow.changed);
         let conflicts = self.conflicts(flow);
         for found in conflicts.clone() {
             let held = found.flow;
@@ -185,10 +181,7 @@ impl FlowTable {
                 self.update(found, &merged);
                 return Ok(());
             }
-            // A host that is behind still sends to an address's former owner, however late it is.
-            let is_contested = held.peer != flow.peer && held.nat.or(flow.nat).is_none();
-            let config = if is_contested { held.judged.cmp(&flow.judged) } else { Ordering::Equal };
-            if config.then(rank(&held).cmp(&rank(flow))).is_gt() {
+            if held.precedence(flow).is_gt() {
                 return Ok(());
             }
         }

@@ -126,3 +126,16 @@ fn of_two_peers_on_one_tuple_the_newer_config_decides_and_not_the_later_packet()
         assert_eq!(table.of(Owner(0), 20).collect::<Vec<_>>(), [current]);
     }
 }
+
+#[test]
+fn an_unanswered_translation_replaces_an_answered_one_only_once_that_has_expired() {
+    let answered = Flow { progress: Progress::ANSWERED, ..flow(1, 1, 10) };
+    let (soon, late) = (flow(1, 2, 20), flow(1, 2, 2 * DATAGRAM_IDLE));
+    for (second, kept) in [(soon, answered), (late, late)] {
+        for order in [[answered, second], [second, answered]] {
+            let mut table = open([(); 2].map(|()| FlowMemory::heap_words(64 << 10)));
+            order.iter().for_each(|flow| table.import(flow).unwrap());
+            assert_eq!(table.of(Owner(0), 20).collect::<Vec<_>>(), [kept]);
+        }
+    }
+}
