@@ -174,11 +174,14 @@ impl Flow {
         ((sequence >> 16) as u16).wrapping_sub(self.opening)
     }
 
+    /// Whether a packet that takes its progress to `progress` renews its timer.
+    pub fn is_due(&self, progress: Progress, now: Millis) -> bool {
+        now.saturating_sub(self.changed) > progress.idle_limit(self.tuple.protocol) / 16
+    }
+
     /// Notes a packet, which took its progress to `progress`.
     pub fn see(&mut self, progress: Progress, now: Millis) {
-        let is_due =
-            now.saturating_sub(self.changed) > progress.idle_limit(self.tuple.protocol) / 16;
-        if is_due || progress.bits != self.progress.bits {
+        if self.is_due(progress, now) || progress.bits != self.progress.bits {
             self.changed = now;
         }
         (self.progress, self.seen) = (progress, now);

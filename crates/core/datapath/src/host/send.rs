@@ -2,7 +2,7 @@
 
 use meshgate_model::{Binding, HostRef, ObjectRef};
 use meshgate_wire::{
-    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, TcpFlags, Transport},
+    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, TcpFlags, Transport, protocol},
     stream::Wanted,
     tunnel::{End, Header},
 };
@@ -18,7 +18,7 @@ use super::{
 use crate::{
     DropReason, Sink,
     config::Destination,
-    flows::{Owner, Side},
+    flows::{Millis, Owner, Side},
     handoff::{Message, Record},
     local::dhcp,
     pipeline::{Admission, Refusal, Remedy, Rewrite},
@@ -90,7 +90,8 @@ impl Host {
             return Ok(self.answer_dhcp(sender, link, &request, sink)?);
         }
         let decision = self.decide(sender, link, &packet.view());
-        if let Some(successor) = sender.successor.filter(|_| needs_translation(&decision)) {
+        if let Some(successor) = sender.successor.filter(|_| needs_translation(&decision, self.now))
+        {
             self.tell(successor.host, sender.id, &Message::Straggler(frame.to_vec()), sink);
             return Ok(());
         }
@@ -216,8 +217,18 @@ impl Host {
     }
 }
 
-fn needs_translation(decision: &Result<Option<Departure>, Refusal>) -> bool {
+/// Or needs more time for a datagram's. Word of that could be lost after the packet had left, and
+/// the translation would expire while in use.
+fn needs_translation(decision: &Result<Option<Departure>, Refusal>, now: Millis) -> bool {
     match decision {
+        Ok(Some(Departure {
+            passage: Passage { admission: Admission::Known(found), .. }, ..
+        })) => {
+            let flow = found.flow;
+            flow.nat.is_some()
+                && flow.tuple.protocol != protocol::TCP
+                && flow.is_due(flow.progress, now)
+        }
         Ok(Some(Departure {
             passage: Passage { admission: Admission::New(flow), .. }, ..
         })) => flow.nat.is_some(),

@@ -98,6 +98,22 @@ fn what_the_vm_sent_before_it_left_is_not_lost() {
 }
 
 #[test]
+fn a_late_datagram_passes_only_if_the_new_host_renews_its_translation() {
+    for is_heard in [false, true] {
+        let (mut world, vm, all) = talking();
+        world.wait(20_000);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.network = Box::new(move |datagram| {
+            (usize::from(is_heard || (datagram.from, datagram.to) != (0, 1)), false)
+        });
+        world.inject_at(0, vm, &all[1].request.bytes());
+        assert_eq!(world.arrival().is_some(), is_heard);
+        world.wait(20_000);
+        assert_eq!(world.server_speaks(&all[1]), is_heard);
+    }
+}
+
+#[test]
 fn moves_may_outrun_their_handoffs() {
     for path in [&[1, 0][..], &[1, 2], &[1, 2, 0], &[1, 0, 1], &[1, 2, 1, 0], &[1, 2].repeat(10)] {
         for late in 0..3 {
