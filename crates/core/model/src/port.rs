@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 use crate::{HostId, Id, Mac, ObjectRef, Version};
 
 /// How many earlier bindings a port remembers, for moves that outrun their handoffs.
-/// A VM that moves every 50 ms keeps its connections through a host that is 3 s late.
-pub const MAX_PREVIOUS_BINDINGS: usize = 64;
+/// A VM that moves every 50 ms keeps its connections through a host that is 12 s late.
+pub const MAX_PREVIOUS_BINDINGS: usize = 256;
 
 /// Where a VM or a router meets a network.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
