@@ -50,8 +50,8 @@ impl<'a> View<'a> {
         walk: Walk,
         mut seen: Sighting<'a>,
     ) -> Result<(Trip<'a>, Admission), Refusal> {
-        let found = self.flows.find(self.owner, seen.tuple, self.now);
-        let found = found.filter(|found| !seen.reopens(&found.flow));
+        let earlier = self.flows.find(self.owner, seen.tuple, self.now);
+        let found = earlier.filter(|found| !seen.reopens(&found.flow));
         // A TCP connection cannot follow a new route to another peer, but a datagram can.
         let trip = match found.filter(|_| seen.tuple.protocol == protocol::TCP && !seen.can_open())
         {
@@ -74,14 +74,27 @@ impl<'a> View<'a> {
             Some(found) if found.flow.peer == seen.peer || !seen.can_open() => {
                 self.resume(found, &seen)?
             }
-            _ => Admission::New(self.open(&seen, trip.destination)?),
+            _ => Admission::New(self.open(&seen, earlier, trip.destination)?),
         };
         Ok((trip, admission))
     }
 
-    fn open(&self, seen: &Sighting, destination: Destination) -> Result<Flow, Refusal> {
+    fn open(
+        &self,
+        seen: &Sighting,
+        earlier: Option<Found>,
+        destination: Destination,
+    ) -> Result<Flow, Refusal> {
         let flow = self.propose(seen)?;
+        // A late copy of a SYN cannot be told from a quick reuse of its port. Either may keep its
+        // translation, and the copy must.
+        let earlier = earlier.map(|found| found.flow).filter(|earlier| seen.repeats(earlier));
         match destination {
+            Destination::Outside { router, .. }
+                if earlier.is_some_and(|it| self.router_of(&it) == Some(router)) =>
+            {
+                Ok(Flow { nat: earlier.and_then(|it| it.nat), ..flow })
+            }
             Destination::Outside { router, snat } => {
                 self.translate(flow, seen.transport, router, snat)
             }

@@ -80,10 +80,7 @@ impl Sighting<'_> {
             Transport::Tcp(tcp) if tcp.flags.is_opening() => {
                 let is_over = flow.state() == State::Closed || flow.progress.is_cut();
                 // Only the VM is believed when it says that its own connection is gone.
-                let vm_gave_up = self.side == Side::Vm
-                    && (flow.opener == Side::Peer
-                        || self.opening() != flow.opening
-                        || flow.state() == State::HalfClosed);
+                let vm_gave_up = self.side == Side::Vm && !self.repeats(flow);
                 is_over || vm_gave_up || flow.progress.has_finished(self.side)
             }
             Transport::Icmp { .. } if !flow.is_block() => {
@@ -91,6 +88,11 @@ impl Sighting<'_> {
             }
             _ => false,
         }
+    }
+
+    /// Whether it may be another copy of the packet that opened `flow`.
+    pub fn repeats(&self, flow: &Flow) -> bool {
+        self.side == flow.opener && self.opening() == flow.opening
     }
 
     fn opening(&self) -> u16 {

@@ -264,3 +264,20 @@ fn an_answer_to_a_forgotten_syn_is_not_acknowledged_under_another_port() {
     assert!(world.send(server, &second.reply(Kind::tcp("SA", 499, 100))).is_none());
     assert!(world.send(vm, &request).is_none());
 }
+
+#[test]
+fn a_late_copy_of_a_syn_does_not_give_its_connection_another_port() {
+    for vm_has_closed in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        let from_vm = |kind| Packet { kind, data: Vec::new(), ..connection.request.clone() };
+        let fin = Packet { kind: Kind::tcp("FA", 500, 110), ..connection.response.clone() };
+        world.send(connection.server, &fin).unwrap();
+        if vm_has_closed {
+            world.send(vm, &from_vm(Kind::tcp("FA", 110, 511))).unwrap();
+        }
+        let (_, seen) = world.send(vm, &from_vm(Kind::tcp("S", 99, 0))).unwrap();
+        assert_eq!(seen.from, connection.response.to);
+    }
+}
