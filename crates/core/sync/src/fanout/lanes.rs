@@ -23,22 +23,34 @@ pub(super) enum Lane {
     Join,
 }
 
+/// The 3 s are owed to every agent, so a storm of urgent sends leaves one in this many to turns.
+const TURN_EVERY: u64 = 3;
+
 #[derive(Debug, Default)]
-pub(super) struct Lanes([VecDeque<StreamId>; 5]);
+pub(super) struct Lanes {
+    queues: [VecDeque<StreamId>; 5],
+    served: u64,
+}
 
 impl Lanes {
     pub fn push(&mut self, lane: Lane, stream: StreamId) {
-        self.0[lane as usize].push_back(stream);
+        self.queues[lane as usize].push_back(stream);
     }
 
     pub fn is_waiting(&self, lane: Lane) -> bool {
-        !self.0[lane as usize].is_empty()
+        !self.queues[lane as usize].is_empty()
     }
 
     /// The next in line, from the best lane that is `open`.
     pub fn pop(&mut self, open: impl Fn(Lane) -> bool) -> Option<(Lane, StreamId)> {
+        self.served += 1;
+        if self.served.is_multiple_of(TURN_EVERY)
+            && let Some(stream) = self.queues[Lane::Turn as usize].pop_front()
+        {
+            return Some((Lane::Turn, stream));
+        }
         let lanes = [Lane::Own, Lane::Prompt, Lane::Turn, Lane::Paced, Lane::Join];
-        let mut queues = lanes.into_iter().zip(&mut self.0).filter(|(lane, _)| open(*lane));
+        let mut queues = lanes.into_iter().zip(&mut self.queues).filter(|(lane, _)| open(*lane));
         queues.find_map(|(lane, queue)| Some((lane, queue.pop_front()?)))
     }
 }
