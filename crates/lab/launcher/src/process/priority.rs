@@ -11,7 +11,7 @@ use rustix::process::{Pid, getpriority_process, setpriority_process};
 
 use crate::Role;
 
-const NICE_STEP: i32 = 10;
+const NICE_STEP: i32 = 19;
 
 /// The niceness of those who go first. The hosts' is one step more.
 static FIRST: LazyLock<i32> = LazyLock::new(|| {
