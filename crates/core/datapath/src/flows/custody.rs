@@ -47,13 +47,13 @@ impl Custody {
     /// meanwhile got no answer from here and so kept off these ranges, but its tuples are unknown.
     pub fn suspect_erased_move(&mut self) {
         (self.doubt.since, self.doubt.is_blind) = (Some(Doubt::NOT_YET), true);
-        self.covers.iter_mut().for_each(|cover| cover.had_doubts = true);
+        self.covers.iter_mut().for_each(|cover| cover.doubted = Doubted::Everything);
     }
 
     /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.
     pub fn lose_imports(&mut self) {
         self.doubt.lose_state(true);
-        self.covers.iter_mut().for_each(|cover| cover.had_doubts = true);
+        self.covers.iter_mut().for_each(|cover| cover.doubted = Doubted::Everything);
     }
 
     /// The least generation that may be active here.
@@ -67,7 +67,16 @@ impl Custody {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cover {
     pub generation: u64,
-    pub had_doubts: bool,
+    pub doubted: Doubted,
+}
+
+/// How much of the covering host's doubt would remain if the covered binding could be asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubted {
+    Nothing,
+    Everything,
+    /// It had lost state, but knew every datagram tuple.
+    Ranges,
 }
 
 /// What follows from lost state.
@@ -103,8 +112,29 @@ impl Doubt {
             Self { since: Some(Self::NOT_YET), is_blind, rotation: Rotation::NeedsSpare, ..*self };
     }
 
+    pub fn extent(&self) -> Doubted {
+        match (self.since, self.is_blind) {
+            (None, _) => Doubted::Nothing,
+            (Some(_), true) => Doubted::Everything,
+            (Some(_), false) => Doubted::Ranges,
+        }
+    }
+
     /// Whether a datagram with no flow may belong to a connection that was forgotten.
     pub fn bars_datagrams(&self, now: Millis) -> bool {
         self.is_blind && self.since.is_some_and(|since| now.saturating_sub(since) <= DATAGRAM_IDLE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_dropped_imported_flows_does_not_vouch_for_the_binding_that_they_came_from() {
+        let covers = Some(Cover { generation: 1, doubted: Doubted::Nothing });
+        let mut custody = Custody { covers, ..Custody::default() };
+        custody.lose_imports();
+        assert_eq!(custody.covers, Some(Cover { generation: 1, doubted: Doubted::Everything }));
     }
 }

@@ -11,7 +11,7 @@ mod slots;
 mod table;
 mod witness;
 
-pub use custody::{Cover, Custody, Doubt, Rotation};
+pub use custody::{Cover, Custody, Doubt, Doubted, Rotation};
 pub use flow::{Flow, Nat, NatKind, Packed};
 pub use progress::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Progress, Side, State};
 pub use table::{FlowTable, Found};

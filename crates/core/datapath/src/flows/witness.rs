@@ -245,7 +245,7 @@ mod tests {
     use super::*;
     use crate::{
         FlowMemory,
-        flows::{Cover, Doubt, Rotation},
+        flows::{Cover, Doubt, Doubted, Rotation},
     };
 
     #[test]
@@ -257,7 +257,7 @@ mod tests {
             known_at: meshgate_model::Version(max),
             holds: max,
             settled: true,
-            covers: Some(Cover { generation: max, had_doubts: true }),
+            covers: Some(Cover { generation: max, doubted: Doubted::Everything }),
             floor: max,
             translated: true,
             successor: Some(Binding { host, generation: max }),

@@ -10,7 +10,7 @@ use super::{
     message::Chunk,
     source::{SLOW_RETRY, Source},
 };
-use crate::flows::{Cover, Custody, Doubt, Flow, FlowTable, Millis, Owner};
+use crate::flows::{Cover, Custody, Doubt, Doubted, Flow, FlowTable, Millis, Owner};
 
 /// With no news for this long, the port goes on with what was copied.
 pub const PATIENCE: Millis = 500;
@@ -34,8 +34,6 @@ pub struct Arrival {
     began: Millis,
     last_news: Millis,
     next_round: u64,
-    /// This arrival, and not one before a restart, let the port go on without all its flows.
-    pub was_overdue: bool,
     /// Flows that changed after the freeze.
     pub late: Vec<Flow>,
 }
@@ -56,16 +54,7 @@ impl Arrival {
     /// of its own there. `seed` must differ from any earlier arrival's.
     pub fn ahead(me: HostRef, from: Binding, into_table: bool, seed: u64, now: Millis) -> Self {
         let (sources, late) = (vec![Source::new(from, into_table)], Vec::new());
-        Self {
-            me,
-            generation: None,
-            sources,
-            began: now,
-            last_news: now,
-            next_round: seed,
-            was_overdue: false,
-            late,
-        }
+        Self { me, generation: None, sources, began: now, last_news: now, next_round: seed, late }
     }
 
     /// Whether the port's flows in the table are this arrival's copy.
@@ -173,15 +162,16 @@ impl Arrival {
         }
     }
 
-    /// Whether every host that the VM was ever bound to says that it has nothing. Then the VM never
-    /// ran there, or left so long ago that no datagram flow is alive. That does not follow if a
-    /// restore before `version` may have erased a move, or the oldest bindings are forgotten.
-    pub fn found_nothing(&self, version: Version) -> bool {
-        let has_nothing = |source: &Source| {
-            source.answer == Some(None)
+    /// Whether every host that the VM was ever bound to has nothing, or has given all that it made
+    /// while it waited for the others. Then the VM never ran on the rest, or left so long ago that no
+    /// datagram flow is alive. That does not follow if a restore before `version` may have erased a
+    /// move, or the oldest bindings are forgotten.
+    pub fn misses_nothing(&self, version: Version) -> bool {
+        let has_given_all = |source: &Source| {
+            source.answer.is_some_and(|holding| holding.is_none_or(|holding| !holding.settled))
                 && Version(source.binding.generation).epoch() >= version.epoch()
         };
-        self.sources.len() < MAX_PREVIOUS_BINDINGS && self.sources.iter().all(has_nothing)
+        self.sources.len() < MAX_PREVIOUS_BINDINGS && self.sources.iter().all(has_given_all)
     }
 
     /// All that has come and is not yet in the table, oldest host first.
@@ -203,8 +193,12 @@ impl Arrival {
 
     /// A later host has passed on an earlier binding's flows, so that one's host need not be asked.
     fn cover(&mut self, later: Holding) {
-        let Some(Cover { generation, had_doubts }) = later.covers else { return };
-        let doubt = if had_doubts { later.doubt } else { Doubt::default() };
+        let Some(Cover { generation, doubted }) = later.covers else { return };
+        let doubt = match doubted {
+            Doubted::Nothing => Doubt::default(),
+            Doubted::Everything => later.doubt,
+            Doubted::Ranges => Doubt { is_blind: false, ..later.doubt },
+        };
         if let Some(source) = self.sources.iter_mut().find(|s| s.binding.generation == generation) {
             *source = Source::new(source.binding, false);
             source.answer = Some(Some(Holding { settled: true, doubt, ..Holding::default() }));

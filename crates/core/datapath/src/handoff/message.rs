@@ -144,7 +144,7 @@ mod tests {
     use meshgate_wire::packet::Tuple;
 
     use super::*;
-    use crate::flows::{Nat, NatKind, Rotation, Side};
+    use crate::flows::{Doubted, Nat, NatKind, Rotation, Side};
 
     /// A flow's words are the same in the mapped table, so raise that format too if they change.
     #[test]
@@ -163,7 +163,7 @@ mod tests {
         let asker = HostRef { id: HostId(3), tunnel: (source, 4).into() };
         let doubt =
             Doubt { since: Some(5), is_blind: true, rotation: Rotation::NeedsSpare, spare: Id(6) };
-        let covers = Some(Cover { generation: 7, had_doubts: false });
+        let covers = Some(Cover { generation: 7, doubted: Doubted::Nothing });
         let holding = Some(Holding { settled: true, covers, translated: false, doubt });
         let runs = vec![(8, Run::Unchanged(9)), (17, Run::Changed(record))];
         let slots = vec![1..2, 3..4];

@@ -152,7 +152,6 @@ impl Host {
             Conclusion::Overdue if is_waiting => {
                 self.install(owner, &arrival, conclusion);
                 arrival.leave_table();
-                arrival.was_overdue = true;
                 self.outlet.stats.handoffs_overdue += 1;
             }
             Conclusion::Overdue | Conclusion::Waiting => {}
@@ -180,7 +179,7 @@ impl Host {
             custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
         }
         let version = self.tenants.get(&custody.port.tenant).map(|tenant| tenant.version);
-        if (is_first || arrival.was_overdue) && version.is_some_and(|v| arrival.found_nothing(v)) {
+        if version.is_some_and(|v| arrival.misses_nothing(v)) {
             // The ranges still turn over, since TCP outlasts the time that an old host keeps flows.
             custody.doubt.is_blind = false;
         }
@@ -229,7 +228,7 @@ fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusi
     let settled = arrival.holdings().find(|(_, holding)| holding.settled);
     let covers = settled.map(|(from, holding)| Cover {
         generation: from.generation,
-        had_doubts: holding.doubt.since.is_some(),
+        doubted: holding.doubt.extent(),
     });
     Custody {
         holds: arrival.generation.unwrap_or_default(),

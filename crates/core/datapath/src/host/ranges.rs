@@ -6,6 +6,7 @@ use meshgate_wire::packet::Tuple;
 use super::{Host, ports::LocalPort};
 use crate::{
     Sink,
+    config::Interface,
     flows::{ESTABLISHED_IDLE, Millis, NatKind, Owner, Rotation},
     pipeline::Pool,
 };
@@ -103,6 +104,27 @@ impl Host {
             }
             (_, None) => {}
         }
+        // Nothing is granted just after a restore, and the store may be down when the VM first calls.
+        if (doubt.rotation == Rotation::Done || spare.is_none()) && self.lacks_ports(owner) {
+            let again = self.ask(owner, RangeNeed::Grow { ports: LEAST_GROWTH }, sink);
+            self.wake_ports_at(again);
+        }
+    }
+
+    /// Whether it has no NAT port that it may use, though a router on its subnet offers source NAT.
+    fn lacks_ports(&self, owner: Owner) -> bool {
+        let Some(port) = self.ports.get(owner).filter(|port| usable_ports(port) == 0) else {
+            return false;
+        };
+        let tenant = self.tenants.get(&port.custody.port.tenant);
+        let Some((config, tenant)) = port.config.as_ref().zip(tenant) else { return false };
+        let mut subnets = config.fixed_ips.iter().filter_map(|ip| tenant.cidr(ip.subnet));
+        subnets.any(|cidr| {
+            let offers = |way: &Interface| {
+                cidr.contains(&way.address) && tenant.outside_of(way.router) == Some(true)
+            };
+            tenant.interfaces.on(config.network, offers).is_some()
+        })
     }
 
     /// Gives back one range at a time, and never the oldest active one.

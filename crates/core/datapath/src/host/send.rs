@@ -90,7 +90,7 @@ impl Host {
             return Ok(self.answer_dhcp(sender, link, &request, sink)?);
         }
         let decision = self.decide(sender, link, &packet.view());
-        if let Some(successor) = sender.successor.filter(|_| needs_translation(&decision, self.now))
+        if let Some(successor) = sender.successor.filter(|_| is_for_successor(&decision, self.now))
         {
             self.tell(successor.host, sender.id, &Message::Straggler(frame.to_vec()), sink);
             return Ok(());
@@ -217,17 +217,15 @@ impl Host {
     }
 }
 
-/// Or needs more time for a datagram's. Word of that could be lost after the packet had left, and
-/// the translation would expire while in use.
-fn needs_translation(decision: &Result<Option<Departure>, Refusal>, now: Millis) -> bool {
+/// Whether a frozen host must not serve a packet itself. Only the new host may make a translation,
+/// or renew a datagram flow: word of that could be lost, and the flow would expire while in use.
+fn is_for_successor(decision: &Result<Option<Departure>, Refusal>, now: Millis) -> bool {
     match decision {
         Ok(Some(Departure {
             passage: Passage { admission: Admission::Known(found), .. }, ..
         })) => {
             let flow = found.flow;
-            flow.nat.is_some()
-                && flow.tuple.protocol != protocol::TCP
-                && flow.is_due(flow.progress, now)
+            flow.tuple.protocol != protocol::TCP && flow.is_due(flow.progress, now)
         }
         Ok(Some(Departure {
             passage: Passage { admission: Admission::New(flow), .. }, ..

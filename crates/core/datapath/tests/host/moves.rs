@@ -224,6 +224,23 @@ fn datagrams_are_in_no_doubt_once_the_only_old_host_says_that_it_never_ran_the_v
 }
 
 #[test]
+fn that_holds_even_if_the_vm_has_moved_on_meanwhile() {
+    let mut world = World::new();
+    world.cut(0, true);
+    world.hosts[0].pause();
+    let vm = world.vm(0, "10.0.0.5");
+    for host in [1, 2] {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(1_000);
+    }
+    assert!(world.connect(vm, SERVER, UDP).is_none());
+    world.hosts[0].resume(world.now);
+    world.cut(0, false);
+    world.wait(1_500);
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+}
+
+#[test]
 fn a_loss_on_the_old_host_is_a_loss_on_the_new() {
     let (mut world, vm, all) = talking();
     world.store_down = true;

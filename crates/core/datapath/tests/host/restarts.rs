@@ -236,6 +236,18 @@ fn a_handoff_that_a_restore_erased_costs_no_second_spare() {
 }
 
 #[test]
+fn a_port_that_was_granted_no_range_asks_before_it_needs_one() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    world.edit(|cloud| cloud.detail(vm).ranges.clear());
+    world.store_down = false;
+    world.wait(3_000);
+    world.store_down = true;
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
 fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");

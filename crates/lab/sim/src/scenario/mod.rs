@@ -70,7 +70,7 @@ impl Scenario {
             is_cramped: random.random_ratio(1, 10),
         };
         // A few runs are long enough for timers of 10 s, 30 s and a minute to matter.
-        let is_long = random.random_ratio(1, 32);
+        let is_long = random.random_ratio(1, 16);
         let storm_ends = random.millis(if is_long { 30_000..75_000 } else { 3_000..12_000 });
         let healed_audit = storm_ends + HEALING_TIME;
         let outage_begins = healed_audit + AUDIT_TIME;

@@ -96,10 +96,8 @@ struct Vm {
     /// When it last stopped. A restore may bring its port back, but not its connections.
     stopped_at: Now,
     is_running: bool,
-    /// The version that made its port, until it first moves.
-    born: Option<Version>,
-    /// It left its first host before that had heard of it. No host can then vouch for its past.
-    is_foundling: bool,
+    /// The version that last moved it.
+    moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     harmed_at: Version,
 }
@@ -117,13 +115,7 @@ impl Guests {
     }
 
     /// Starts, moves and stops a tenant's VMs, to match the store.
-    pub fn follow(
-        &mut self,
-        tenant: TenantId,
-        history: &History,
-        held: impl Fn(usize) -> Option<Version>,
-        io: &mut Io,
-    ) {
+    pub fn follow(&mut self, tenant: TenantId, history: &History, io: &mut Io) {
         let Some(state) = history.latest(tenant) else { return };
         for (_, vm) in
             self.vms.iter_mut().filter(|(port, vm)| vm.is_running && history.port(**port).is_none())
@@ -136,11 +128,10 @@ impl Guests {
             let vm = self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm {
                 host,
                 generation: binding.generation,
-                born: Some(state.version),
                 ..Vm::default()
             });
             if std::mem::replace(&mut vm.generation, binding.generation) != binding.generation {
-                vm.is_foundling |= held(vm.host) < vm.born.take();
+                vm.moved_at = state.version;
                 let longest = io.random.among([1, 30]);
                 vm.lingers = Some((vm.host, io.now + io.random.millis(0..longest)));
             }
@@ -158,10 +149,6 @@ impl Guests {
     pub fn host_of(&self, vm: ObjectRef, now: Now) -> Option<usize> {
         let vm = self.vms.get(&vm).filter(|vm| vm.is_running)?;
         Some(vm.lingers.filter(|&(_, until)| now < until).map_or(vm.host, |(host, _)| host))
-    }
-
-    pub fn is_foundling(&self, vm: ObjectRef) -> bool {
-        self.vms.get(&vm).is_some_and(|vm| vm.is_foundling)
     }
 
     pub fn has_run_on(&self, vm: Party, host: usize) -> bool {
@@ -182,11 +169,12 @@ impl Guests {
     }
 
     /// Whether a connection's state may be gone. A host that opened it on config from before the
-    /// loss gives it up when it hears of that.
+    /// loss gives it up when it hears of a move that it had missed.
     pub fn is_lost(&self, connection: &Connection) -> bool {
         let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
         let predates = |(vm, since): (Party, Version)| {
-            vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| since < vm.harmed_at)
+            vm.and_then(|vm| self.vms.get(&vm))
+                .is_some_and(|vm| since < vm.harmed_at.min(vm.moved_at))
         };
         connection.is_forgotten || ends.into_iter().zip(connection.since).any(predates)
     }
@@ -254,7 +242,7 @@ impl Guests {
             return Vec::new();
         };
         let others = state.ports().filter(|(id, port)| *id != vm.id && port.binding.is_some());
-        let private = others.take(1).filter_map(|(_, port)| address_of(port));
+        let private = others.take(2).filter_map(|(_, port)| address_of(port));
         let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));
         let floating = port.detail.iter().flat_map(|detail| &detail.floating);
         let inward = floating.filter_map(|floating| v4(floating.public)).map(|to| (None, to));

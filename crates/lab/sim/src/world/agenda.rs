@@ -83,11 +83,7 @@ impl World {
                 let order = &self.checks.order;
                 deadline::check((tenant, version), now, &self.scenario, &self.history, order)?;
             }
-            Event::Settled => {
-                self.checks.settled = self.checks.revision;
-                // A rehearsal, since a VM that a restore left without a range asks only when it calls.
-                self.begin_audit()?;
-            }
+            Event::Settled => self.checks.settled = self.checks.revision,
             Event::AuditBegins => self.begin_audit()?,
             Event::AuditTurns => {
                 self.checks.audit.speak(
@@ -202,13 +198,12 @@ impl World {
         // After real loss of state, UDP to the outside may be dropped for 30 s.
         let held = self.held_by_vms();
         let may_bar_datagrams = |guests: &Guests, vm| {
-            guests.is_foundling(vm)
-                || self.scenario.faults.iter().any(|episode| match episode.fault {
-                    Fault::Kill(Node::Agent(host), damage) => {
-                        damage != Damage::None && guests.has_run_on(Some(vm), host)
-                    }
-                    ref fault => *fault == Fault::Restore,
-                })
+            self.scenario.faults.iter().any(|episode| match episode.fault {
+                Fault::Kill(Node::Agent(host), damage) => {
+                    damage != Damage::None && guests.has_run_on(Some(vm), host)
+                }
+                ref fault => *fault == Fault::Restore,
+            })
         };
         self.checks.audit =
             Audit::begin(&mut self.guests, &self.history, held, may_bar_datagrams, &mut self.io);

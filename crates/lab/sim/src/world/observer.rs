@@ -101,8 +101,7 @@ impl World {
 
     fn take_in(&mut self, change: &Change, is_whole: bool) {
         self.history.push(change, is_whole);
-        let held = |host| self.checks.order.held(host, change.tenant);
-        self.guests.follow(change.tenant, &self.history, held, &mut self.io);
+        self.guests.follow(change.tenant, &self.history, &mut self.io);
         let due = Event::Deadline(change.tenant, change.head.version);
         self.plan(self.io.now + deadline::LIMIT, due);
     }
