@@ -31,6 +31,8 @@ pub struct Demand {
     /// The most ports in use towards one destination since the last review.
     peak: u32,
     review_at: Option<Millis>,
+    /// A connection that found ports short, and when to look at its destination again.
+    shortage: Option<(Tuple, Millis)>,
     /// The last request, when it may be repeated, and the wait before that.
     asked: Option<(RangeNeed, Millis, Millis)>,
 }
@@ -73,8 +75,22 @@ impl Host {
         if is_short && port.demand.draining.take().is_none() && may_grow {
             let active = ranges(port).filter(|range| range.state == RangeState::Active);
             let ports = active.map(Pool::size).sum::<u32>() + usable.max(LEAST_GROWTH);
-            self.ask(owner, RangeNeed::Grow { ports }, sink);
+            let again = self.ask(owner, RangeNeed::Grow { ports }, sink);
+            let demand = self.ports.get_mut(owner).map(|port| &mut port.demand);
+            demand.into_iter().for_each(|demand| demand.shortage = Some((tuple, again)));
+            self.wake_ports_at(again);
         }
+    }
+
+    /// A request can be lost, and the next connection should not be the one to find that out.
+    fn follow_up_shortage(&mut self, owner: Owner, sink: &mut dyn Sink) {
+        let Some(port) = self.ports.get_mut(owner) else { return };
+        let Some((tuple, again)) = port.demand.shortage else { return };
+        if self.now < again {
+            return self.wake_ports_at(again);
+        }
+        port.demand.shortage = None;
+        self.note_demand(owner, tuple, false, sink);
     }
 
     /// For an active port.
@@ -108,6 +124,8 @@ impl Host {
         if (doubt.rotation == Rotation::Done || spare.is_none()) && self.lacks_ports(owner) {
             let again = self.ask(owner, RangeNeed::Grow { ports: LEAST_GROWTH }, sink);
             self.wake_ports_at(again);
+        } else if doubt.rotation == Rotation::Done {
+            self.follow_up_shortage(owner, sink);
         }
     }
 

@@ -281,3 +281,15 @@ fn a_late_copy_of_a_syn_does_not_give_its_connection_another_port() {
         assert_eq!(seen.from, connection.response.to);
     }
 }
+
+#[test]
+fn a_lost_request_for_more_ports_is_repeated_without_another_connection() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    assert!((0..40).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+    world.wait(20_000);
+    world.store_down = false;
+    world.wait(2_100);
+    assert_eq!(world.cloud.ranges(vm).len(), 3);
+}
