@@ -82,6 +82,11 @@ impl Host {
         }
     }
 
+    /// Puts a range that was draining back to use. Returns whether there was one.
+    pub(super) fn stop_draining(&mut self, owner: Owner) -> bool {
+        self.ports.get_mut(owner).is_some_and(|port| port.demand.draining.take().is_some())
+    }
+
     /// A request can be lost, and the next connection should not be the one to find that out.
     fn follow_up_shortage(&mut self, owner: Owner, sink: &mut dyn Sink) {
         let Some(port) = self.ports.get_mut(owner) else { return };

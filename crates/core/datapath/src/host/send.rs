@@ -104,6 +104,9 @@ impl Host {
         let Departure { passage, rewrite, header, to } = match decision {
             Ok(Some(departure)) => departure,
             Ok(None) => return Ok(self.answer_for_router(sender.id, link, packet.view(), sink)?),
+            Err(Refusal { remedy: Remedy::Grow, .. }) if self.stop_draining(sender.owner) => {
+                return self.send_ipv4(sender, link, frame, sink);
+            }
             Err(refusal) => return Err(self.refuse(sender, link, packet.view(), refusal, sink)),
         };
         if to.is_none() && sender.successor.is_none() && self.checks_gateway(sender.id, sink) {

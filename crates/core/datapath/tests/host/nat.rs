@@ -293,3 +293,17 @@ fn a_lost_request_for_more_ports_is_repeated_without_another_connection() {
     world.wait(2_100);
     assert_eq!(world.cloud.ranges(vm).len(), 3);
 }
+
+#[test]
+fn a_draining_range_serves_the_first_connection_that_needs_it() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    assert!((0..64).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+    world.store_down = false;
+    world.wait(2_100);
+    world.store_down = true;
+    world.connect(vm, SERVER, TCP).unwrap();
+    world.wait(25_000);
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
