@@ -224,7 +224,7 @@ fn datagrams_are_in_no_doubt_once_the_only_old_host_says_that_it_never_ran_the_v
 }
 
 #[test]
-fn that_holds_even_if_the_vm_has_moved_on_meanwhile() {
+fn datagrams_are_in_no_doubt_either_if_the_vm_moved_on_before_its_first_host_answered() {
     let mut world = World::new();
     world.cut(0, true);
     world.hosts[0].pause();

@@ -300,10 +300,10 @@ fn a_draining_range_serves_the_first_connection_that_needs_it() {
     let vm = world.vm(0, "10.0.0.5");
     world.store_down = true;
     assert!((0..64).all(|_| world.connect(vm, SERVER, TCP).is_some()));
-    world.store_down = false;
-    world.wait(2_100);
-    world.store_down = true;
+    world.edit(|cloud| cloud.detail(vm).ranges[1].state = meshgate_model::RangeState::Active);
     world.connect(vm, SERVER, TCP).unwrap();
-    world.wait(25_000);
+    // It forgets its peak, and so takes the second range for one that it can do without.
+    world.restart(0, Disk::Kept);
+    world.wait(11_000);
     assert!(world.connect(vm, SERVER, TCP).is_some());
 }

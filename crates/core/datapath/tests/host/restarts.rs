@@ -259,7 +259,8 @@ fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
         cloud.port(vm).up = true;
     });
     assert!(world.send(vm, &stream.request).is_none());
-    assert!(world.connect(vm, SERVER, TCP).is_some());
+    let fresh = world.connect(vm, SERVER, TCP).unwrap();
+    assert_ne!(fresh.response.to.ip(), stream.response.to.ip(), "it did not turn to its spare");
 }
 
 #[test]
