@@ -55,7 +55,10 @@ Of 47 mutants the simulator caught 32, and other tests 15. The table joins three
 | bug-left-vm | forgets, with its witness, the VMs that have left it | test: `restarts::without_its_witness_a_host_does_not_deny_having_run_a_vm_that_has_left` |
 | bug-old-times | accepts an old table that has the same flows | test: `restarts::an_old_copy_with_the_same_flows_expires_none_of_them` |
 | bug-behind-in-election | stays with a relay that is behind during an election | test: `a_relay_that_is_behind_is_left_even_during_an_election` |
-| bug-erased-move | vouches for flows after a restore erased the move that took them | test: `restarts::a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted` |
+| bug-erased-move | vouches for flows after a restore erased the move that took them | test: `restarts::a_restore_may_have_erased_a_move_that_the_old_host_never_heard_of` |
+
+Since then `bug-vouch-for-dropped` is back, as the 48th, and is caught by a test in `flows/custody.rs`.
+It, `bug-erased-move` and `bug-revived-port` were put in by hand at b981097, not by the script.
 
 ## What it showed
 

@@ -24,10 +24,13 @@ A run has 2 to 5 hosts, 1 to 3 gateways and API servers, 2 or 3 relays, and 2 or
 same addresses and MACs. They share five public addresses, and a NAT range has 64 ports. Small and
 crowded finds more than large: every reuse happens within seconds.
 
-A storm of changes, traffic and up to 24 faults lasts 3 to 12 s, or up to 75 s in one seed of 32.
+A storm of changes, traffic and up to 24 faults lasts 3 to 12 s, or up to 75 s in one seed of 16.
 Each seed leaves out some kinds of fault and change. Then all heals, and an audit requires every
 connection that should work to work at the first try. Then the store loses its majority, servers
 die, agents restart, and the audit is repeated. `checks/mod.rs` lists the check for each promise.
+One seed in 10 has tables of 64 flows. A full table may drop, so those seeds skip the audit, though
+no other check. The first VMs boot once their hosts are up (b364090): a host with a new witness takes
+the VMs in its first config for ones whose state it lost, so every run would begin with that.
 
 **Not covered here:** etcd and the keeper, TLS, the real shells, transactions that share a convoy,
 a kill in the middle of a call (the flow table has its own test for that), ARP, DHCP, fragments,
@@ -35,15 +38,26 @@ static routes, egress rules, port forwarding, and hostile packets.
 
 ## Result
 
-**The target of 100,000 clean seeds is not met.** The last run, just before 6d79c14 was rebased, had time
-for seeds 0 to 22,499: 22,497 were clean and 3 failed. They are under "Still failing". A seed costs
-about 30 ms of CPU on a busy machine, so 100,000 take about 50 minutes of one core.
+**At b981097, seeds 0 to 99,999 are all clean.** The run took 170 s on two machines of 8 cores.
+
+The seeds beyond are not all clean: see "Still failing". The runs on the way there:
+
+| code | seeds | failed |
+|---|---|---|
+| just before 6d79c14 | 0 to 24,999 | 3 |
+| 25ed0e8 | 0 to 100,001 | 6 |
+| with 284d322 | the same | 4 |
+| with 6c42d16 | from 100,000; 200,000 to the end, and part of 100,000 more | 15 |
+| the checks made stricter, see below | 59,802, stopped early | 181 |
+| ea61921, before its rebase | 0 to 100,001 | 1 |
+
+A seed costs about 30 ms of CPU, so 100,000 take about 50 minutes of one core.
 
 ## Bugs that it found
 
 A seed belongs to one commit, and the simulator changed as it went. These are the seeds that showed
 each bug at the time, mostly in drafts. The `bug-` [mutants](mutants.md) put most of them back.
-Bugs 3, 5, 10, 12 and 13 have no test of their own yet.
+Bugs 5, 10, 12 and 13, and the last two causes of 22, have no test of their own yet.
 
 | | what happened | seed | fixed in |
 |---|---|---|---|
@@ -60,26 +74,49 @@ Bugs 3, 5, 10, 12 and 13 have no test of their own yet.
 | 11 | The fix for 6 did nothing for a VM that had never moved. **Mistranslated.** | 9304, 12380 | 9bdbefd |
 | 12 | After a restore a host claimed to cover the very binding that it held, so the next host took none of its flows. **Mistranslated.** | 679 | 168067e |
 | 13 | A late "I hold nothing" overtook part of the real answer to a copy ahead. The empty copy passed for current. **Flows lost and mistranslated, with no fault but reordering.** | 3611 | 6d79c14 |
+| 14 | A restore erased a move that the old host never heard of. **Mistranslated.** Now every restore costs 30 s of new UDP and ICMP to the outside. | 672, 31861 | 284d322 |
+| 15 | A paused old host woke and recorded pings to an address's former owner. That flow was the later one, and won the merge. Now the newer config wins. | 3460 | 284d322 |
+| 16 | A handoff that a restore had erased went on, and ended 9 s later as a second loss of state. The spare was spent and the store was down, so the VM had no NAT port. | 12720 | 284d322 |
+| 17 | A VM left a host that was cut off, and came back. That host gave a reply a translation of its own, which won the merge. **Mistranslated.** Now the answered one wins. | 57433, 25961 | 6c42d16 |
+| 18 | The fix for 10 told the new host in one datagram, after the packet had left. That host had no flows yet, and lost the VM before it got them. The flow expired while in use. **Mistranslated.** Now the new host sends such a packet itself. | 306698 | b44c114 |
+| 19 | The same, for flows without NAT. Replies were dropped. | 180766, 223543 | ea61921 |
+| 20 | More than 64 moves outran their handoffs, as when a paused API server woke. The flows were dropped as lost. The limit is now 256: **moved, not removed.** | 26109, 62620, and at least 4 more | d4e3598 |
+| 21 | A port that was granted no range just after a restore asked only at its first call. | hidden by the rehearsal | ea61921 |
+| 22 | A VM that never ran on its first host still lost 30 s of new UDP: if it moved on before that host answered, if its agent restarted, or if a later handoff was overdue. | 124, 4221, 5718 | ea61921 |
+| 23 | A lost request for more NAT ports was repeated only by the next connection, whose reply then outran the grant. | 21632 | 2335bc2 |
+| 24 | A connection that found all but a draining range full waited for config, and none came. | 33417 | b981097 |
 
 It found no leak between tenants, no loop, no duplicate and no lost write.
 
+Seeds 672 and 3460 had moved before their fixes, which rest on the earlier traces and on tests.
+
+For 14 the first cure was a full loss of state. That would turn every port of the fleet to its spare
+at once, just when the API grants nothing. It is not needed: a host that had no answer from the old
+one keeps off its ranges. So only datagrams wait.
+
+## Checks that had been loosened
+
+A review rejected these, and ea61921 undid them. That brought out bug 22, in one seed of 330.
+
+- A rehearsal before each audit, whose result was thrown away. It hid 21.
+- No new UDP was asked of a VM that left its first host before that had heard of it.
+- Long storms in one seed of 32, not 16, and one audited peer, not two.
+- A connection opened on config from before a lost disk was excused. Now only if its VM has moved since.
+
 ## Still failing
 
-- **Seed 672, mistranslated.** A restore erases a move that the old host never heard of. It goes on as
-  if the VM had never left, and a UDP connection that began elsewhere gets a second translation. The
-  cure is for every port to lose its state at every restore. That costs the whole fleet 30 s of UDP.
-- **Seed 3460, broken.** A paused old host wakes and records old pings to an address's former owner.
-  That flow is the later one, so it wins the merge. Replies are dropped until the VM speaks again.
-- **Seed 12720, unreachable.** After two restores, and with the store down, a VM has no NAT port that
-  it may use. The cause is not known.
+- **Seeds 233948, 266678 and 288205, over 3 s** (and 250393, until it moved). A gateway that lost its disk, or a host that
+  lost its witness, is sent nothing until the store's leader has confirmed its relay. In these seeds
+  elections follow one another, or one follows two failed relays, and that takes over 3 s. The wait
+  guards promises 2 and 3, so it stays. The check is unchanged. It is about one seed in 70,000.
 
 ## Known gaps
 
+- The fix for 17 mends the merge. A host that hears gateways, but no relay and not the VM's other
+  host, would still send the second translation until it learns of the moves. No seed has shown it.
 - The fix for 7 first trusted any relay, and the scenario left out a lost witness while a relay was
   behind. Since 0084a02 such a host waits for the leader's word, and nothing is left out.
-- The audit does not ask for new UDP to the outside from a VM that left its first host before that had
-  heard of it. The datapath took that for lost state until 20f4ec5, and the excuse may now go.
-- A request for more NAT ports is repeated only by the next connection that finds them short.
+- A reply can reach a gateway a millisecond before the grant of its NAT port does, and is dropped.
 - The replay window is 64 packets. When the first network model shuffled a burst of 200, the
   stragglers were dropped as replays. Datagrams now keep their order unless a fault delays them.
 
