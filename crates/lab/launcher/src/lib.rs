@@ -25,5 +25,4 @@ pub use faults::{Disk, Fault};
 pub use layout::{Layout, Loopback, Machine, Place, PortRange, ProcessId, Role, Shape};
 pub use measure::{ApplyRecord, CpuTime};
 pub use meshgate_pki::Secret;
-pub use process::go_before_agents;
 pub use setup::{Binaries, Launch, Options, PUBLIC_NETWORK, PUBLIC_POOL, User};

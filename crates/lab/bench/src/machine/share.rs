@@ -32,8 +32,9 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
         ..Options::new(site.layout.clone(), dir, site.secret())?
     };
-    meshgate_launcher::go_before_agents();
-    Cluster::start(options).await
+    let cluster = Cluster::start(options).await?;
+    cluster.favour_own_threads();
+    Ok(cluster)
 }
 
 /// Removes the store's disks and the keys. What the processes logged is kept.

@@ -1,5 +1,6 @@
 //! One machine's share of a running cluster.
 
+mod favour;
 mod member;
 mod start;
 
@@ -16,7 +17,7 @@ use nix::sys::signal::Signal;
 pub(crate) use member::Member;
 
 use crate::faults::Network;
-use crate::process::{Group, blocking};
+use crate::process::{Group, Priorities, blocking};
 use crate::setup::{Folders, records};
 use crate::{Launch, Layout, Options, ProcessId};
 
@@ -31,6 +32,7 @@ pub struct Cluster(Arc<Inner>);
 struct Inner {
     options: Options,
     folders: Folders,
+    priorities: Priorities,
     members: BTreeMap<ProcessId, Member>,
     admin: Client,
     /// For health checks and metrics.
@@ -130,7 +132,7 @@ impl Cluster {
     }
 
     pub(crate) fn spawn(&self, member: &Member, flags: &[&str]) -> Result<()> {
-        member.process.lock().start(&member.launch, flags, &self.0.group)
+        member.process.lock().start(&member.launch, flags, &self.0.group, self.0.priorities)
     }
 
     pub(crate) fn probe(&self) -> &Transport {

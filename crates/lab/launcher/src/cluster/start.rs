@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::{Cluster, Inner, Member};
 use crate::faults::Network;
-use crate::process::{Group, blocking, in_parallel};
+use crate::process::{Group, Priorities, blocking, in_parallel};
 use crate::setup::{Folders, records, write_credentials};
 use crate::{Launch, Options, Role, User};
 
@@ -59,7 +59,17 @@ impl Cluster {
         let admin =
             Client::new(probe.clone(), options.api_urls(), &User::admin(&options.secret).token);
         let network = Network::default();
-        Ok(Self(Arc::new(Inner { options, folders, members, admin, probe, network, group })))
+        let priorities = Priorities::of(&options);
+        Ok(Self(Arc::new(Inner {
+            options,
+            folders,
+            priorities,
+            members,
+            admin,
+            probe,
+            network,
+            group,
+        })))
     }
 
     async fn bring_up(&self, roles: &'static [Role]) -> Result<()> {

@@ -30,7 +30,7 @@ impl Cluster {
             let mut by_role = CpuTime::new();
             for member in cluster.members() {
                 *by_role.entry(member.place.id.role).or_default() +=
-                    member.process.lock().cpu_time();
+                    member.process.lock().read_cpu_time();
             }
             Ok(by_role)
         })

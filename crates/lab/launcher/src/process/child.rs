@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::{Group, priority};
+use super::{Group, Priorities};
 use crate::Launch;
 use crate::measure::procfs;
 
@@ -20,12 +20,21 @@ pub(crate) struct Process {
     child: Option<Child>,
     /// The CPU time of its earlier lives.
     spent: Duration,
+    last_reading: Option<Duration>,
+    /// The CPU time between the last two readings.
+    pub last_rise: Duration,
     /// Whether it has children to take along: a keeper's etcd.
     is_parent: bool,
 }
 
 impl Process {
-    pub fn start(&mut self, launch: &Launch, flags: &[&str], group: &Group) -> Result<()> {
+    pub fn start(
+        &mut self,
+        launch: &Launch,
+        flags: &[&str],
+        group: &Group,
+        priorities: Priorities,
+    ) -> Result<()> {
         for folder in launch.data_dir.iter().chain(&launch.witness_dir) {
             fs::create_dir_all(folder)?;
         }
@@ -35,7 +44,7 @@ impl Process {
         command.args(arguments).args(flags);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         group.adopt(&mut command);
-        let child = priority::with_priority_of(launch.role, || command.spawn());
+        let child = priorities.spawn(launch.role, || command.spawn());
         let failed = || format!("cannot start {} from {program}", launch.name);
         self.child = Some(child.with_context(failed)?.with_context(failed)?);
         self.is_parent = launch.role == crate::Role::Store;
@@ -83,6 +92,13 @@ impl Process {
         let status = self.child.as_mut()?.try_wait().ok()??;
         (self.child, self.spent) = (None, so_far);
         Some(status)
+    }
+
+    /// [`cpu_time`](Self::cpu_time), remembered until the next reading.
+    pub fn read_cpu_time(&mut self) -> Duration {
+        let time = self.cpu_time();
+        self.last_rise = time.saturating_sub(self.last_reading.replace(time).unwrap_or(time));
+        time
     }
 
     /// User and kernel time, of all its lives.

@@ -8,4 +8,4 @@ mod priority;
 pub(crate) use child::Process;
 pub(crate) use group::Group;
 pub(crate) use parallel::{blocking, in_parallel};
-pub use priority::go_before_agents;
+pub(crate) use priority::Priorities;
