@@ -76,12 +76,23 @@ impl<T> ops::IndexMut<Slot> for Slab<T> {
 pub struct Index {
     slots: HashTable<Slot>,
     hasher: FixedState,
+    /// How much room it keeps spare, in 256ths of its length. Each host draws its own: otherwise
+    /// the port that fills a large tenant's index makes thousands of hosts rebuild it at once.
+    spare: u8,
 }
 
 impl Index {
     /// For keys that a tenant chooses, and so could make collide.
     pub fn seeded(seed: u64) -> Self {
-        Self { slots: HashTable::new(), hasher: FixedState::with_seed(seed) }
+        Self {
+            slots: HashTable::new(),
+            hasher: FixedState::with_seed(seed),
+            spare: (seed >> 24) as u8,
+        }
+    }
+
+    fn room_for(&self, rows: usize) -> usize {
+        rows + rows * usize::from(self.spare) / 256
     }
 
     /// The slots that may have this key. The caller checks the rows.
@@ -95,9 +106,10 @@ impl Index {
 
     pub fn insert<K: Hash>(&mut self, slot: Slot, key_of: impl Fn(Slot) -> K) {
         let hash = |&slot: &Slot| self.hasher.hash_one(key_of(slot));
-        if self.slots.len() == self.slots.capacity() {
+        let room = self.room_for(self.slots.len());
+        if room >= self.slots.capacity() {
             // Churn fills a table with tombstones. Left alone, it would double to be rid of them.
-            let mut fresh = HashTable::with_capacity(self.slots.len() + self.slots.len() / 64 + 1);
+            let mut fresh = HashTable::with_capacity(room + room / 64 + 1);
             for slot in &self.slots {
                 fresh.insert_unique(hash(slot), *slot, hash);
             }
@@ -113,11 +125,13 @@ impl Index {
     }
 
     pub fn reserve<K: Hash>(&mut self, rows: usize, key_of: impl Fn(Slot) -> K) {
-        self.slots.reserve(rows, |&slot| self.hasher.hash_one(key_of(slot)));
+        let more = self.room_for(self.slots.len() + rows) - self.slots.len();
+        self.slots.reserve(more, |&slot| self.hasher.hash_one(key_of(slot)));
     }
 
     pub fn shrink_to_fit<K: Hash>(&mut self, key_of: impl Fn(Slot) -> K) {
-        self.slots.shrink_to_fit(|&slot| self.hasher.hash_one(key_of(slot)));
+        let room = self.room_for(self.slots.len()) + 1;
+        self.slots.shrink_to(room, |&slot| self.hasher.hash_one(key_of(slot)));
     }
 
     /// In no particular order, so sort before acting on it.
