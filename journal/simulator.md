@@ -39,8 +39,10 @@ static routes, egress rules, port forwarding, and hostile packets.
 ## Result
 
 **At b981097, seeds 0 to 99,999 are all clean.** The run took 170 s on two machines of 8 cores.
+The fixes were made against those seeds, so 100,000 from 1,000,000, never seen before, were run too.
+They are all clean as well.
 
-The seeds beyond are not all clean: see "Still failing". The runs on the way there:
+Three other seeds are known to fail: see "Still failing". The runs on the way there:
 
 | code | seeds | failed |
 |---|---|---|
@@ -108,7 +110,7 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
 - **Seeds 233948, 266678 and 288205, over 3 s** (and 250393, until it moved). A gateway that lost its disk, or a host that
   lost its witness, is sent nothing until the store's leader has confirmed its relay. In these seeds
   elections follow one another, or one follows two failed relays, and that takes over 3 s. The wait
-  guards promises 2 and 3, so it stays. The check is unchanged. It is about one seed in 70,000.
+  guards promises 2 and 3, so it stays. The check is unchanged. It was 4 seeds in about 500,000.
 
 ## Known gaps
 
