@@ -109,7 +109,7 @@ impl Ports {
         Self {
             rows: Slab::default(),
             classes: Table::default(),
-            by_id: Index::default(),
+            by_id: Index::seeded(seed),
             by_address: Index::seeded(seed),
             extras: BTreeMap::new(),
             by_extra_address: BTreeSet::new(),
