@@ -10,6 +10,12 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 
+**The main job**
+
+- [baseline](baseline.md): the first whole commit, and its figures.
+- [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
+- [one-machine](one-machine.md): where 32 cores go, what saved some, and what overload exposed.
+
 **The control plane**
 
 - [keeper](keeper.md): keeping an old disk from voting.

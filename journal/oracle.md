@@ -92,7 +92,7 @@ its threads gave 15% to its own code, oracle included; 36% to waking agents, ins
 15% to being put to sleep and woken. So a timer wheel would gain nothing: the binary heap is 1%.
 
 Two ways to wait were built (`0c663f9` has both). *Wake* sleeps on the socket. *Tick* sleeps to
-the next 250 µs while frames keep coming, so agents need not wake it. Each pair ran side by side
+the next 250 µs (500 since db9f2c3) while frames keep coming, so agents need not wake it. Each pair ran side by side
 for 15 s, on a machine that other work was overloading, more with each pair.
 
 | pair | generator cores, wake / tick | Meshgate's µs a connection | set-up p50, ms |
