@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use meshgate_bench::report::Verdict;
 use meshgate_client::StatusCode;
 
 /// The part of `--help` that explains [`Exit`].
@@ -11,7 +12,8 @@ Exit codes:
   1  the answer is no: unhealthy, not yet live, dropped, not all moved, or a promise broken
   2  bad arguments
   3  the API cannot be reached, or has no store majority; trying again may help
-  4  any other error";
+  4  any other error
+  5  a benchmark run is invalid: its generator lagged, lost frames, or checked nothing";
 
 /// How a command ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +22,17 @@ pub enum Exit {
     No = 1,
     Unavailable = 3,
     Error = 4,
+    Invalid = 5,
+}
+
+impl From<Verdict> for Exit {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Passed => Self::Success,
+            Verdict::Failed => Self::No,
+            Verdict::Invalid => Self::Invalid,
+        }
+    }
 }
 
 impl From<bool> for Exit {

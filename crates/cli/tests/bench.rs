@@ -63,7 +63,13 @@ fn three_machines_make_one_report() {
     let text = std::fs::read(dir.join("run/0/report.json")).expect(&ended[0].1);
     let report: Value = serde_json::from_slice(&text).unwrap();
     let clean = report["violations"].as_object().unwrap().values().all(|count| count == 0);
-    assert!(ended.iter().all(|(code, _)| *code == Some(i32::from(!clean))), "{ended:?}");
+    let first_try = report["connections"]["first_try_share"].as_f64().unwrap();
+    let expected = match (report["valid"] == true, clean && first_try >= 0.99) {
+        (false, _) if report["verdict"] == "invalid" => 5,
+        (true, true) => 0,
+        _ => 1,
+    };
+    assert!(ended.iter().all(|(code, _)| *code == Some(expected)), "{ended:?}");
     for kind in ["leaked", "looped", "duplicated", "lost_writes", "refused_but_applied", "crashed"]
     {
         assert_eq!(report["violations"][kind], 0, "{}", report["details"]["violations"]);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use meshgate_workload::spec::Limits;
 use serde::{Deserialize, Serialize};
 
 /// The time of something that never happened. JSON has no infinity, and `null` might pass for 0.
@@ -15,6 +16,14 @@ pub struct Report {
     pub seed: u64,
     pub scale: f64,
     pub sets: Vec<String>,
+    pub verdict: Verdict,
+    /// Whether the benchmark itself worked well enough for its figures to be believed.
+    pub valid: bool,
+    /// Why the run failed. Empty if it did not.
+    pub failures: Vec<String>,
+    /// Why the run is not valid. Empty if it is.
+    pub invalid_because: Vec<String>,
+    pub limits: Limits,
     pub warmup_s: f64,
     pub duration_s: f64,
     /// From the command to the last object being live on every host.
@@ -40,10 +49,27 @@ pub struct Report {
     pub details: Details,
 }
 
-impl Report {
-    /// Whether every promise was kept.
-    pub fn passed(&self) -> bool {
-        self.violations.values().all(|&count| count == 0)
+/// How a run ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// The run is valid, kept every promise, and met its limit on first try.
+    Passed,
+    /// Meshgate broke a promise or missed the limit, and the benchmark cannot be the cause.
+    Failed,
+    /// The benchmark did not work well enough to tell.
+    #[default]
+    Invalid,
+}
+
+impl Verdict {
+    /// Its name in `report.json`.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Passed => "passed",
+            Self::Failed => "failed",
+            Self::Invalid => "invalid",
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use crate::{
     BenchArgs, MergeArgs, conductor,
     link::{Down, Hub, Spoke, Up},
     machine,
+    report::Verdict,
     results::{self, MachineResult},
     site::Site,
 };
@@ -17,16 +18,16 @@ use crate::{
 /// For a last message to leave before the process ends.
 const FAREWELL: Duration = Duration::from_millis(300);
 
-/// Plays this machine's share of a workload. Returns whether every promise was kept.
-pub async fn bench(args: BenchArgs) -> Result<bool> {
+/// Plays this machine's share of a workload.
+pub async fn bench(args: BenchArgs) -> Result<Verdict> {
     let site = Arc::new(Site::new(args)?);
     results::prepare(&site.args.out)?;
     let cluster = SetOnce::new();
     let run = async {
         if site.machine == 0 { lead(&site, &cluster).await } else { follow(&site, &cluster).await }
     };
-    let passed = tokio::select! {
-        passed = run => passed,
+    let verdict = tokio::select! {
+        verdict = run => verdict,
         _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
     };
     if let Some(cluster) = cluster.get() {
@@ -38,19 +39,19 @@ pub async fn bench(args: BenchArgs) -> Result<bool> {
         tokio::time::sleep(FAREWELL).await;
     }
     // Only the words are passed on: a broken pipe here is not a reader that has had enough.
-    passed.map_err(|error| anyhow!("{error:#}"))
+    verdict.map_err(|error| anyhow!("{error:#}"))
 }
 
-/// Makes the report from result files. Returns whether every promise was kept.
-pub async fn merge(args: MergeArgs) -> Result<bool> {
+/// Makes the report from result files.
+pub async fn merge(args: MergeArgs) -> Result<Verdict> {
     let report = results::merge(MachineResult::find(&args.paths)?)?;
     results::prepare(&args.out)?;
     results::publish(&report, &args.out)?;
-    Ok(report.passed())
+    Ok(report.verdict)
 }
 
 /// Machine 0 conducts as well as plays, and writes the report.
-async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<bool> {
+async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     let (hub, reports, spoke) = Hub::open(site)?;
     let play = async {
         spoke.say(Up::Result(Box::new(machine::play(site, &spoke, cluster).await?)));
@@ -62,30 +63,29 @@ async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<bool> {
         results[0].save(&site.args.out)?;
         let report = results::merge(results)?;
         results::publish(&report, &site.args.out)?;
-        anyhow::Ok(report.passed())
+        anyhow::Ok(report.verdict)
     };
-    let passed = run.await;
-    hub.tell_all(match &passed {
-        Ok(passed) => Down::Verdict { passed: *passed },
+    let verdict = run.await;
+    hub.tell_all(match &verdict {
+        Ok(verdict) => Down::Verdict(*verdict),
         Err(error) => Down::Failed(format!("the run failed: {error:#}")),
     });
-    passed
+    verdict
 }
 
-async fn follow(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<bool> {
+async fn follow(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     let spoke = Spoke::connect(site).await?;
     let play = async {
         let result = machine::play(site, &spoke, cluster).await?;
         result.save(&site.args.out)?;
         spoke.say(Up::Result(Box::new(result)));
         // Until then, machine 0 may still be reading from this machine's store member.
-        spoke.expect(pick!(Down::Verdict { passed } => passed)).await
+        spoke.expect(pick!(Down::Verdict(verdict) => verdict)).await
     };
-    let passed = tokio::select! {
-        passed = play => passed.inspect_err(|error| spoke.say(Up::Failed(format!("{error:#}"))))?,
+    let verdict = tokio::select! {
+        verdict = play => verdict.inspect_err(|error| spoke.say(Up::Failed(format!("{error:#}"))))?,
         reason = spoke.failure() => bail!("{reason}"),
     };
-    let verdict = if passed { "no violations" } else { "violations" };
-    println!("machine {}: the run had {verdict}; machine 0 has the report", site.machine);
-    Ok(passed)
+    println!("machine {}: {}; machine 0 has the report", site.machine, verdict.name());
+    Ok(verdict)
 }

@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use crate::report::{NEVER_MS, Report, Spread};
+use crate::report::{NEVER_MS, Report, Spread, Verdict};
 
 /// The most cases of one violation that are printed.
 const CASES_PRINTED: usize = 3;
@@ -56,12 +56,16 @@ pub(crate) fn fleet(report: &Report) -> String {
 }
 
 pub(crate) fn verdict(report: &Report) -> String {
-    if report.passed() {
-        return format!("PASSED: none of {} kinds of violation occurred", report.violations.len());
+    let (failures, flaws) = (report.failures.join(", "), report.invalid_because.join("; "));
+    match report.verdict {
+        Verdict::Passed => {
+            format!("PASSED: none of {} kinds of violation occurred", report.violations.len())
+        }
+        Verdict::Failed if report.valid => format!("FAILED: {failures}"),
+        Verdict::Failed => format!("FAILED: {failures}. The run is also invalid: {flaws}"),
+        Verdict::Invalid if failures.is_empty() => format!("INVALID: {flaws}"),
+        Verdict::Invalid => format!("INVALID: {flaws}. That may explain {failures}"),
     }
-    let broken = report.violations.iter().filter(|(_, count)| **count > 0);
-    let broken: Vec<_> = broken.map(|(kind, count)| format!("{count} {kind}")).collect();
-    format!("FAILED: {}", broken.join(", "))
 }
 
 pub(crate) fn sections(report: &Report) -> [Section; 3] {
@@ -168,8 +172,8 @@ mod tests {
 
     #[test]
     fn the_last_line_names_what_was_broken() {
-        let mut report = Report::default();
-        report.violations.extend([("leaked".to_owned(), 2), ("looped".to_owned(), 0)]);
+        let (verdict, failures) = (Verdict::Failed, vec!["2 leaked".to_owned()]);
+        let report = Report { verdict, failures, valid: true, ..Report::default() };
         assert_eq!(render(&report).lines().last(), Some("FAILED: 2 leaked"));
     }
 }

@@ -39,7 +39,7 @@ fn headline(report: &Report) -> Markup {
     html! {
         h1 { "Meshgate: " (summary::title(report)) }
         p { (summary::fleet(report)) }
-        p.(if report.passed() { "passed" } else { "failed" }) { (summary::verdict(report)) }
+        p.(report.verdict.name()) { (summary::verdict(report)) }
         @for warning in &report.warnings { p.warning { (warning) } }
         .tiles { @for (label, value) in tiles { .tile { b { (value) } span { (label) } } } }
     }

@@ -6,7 +6,7 @@ use meshgate_workload::{HostIx, Micros, VmIx};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::results::MachineResult;
+use crate::{report::Verdict, results::MachineResult};
 
 /// From a machine to the conductor.
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,8 +44,8 @@ pub(crate) enum Down {
     Sighting { fault: u32, seen: Sighting },
     /// Nothing is in flight anywhere.
     Ended(Ending),
-    /// Whether the merged results show every promise kept.
-    Verdict { passed: bool },
+    /// What the merged results show.
+    Verdict(Verdict),
     /// The run cannot go on.
     Failed(String),
 }

@@ -100,7 +100,7 @@ impl Spoke {
                 let message = receive(&mut reader).await;
                 let message = message
                     .unwrap_or_else(|error| Down::Failed(format!("lost machine 0: {error:#}")));
-                let last = matches!(message, Down::Failed(_) | Down::Verdict { .. });
+                let last = matches!(message, Down::Failed(_) | Down::Verdict(_));
                 inbox.deliver(message);
                 if last {
                     return;

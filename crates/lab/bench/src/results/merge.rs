@@ -8,7 +8,11 @@ use meshgate_workload::{Micros, Plan, SECOND, spec::Event};
 use serde::Serialize;
 use serde_json::Value;
 
-use super::{ConductorResult, MachineResult, add, times::Times};
+use super::{
+    ConductorResult, MachineResult, add,
+    times::Times,
+    verdict::{self, Diligence},
+};
 use crate::{
     clock::{millis, seconds},
     machine::{Footprint, GENERATOR},
@@ -98,11 +102,12 @@ struct Run<'a> {
 impl Run<'_> {
     fn report(&self, machines: Vec<report::Machine>) -> Report {
         let (spec, violations) = (&self.plan.spec, self.violations());
-        Report {
+        let mut report = Report {
             name: spec.name.clone(),
             seed: spec.seed,
             scale: self.conductor.workload.scale,
             sets: self.conductor.workload.sets.clone(),
+            limits: spec.limits.clone(),
             warmup_s: spec.warmup_s,
             duration_s: spec.duration_s,
             start_and_load_s: self.conductor.start_and_load_s,
@@ -131,6 +136,26 @@ impl Run<'_> {
             series: (0..self.sum.cpu.seconds.len()).map(|second| self.second(second)).collect(),
             memory: self.sum.footprints.iter().map(|footprint| self.memory(footprint)).collect(),
             details: self.details(violations),
+            ..Report::default()
+        };
+        let diligence = self.diligence(report.effect_ms.all.count);
+        verdict::pronounce(&mut report, &diligence);
+        report
+    }
+
+    fn diligence(&self, changes_timed: u64) -> Diligence {
+        let (tally, all) = (&self.sum.tally, &self.sum.tally.connections);
+        let saved = self.conductor.journal.acked.iter().map(|&change| self.plan.change(change));
+        let probed = saved.filter(|it| it.at >= self.plan.warm_at && !it.probes.is_empty());
+        Diligence {
+            lag_p99_ms: tally.lag.quantile_ms(0.99),
+            lag_max_ms: tally.lag.max_ms(),
+            frames_lost: tally.work.socket_drops,
+            connections_offered: all.allowed,
+            // Denied and hostile calls are judged too, wherever they arrive.
+            connections_judged: all.offered - all.excused + tally.standing_gap.count(),
+            changes_probed: probed.count() as u64,
+            changes_timed,
         }
     }
 
@@ -228,15 +253,9 @@ impl Run<'_> {
 
     fn warnings(&self) -> Vec<String> {
         let (tally, journal) = (&self.sum.tally, &self.conductor.journal);
-        let (drops, damaged) = (tally.work.socket_drops, tally.work.frames_damaged);
+        let damaged = tally.work.frames_damaged;
         let (lag, rejected) = (tally.lag.quantile_ms(0.99), journal.rejected.count);
         let warnings = [
-            (
-                drops > 0,
-                format!(
-                    "the generator's own sockets lost {drops} datagrams; give it more --threads"
-                ),
-            ),
             (
                 lag > NOTABLE_LAG_MS,
                 format!("the generator ran {lag:.0} ms late (p99), which every time includes"),

@@ -2,6 +2,7 @@
 
 mod merge;
 mod times;
+mod verdict;
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +25,7 @@ use crate::{
 
 const EXTENSION: &str = "result";
 /// Raise the number when any type in the file changes.
-const MAGIC: &[u8] = b"meshgate result 1\n";
+const MAGIC: &[u8] = b"meshgate result 2\n";
 
 /// What one machine found.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -25,9 +25,4 @@ impl Transport {
         self.rings.flush();
         self.socket.flush();
     }
-
-    /// Datagrams for which there was no room.
-    pub fn drops(&self) -> u64 {
-        self.socket.drops() + self.rings.drops
-    }
 }

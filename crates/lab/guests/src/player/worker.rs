@@ -112,7 +112,8 @@ impl Worker {
         self.shard.begin(since(origin));
         let cpu = self.play(origin, early);
         let mut tally = self.shard.finish();
-        (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.drops());
+        (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.socket.drops());
+        tally.work.ring_drops = self.transport.rings.drops;
         tally
     }
 

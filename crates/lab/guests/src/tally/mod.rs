@@ -108,6 +108,8 @@ pub struct Work {
     pub frames_stranded: u64,
     /// Datagrams that the generator's own sockets lost. If not 0, Meshgate is blamed unfairly.
     pub socket_drops: u64,
+    /// Datagrams that found an agent's ring full, because the agent was not reading it.
+    pub ring_drops: u64,
     /// CPU time of the players' threads between the warm-up and the end.
     pub cpu_us: u64,
 }
@@ -122,6 +124,7 @@ impl Work {
         self.frames_damaged += other.frames_damaged;
         self.frames_stranded += other.frames_stranded;
         self.socket_drops += other.socket_drops;
+        self.ring_drops += other.ring_drops;
         self.cpu_us += other.cpu_us;
     }
 }

@@ -43,6 +43,8 @@ impl Spec {
         self.tenants.check()?;
         self.traffic.check()?;
         self.churn.check()?;
+        share("limits.first_try", self.limits.first_try)?;
+        within("limits.generator_lag_ms", self.limits.generator_lag_ms, 0.0, MAX_SECONDS)?;
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event).map_err(|error| match error {
                 SpecError::Value { key, wanted } => {

@@ -22,6 +22,7 @@ pub struct Spec {
     pub tenants: Tenants,
     pub traffic: Traffic,
     pub churn: Churn,
+    pub limits: Limits,
     #[serde(rename = "event")]
     pub events: Vec<Event>,
 }
@@ -37,6 +38,7 @@ impl Default for Spec {
             tenants: Tenants::default(),
             traffic: Traffic::default(),
             churn: Churn::default(),
+            limits: Limits::default(),
             events: Vec::new(),
         }
     }
@@ -202,5 +204,20 @@ impl Default for Churn {
             floating_ip_moves_per_s: 0.2,
             tenant_zipf: 1.0,
         }
+    }
+}
+
+/// What a run must achieve, besides keeping the promises, and what makes it invalid.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub first_try: f64,
+    pub generator_lag_ms: f64,
+    pub may_check_nothing: bool,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { first_try: 0.99, generator_lag_ms: 100.0, may_check_nothing: false }
     }
 }

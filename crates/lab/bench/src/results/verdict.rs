@@ -1,0 +1,100 @@
+//! Whether a run passed, failed, or cannot be believed.
+
+use crate::{
+    report::{Report, Verdict},
+    summary::percent,
+};
+
+/// A guest that is not scheduled stops answering, which looks like these. No other violation can
+/// be the generator's doing, so any other fails even an invalid run.
+const CAUSED_BY_SILENCE: [&str; 3] = ["broken_connections", "wrongly_dropped", "applied_late"];
+/// The longest single stall may be this many times the limit on the generator's p99 lag.
+const STALL_FACTOR: f64 = 10.0;
+
+/// How well the benchmark did its own job.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Diligence {
+    pub lag_p99_ms: f64,
+    pub lag_max_ms: f64,
+    pub frames_lost: u64,
+    pub connections_offered: u64,
+    /// Unexcused connections, and exchanges on standing ones.
+    pub connections_judged: u64,
+    /// Saved changes that had probers.
+    pub changes_probed: u64,
+    pub changes_timed: u64,
+}
+
+/// Fills in the report's verdict, and the reasons for it.
+pub(super) fn pronounce(report: &mut Report, diligence: &Diligence) {
+    report.invalid_because = flaws(report, diligence);
+    report.valid = report.invalid_because.is_empty();
+    let broken = || report.violations.iter().filter(|(_, count)| **count > 0);
+    let is_certain = broken().any(|(kind, _)| !CAUSED_BY_SILENCE.contains(&kind.as_str()));
+    let mut failures: Vec<_> = broken().map(|(kind, count)| format!("{count} {kind}")).collect();
+    let (first_try, least) = (report.connections.first_try_share, report.limits.first_try);
+    if first_try < least {
+        failures.push(format!("first try {} is below {}", percent(first_try), percent(least)));
+    }
+    report.verdict = match (report.valid, failures.is_empty()) {
+        (true, true) => Verdict::Passed,
+        (false, _) if !is_certain => Verdict::Invalid,
+        _ => Verdict::Failed,
+    };
+    report.failures = failures;
+}
+
+fn flaws(report: &Report, diligence: &Diligence) -> Vec<String> {
+    let &Diligence { lag_p99_ms, lag_max_ms, frames_lost, .. } = diligence;
+    let (most_lag, mut flaws) = (report.limits.generator_lag_ms, Vec::new());
+    if lag_p99_ms > most_lag || lag_max_ms > most_lag * STALL_FACTOR {
+        flaws.push(format!(
+            "the generator ran late, by {lag_p99_ms:.0} ms at p99 and {lag_max_ms:.0} ms at most; \
+             lower the load, or give it more cores"
+        ));
+    }
+    if frames_lost > 0 {
+        flaws.push(format!(
+            "the generator's own sockets lost {frames_lost} frames; give it more --threads"
+        ));
+    }
+    let unchecked = match (diligence.connections_judged, diligence.changes_timed) {
+        (0, 0) => Some("no connection was judged and no change was timed"),
+        (0, _) if diligence.connections_offered > 0 => Some("no connection was judged"),
+        (_, 0) if diligence.changes_probed > 0 => Some("no change was timed"),
+        _ => None,
+    };
+    flaws.extend(unchecked.filter(|_| !report.limits.may_check_nothing).map(str::to_owned));
+    flaws
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Verdict::*, *};
+
+    #[test]
+    fn a_flaw_of_the_benchmark_hides_no_leak_and_makes_no_accusation() {
+        let sound = Diligence { connections_judged: 1, changes_timed: 1, ..Diligence::default() };
+        let lagging = Diligence { lag_p99_ms: 101.0, ..sound };
+        for (diligence, violation, first_try, verdict, valid) in [
+            (sound, None, 0.99, Passed, true),
+            (sound, None, 0.989, Failed, true),
+            (sound, Some("wrongly_dropped"), 1.0, Failed, true),
+            (lagging, None, 1.0, Invalid, false),
+            (lagging, Some("wrongly_dropped"), 0.5, Invalid, false),
+            (lagging, Some("leaked"), 1.0, Failed, false),
+            (Diligence { lag_max_ms: 1001.0, ..sound }, None, 1.0, Invalid, false),
+            (Diligence { frames_lost: 1, ..sound }, None, 1.0, Invalid, false),
+            (Diligence::default(), None, 1.0, Invalid, false),
+            (Diligence { changes_timed: 0, ..sound }, None, 1.0, Passed, true),
+            (Diligence { changes_timed: 0, changes_probed: 9, ..sound }, None, 1.0, Invalid, false),
+        ] {
+            let mut report = Report::default();
+            report.violations.extend(violation.map(|kind| (kind.to_owned(), 1)));
+            report.connections.first_try_share = first_try;
+            pronounce(&mut report, &diligence);
+            assert_eq!((report.verdict, report.valid), (verdict, valid), "{diligence:?}");
+            assert_eq!(report.failures.is_empty(), violation.is_none() && first_try >= 0.99);
+        }
+    }
+}
