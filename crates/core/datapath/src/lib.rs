@@ -12,6 +12,7 @@ mod io;
 pub mod local;
 mod pipeline;
 mod table;
+pub mod timeouts;
 
 pub use drops::{DropCounts, DropReason};
 pub use host::{ApplyError, Host, Settings, Stats};

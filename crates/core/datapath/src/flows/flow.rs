@@ -9,7 +9,7 @@ use meshgate_model::{Direction, Id, Version};
 use meshgate_wire::packet::{Tcp, TcpFlags, Transport, Tuple, protocol};
 
 use super::{Millis, Owner, Progress, Side, State, witness::Shadow};
-use crate::config::Service;
+use crate::{config::Service, timeouts};
 
 /// A flow in the table and in a state message. Changing the layout changes both formats.
 ///
@@ -30,6 +30,9 @@ pub type Packed = [u64; 7];
 pub(super) const FIXED_WORDS: usize = 4;
 
 const TIME_BITS: u32 = 40;
+
+/// Set in a shadow's second word if its flow is a stream.
+const SHADOW_STREAM: u64 = 1 << 7;
 
 /// A flow is young until its opener's sequence numbers have left their first two blocks.
 const YOUNG_BLOCKS: u16 = 2;
@@ -90,20 +93,17 @@ impl Flow {
     pub(super) fn lost([addresses, rest]: Shadow) -> Self {
         let flow = Self::unpack([addresses, rest & !0xffff_00ff, 0, rest & 0xffff_0000, 0, 0, 0]);
         let nat = Some(Nat { kind: NatKind::Lost, ..Nat::UNKNOWN });
-        Self {
-            nat,
-            changed: Self::NOT_YET,
-            seen: Self::NOT_YET,
-            progress: Progress::ANSWERED,
-            ..flow
-        }
+        let mut progress = Progress::ANSWERED;
+        progress.set_stream(rest & SHADOW_STREAM != 0);
+        Self { nat, changed: Self::NOT_YET, seen: Self::NOT_YET, progress, ..flow }
     }
 
     /// Its first two words, with the owner in place of the public port.
     pub(super) fn shadow(&self) -> Option<Shadow> {
         (self.nat.is_some() && self.tuple.protocol != protocol::TCP).then(|| {
             let [addresses, ports, ..] = self.pack();
-            [addresses, ports & !0xffff_00ff | u64::from(self.owner.0) << 16 | 1]
+            let stream = if self.progress.is_stream() { SHADOW_STREAM } else { 0 };
+            [addresses, ports & !0xffff_00ff | u64::from(self.owner.0) << 16 | stream | 1]
         })
     }
 
@@ -135,9 +135,21 @@ impl Flow {
         (direction, Service::new(self.tuple.protocol, port))
     }
 
+    /// Whether it goes to a UDP service whose clients usually ask one question and leave.
+    pub fn is_short_service(&self) -> bool {
+        let Tuple { protocol, source_port, destination_port, .. } = self.tuple;
+        let port = if self.opener == Side::Vm { destination_port } else { source_port };
+        protocol == protocol::UDP && timeouts::SHORT_UDP_PORTS.contains(&port)
+    }
+
+    /// How long it may stay idle, as it is now.
+    pub fn idle_limit(&self) -> Millis {
+        self.progress.idle_limit(self.tuple.protocol)
+    }
+
     /// The last instant of its life, unless a packet comes.
     pub fn expiry(&self) -> Millis {
-        let limit = self.progress.idle_limit(self.tuple.protocol);
+        let limit = self.idle_limit();
         self.changed + limit + limit / 16
     }
 
@@ -146,7 +158,7 @@ impl Flow {
     }
 
     /// Its progress after one more packet.
-    pub fn progress_after(&self, side: Side, transport: Transport) -> Progress {
+    pub fn progress_after(&self, side: Side, transport: Transport, now: Millis) -> Progress {
         let mut progress = self.progress;
         progress.set_cut(false);
         progress.advance(side, transport);
@@ -155,6 +167,13 @@ impl Flow {
             && self.blocks_to(tcp.sequence) >= YOUNG_BLOCKS
         {
             progress.outgrow();
+        }
+        if matches!(transport, Transport::Udp | Transport::Other) {
+            progress.set_stream(if self.is_short_service() {
+                self.state() == State::Established && self.is_due(self.progress, now)
+            } else {
+                progress.state() == State::Established
+            });
         }
         progress
     }

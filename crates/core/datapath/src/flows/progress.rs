@@ -3,21 +3,12 @@
 use meshgate_wire::packet::{Tcp, TcpFlags, Transport, protocol};
 
 use super::Millis;
+use crate::timeouts;
 
-/// For UDP, ICMP and every other protocol but TCP.
-pub const DATAGRAM_IDLE: Millis = 30_000;
+/// The longest that a flow of any protocol but TCP may stay idle.
+pub const DATAGRAM_IDLE: Millis = timeouts::UDP_STREAM;
 
-/// RFC 5382: two hours and four minutes, so that a default keepalive is in time.
-pub const ESTABLISHED_IDLE: Millis = 7_440_000;
-
-/// One side has sent its FIN, and the other may go on.
-const HALF_CLOSED_IDLE: Millis = 1_200_000;
-
-/// A handshake or a close that is not finished, or a connection that config has cut.
-const TRANSITORY_IDLE: Millis = 30_000;
-
-/// Long enough to see a last FIN repeated, and short enough to free a NAT port within 2 s.
-const CLOSED_IDLE: Millis = 1_500;
+pub const ESTABLISHED_IDLE: Millis = timeouts::TCP_ESTABLISHED;
 
 /// A reset from the peer counts only if it is this near to what the VM last acknowledged.
 const RESET_WINDOW: u32 = 1 << 22;
@@ -51,6 +42,9 @@ const CUT: u16 = 1 << 8;
 const LOSSY: u16 = 1 << 9;
 
 const GROWN: u16 = 1 << 10;
+
+/// A flow of datagrams has earned the long timeout.
+const STREAM: u16 = 1 << 11;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -87,12 +81,14 @@ impl Progress {
 
     pub fn idle_limit(self, protocol: u8) -> Millis {
         match self.state() {
-            _ if protocol != protocol::TCP => DATAGRAM_IDLE,
-            State::Closed if self.bits & LOSSY == 0 => CLOSED_IDLE,
-            _ if self.is_cut() => TRANSITORY_IDLE,
-            State::HalfOpen | State::Closing | State::Closed => TRANSITORY_IDLE,
-            State::HalfClosed => HALF_CLOSED_IDLE,
-            State::Established => ESTABLISHED_IDLE,
+            _ if protocol == protocol::ICMP => timeouts::ICMP,
+            _ if self.is_stream() => timeouts::UDP_STREAM,
+            _ if protocol != protocol::TCP => timeouts::UDP_SHORT,
+            State::Closed if self.bits & LOSSY == 0 => timeouts::TCP_CLOSED,
+            _ if self.is_cut() => timeouts::TCP_TRANSITORY,
+            State::HalfOpen | State::Closing | State::Closed => timeouts::TCP_TRANSITORY,
+            State::HalfClosed => timeouts::TCP_HALF_CLOSED,
+            State::Established => timeouts::TCP_ESTABLISHED,
         }
     }
 
@@ -103,6 +99,14 @@ impl Progress {
 
     pub fn set_cut(&mut self, cut: bool) {
         self.bits = if cut { self.bits | CUT } else { self.bits & !CUT };
+    }
+
+    pub fn is_stream(self) -> bool {
+        self.bits & STREAM != 0
+    }
+
+    pub(super) fn set_stream(&mut self, is_stream: bool) {
+        self.bits |= if is_stream { STREAM } else { 0 };
     }
 
     pub(super) fn is_young(self) -> bool {

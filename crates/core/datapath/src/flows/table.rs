@@ -200,6 +200,10 @@ impl FlowTable {
 
     /// Stores a flow's new version, times and progress.
     pub fn update(&mut self, old: Found, new: &Flow) {
+        // First, so that a kill in between leaves a shadow that blocks for too long, not too short.
+        if new.progress.is_stream() && !old.flow.progress.is_stream() {
+            new.shadow().into_iter().for_each(|shadow| self.witness.amend_shadow(old.slot, shadow));
+        }
         self.slots.update(old.slot, &new.pack(), &self.witness);
         self.note_life(new);
         if old.flow.state() != new.state() {

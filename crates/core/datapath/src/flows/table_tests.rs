@@ -11,8 +11,11 @@ use meshgate_wire::packet::Transport;
 use proptest::{collection::vec, prelude::*};
 
 use super::*;
-use crate::Words;
-use crate::flows::{DATAGRAM_IDLE, Nat, Progress, witness::load};
+use crate::{
+    Words,
+    flows::{Nat, Progress, witness::load},
+    timeouts::UDP_SHORT,
+};
 
 type Files = [Arc<[AtomicU64]>; 2];
 
@@ -75,7 +78,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
     #[test]
     fn a_kill_at_any_store_keeps_every_flow_that_the_step_did_not_touch(
-        steps in vec((0..3, 0u16..12, 0u16..12, 0..DATAGRAM_IDLE / 4), 1..40),
+        steps in vec((0..3, 0u16..12, 0u16..12, 0..UDP_SHORT / 4), 1..40),
     ) {
         let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(17 * 1400)];
         let mut table = open(files.clone());
@@ -83,7 +86,7 @@ proptest! {
         let (mut model, mut now) = (BTreeMap::<u16, (u16, Millis)>::new(), 1 << 20);
         for (action, private, public, delay) in steps {
             now += delay;
-            model.retain(|_, (_, changed)| now - *changed <= DATAGRAM_IDLE * 17 / 16);
+            model.retain(|_, (_, changed)| now - *changed <= UDP_SHORT * 17 / 16);
             let before = translations(&table, now);
             let custodies = [table.witness.custodies().next().unwrap().1, Custody { holds: now, ..Custody::default() }];
             WATCH.set(Some((files.clone(), Vec::new())));
@@ -130,7 +133,7 @@ fn of_two_peers_on_one_tuple_the_newer_config_decides_and_not_the_later_packet()
 #[test]
 fn an_unanswered_translation_replaces_an_answered_one_only_once_that_has_expired() {
     let answered = Flow { progress: Progress::ANSWERED, ..flow(1, 1, 10) };
-    let (soon, late) = (flow(1, 2, 20), flow(1, 2, 2 * DATAGRAM_IDLE));
+    let (soon, late) = (flow(1, 2, 20), flow(1, 2, 2 * UDP_SHORT));
     for (second, kept) in [(soon, answered), (late, late)] {
         for order in [[answered, second], [second, answered]] {
             let mut table = open([(); 2].map(|()| FlowMemory::heap_words(64 << 10)));

@@ -146,6 +146,12 @@ impl Witness {
         self.set(at + 1, second);
     }
 
+    /// Changes the flags of a shadow, in one store.
+    pub(super) fn amend_shadow(&self, slot: Slot, [first, second]: Shadow) {
+        debug_assert_eq!(self.shadow(slot).map(|[first, _]| first), Some(first));
+        self.set(self.shadow_at(slot) + 1, second);
+    }
+
     pub fn custodies(&self) -> impl Iterator<Item = (Owner, Custody)> {
         self.owners().filter_map(|owner| Some((owner, self.read(owner)?)))
     }

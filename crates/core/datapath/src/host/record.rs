@@ -52,7 +52,7 @@ impl Host {
             Admission::Known(found) => {
                 let mut flow =
                     Flow { judged: found.flow.judged.max(passage.version), ..found.flow };
-                let progress = flow.progress_after(passage.side, packet.transport());
+                let progress = flow.progress_after(passage.side, packet.transport(), self.now);
                 flow.see(progress, self.now);
                 self.flows.update(found, &flow);
                 let is_news = progress != found.flow.progress || flow.changed != found.flow.changed;

@@ -11,4 +11,5 @@ mod moves;
 mod nat;
 mod restarts;
 mod stale;
+mod udp;
 mod world;
