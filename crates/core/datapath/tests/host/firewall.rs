@@ -1,6 +1,6 @@
 //! Security groups and connection tracking.
 
-use meshgate_datapath::DropReason;
+use meshgate_datapath::{DropReason, timeouts::UDP_STREAM};
 use meshgate_model::{Direction, Id, Object, ObjectRef, Remote, Rule};
 
 use crate::world::*;
@@ -88,7 +88,7 @@ fn flows_expire_by_their_state() {
     assert_eq!(world.count("flows"), 6);
     world.wait(2_000);
     assert_eq!(world.count("flows"), 4);
-    world.wait(31_000);
+    world.wait(UDP_STREAM * 17 / 16);
     assert_eq!(world.count("flows"), 2);
     for _ in 0..3 {
         world.wait(7_200_000);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_datapath::DropReason;
+use meshgate_datapath::{DropReason, timeouts::UDP_STREAM};
 use meshgate_model::{Epoch, RangeState, Version};
 
 use crate::world::*;
@@ -19,7 +19,7 @@ fn every_connection_resumes_without_the_control_plane_however_long_it_was_down()
     for host in [0, 1, 0] {
         world.cut(host, true);
         world.hosts[host].kill();
-        world.wait(if host == 0 { 100_000 } else { 1_000 });
+        world.wait(if host == 0 { 3 * UDP_STREAM } else { 1_000 });
         world.restart(host, Disk::Kept);
         assert!(all.iter().all(|connection| world.works(connection)));
         assert!(world.connect(vm, SERVER, UDP).is_some());
@@ -77,7 +77,7 @@ fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() 
     // No tuple can be seen while the config is missing, so that time does not count.
     world.cut(0, true);
     world.restart(0, Disk::Empty);
-    world.wait(100_000);
+    world.wait(3 * UDP_STREAM);
     world.cut(0, false);
     assert!(world.connect(vm, SERVER, UDP).is_some());
     for round in 0..10 {
@@ -90,7 +90,7 @@ fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() 
         world.wait(20_000);
     }
     assert!(world.drops(DropReason::Unconfirmed) > 0);
-    world.wait(13_000);
+    world.wait(UDP_STREAM * 17 / 16 - 19_000);
     assert!(world.send(vm, &stream.request).is_some());
 }
 
@@ -101,7 +101,7 @@ fn an_old_copy_with_the_same_flows_expires_none_of_them() {
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     let old = world.hosts[0].copy_disk();
     for _ in 0..4 {
-        world.wait(10_000);
+        world.wait(UDP_STREAM / 3);
         assert!(world.works(&stream));
     }
     world.restart(0, old);
@@ -211,7 +211,7 @@ fn a_restore_may_have_erased_a_move_that_the_old_host_never_heard_of() {
         world.wait(100);
         assert!(world.works(&known) && world.connect(vm, SERVER, TCP).is_some());
         assert!(world.connect(vm, SERVER, UDP).is_none());
-        world.wait(31_000);
+        world.wait(UDP_STREAM + 1_000);
         assert!(world.connect(vm, SERVER, UDP).is_some());
     }
 }
@@ -283,9 +283,9 @@ fn a_long_pause_expires_no_translation() {
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.hosts[0].pause();
-    world.wait(300_000);
+    world.wait(10 * UDP_STREAM);
     world.hosts[0].resume(world.now);
     assert!(world.client_speaks(&stream));
-    world.wait(32_000);
+    world.wait(UDP_STREAM * 17 / 16 + 100);
     assert!(!world.server_speaks(&stream), "time stands still on a host that is only idle");
 }

@@ -3,9 +3,9 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr, SocketAddrV4},
-    time::Duration,
 };
 
+use meshgate_datapath::timeouts;
 use meshgate_model::{ObjectRef, Port, TenantId, Version};
 use meshgate_sync::timing::Now;
 use rand::Rng;
@@ -18,8 +18,8 @@ use crate::{
 
 const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
 const OUTSIDE_CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 7);
-/// Safely under the 30 s after which hosts forget all but an established TCP connection.
-const IDLE_LIMIT: Duration = ms(25_000);
+/// How much sooner than its hosts a guest gives up on a silent connection.
+const IDLE_MARGIN_MS: u64 = 5_000;
 /// More than half of a NAT range, so that its host asks for another.
 const BURST_CONNECTIONS: usize = 40;
 
@@ -71,8 +71,14 @@ impl Connection {
 
     /// Whether its ends still count on it.
     pub fn is_live(&self, now: Now) -> bool {
-        let is_lasting = self.protocol == Protocol::Tcp && self.is_established;
-        !self.is_closed && (is_lasting || now < self.passed_at + IDLE_LIMIT)
+        let idle_ms = match self.protocol {
+            Protocol::Tcp if self.is_established => timeouts::TCP_ESTABLISHED,
+            Protocol::Tcp => timeouts::TCP_TRANSITORY,
+            Protocol::Udp if self.is_accepted => timeouts::UDP_STREAM,
+            Protocol::Udp => timeouts::UDP_SHORT,
+            Protocol::Icmp => timeouts::ICMP,
+        };
+        !self.is_closed && now < self.passed_at + ms(idle_ms - IDLE_MARGIN_MS)
     }
 }
 

@@ -195,7 +195,7 @@ impl World {
                 );
             }
         }
-        // After real loss of state, UDP to the outside may be dropped for 30 s.
+        // After real loss of state, UDP to the outside may be dropped for its idle time.
         let held = self.held_by_vms();
         let may_bar_datagrams = |guests: &Guests, vm| {
             self.scenario.faults.iter().any(|episode| match episode.fault {
