@@ -51,7 +51,7 @@ async fn main() {
 }
 
 fn change(tenant: &str, version: u64, records: u64) -> Transaction {
-    let record = Some(Record { object: None, meta: vec![7; RECORD_BYTES] });
+    let record = Some(Record { meta: vec![7; RECORD_BYTES], ..Record::default() });
     let change = Change {
         tenant: TenantId::of_project(tenant),
         head: Head { version: Version(version), ..Head::default() },

@@ -25,7 +25,7 @@ impl Writer {
     pub fn next(&self) -> Transaction {
         let number = self.saved + 1;
         let head = Head { version: Version::new(self.basis.epoch(), number), ..Head::default() };
-        let record = Record { object: None, meta: vec![1; self.record_bytes] };
+        let record = Record { meta: vec![1; self.record_bytes], ..Record::default() };
         let change = Change { tenant: TENANT, head, records: vec![(Id(number), Some(record))] };
         Transaction { basis: self.basis, changes: vec![change], ..Transaction::default() }
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Epoch, Id, Object, TenantId, Version};
 
 /// The first byte of every stored value. Raise it when an encoding here changes.
-pub const STORE_FORMAT: u8 = 1;
+pub const STORE_FORMAT: u8 = 2;
 
 /// A tenant's counters. Every change is guarded by the old head and writes the new one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct Record {
     pub object: Option<Object>,
     /// The rest, which only API servers read.
     pub meta: Vec<u8>,
+    /// The version that wrote it, or zero if that is not known. With this, a relay that has just
+    /// started can tell which records an agent lacks.
+    pub written: Version,
 }
 
 /// One step in a tenant's history: all of it happens, or none.

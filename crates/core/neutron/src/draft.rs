@@ -1,6 +1,6 @@
 //! Many writes to one tenant, which become one stored change.
 
-use meshgate_model::{Change, Epoch, Id, Object, Secret, TenantId, Version};
+use meshgate_model::{Change, Epoch, Id, Object, Record, Secret, TenantId, Version};
 
 use crate::{
     Claims, Cloud, Error, Request, Resource, Response, Tenant,
@@ -70,8 +70,10 @@ impl Draft {
         self.touched.sort_unstable();
         self.touched.dedup();
         let differs = |id: &Id| self.before.resource(*id) != self.tenant.resource(*id);
+        let written = self.tenant.head.version;
+        let stored = |resource: &Resource| Record { written, ..resource.to_record() };
         let records: Vec<_> = (self.touched.iter().copied().filter(differs))
-            .map(|id| (id, self.tenant.resource(id).map(Resource::to_record)))
+            .map(|id| (id, self.tenant.resource(id).map(stored)))
             .collect();
         // An id that was handed out must be saved even if its resource has come and gone.
         if records.is_empty() && self.tenant.head.last_id == self.before.head.last_id {

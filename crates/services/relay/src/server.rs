@@ -224,8 +224,8 @@ impl Server {
         while let Some(message) = stream.next_message(&mut used)? {
             match message {
                 Message::Api(message) => self.errands.on_api(&self.fanout, id, message, now),
-                Message::Agent(FromAgent::Hello { revision, held, .. }) => {
-                    self.fanout.open(id, stream.name().to_owned(), revision, held, now);
+                Message::Agent(FromAgent::Hello { resume, .. }) => {
+                    self.fanout.open(id, stream.name().to_owned(), resume, now);
                 }
                 Message::Agent(message) => {
                     self.metrics.wants.inc_by(matches!(message, FromAgent::Want(_)).into());

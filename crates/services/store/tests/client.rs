@@ -16,7 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::Receiver;
 
 fn change(tenant: u64, version: u64, ids: std::ops::Range<u64>) -> Change {
-    let record = |id: u64| Some(Record { object: None, meta: id.to_le_bytes().into() });
+    let record = |id: u64| Some(Record { meta: id.to_le_bytes().into(), ..Record::default() });
     Change {
         tenant: TenantId(tenant),
         head: Head { version: Version(version), ..Head::default() },

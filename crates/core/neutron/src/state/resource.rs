@@ -103,7 +103,9 @@ impl Resource {
     /// The stored form.
     pub fn to_record(&self) -> Record {
         let object = match self {
-            Self::Bare(object) => return Record { object: Some(object.clone()), meta: Vec::new() },
+            Self::Bare(object) => {
+                return Record { object: Some(object.clone()), ..Record::default() };
+            }
             Self::Network(r) => Some(Object::Network(r.object.clone())),
             Self::Subnet(r) => Some(Object::Subnet(r.object.clone())),
             Self::Port(r) => Some(Object::Port(r.object.clone())),
@@ -112,7 +114,7 @@ impl Resource {
             _ => None,
         };
         // Writing these types to a vector has no way to fail.
-        Record { object, meta: postcard::to_stdvec(self).unwrap_or_default() }
+        Record { object, meta: postcard::to_stdvec(self).unwrap_or_default(), ..Record::default() }
     }
 
     /// The inverse of [`to_record`](Self::to_record).

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use meshgate_model::{Change, HostRole, Revision, TenantId, Version};
+use meshgate_model::{Change, HostRole, Revision, TenantId};
+use meshgate_wire::stream::Resume;
 
 use super::{
     Fanout, StreamId,
@@ -21,15 +22,8 @@ const ENROLMENT_GRACE: Duration = Duration::from_secs(10);
 
 impl Fanout {
     /// An agent said hello. `name` is from its certificate.
-    pub fn open(
-        &mut self,
-        stream: StreamId,
-        name: String,
-        revision: Revision,
-        held: Vec<(TenantId, Version)>,
-        now: Now,
-    ) {
-        self.readers.insert(stream, Reader::new(name, revision, held, now));
+    pub fn open(&mut self, stream: StreamId, name: String, resume: Resume, now: Now) {
+        self.readers.insert(stream, Reader::new(name, resume, now));
         self.wheel.insert(stream);
         self.waiting.insert(stream);
         self.admit(stream, now);

@@ -1,17 +1,10 @@
 //! A relay's copy of the whole store.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{Change, HostId, HostRole, Object, Revision, TenantId};
 
-use super::tenant::Tenant;
-use crate::timing::Now;
-
-/// An agent that is less than this far behind resumes; one that is further gets a snapshot.
-const HISTORY: Duration = Duration::from_secs(60);
+use super::tenant::{Impact, Tenant};
 
 #[derive(Debug, Default)]
 pub(super) struct Catalog {
@@ -19,8 +12,6 @@ pub(super) struct Catalog {
     pub tenants: BTreeMap<TenantId, Tenant>,
     roster: BTreeMap<String, (HostId, HostRole)>,
     names: BTreeMap<HostId, String>,
-    /// Every remembered step, oldest first.
-    history: VecDeque<(Now, TenantId)>,
 }
 
 impl Catalog {
@@ -33,10 +24,9 @@ impl Catalog {
         catalog
     }
 
-    pub fn advance(&mut self, change: Change, now: Now) {
+    pub fn advance(&mut self, change: Change) -> Impact {
         self.update_roster(&change);
-        self.history.push_back((now, change.tenant));
-        self.tenants.entry(change.tenant).or_default().advance(change);
+        self.tenants.entry(change.tenant).or_default().advance(change)
     }
 
     fn update_roster(&mut self, change: &Change) {
@@ -69,13 +59,5 @@ impl Catalog {
             role == HostRole::Gateway || id == TenantId::FLEET || tenant.is_placed_on(host)
         };
         self.tenants.iter().filter(|(id, tenant)| needed(**id, tenant)).map(|(id, _)| *id).collect()
-    }
-
-    pub fn forget_old_steps(&mut self, now: Now) {
-        while let Some((_, id)) = self.history.pop_front_if(|(at, _)| *at + HISTORY < now) {
-            if let Some(tenant) = self.tenants.get_mut(&id) {
-                tenant.forget_oldest_step();
-            }
-        }
     }
 }

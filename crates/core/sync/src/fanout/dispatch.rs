@@ -3,11 +3,14 @@
 use meshgate_model::{Change, Revision, TenantId};
 use meshgate_wire::stream::{WANT_LIFE, Want, Wanted};
 
-use super::{Fanout, StreamId, lanes::Lane, reader::Debt, tenant::Step};
+use super::{Fanout, StreamId, lanes::Lane, reader::Debt, tenant::Impact};
 use crate::timing::Now;
 
 /// How often one tenant's policy edits go to all its hosts at once, a second and in a burst.
 const TENANT_POLICY_FANOUTS_PER_S: usize = 25;
+
+/// A larger edit counts as several, so a stream of them is merged in the slow lane.
+const FANOUT_BYTES: usize = 4 << 10;
 
 /// Prompt sends of policy, a second for each agent. One tenant can use half of it at most.
 const POLICY_SENDS_PER_AGENT_PER_S: usize = 2 * TENANT_POLICY_FANOUTS_PER_S;
@@ -32,40 +35,34 @@ impl Fanout {
             Debt { after: std::mem::replace(&mut self.catalog.revision, revision), since: now };
         for change in changes {
             let id = change.tenant;
-            self.catalog.advance(change, now);
+            let impact = self.catalog.advance(change);
             if id == TenantId::FLEET {
                 self.expel_removed();
             }
-            self.serve_gateways(id, debt);
-            self.serve_own_hosts(id, debt);
-            self.serve_followers(id, debt);
+            self.serve_gateways(id, &impact, debt);
+            self.serve_own_hosts(id, &impact, debt);
+            self.serve_followers(id, &impact, debt);
         }
         self.admit_waiting(now);
     }
 
-    fn last_step(&self, id: TenantId) -> Option<&Step> {
-        self.catalog.tenants.get(&id)?.last_step()
-    }
-
-    fn serve_gateways(&mut self, id: TenantId, debt: Debt) {
-        let urgent = self.last_step(id).is_some_and(|step| !step.public.is_empty());
+    fn serve_gateways(&mut self, id: TenantId, impact: &Impact, debt: Debt) {
         for stream in self.gateways.clone() {
             if let Some(reader) = self.readers.get_mut(&stream) {
                 reader.following.insert(id);
                 reader.owe(id, debt);
             }
-            if urgent {
+            if impact.public {
                 self.enqueue(stream, Lane::Own);
             }
         }
     }
 
-    fn serve_own_hosts(&mut self, id: TenantId, debt: Debt) {
+    fn serve_own_hosts(&mut self, id: TenantId, impact: &Impact, debt: Debt) {
         let Some(tenant) = self.catalog.tenants.get(&id).filter(|_| id != TenantId::FLEET) else {
             return;
         };
-        let hosts = tenant.last_step().into_iter().flat_map(|step| step.own.keys());
-        let own: Vec<_> = hosts
+        let own: Vec<_> = (impact.own_hosts.iter())
             .filter_map(|host| Some((self.stream_of(*host)?, tenant.is_placed_on(*host))))
             .collect();
         for (stream, placed) in own {
@@ -76,25 +73,22 @@ impl Fanout {
         }
     }
 
-    fn serve_followers(&mut self, id: TenantId, debt: Debt) {
+    fn serve_followers(&mut self, id: TenantId, impact: &Impact, debt: Debt) {
         let now = debt.since;
         let Some(tenant) = self.catalog.tenants.get(&id) else { return };
-        let (Some(step), Some(followers)) = (tenant.last_step(), self.followers.get_mut(&id))
-        else {
-            return;
-        };
+        let Some(followers) = self.followers.get_mut(&id) else { return };
         let (sends, agents) = (followers.hosts.len(), self.readers.len());
-        let prompt = if step.policy {
+        let prompt = if impact.policy {
             let per_s = agents * POLICY_SENDS_PER_AGENT_PER_S;
             followers.policy_budget.spend(
-                1,
+                impact.common_bytes.div_ceil(FANOUT_BYTES).min(TENANT_POLICY_FANOUTS_PER_S),
                 TENANT_POLICY_FANOUTS_PER_S,
                 TENANT_POLICY_FANOUTS_PER_S,
                 now,
             ) && self.policy_budget.spend(sends, per_s, per_s, now)
         } else {
             let per_s = agents * PLACEMENT_SENDS_PER_AGENT_PER_S;
-            step.concerns_all()
+            impact.common_bytes > 0
                 && self.placement_budget.spend(sends, per_s, SMALL_TENANT_HOSTS, now)
         };
         let mut served = Vec::new();
@@ -105,7 +99,7 @@ impl Fanout {
             let wants = reader.wants.len();
             reader.wants.retain(|(want, _)| match want.what {
                 _ if want.tenant != id => true,
-                Wanted::Address(address) => !step.addresses.contains(&address),
+                Wanted::Address(address) => !impact.addresses.contains(&address),
                 Wanted::Version(version) => tenant.version < version,
                 Wanted::Policy => true,
                 Wanted::Tenant => false,
@@ -137,9 +131,7 @@ impl Fanout {
             Wanted::Tenant => return,
             Wanted::Version(version) if version <= held => return,
             Wanted::Version(version) => version <= tenant.version,
-            Wanted::Address(address) => tenant
-                .steps_since(held)
-                .is_some_and(|mut steps| steps.any(|step| step.addresses.contains(&address))),
+            Wanted::Address(address) => tenant.has_placed_since(held, address),
         };
         if here {
             return self.enqueue(stream, Lane::Own);

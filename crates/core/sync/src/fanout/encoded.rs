@@ -18,6 +18,8 @@ pub(super) struct Encoded {
     pub placed_on: SmallVec<[HostId; 2]>,
     /// Whether gateways are sent it.
     pub public: bool,
+    /// Where a VM can be called.
+    pub addresses: SmallVec<[IpAddr; 1]>,
 }
 
 impl Encoded {
@@ -31,6 +33,9 @@ impl Encoded {
                 encoded.owners.dedup();
                 encoded.placed_on = port.placed_on().collect();
                 encoded.public = port.is_public();
+                if port.router.is_none() {
+                    encoded.addresses = port.fixed_ips.iter().map(|ip| ip.address).collect();
+                }
                 port.detail = None;
                 encoded.common = entry(id, &object);
                 encoded.detailed = Some(whole);
@@ -52,7 +57,7 @@ impl Encoded {
     }
 
     /// The port of a VM, as every host sees it.
-    pub fn vm_port(&self) -> Option<Port> {
+    fn vm_port(&self) -> Option<Port> {
         match Entries::new(&self.common).next()?.object()? {
             Object::Port(port) if port.router.is_none() => Some(port),
             _ => None,
@@ -60,31 +65,13 @@ impl Encoded {
     }
 }
 
-/// What an edit means to the hosts that it does not name.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Reach {
-    /// A VM came, went or moved. It matters only to hosts that talk to it, and they will notice.
-    Placement {
-        /// Where it can now be called.
-        addresses: SmallVec<[IpAddr; 1]>,
-    },
-    /// A rule, route or membership changed. A host cannot notice that it allows too much.
-    Policy,
-}
-
-impl Reach {
-    pub fn of(old: Option<&Encoded>, new: Option<&Encoded>) -> Self {
-        let port = match (old.map(Encoded::vm_port), new.map(Encoded::vm_port)) {
-            (Some(Some(_)), None) => return Self::Placement { addresses: SmallVec::new() },
-            (None, Some(Some(new))) => new,
-            (Some(Some(old)), Some(Some(new)))
-                if Port { binding: new.binding, ..old.clone() } == new =>
-            {
-                new
-            }
-            _ => return Self::Policy,
-        };
-        Self::Placement { addresses: port.fixed_ips.iter().map(|ip| ip.address).collect() }
+/// Whether an edit changes a rule, a route or a membership, which a host cannot notice for itself.
+/// The other kind only adds, removes or moves a VM, and the hosts that talk to it will notice.
+pub(super) fn is_policy_edit(old: Option<&Encoded>, new: Option<&Encoded>) -> bool {
+    match (old.map(Encoded::vm_port), new.map(Encoded::vm_port)) {
+        (Some(Some(_)), None) | (None, Some(Some(_))) => false,
+        (Some(Some(old)), Some(Some(new))) => Port { binding: new.binding, ..old } != new,
+        _ => true,
     }
 }
 

@@ -132,7 +132,6 @@ impl Fanout {
 
     /// Gives agents their turns in the slow lane.
     pub fn tick(&mut self, now: Now) {
-        self.catalog.forget_old_steps(now);
         let stale = is_stale(self.stale_ms(now));
         for stream in self.wheel.advance(now) {
             self.end_lingering(stream, now);

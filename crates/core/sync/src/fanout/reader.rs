@@ -6,7 +6,9 @@ use std::{
 };
 
 use meshgate_model::{HostId, HostRole, Revision, TenantId, Version};
-use meshgate_wire::stream::{Batch, Frame, FrameKind, ToAgent, Want, put_message};
+use meshgate_wire::stream::{
+    Batch, Frame, FrameKind, IdSet, MAX_DOWN_BYTES, Resume, ToAgent, Want, put_message,
+};
 
 use super::{catalog::Catalog, lanes::Lane, tenant::Audience};
 use crate::timing::{Now, is_stale};
@@ -16,6 +18,13 @@ const UNRESPONSIVE: Duration = Duration::from_secs(1);
 
 /// An agent with this many unconfirmed batches is sent no more, so that it merges instead.
 const MAX_UNCONFIRMED_BATCHES: usize = 32;
+
+/// A batch is closed once it is this long, and the other tenants follow in the next. An agent is
+/// also sent nothing more while this much is unconfirmed.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+/// A larger tenant might not fit in a message. It is withheld, so that an agent still gets the rest.
+const MAX_TENANT_BYTES: usize = MAX_DOWN_BYTES - 4 * MAX_BATCH_BYTES;
 
 /// The oldest change that an agent lacks.
 #[derive(Clone, Copy, Debug)]
@@ -48,16 +57,20 @@ pub(super) struct Reader {
     pub told_stale: bool,
     dirty: BTreeSet<TenantId>,
     unsent: Option<Debt>,
-    unconfirmed: VecDeque<Debt>,
+    /// Each with the length of its batch.
+    unconfirmed: VecDeque<(Debt, usize)>,
+    /// The objects that its hello listed, until that tenant's first frame.
+    listed: BTreeMap<TenantId, IdSet>,
     caught_up_once: bool,
 }
 
 impl Reader {
-    pub fn new(name: String, floor: Revision, held: Vec<(TenantId, Version)>, now: Now) -> Self {
+    pub fn new(name: String, resume: Resume, now: Now) -> Self {
         Self {
             name,
-            floor,
-            held: held.into_iter().collect(),
+            floor: resume.revision,
+            held: resume.held.into_iter().collect(),
+            listed: resume.objects.into_iter().collect(),
             opened: now,
             last_sent: now,
             ..Self::default()
@@ -75,7 +88,9 @@ impl Reader {
     }
 
     pub fn can_take_more(&self) -> bool {
-        !self.blocked && self.unconfirmed.len() < MAX_UNCONFIRMED_BATCHES
+        !self.blocked
+            && self.unconfirmed.len() < MAX_UNCONFIRMED_BATCHES
+            && self.unconfirmed.iter().map(|(_, bytes)| bytes).sum::<usize>() < MAX_BATCH_BYTES
     }
 
     pub fn confirm(&mut self) {
@@ -83,7 +98,7 @@ impl Reader {
     }
 
     pub fn oldest_debt(&self) -> Option<Debt> {
-        self.unconfirmed.front().copied().or(self.unsent)
+        self.unconfirmed.front().map(|(debt, _)| *debt).or(self.unsent)
     }
 
     /// Whether it has caught up and keeps up.
@@ -91,7 +106,7 @@ impl Reader {
         self.caught_up_once && self.oldest_debt().is_none_or(|debt| now < debt.since + UNRESPONSIVE)
     }
 
-    /// Appends one batch with all that it lacks. `scratch` is only there to be reused.
+    /// Appends one batch with all that it lacks, as far as that fits. `scratch` is only there to be reused.
     pub fn write_batch(
         &mut self,
         catalog: &Catalog,
@@ -101,7 +116,9 @@ impl Reader {
     ) {
         scratch.clear();
         let mut spans = Vec::new();
-        for tenant in std::mem::take(&mut self.dirty) {
+        while scratch.len() < MAX_BATCH_BYTES
+            && let Some(tenant) = self.dirty.pop_first()
+        {
             let start = scratch.len();
             if let Some((kind, version)) = self.catch_up(catalog, tenant, scratch) {
                 spans.push((tenant, kind, version, start..scratch.len()));
@@ -113,9 +130,15 @@ impl Reader {
             version,
             entries: &scratch[span],
         });
-        let revision = if self.identity.is_some() { catalog.revision } else { Revision::ZERO };
-        let debt = self.unsent.take();
-        self.unconfirmed.extend(debt);
+        let debt = self.unsent;
+        self.unsent = debt.filter(|_| !self.dirty.is_empty());
+        let revision = match self.unsent {
+            _ if self.identity.is_none() => Revision::ZERO,
+            // The rest follows at its next turn. Until then it is no further on than it was.
+            Some(rest) => rest.after.max(self.floor),
+            None => catalog.revision,
+        };
+        self.unconfirmed.extend(debt.map(|debt| (debt, scratch.len())));
         self.told_stale = is_stale(stale_ms);
         put_message(
             out,
@@ -135,7 +158,9 @@ impl Reader {
         out: &mut Vec<u8>,
     ) -> Option<(FrameKind, Version)> {
         let (host, role) = self.identity?;
-        let Some(tenant) = catalog.tenants.get(&id).filter(|_| self.following.contains(&id)) else {
+        let listed = self.listed.remove(&id);
+        let tenant = catalog.tenants.get(&id).filter(|_| self.following.contains(&id));
+        let Some(tenant) = tenant.filter(|it| it.max_frame_bytes() <= MAX_TENANT_BYTES) else {
             return self.held.remove(&id).map(|version| (FrameKind::Leave, version));
         };
         let held = self.held.get(&id).copied();
@@ -148,6 +173,6 @@ impl Reader {
         } else {
             Audience::Host(host)
         };
-        Some((tenant.catch_up(audience, held, out), tenant.version))
+        Some((tenant.catch_up(audience, held, listed.as_ref(), out), tenant.version))
     }
 }

@@ -1,14 +1,22 @@
-//! A relay's copy of one tenant: its objects now, and the recent steps that led there.
+//! A relay's copy of one tenant: its objects, ordered by the version that last changed each.
+//!
+//! There is no log of changes. An agent that holds version V is sent the objects written after V,
+//! each once and as it is now, and is told which of its objects have been deleted.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     net::IpAddr,
+    ops::Bound,
 };
 
 use meshgate_model::{Change, HostId, Id, Version};
-use meshgate_wire::stream::{FrameKind, put_entry};
+use meshgate_wire::stream::{FrameKind, IdSet, put_entry};
 
-use super::encoded::{Encoded, Reach};
+use super::encoded::{Encoded, is_policy_edit};
+
+/// A tenant remembers one deletion for each of its objects, plus this many. For an agent that has
+/// missed more than that, a snapshot costs about as much as the deletions would.
+const SPARE_TOMBSTONES: usize = 256;
 
 /// Who a frame is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,58 +25,97 @@ pub(super) enum Audience {
     Gateway,
 }
 
-/// One version's entries, sorted by who gets them.
+/// Whom one change concerns, which decides who hears of it at once.
 #[derive(Debug, Default)]
-pub(super) struct Step {
-    from: Version,
-    common: Vec<u8>,
-    /// Sent after the common entries, which they override.
-    pub own: BTreeMap<HostId, Vec<u8>>,
-    pub public: Vec<u8>,
-    /// Whether any edit in it has [`Reach::Policy`].
+pub(super) struct Impact {
+    /// The hosts that a changed object names, or named before.
+    pub own_hosts: BTreeSet<HostId>,
+    /// Whether gateways see a difference.
+    pub public: bool,
+    /// About how many bytes every host of the tenant will be sent for it.
+    pub common_bytes: usize,
+    /// Whether it edits a rule, a route or a membership.
     pub policy: bool,
     /// The addresses of the VMs that it places.
     pub addresses: Vec<IpAddr>,
 }
 
-impl Step {
-    /// Whether it gives uninvolved hosts anything but a new version number.
-    pub fn concerns_all(&self) -> bool {
-        !self.common.is_empty()
-    }
-
-    fn record(&mut self, id: Id, old: Option<&Encoded>, new: Option<&Encoded>) {
-        let common_changed = match (old, new) {
-            (_, None) => true,
-            (None, Some(new)) => !new.common.is_empty(),
-            (Some(old), Some(new)) => old.common != new.common,
-        };
-        if common_changed {
-            put(&mut self.common, id, new.map(|new| &*new.common));
-            match Reach::of(old, new) {
-                Reach::Policy => self.policy = true,
-                Reach::Placement { addresses } => self.addresses.extend(addresses),
+impl Impact {
+    fn add(&mut self, old: Option<&Encoded>, new: Option<&Encoded>) {
+        let both = || old.into_iter().chain(new);
+        self.own_hosts.extend(both().flat_map(|object| &object.owners));
+        self.public |= both().any(|object| object.public);
+        if common_of(old) != common_of(new) {
+            self.common_bytes += common_of(new).len().max(1);
+            if is_policy_edit(old, new) {
+                self.policy = true;
+            } else {
+                self.addresses.extend(new.iter().flat_map(|new| &new.addresses));
             }
-        }
-        let owners: BTreeSet<_> =
-            old.into_iter().chain(new).flat_map(|object| &object.owners).collect();
-        for host in owners {
-            let entry =
-                new.map(|new| if new.owners.contains(host) { new.detailed() } else { &new.common });
-            put(self.own.entry(*host).or_default(), id, entry);
-        }
-        if old.into_iter().chain(new).any(|object| object.public) {
-            put(&mut self.public, id, new.filter(|new| new.public).map(Encoded::detailed));
         }
     }
 }
 
-/// Appends an entry, or a delete if there is none.
-fn put(out: &mut Vec<u8>, id: Id, entry: Option<&[u8]>) {
-    match entry {
-        Some(entry) if !entry.is_empty() => out.extend_from_slice(entry),
-        _ => put_entry(out, id, None),
+fn common_of(object: Option<&Encoded>) -> &[u8] {
+    object.map_or(&[], |object| &object.common)
+}
+
+/// An object, and when it last changed for those who do not see every change to it.
+#[derive(Debug)]
+struct Stored {
+    object: Encoded,
+    /// For the hosts that it does not name.
+    common_changed: Version,
+    /// For gateways.
+    public_changed: Version,
+}
+
+impl Stored {
+    /// `object`, which replaces `old` at `version`.
+    fn new(object: Encoded, old: Option<&Self>, version: Version) -> Self {
+        let before = old.map(|old| &old.object);
+        // A host that is no longer named must lose the detail, and nothing records which host it was.
+        let lost_owner =
+            before.is_some_and(|old| old.owners.iter().any(|host| !object.owners.contains(host)));
+        let common_changed = if lost_owner || common_of(before) != common_of(Some(&object)) {
+            version
+        } else {
+            old.map_or(Version::ZERO, |old| old.common_changed)
+        };
+        let public_changed = if object.public || before.is_some_and(|old| old.public) {
+            version
+        } else {
+            old.map_or(Version::ZERO, |old| old.public_changed)
+        };
+        Self { object, common_changed, public_changed }
     }
+
+    /// For an object that was written after `held`: whether this audience sees a difference.
+    fn has_changed_for(&self, audience: Audience, held: Version) -> bool {
+        match audience {
+            Audience::Gateway => self.public_changed > held,
+            Audience::Host(host) => {
+                self.common_changed > held || self.object.owners.contains(&host)
+            }
+        }
+    }
+
+    /// Empty if this audience is not sent the object.
+    fn entry_for(&self, audience: Audience) -> &[u8] {
+        match audience {
+            Audience::Gateway if !self.object.public => &[],
+            Audience::Host(host) if !self.object.owners.contains(&host) => &self.object.common,
+            _ => self.object.detailed(),
+        }
+    }
+}
+
+/// A deleted object.
+#[derive(Debug)]
+struct Tombstone {
+    deleted: Version,
+    id: Id,
+    was_ever_public: bool,
 }
 
 /// A host's stake in a tenant.
@@ -80,55 +127,100 @@ struct Stake {
     placements: usize,
 }
 
+/// The sizes of a tenant's snapshots.
+#[derive(Debug, Default)]
+struct Sizes {
+    /// For a host that no object names.
+    common: usize,
+    /// For a gateway.
+    public: usize,
+    /// With every object's detail.
+    whole: usize,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Tenant {
     pub version: Version,
-    objects: BTreeMap<Id, Encoded>,
+    objects: BTreeMap<(Version, Id), Stored>,
+    /// Where each object is in `objects`.
+    written: BTreeMap<Id, Version>,
+    /// The keys of `written`, in the form that agents send.
+    ids: IdSet,
+    /// Oldest first.
+    tombstones: VecDeque<Tombstone>,
+    /// Every deletion after this version has a tombstone.
+    horizon: Version,
     stakes: BTreeMap<HostId, Stake>,
-    steps: VecDeque<Step>,
+    sizes: Sizes,
 }
 
 impl Tenant {
-    /// Takes the tenant to the change's version, and remembers the step.
-    pub fn advance(&mut self, change: Change) {
-        let mut step = Step { from: self.version, ..Step::default() };
-        self.write(change, Some(&mut step));
-        self.steps.push_back(step);
-    }
-
-    /// A tenant with no history, from a change that holds all of it.
+    /// From a change that holds all of it.
     pub fn from_snapshot(whole: Change) -> Self {
-        let mut tenant = Self::default();
-        tenant.write(whole, None);
+        let version = whole.head.version;
+        let mut tenant = Self { version, horizon: version, ..Self::default() };
+        for (id, record) in whole.records {
+            let Some(record) = record else { continue };
+            // Dating a record too late only means that it is sent to more agents.
+            let written = if record.written == Version::ZERO { version } else { record.written };
+            if let Some(object) = record.object {
+                tenant.insert(id, written, Stored::new(Encoded::new(id, object), None, written));
+            }
+        }
         tenant
     }
 
-    fn write(&mut self, change: Change, mut step: Option<&mut Step>) {
-        self.version = change.head.version;
+    /// Takes the tenant to the change's version.
+    pub fn advance(&mut self, change: Change) -> Impact {
+        let (version, mut impact) = (change.head.version, Impact::default());
+        self.version = version;
         for (id, record) in change.records {
             let new =
                 record.and_then(|record| record.object).map(|object| Encoded::new(id, object));
-            let old = self.objects.remove(&id);
-            if old != new {
-                if let Some(step) = &mut step {
-                    step.record(id, old.as_ref(), new.as_ref());
-                }
-                old.iter().for_each(|old| self.withdraw(old));
-                new.iter().for_each(|new| self.stake(new));
+            if self.get(id) == new.as_ref() {
+                continue;
             }
-            self.objects.extend(new.map(|new| (id, new)));
+            let old = self.remove(id);
+            impact.add(old.as_ref().map(|old| &old.object), new.as_ref());
+            match (new, old) {
+                (Some(new), old) => {
+                    self.insert(id, version, Stored::new(new, old.as_ref(), version));
+                }
+                (None, old) => {
+                    let was_ever_public = old.is_some_and(|old| old.public_changed > Version::ZERO);
+                    self.tombstones.push_back(Tombstone { deleted: version, id, was_ever_public });
+                }
+            }
         }
+        let excess = self.tombstones.len().saturating_sub(self.objects.len() + SPARE_TOMBSTONES);
+        if let Some(forgotten) = self.tombstones.drain(..excess).next_back() {
+            self.horizon = forgotten.deleted;
+        }
+        impact
     }
 
-    fn stake(&mut self, object: &Encoded) {
+    fn get(&self, id: Id) -> Option<&Encoded> {
+        Some(&self.objects.get(&(*self.written.get(&id)?, id))?.object)
+    }
+
+    fn insert(&mut self, id: Id, written: Version, stored: Stored) {
+        let object = &stored.object;
         for host in &object.owners {
             let stake = self.stakes.entry(*host).or_default();
             stake.owned += 1;
             stake.placements += usize::from(object.placed_on.contains(host));
         }
+        self.sizes.common += object.common.len();
+        self.sizes.public += stored.entry_for(Audience::Gateway).len();
+        self.sizes.whole += object.detailed().len();
+        self.ids.set(id, true);
+        self.written.insert(id, written);
+        self.objects.insert((written, id), stored);
     }
 
-    fn withdraw(&mut self, object: &Encoded) {
+    fn remove(&mut self, id: Id) -> Option<Stored> {
+        let stored = self.objects.remove(&(self.written.remove(&id)?, id))?;
+        let object = &stored.object;
         for host in &object.owners {
             let Some(stake) = self.stakes.get_mut(host) else { continue };
             stake.owned -= 1;
@@ -137,6 +229,11 @@ impl Tenant {
                 self.stakes.remove(host);
             }
         }
+        self.sizes.common -= object.common.len();
+        self.sizes.public -= stored.entry_for(Audience::Gateway).len();
+        self.sizes.whole -= object.detailed().len();
+        self.ids.set(id, false);
+        Some(stored)
     }
 
     /// Whether a port is bound or prepared on the host.
@@ -149,51 +246,89 @@ impl Tenant {
         self.stakes.contains_key(&host)
     }
 
-    pub fn last_step(&self) -> Option<&Step> {
-        self.steps.back()
+    /// No frame of this tenant is longer.
+    pub fn max_frame_bytes(&self) -> usize {
+        self.sizes.whole
     }
 
-    pub fn forget_oldest_step(&mut self) {
-        self.steps.pop_front();
+    /// Whether a VM with this address came or moved after `held`.
+    pub fn has_placed_since(&self, held: Version, address: IpAddr) -> bool {
+        self.written_after(held).any(|(_, stored)| {
+            stored.common_changed > held && stored.object.addresses.contains(&address)
+        })
     }
 
-    /// The steps from `held` to now, if they are all still remembered.
-    pub fn steps_since(&self, held: Version) -> Option<impl Iterator<Item = &Step>> {
-        let first = self.steps.binary_search_by_key(&held, |step| step.from).ok()?;
-        Some(self.steps.range(first..))
+    fn written_after(&self, held: Version) -> impl Iterator<Item = (Id, &Stored)> {
+        let after = (Bound::Excluded((held, Id(u64::MAX))), Bound::Unbounded);
+        self.objects.range(after).map(|(&(_, id), stored)| (id, stored))
     }
 
-    /// Appends the entries that bring a reader up to date, and says what they build on.
+    /// Appends the entries that bring an agent up to date, and says what they build on. It is a
+    /// snapshot if that is shorter. `ids` are the objects that the agent holds, if it has said.
     pub fn catch_up(
         &self,
         audience: Audience,
         held: Option<Version>,
+        ids: Option<&IdSet>,
         out: &mut Vec<u8>,
     ) -> FrameKind {
-        let Some((held, steps)) = held.and_then(|held| Some((held, self.steps_since(held)?)))
-        else {
-            self.snapshot(audience, out);
+        // A restore replaces the history that the agent's version belongs to.
+        let base = held.filter(|held| held.epoch() == self.version.epoch());
+        let Some(base) = base.filter(|base| ids.is_some() || *base >= self.horizon) else {
+            self.put_snapshot(audience, out);
             return FrameKind::Snapshot;
         };
-        for step in steps {
-            match audience {
-                Audience::Gateway => out.extend_from_slice(&step.public),
-                Audience::Host(host) => {
-                    out.extend_from_slice(&step.common);
-                    out.extend_from_slice(step.own.get(&host).map_or(&[], Vec::as_slice));
+        let start = out.len();
+        match ids {
+            Some(ids) => self.put_delta_by_ids(audience, base, ids, out),
+            None => self.put_delta_by_tombstones(audience, base, out),
+        }
+        let delta_bytes = out.len() - start;
+        let least =
+            if audience == Audience::Gateway { self.sizes.public } else { self.sizes.common };
+        if delta_bytes > least && delta_bytes > self.snapshot(audience).map(<[u8]>::len).sum() {
+            out.truncate(start);
+            self.put_snapshot(audience, out);
+            return FrameKind::Snapshot;
+        }
+        FrameKind::Delta(base)
+    }
+
+    /// For an agent that this relay has been serving.
+    fn put_delta_by_tombstones(&self, audience: Audience, held: Version, out: &mut Vec<u8>) {
+        for tombstone in self.tombstones.iter().rev().take_while(|it| it.deleted > held) {
+            if audience != Audience::Gateway || tombstone.was_ever_public {
+                put_entry(out, tombstone.id, None);
+            }
+        }
+        for (id, stored) in self.written_after(held) {
+            if stored.has_changed_for(audience, held) {
+                match stored.entry_for(audience) {
+                    [] => put_entry(out, id, None),
+                    entry => out.extend_from_slice(entry),
                 }
             }
         }
-        FrameKind::Delta(held)
     }
 
-    fn snapshot(&self, audience: Audience, out: &mut Vec<u8>) {
-        for object in self.objects.values() {
-            out.extend_from_slice(match audience {
-                Audience::Gateway if !object.public => continue,
-                Audience::Host(host) if !object.owners.contains(&host) => &object.common,
-                _ => object.detailed(),
-            });
+    /// For an agent that has just connected. A relay that has just started has no tombstones.
+    fn put_delta_by_ids(&self, audience: Audience, held: Version, ids: &IdSet, out: &mut Vec<u8>) {
+        // So many deletions are longer than any snapshot, which then takes their place.
+        let too_many = self.sizes.whole + 1;
+        ids.difference(&self.ids).take(too_many).for_each(|id| put_entry(out, id, None));
+        for (id, stored) in self.written_after(held) {
+            match stored.entry_for(audience) {
+                [] if ids.contains(id) => put_entry(out, id, None),
+                entry => out.extend_from_slice(entry),
+            }
         }
+    }
+
+    fn snapshot(&self, audience: Audience) -> impl Iterator<Item = &[u8]> {
+        self.objects.values().map(move |stored| stored.entry_for(audience))
+    }
+
+    fn put_snapshot(&self, audience: Audience, out: &mut Vec<u8>) {
+        self.snapshot(audience).for_each(|entry| out.extend_from_slice(entry));
     }
 }

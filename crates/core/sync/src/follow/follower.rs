@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use meshgate_model::{Revision, TenantId, Version};
-use meshgate_wire::stream::{Batch, FrameKind, FromAgent, STREAM_FORMAT};
+use meshgate_wire::stream::{
+    Batch, FrameKind, FromAgent, IdSet, MAX_UP_BYTES, Resume, STREAM_FORMAT,
+};
 
 /// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +26,8 @@ pub enum Rejected {
 pub struct Follower {
     revision: Revision,
     held: BTreeMap<TenantId, Version>,
+    /// The ids of each tenant's objects.
+    objects: BTreeMap<TenantId, IdSet>,
     /// How far it had got before it lost its log.
     lost_at: Revision,
 }
@@ -52,7 +56,15 @@ impl Follower {
     /// The message that opens a stream.
     pub fn hello(&self) -> FromAgent {
         let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
-        FromAgent::Hello { format: STREAM_FORMAT, revision: self.floor(), held }
+        let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);
+        for (tenant, ids) in &self.objects {
+            if let Some(left) = room.checked_sub(ids.max_encoded_bytes()) {
+                objects.push((*tenant, ids.clone()));
+                room = left;
+            }
+        }
+        let resume = Resume { revision: self.floor(), held, objects };
+        FromAgent::Hello { format: STREAM_FORMAT, resume }
     }
 
     /// Whether the whole batch follows from what is held. Call it before logging or using any of it.
@@ -78,12 +90,15 @@ impl Follower {
     pub fn advance(&mut self, batch: &Batch) {
         self.revision = self.revision.max(batch.revision);
         for frame in &batch.frames {
-            match frame.kind {
-                FrameKind::Leave => self.held.remove(&frame.tenant),
-                FrameKind::Snapshot | FrameKind::Delta(_) => {
-                    self.held.insert(frame.tenant, frame.version)
-                }
-            };
+            if !matches!(frame.kind, FrameKind::Delta(_)) {
+                self.held.remove(&frame.tenant);
+                self.objects.remove(&frame.tenant);
+            }
+            if frame.kind != FrameKind::Leave {
+                self.held.insert(frame.tenant, frame.version);
+                let ids = self.objects.entry(frame.tenant).or_default();
+                frame.entries().for_each(|entry| ids.set(entry.id, !entry.is_delete()));
+            }
         }
     }
 }
@@ -125,7 +140,8 @@ mod tests {
     #[test]
     fn a_lost_log_does_not_let_versions_go_back() {
         let follower = Follower::after_loss(Revision(50));
-        assert!(matches!(follower.hello(), FromAgent::Hello { revision: Revision(50), .. }));
+        let FromAgent::Hello { resume, .. } = follower.hello() else { unreachable!() };
+        assert_eq!(resume.revision, Revision(50));
         let snapshot = |revision| follower.check(&batch(revision, FrameKind::Snapshot, 5, &[]));
         assert_eq!([snapshot(49), snapshot(50)], [Err(Rejected::Older(TENANT)), Ok(())]);
     }

@@ -1,6 +1,7 @@
 //! The fan-out against a slow, obvious model of what each agent should hold, and its lanes.
 #![allow(clippy::unwrap_used, reason = "tests")]
 
+mod catching_up;
 mod rig;
 
 use meshgate_model::*;
@@ -45,6 +46,7 @@ enum Step {
     Disconnect(u64),
     LoseDisk(u64),
     Reload,
+    RestartRelay,
     Pass(u64),
 }
 
@@ -79,6 +81,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         2 => (1..=AGENTS).prop_map(Step::Disconnect),
         1 => (1..=AGENTS).prop_map(Step::LoseDisk),
         1 => Just(Step::Reload),
+        1 => Just(Step::RestartRelay),
         4 => prop_oneof![8 => 0..300u64, 2 => Just(11_000), 1 => Just(61_000)].prop_map(Step::Pass),
     ]
 }
@@ -97,6 +100,7 @@ proptest! {
                     rig.agents.remove(&n);
                 }
                 Step::Reload => rig.reload(),
+                Step::RestartRelay => rig.restart_relay(),
                 Step::Pass(ms) => rig.pass(ms),
             }
         }
@@ -178,19 +182,6 @@ fn a_large_tenants_policy_reaches_busy_hosts_first_and_the_rest_at_the_relays_pa
     rig.write(TENANT, 200, Some(Object::Network(Network { up: true, mtu: 0 })));
     busy(&mut rig, 45);
     assert_eq!(rig.current(TENANT), [2, 3, 40, 45]);
-}
-
-#[test]
-fn a_short_absence_resumes_and_a_long_one_reloads() {
-    let mut rig = large_tenant();
-    for (away_ms, snapshots) in [(30_000, 0), (70_000, 1)] {
-        let before = rig.agents[&3].snapshots;
-        rig.disconnect(3);
-        rig.write(TENANT, 7, Some(Object::Port(port(7, 9 + snapshots))));
-        rig.pass(away_ms);
-        rig.connect(3);
-        assert_eq!(rig.agents[&3].snapshots - before, snapshots as usize);
-    }
 }
 
 #[test]

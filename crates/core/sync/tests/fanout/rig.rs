@@ -22,6 +22,8 @@ pub struct Agent {
     pub objects: Objects,
     pub batches: usize,
     pub snapshots: usize,
+    pub received_bytes: usize,
+    pub longest_batch: usize,
     pub refused: bool,
     /// It applies batches but does not say so.
     pub mute: bool,
@@ -67,6 +69,7 @@ pub struct Rig {
     pub store: Objects,
     pub versions: BTreeMap<TenantId, Version>,
     pub agents: BTreeMap<u64, Agent>,
+    written: BTreeMap<(TenantId, Id), Version>,
     streams: u64,
 }
 
@@ -93,7 +96,8 @@ impl Rig {
         let version = self.versions.entry(tenant).or_default();
         *version = version.next(Epoch(0));
         self.revision.0 += 1;
-        let change = change(tenant, *version, [(Id(id), object)]);
+        self.written.insert((tenant, Id(id)), *version);
+        let change = self.change(tenant, [(Id(id), object)]);
         self.fanout.commit(self.revision, vec![change], self.now);
         self.pump();
     }
@@ -101,13 +105,31 @@ impl Rig {
     /// As when the relay's watch was compacted away.
     pub fn reload(&mut self) {
         let whole = |(tenant, objects): (&TenantId, &BTreeMap<Id, Object>)| {
-            change(
-                *tenant,
-                self.versions[tenant],
-                objects.iter().map(|(id, object)| (*id, Some(object.clone()))),
-            )
+            self.change(*tenant, objects.iter().map(|(id, object)| (*id, Some(object.clone()))))
         };
         self.fanout.reset(self.revision, self.store.iter().map(whole).collect(), self.now);
+    }
+
+    /// The relay restarts, and every agent is left disconnected.
+    pub fn restart_relay(&mut self) {
+        self.agents.values_mut().for_each(|agent| agent.stream = None);
+        self.fanout = Fanout::default();
+        self.reload();
+    }
+
+    fn change(
+        &self,
+        tenant: TenantId,
+        objects: impl IntoIterator<Item = (Id, Option<Object>)>,
+    ) -> Change {
+        let record = |id, object| Record {
+            object: Some(object),
+            meta: Vec::new(),
+            written: self.written[&(tenant, id)],
+        };
+        let records = objects.into_iter().map(|(id, it)| (id, it.map(|it| record(id, it))));
+        let head = Head { version: self.versions[&tenant], ..Head::default() };
+        Change { tenant, head, records: records.collect() }
     }
 
     pub fn connect(&mut self, n: u64) {
@@ -115,10 +137,8 @@ impl Rig {
         self.streams += 1;
         let agent = self.agents.entry(n).or_default();
         agent.stream = Some(StreamId(self.streams));
-        let FromAgent::Hello { revision, held, .. } = agent.follower.hello() else {
-            unreachable!()
-        };
-        self.fanout.open(StreamId(self.streams), n.to_string(), revision, held, self.now);
+        let FromAgent::Hello { resume, .. } = agent.follower.hello() else { unreachable!() };
+        self.fanout.open(StreamId(self.streams), n.to_string(), resume, self.now);
         self.pump();
     }
 
@@ -151,6 +171,8 @@ impl Rig {
                     put_record(&mut agent.log, &batch);
                     apply(&mut agent.objects, &batch);
                     agent.batches += 1;
+                    agent.received_bytes += out.len();
+                    agent.longest_batch = agent.longest_batch.max(out.len());
                     agent.snapshots += batch
                         .frames
                         .iter()
@@ -172,16 +194,6 @@ impl Rig {
             |agent: &Agent| agent.follower.held().get(&tenant) == self.versions.get(&tenant);
         self.agents.iter().filter(|(_, agent)| is_current(agent)).map(|(n, _)| *n).collect()
     }
-}
-
-fn change(
-    tenant: TenantId,
-    version: Version,
-    objects: impl IntoIterator<Item = (Id, Option<Object>)>,
-) -> Change {
-    let record = |object| Record { object: Some(object), meta: Vec::new() };
-    let records = objects.into_iter().map(|(id, object)| (id, object.map(record))).collect();
-    Change { tenant, head: Head { version, ..Head::default() }, records }
 }
 
 pub fn host(n: u64) -> HostRef {

@@ -5,7 +5,7 @@ use std::{net::IpAddr, time::Duration};
 use meshgate_model::{RangeAsk, Revision, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::Frame;
+use super::{Frame, IdSet};
 
 /// From an agent, which its certificate names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,11 +14,8 @@ pub enum FromAgent {
     Hello {
         /// [`STREAM_FORMAT`](super::STREAM_FORMAT).
         format: u16,
-        /// The last batch applied, even if it has since been lost. A relay that is behind it
-        /// sends nothing until it has caught up.
-        revision: Revision,
-        /// The tenants held.
-        held: Vec<(TenantId, Version)>,
+        /// What it has.
+        resume: Resume,
     },
     /// The oldest batch that asked for this is logged and in use.
     Applied,
@@ -33,6 +30,19 @@ pub enum FromAgent {
         /// JSON.
         body: String,
     },
+}
+
+/// What an agent has when it opens a stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resume {
+    /// The last batch applied, even if it has since been lost. A relay that is behind it sends
+    /// nothing until it has caught up.
+    pub revision: Revision,
+    /// The tenants held.
+    pub held: Vec<(TenantId, Version)>,
+    /// The ids of their objects. From these a relay works out what was deleted before it started.
+    /// A tenant may be left out, at the risk of a snapshot.
+    pub objects: Vec<(TenantId, IdSet)>,
 }
 
 /// How long a relay remembers a [`Want`].

@@ -1,7 +1,7 @@
 //! A frame takes one tenant from one version to another.
 //!
 //! Its entries are encoded one by one, and a later entry overrides an earlier one with the same
-//! id. So merging changes is concatenation, and a relay encodes an object once for all readers.
+//! id. So a relay encodes an object once for all readers.
 
 use meshgate_model::{Id, Object, TenantId, Version};
 use serde::{Deserialize, Serialize, Serializer};

@@ -7,17 +7,19 @@ mod agent;
 mod beacon;
 mod control;
 mod frame;
+mod id_set;
 
-pub use agent::{Batch, FromAgent, ToAgent, WANT_LIFE, Want, Wanted};
+pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted};
 pub use beacon::Beacon;
 pub use control::{FromApi, HostLag, Progress, ToApi};
 pub use frame::{Entries, Entry, Frame, FrameKind, put_entry};
+pub use id_set::IdSet;
 use serde::{Deserialize, Serialize};
 
 /// Raise it when any message changes. A relay refuses a client with another.
-pub const STREAM_FORMAT: u16 = 1;
+pub const STREAM_FORMAT: u16 = 2;
 
-/// The longest message from a relay: a gateway's copy of the whole cloud.
+/// The longest message from a relay. A relay splits its batches far below this.
 pub const MAX_DOWN_BYTES: usize = 256 << 20;
 
 /// The longest message to a relay.

@@ -40,9 +40,9 @@ impl Relay {
 
     fn hear(&mut self, agent: usize, stream: StreamId, message: FromAgent, io: &mut Io) {
         match message {
-            FromAgent::Hello { revision, held, .. } => {
+            FromAgent::Hello { resume, .. } => {
                 self.streams.insert(stream, Node::Agent(agent));
-                self.fanout.open(stream, Fleet::name(agent), revision, held, io.now);
+                self.fanout.open(stream, Fleet::name(agent), resume, io.now);
             }
             FromAgent::Applied => self.fanout.applied(stream),
             FromAgent::Want(want) => self.fanout.want(stream, want, io.now),

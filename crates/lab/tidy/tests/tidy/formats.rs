@@ -70,8 +70,11 @@ fn the_streams_and_an_agents_log() {
     };
     let (gateways, presence) = (vec![(host, revision)], vec![(host, true)]);
     let lag = HostLag { host, applied: revision, lag_ms: 5, tenants: 6 };
+    let mut ids = IdSet::default();
+    ids.set(Id(70), true);
+    let resume = Resume { revision, held: vec![(tenant, version)], objects: vec![(tenant, ids)] };
     let messages = messages![
-        FromAgent::Hello { format: 9, revision, held: vec![(tenant, version)] },
+        FromAgent::Hello { format: 9, resume },
         FromAgent::Applied,
         FromAgent::Want(Want { tenant, what: Wanted::Address([5; 4].into()) }),
         FromAgent::Want(Want { tenant, what: Wanted::Version(version) }),

@@ -1,0 +1,99 @@
+//! What an agent that is behind is sent: in proportion to what changed, and never more than it can take.
+
+use meshgate_model::*;
+
+use crate::{
+    TENANT, expected, large_tenant,
+    rig::{Rig, address, port},
+};
+
+/// About 11 bytes for each route.
+fn router(routes: usize, up: bool) -> Option<Object> {
+    let route = Route { destination: address(1).into(), nexthop: address(2) };
+    Some(Object::Router(Router { up, routes: vec![route; routes], ..Router::default() }))
+}
+
+/// Connects host 3, and returns the bytes and the snapshots that it took to catch up.
+fn catch_up(rig: &mut Rig) -> (usize, usize) {
+    let totals = |rig: &Rig| (rig.agents[&3].received_bytes, rig.agents[&3].snapshots);
+    let before = totals(rig);
+    rig.connect(3);
+    assert_eq!(rig.agents[&3].objects, expected(&rig.store, 3));
+    (totals(rig).0 - before.0, totals(rig).1 - before.1)
+}
+
+#[test]
+fn a_relay_that_has_just_started_sends_only_what_changed_and_what_was_deleted() {
+    let mut rig = large_tenant();
+    rig.disconnect(3);
+    rig.write(TENANT, 7, Some(Object::Port(port(7, 9))));
+    rig.write(TENANT, 8, None);
+    rig.write(TENANT, 99, Some(Object::Port(port(99, 3))));
+    rig.pass(70_000);
+    rig.restart_relay();
+    let (bytes, snapshots) = catch_up(&mut rig);
+    assert!(bytes < 150 && snapshots == 0, "{bytes} bytes, {snapshots} snapshots");
+}
+
+#[test]
+fn a_snapshot_is_sent_when_it_is_shorter() {
+    let mut rig = large_tenant();
+    rig.disconnect(3);
+    (4..=50).for_each(|n| rig.write(TENANT, n, None));
+    assert_eq!(catch_up(&mut rig).1, 1);
+}
+
+#[test]
+fn a_host_that_was_away_gets_a_toggled_router_once() {
+    let mut rig = large_tenant();
+    rig.disconnect(3);
+    (0..200).for_each(|n| rig.write(TENANT, 200, router(4096, n % 2 == 0)));
+    assert!(catch_up(&mut rig).0 < 50_000);
+}
+
+#[test]
+fn a_router_toggled_300_times_a_second_reaches_a_host_about_ten_times() {
+    let mut rig = Rig::new(3);
+    rig.write(TENANT, 3, Some(Object::Port(port(3, 3))));
+    for n in 0..300 {
+        rig.write(TENANT, 200, router(4096, n % 2 == 0));
+        rig.pass(if n % 6 == 5 { 20 } else { 0 });
+    }
+    assert!(rig.agents[&3].received_bytes < 12 * 46_000, "{}", rig.agents[&3].received_bytes);
+}
+
+#[test]
+fn a_blocked_stream_that_missed_forgotten_deletions_gets_a_snapshot() {
+    let mut rig = large_tenant();
+    rig.write(TENANT, 200, router(4096, true));
+    rig.pass(400);
+    let stream = rig.agents[&3].stream.unwrap();
+    rig.fanout.set_blocked(stream, true);
+    rig.write(TENANT, 8, None);
+    for id in 1000..1400 {
+        rig.write(TENANT, id, router(0, true));
+        rig.write(TENANT, id, None);
+    }
+    rig.fanout.set_blocked(stream, false);
+    rig.pass(400);
+    assert_eq!(rig.agents[&3].objects, expected(&rig.store, 3));
+}
+
+#[test]
+fn much_config_comes_in_several_batches_and_counts_as_applied_only_after_the_last() {
+    let mut rig = Rig::new(3);
+    rig.disconnect(3);
+    let before = rig.agents[&3].follower.revision();
+    let options = vec![DhcpOption { code: 1, value: vec![0; 9 << 20] }];
+    let detail = Some(PortDetail { dhcp_options: options, ..PortDetail::default() }.into());
+    for tenant in 1..=3 {
+        let large = Port { detail: detail.clone(), ..port(3, 3) };
+        rig.write(TenantId(tenant), 3, Some(Object::Port(large)));
+    }
+    rig.connect(3);
+    assert_eq!(rig.agents[&3].follower.revision(), before);
+    assert!(rig.fanout.lags(rig.now).iter().any(|lag| lag.applied == before));
+    rig.pass(220);
+    assert_eq!(rig.agents[&3].follower.revision(), rig.revision);
+    assert!(rig.agents[&3].longest_batch < 20 << 20);
+}
