@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The time of something that never happened. JSON has no infinity, and `null` might pass for 0.
 pub const NEVER_MS: f64 = 1e12;
+/// With fewer samples a p99 is only their maximum, and is not shown.
+pub const MIN_SAMPLES_FOR_P99: u64 = 100;
 
 /// The result of a run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,6 +34,8 @@ pub struct Report {
     pub clock_error_ms: f64,
     pub fleet: Fleet,
     pub effect_ms: Effects,
+    /// By the repeated probes alone, and unweighted.
+    pub probed_effect_ms: ProbedEffects,
     pub apply_ms: Spread,
     pub writes: Writes,
     pub connections: Connections,
@@ -108,12 +112,55 @@ impl Spread {
     }
 }
 
+/// Times of sampled changes, in milliseconds. Each counts for as many changes as it stands for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WeightedSpread {
+    pub p50: f64,
+    /// `None` with fewer than [`MIN_SAMPLES_FOR_P99`] samples.
+    pub p99: Option<f64>,
+    pub max: f64,
+    /// How many samples there are.
+    pub count: u64,
+}
+
+impl WeightedSpread {
+    /// From each time and its weight. Each quantile is a time that was seen.
+    pub fn of(samples: impl IntoIterator<Item = (f64, f64)>) -> Self {
+        let mut samples: Vec<_> = samples.into_iter().collect();
+        samples.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let total: f64 = samples.iter().map(|(_, weight)| weight).sum();
+        let max = samples.last().map_or(0.0, |&(time, _)| time);
+        let percentile = |percent: f64| {
+            let mut so_far = 0.0;
+            let reached = samples.iter().find(|(_, weight)| {
+                so_far += weight;
+                so_far * 100.0 >= total * percent
+            });
+            reached.map_or(max, |&(time, _)| time)
+        };
+        let count = samples.len() as u64;
+        let p99 = (count >= MIN_SAMPLES_FOR_P99).then(|| percentile(99.0));
+        Self { p50: percentile(50.0), p99, max, count }
+    }
+}
+
 /// Time to effect.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Effects {
     #[serde(flatten)]
+    pub all: WeightedSpread,
+    pub by_kind: BTreeMap<String, WeightedSpread>,
+    /// How many changes of these kinds have no time here, by reason.
+    pub left_out: BTreeMap<String, u64>,
+    /// Changes that a cold probe found missing after every host's log claimed to have them.
+    pub logs_contradicted: u64,
+}
+
+/// Time to effect, as hosts that are being probed see it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProbedEffects {
+    #[serde(flatten)]
     pub all: Spread,
-    /// `boot`, `move`, `rule`, `route` and `floating_ip`.
     pub by_kind: BTreeMap<String, Spread>,
 }
 
@@ -132,6 +179,8 @@ pub struct Writes {
 pub struct Connections {
     pub offered_per_s: f64,
     pub completed_per_s: f64,
+    /// How many were allowed and not excused.
+    pub judged: u64,
     pub first_try_share: f64,
     pub excused_share: f64,
     pub setup_p50_ms: f64,
@@ -194,7 +243,7 @@ pub struct Second {
     pub first_try_share: f64,
     pub setup_p50_ms: f64,
     pub setup_p99_ms: f64,
-    pub effect_ms: Spread,
+    pub effect_ms: WeightedSpread,
     pub apply_ms: Spread,
     pub writes: Writes,
     /// Cores used by each role, and by the `generator`.
@@ -232,4 +281,19 @@ pub struct Details {
     pub agent_drops: BTreeMap<String, u64>,
     /// The generator's own counters.
     pub generator: BTreeMap<String, u64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sample_counts_for_the_changes_that_it_stands_for() {
+        let with_slow = |fast, weight| {
+            WeightedSpread::of(std::iter::repeat_n((1.0, 1.0), fast).chain([(50.0, weight)])).p99
+        };
+        assert_eq!(with_slow(99, 1.0), Some(1.0));
+        assert_eq!(with_slow(99, 2.0), Some(50.0));
+        assert_eq!(with_slow(98, 2.0), None);
+    }
 }

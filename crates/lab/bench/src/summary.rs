@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use crate::report::{NEVER_MS, Report, Spread, Verdict};
+use crate::report::{MIN_SAMPLES_FOR_P99, NEVER_MS, Report, Spread, Verdict, WeightedSpread};
 
 /// The most cases of one violation that are printed.
 const CASES_PRINTED: usize = 3;
@@ -72,13 +72,19 @@ pub(crate) fn sections(report: &Report) -> [Section; 3] {
     [changes(report), connections(report), cost(report)]
 }
 
-fn changes(Report { effect_ms, apply_ms, writes, .. }: &Report) -> Section {
-    let mut rows = vec![row("time to effect", spread(&effect_ms.all))];
-    rows.extend(effect_ms.by_kind.iter().map(|(kind, of)| (format!("  {kind}"), spread(of))));
+fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report) -> Section {
+    let mut rows = vec![row("time to effect", weighted(&effect_ms.all))];
+    rows.extend(effect_ms.by_kind.iter().map(|(kind, of)| (format!("  {kind}"), weighted(of))));
+    let left_out = effect_ms.left_out.iter().filter(|(_, count)| **count > 0);
+    let left_out: Vec<_> =
+        left_out.map(|(why, count)| format!("{count} {}", why.replace('_', " "))).collect();
+    let left_out = if left_out.is_empty() { "none".to_owned() } else { left_out.join(", ") };
     let (saved, refused, unknown) = (writes.saved, writes.refused, writes.unknown);
     rows.extend([
+        row("  left out", left_out),
+        row("by probes alone", spread(&probed_effect_ms.all)),
         row("apply time", spread(apply_ms)),
-        row("write time", quantiles(writes.p50_ms, writes.p99_ms)),
+        row("write time", quantiles(writes.p50_ms, writes.p99_ms, saved)),
         row("writes", format!("{saved} saved, {refused} refused, {unknown} unknown")),
     ]);
     Section { title: "Changes", rows }
@@ -92,7 +98,7 @@ fn connections(Report { connections: all, .. }: &Report) -> Section {
         row("  small tenants", percent(all.small_tenants_first_try_share)),
         row("  worst tenant", percent(all.worst_tenant_first_try_share)),
         row("excused", percent(all.excused_share)),
-        row("set-up", quantiles(all.setup_p50_ms, all.setup_p99_ms)),
+        row("set-up", quantiles(all.setup_p50_ms, all.setup_p99_ms, all.judged)),
         row("longest standing gap", millis(all.standing_gap_max_ms)),
     ];
     Section { title: "Connections", rows }
@@ -122,15 +128,23 @@ fn row(label: &str, value: String) -> (String, String) {
     (label.to_owned(), value)
 }
 
-fn spread(Spread { p50, p99, max, count }: &Spread) -> String {
+fn spread(&Spread { p50, p99, max, count }: &Spread) -> String {
     match count {
         0 => "none".to_owned(),
-        _ => format!("{}, max {} (of {count})", quantiles(*p50, *p99), millis(*max)),
+        _ => format!("{}, max {} (of {count})", quantiles(p50, p99, count), millis(max)),
     }
 }
 
-fn quantiles(p50: f64, p99: f64) -> String {
-    format!("p50 {}, p99 {}", millis(p50), millis(p99))
+fn weighted(&WeightedSpread { p50, p99, max, count }: &WeightedSpread) -> String {
+    spread(&Spread { p50, p99: p99.unwrap_or(max), max, count })
+}
+
+fn quantiles(p50: f64, p99: f64, samples: u64) -> String {
+    match samples {
+        0 => "none".to_owned(),
+        1..MIN_SAMPLES_FOR_P99 => format!("p50 {}", millis(p50)),
+        _ => format!("p50 {}, p99 {}", millis(p50), millis(p99)),
+    }
 }
 
 pub(crate) fn millis(time: f64) -> String {

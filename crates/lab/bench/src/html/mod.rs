@@ -9,7 +9,7 @@ use std::fmt::Display;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use self::plot::{Plot, Scale};
-use crate::report::{Report, Second, Spread};
+use crate::report::{MIN_SAMPLES_FOR_P99, Report, Second};
 use crate::summary::{self, millis, number, percent};
 
 /// The whole page.
@@ -30,8 +30,13 @@ pub fn render(report: &Report) -> String {
 }
 
 fn headline(report: &Report) -> Markup {
+    let effect = report.effect_ms.all;
     let tiles = [
-        ("time to effect, p99", millis(report.effect_ms.all.p99)),
+        match (effect.p99, effect.count) {
+            (Some(p99), _) => ("time to effect, p99", millis(p99)),
+            (None, 0) => ("time to effect", "none timed".to_owned()),
+            (None, _) => ("time to effect, slowest (too few for a p99)", millis(effect.max)),
+        },
         ("connections a second", number(report.connections.completed_per_s)),
         ("first try", percent(report.connections.first_try_share)),
         ("CPU a connection", format!("{} µs", number(report.cost.cpu_us_per_connection))),
@@ -56,15 +61,19 @@ fn figures(report: &Report) -> Markup {
 
 fn over_time(report: &Report) -> Markup {
     let plots = [
-        times(report, "Time to effect, ms", |second| second.effect_ms),
-        times(report, "Apply time on the last host, ms", |second| second.apply_ms),
+        times(report, "Time to effect, ms", |Second { effect_ms: it, .. }| {
+            (it.count > 0).then_some((it.p50, it.max))
+        }),
+        times(report, "Apply time on the last host, ms", |Second { apply_ms: it, .. }| {
+            (it.count > 0).then_some((it.p50, it.max))
+        }),
         Plot::new(report, "Writes a second", Scale::Linear)
             .line("saved", |second| Some(second.writes.saved as f64))
             .line("refused", |second| Some(second.writes.refused as f64))
             .line("unknown", |second| Some(second.writes.unknown as f64)),
         Plot::new(report, "Write time, ms", Scale::Logarithmic)
             .line("p50", |second| measured(second.writes.p50_ms))
-            .line("p99", |second| measured(second.writes.p99_ms)),
+            .line("p99", |Second { writes, .. }| p99(writes.p99_ms, writes.saved)),
         Plot::new(report, "Connections a second", Scale::Linear)
             .line("offered", |second| Some(second.offered as f64))
             .line("completed", |second| Some(second.completed as f64))
@@ -73,7 +82,7 @@ fn over_time(report: &Report) -> Markup {
             .line("not excused", |s| (s.offered > 0).then_some(100.0 * (1.0 - s.first_try_share))),
         Plot::new(report, "Set-up time, ms", Scale::Logarithmic)
             .line("p50", |second| measured(second.setup_p50_ms))
-            .line("p99", |second| measured(second.setup_p99_ms)),
+            .line("p99", |second| p99(second.setup_p99_ms, second.completed)),
         cores(report),
     ];
     html! {
@@ -89,11 +98,19 @@ fn measured(time_ms: f64) -> Option<f64> {
     (time_ms > 0.0).then_some(time_ms)
 }
 
-fn times<'a>(report: &'a Report, title: &'a str, of: fn(&Second) -> Spread) -> Plot<'a> {
-    let sampled = |second: &Second| Some(of(second)).filter(|spread| spread.count > 0);
+fn p99(time_ms: f64, samples: u64) -> Option<f64> {
+    measured(time_ms).filter(|_| samples >= MIN_SAMPLES_FOR_P99)
+}
+
+/// `of` gives a second's median and maximum, if anything was timed in it.
+fn times<'a>(
+    report: &'a Report,
+    title: &'a str,
+    of: fn(&Second) -> Option<(f64, f64)>,
+) -> Plot<'a> {
     Plot::new(report, title, Scale::Logarithmic)
-        .line("p50", |second| Some(sampled(second)?.p50))
-        .line("max", |second| Some(sampled(second)?.max))
+        .line("p50", |second| Some(of(second)?.0))
+        .line("max", |second| Some(of(second)?.1))
 }
 
 fn cores(report: &Report) -> Plot<'_> {
@@ -144,11 +161,11 @@ fn table(rows: impl IntoIterator<Item = (impl Display, impl Display)>) -> Markup
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::report::{Event, NEVER_MS};
+    use crate::report::{Event, NEVER_MS, WeightedSpread};
 
     #[test]
     fn odd_reports_make_a_sound_page() {
-        let never = Spread { p50: 3.0, p99: NEVER_MS, max: NEVER_MS, count: 2 };
+        let never = WeightedSpread { p50: 3.0, p99: None, max: NEVER_MS, count: 2 };
         let odd = Report {
             duration_s: 2.0,
             series: vec![Second { effect_ms: never, ..Second::default() }, Second::default()],

@@ -145,7 +145,7 @@ async fn read_logs(
 ) -> Result<(Applies, Crossings)> {
     let (site, cluster, ended_at) = (site.clone(), cluster.clone(), clock.now());
     let read = move || {
-        let mut checker = applies::Checker::new(&ending, ended_at);
+        let mut checker = applies::Checker::new(&ending, ended_at, site.plan.spec.fleet.hosts);
         let mut crossings = Crossings::default();
         let tunnels: Vec<_> = site.agents().map(|place| place.address).collect();
         for (agent, id) in site.own_agents() {

@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result, bail, ensure};
 use meshgate_guests::{Findings, FirstTries, Histogram, Violation};
-use meshgate_workload::{Micros, Plan, SECOND, spec::Event};
+use meshgate_workload::{Action, Micros, Plan, SECOND, spec::Event};
 use serde::Serialize;
 use serde_json::Value;
 
 use super::{
     ConductorResult, MachineResult, add,
+    effects::EffectTimes,
     times::Times,
     verdict::{self, Diligence},
 };
@@ -46,9 +47,12 @@ pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
     });
     let machines = machines.collect();
     let sum = results.into_iter().reduce(MachineResult::plus).context("there are no results")?;
-    let times = Times::new(&plan, &conductor.journal, &sum.tally, &sum.applies);
+    let times = Times::new(&plan, &conductor.journal, &sum.applies);
+    let effects =
+        EffectTimes::new(&plan, &conductor.journal, &sum.tally, &sum.applies, 2 * sum.clock_error);
     let measured = plan.warm_at..Micros::MAX;
-    Ok(Run { plan: &plan, conductor: &conductor, sum: &sum, times, measured }.report(machines))
+    Ok(Run { plan: &plan, conductor: &conductor, sum: &sum, times, effects, measured }
+        .report(machines))
 }
 
 fn check_complete(results: &[MachineResult]) -> Result<()> {
@@ -96,6 +100,7 @@ struct Run<'a> {
     /// All machines together.
     sum: &'a MachineResult,
     times: Times<'a>,
+    effects: EffectTimes<'a>,
     measured: Range<Micros>,
 }
 
@@ -121,7 +126,8 @@ impl Run<'_> {
                 processes: self.sum.processes,
                 machines: machines.len() as u32,
             },
-            effect_ms: self.times.effects(&self.measured),
+            effect_ms: self.effects.effects(&self.measured),
+            probed_effect_ms: self.effects.probed(&self.measured),
             apply_ms: self.times.applies(&self.measured),
             writes: self.times.writes(&self.measured),
             connections: self.connections(),
@@ -196,6 +202,7 @@ impl Run<'_> {
         Connections {
             offered_per_s: self.per_s(all.offered),
             completed_per_s: self.per_s(all.completed),
+            judged: all.allowed - all.excused,
             first_try_share: all.first_try_share(),
             excused_share: ratio(all.excused, all.allowed),
             setup_p50_ms: all.setup.quantile_ms(0.5),
@@ -255,7 +262,15 @@ impl Run<'_> {
         let (tally, journal) = (&self.sum.tally, &self.conductor.journal);
         let damaged = tally.work.frames_damaged;
         let (lag, rejected) = (tally.lag.quantile_ms(0.99), journal.rejected.count);
+        let contradicted = self.effects.effects(&self.measured).logs_contradicted;
         let warnings = [
+            (
+                contradicted > 0,
+                format!(
+                    "for {contradicted} changes a cold probe was lost, or met the old config, \
+                     after every host's log claimed to have the new one"
+                ),
+            ),
             (
                 lag > NOTABLE_LAG_MS,
                 format!("the generator ran {lag:.0} ms late (p99), which every time includes"),
@@ -296,7 +311,7 @@ impl Run<'_> {
             first_try_share: connections.first_try_share(),
             setup_p50_ms: connections.setup.quantile_ms(0.5),
             setup_p99_ms: connections.setup.quantile_ms(0.99),
-            effect_ms: self.times.effects(&during).all,
+            effect_ms: self.effects.spread(&during),
             apply_ms: self.times.applies(&during),
             writes: self.times.writes(&during),
             cores: cpu.map(|(role, &time)| (role.clone(), seconds(time))).collect(),
@@ -320,11 +335,15 @@ impl Run<'_> {
         let work = serde_json::to_value(sum.tally.work).and_then(serde_json::from_value);
         let mut generator: BTreeMap<String, u64> = work.unwrap_or_default();
         generator.insert("changes_planned".into(), self.plan.changes.len() as u64);
+        let deletions =
+            self.plan.changes.iter().filter(|it| matches!(it.action, Action::RemoveRule { .. }));
+        let unswept = deletions.filter(|change| change.cold.sweep.is_empty());
+        generator.insert("deleted_rules_not_swept".into(), unswept.count() as u64);
         generator.insert("changes_skipped".into(), journal.skipped);
         generator.insert("tunnel_packets_captured".into(), sum.crossings.len() as u64);
         Details {
             violations: violations.map(|(name, found)| (name, found.examples)).collect(),
-            slowest_effects: self.times.slowest_effects(&self.measured),
+            slowest_effects: self.effects.slowest(&self.measured),
             slowest_applies: self.times.slowest_applies(&self.measured),
             retried_connections: sum.tally.retried.examples.clone(),
             unsaved_writes: journal.unsaved.examples.clone(),

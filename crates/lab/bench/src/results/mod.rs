@@ -1,5 +1,6 @@
 //! Each machine's result, its file, and the report that all of them make together.
 
+mod effects;
 mod merge;
 mod times;
 mod verdict;

@@ -1,50 +1,35 @@
-//! The times of changes and writes: to effect, to apply, and to an answer.
+//! The times of writes: to an answer, and until the last agent has applied them.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
-use meshgate_guests::{Effect, Tally};
-use meshgate_workload::{ChangeKind, Micros, Plan};
+use meshgate_workload::{Micros, Plan};
 
 use crate::{
     clock::{millis, seconds},
     machine::{Applied, Applies},
-    report::{Effects, NEVER_MS, Spread, Writes},
+    report::{NEVER_MS, Spread, Writes},
     tenancy::{Attempt, Fate, Journal},
 };
 
 const SLOWEST_SHOWN: usize = 12;
-const KINDS: [(ChangeKind, &str); 5] = [
-    (ChangeKind::Boot, "boot"),
-    (ChangeKind::Move, "move"),
-    (ChangeKind::Rule, "rule"),
-    (ChangeKind::Route, "route"),
-    (ChangeKind::FloatingIp, "floating_ip"),
-];
 
 /// Something that took `ms`, and that belongs to the time `at`.
-struct Timed<T> {
-    at: Micros,
-    ms: f64,
-    what: T,
+pub(super) struct Timed<T> {
+    pub at: Micros,
+    pub ms: f64,
+    pub what: T,
 }
 
 /// Each list is in order of time.
 pub(super) struct Times<'a> {
     plan: &'a Plan,
     journal: &'a Journal,
-    effects: Vec<Timed<Effect>>,
     applies: Vec<Timed<(usize, Applied)>>,
     attempts: Vec<Timed<Fate>>,
 }
 
 impl<'a> Times<'a> {
-    pub fn new(plan: &'a Plan, journal: &'a Journal, tally: &Tally, applies: &Applies) -> Self {
-        let effect = |effect: Effect| {
-            let at = plan.change(effect.change).at;
-            let since = journal.timed_from.get(&effect.change).copied().unwrap_or(at);
-            let ms = effect.at.map_or(NEVER_MS, |done| millis(done.saturating_sub(since)));
-            Timed { at, ms, what: effect }
-        };
+    pub fn new(plan: &'a Plan, journal: &'a Journal, applies: &Applies) -> Self {
         let apply = |(&ack, &applied): (&u32, &Applied)| {
             let (at, ms) = (journal.acks.get(ack as usize)?.at, millis(applied.took).min(NEVER_MS));
             Some(Timed { at, ms, what: (ack as usize, applied) })
@@ -57,21 +42,9 @@ impl<'a> Times<'a> {
         Self {
             plan,
             journal,
-            effects: in_order(tally.effects().into_iter().map(effect)),
             applies: in_order(applies.by_ack.iter().filter_map(apply)),
             attempts: in_order(journal.attempts.iter().map(attempt)),
         }
-    }
-
-    pub fn effects(&self, during: &Range<Micros>) -> Effects {
-        let effects = within(&self.effects, during);
-        let of_kind = |(kind, name): (ChangeKind, &str)| {
-            let same = effects
-                .iter()
-                .filter(|effect| self.plan.change(effect.what.change).action.kind() == Some(kind));
-            (name.to_owned(), spread(same))
-        };
-        Effects { all: spread(effects), by_kind: BTreeMap::from(KINDS.map(of_kind)) }
     }
 
     pub fn applies(&self, during: &Range<Micros>) -> Spread {
@@ -97,10 +70,6 @@ impl<'a> Times<'a> {
         }
     }
 
-    pub fn slowest_effects(&self, during: &Range<Micros>) -> Vec<String> {
-        slowest(within(&self.effects, during), |effect| effect.describe(self.plan))
-    }
-
     pub fn slowest_applies(&self, during: &Range<Micros>) -> Vec<String> {
         slowest(within(&self.applies, during), |&(ack, applied)| {
             let (change, ack) = (self.plan.change(self.journal.acked[ack]), self.journal.acks[ack]);
@@ -117,13 +86,13 @@ impl<'a> Times<'a> {
     }
 }
 
-fn in_order<T>(items: impl Iterator<Item = Timed<T>>) -> Vec<Timed<T>> {
+pub(super) fn in_order<T>(items: impl Iterator<Item = Timed<T>>) -> Vec<Timed<T>> {
     let mut items: Vec<_> = items.collect();
     items.sort_by_key(|item| item.at);
     items
 }
 
-fn within<'a, T>(items: &'a [Timed<T>], during: &Range<Micros>) -> &'a [Timed<T>] {
+pub(super) fn within<'a, T>(items: &'a [Timed<T>], during: &Range<Micros>) -> &'a [Timed<T>] {
     let before = |at| items.partition_point(|item| item.at < at);
     &items[before(during.start)..before(during.end)]
 }
@@ -132,7 +101,7 @@ fn spread<'a, T: 'a>(items: impl IntoIterator<Item = &'a Timed<T>>) -> Spread {
     Spread::of(items.into_iter().map(|item| item.ms))
 }
 
-fn slowest<T>(items: &[Timed<T>], describe: impl Fn(&T) -> String) -> Vec<String> {
+pub(super) fn slowest<T>(items: &[Timed<T>], describe: impl Fn(&T) -> String) -> Vec<String> {
     let mut items: Vec<_> = items.iter().collect();
     items.sort_by(|a, b| b.ms.total_cmp(&a.ms));
     let line = |item: &Timed<T>| match item.ms {

@@ -128,6 +128,12 @@ impl Facts {
         call.vms().flat_map(|vm| self.hosts_of(vm, span)).collect()
     }
 
+    /// Whether a fault of any kind lay on one of the call's hosts.
+    pub fn any_fault_on(&self, call: &Call, span: Span) -> bool {
+        let hosts = self.hosts(call, span);
+        self.outages.iter().any(|outage| outage.span.meets(span) && outage.hits(&hosts))
+    }
+
     /// When an end of the call was paused for a move, whether or not that was refused.
     pub(super) fn pauses(&self, call: &Call) -> impl Iterator<Item = Span> {
         call.vms().flat_map(|vm| self.moves(vm)).flat_map(|(change, _)| {

@@ -73,7 +73,7 @@ impl Shard {
         let connection = &mut self.connections[slot];
         (connection.turn, connection.window, connection.got) = (Some(turn), window, 0);
         (connection.asked, connection.transmissions) = (self.now, 1);
-        let is_probe = matches!(connection.role, Role::Probe { .. });
+        let is_probe = matches!(connection.role, Role::Probe { .. } | Role::Cold(_));
         self.wake_at(slot, self.now + if is_probe { PROBE_PATIENCE } else { TRANSMISSIONS[1] });
     }
 
@@ -118,7 +118,7 @@ impl Shard {
         let is_moot =
             self.now > self.world.end_at && !self.oracle.facts.will_allow(&connection.call);
         if usize::from(connection.transmissions) == TRANSMISSIONS.len()
-            || matches!(connection.role, Role::Probe { .. })
+            || matches!(connection.role, Role::Probe { .. } | Role::Cold(_))
             || state == State::Off
             || is_moot
         {
@@ -188,6 +188,10 @@ impl Shard {
                 self.reset(slot);
                 self.on_probe_answer(prober, attempt, control);
             }
+            (Role::Cold(probe), ..) => {
+                self.reset(slot);
+                self.cold.answered(probe);
+            }
             (_, Turn::Syn, Turn::SynAck) => self.ask_for(slot, Turn::Request, 0),
             (_, Turn::Request, Turn::MoreRequest) if mark.part == connection.window + WINDOW => {
                 self.ask_for(slot, Turn::Request, mark.part);
@@ -252,7 +256,7 @@ impl Shard {
             self.connections[slot];
         let span = Span::new(self.connections[slot].scheduled, self.now);
         match (role, self.connections[slot].last_answer) {
-            (Role::Denied | Role::Probe { .. }, _) => {}
+            (Role::Denied | Role::Probe { .. } | Role::Cold(_), _) => {}
             (_, None) => {
                 let (failed, offered) = ((!answered).then_some(turn), role == Role::Offered);
                 let attempt =

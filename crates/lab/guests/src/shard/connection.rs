@@ -9,7 +9,7 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use meshgate_workload::Protocol;
 
-use super::probes::ProberId;
+use super::{cold::ColdId, probes::ProberId};
 use crate::{
     call::{Call, NEVER, Party, Time},
     packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
@@ -74,6 +74,8 @@ pub(super) enum Role {
         attempt: u32,
         control: bool,
     },
+    /// A probe that is not repeated.
+    Cold(ColdId),
     /// Established ahead of a move, to time it.
     Witness(ProberId),
 }

@@ -2,14 +2,15 @@
 //! in, and datagrams come out.
 //!
 //! ```text
-//! offers, probes    start connections
-//! caller, callee    the two ends of a conversation
-//! link              ARP, pauses, and which agent gets a packet
+//! offers, probes, cold    start connections
+//! caller, callee          the two ends of a conversation
+//! link                    ARP, pauses, and which agent gets a packet
 //! ```
 
 mod attach;
 mod callee;
 mod caller;
+mod cold;
 mod connection;
 mod gateways;
 mod guest;
@@ -27,6 +28,7 @@ use uuid::Uuid;
 use self::{
     attach::Attachments,
     callee::Callees,
+    cold::ColdProbes,
     connection::Connections,
     gateways::Gateways,
     guest::{Guests, State},
@@ -64,6 +66,7 @@ pub(crate) struct Shard {
     callees: Callees,
     offers: Offers,
     probers: BTreeMap<ProberId, Prober>,
+    cold: ColdProbes,
     /// The next frame's serial, by the addressee's shard.
     serials: Vec<u32>,
     /// Connections so far, by agent.
@@ -90,6 +93,7 @@ impl Shard {
             random: traffic.random_for(Origin::Host(index), u16::MAX),
             offers: Offers::new(traffic),
             probers: BTreeMap::new(),
+            cold: ColdProbes::default(),
             serials: vec![0; world.seating.shards() as usize],
             carried: vec![0; world.plan.agents() as usize],
             world,
@@ -109,6 +113,7 @@ impl Shard {
         self.now = now;
         self.schedule_offers();
         self.schedule_moves();
+        self.schedule_cold_probes();
         self.timers.set(now, Timer::Upkeep);
     }
 
@@ -119,9 +124,12 @@ impl Shard {
         }
         match *notice {
             Notice::Port { vm, port } if self.is_home(Party::Vm(vm)) => self.guests.name(vm, port),
-            Notice::Change { change, step, .. } => {
+            Notice::Change { change, step, at } => {
                 self.change_guest(change, step);
                 self.change_probers(change, step);
+                if step == Step::Saved {
+                    self.schedule_sweep(change, at as Time);
+                }
             }
             Notice::FaultBegan { fault, .. } => self.expect_restarts(fault),
             Notice::FaultEnded { fault, .. } => self.reattach(fault),
@@ -167,6 +175,7 @@ impl Shard {
                 Timer::Move(change) => self.prepare_move(change),
                 Timer::Probe(prober) => self.probe(prober, due),
                 Timer::Check(prober) => self.check(prober),
+                Timer::Cold(probe) => self.on_cold_timer(probe),
                 Timer::Restart(fault) => self.reattach(fault),
                 Timer::Upkeep => self.upkeep(),
             }
@@ -196,6 +205,7 @@ impl Shard {
             violations: tally.violations.values().map(|findings| findings.count).sum(),
             idle: self.now >= self.world.end_at
                 && self.offers.are_over()
+                && self.cold.are_over()
                 && self.connections.are_idle()
                 && !self.probers.values().any(Prober::is_busy),
             by_agent: carried.filter(|&(_, count): &(HostIx, u64)| count > 0).collect(),

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use meshgate_workload::{ChangeIx, VmIx};
 
-use super::{connection::Slot, probes::ProberId};
+use super::{cold::ColdId, connection::Slot, probes::ProberId};
 use crate::call::{NEVER, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,7 @@ pub(super) enum Timer {
     Move(ChangeIx),
     Probe(ProberId),
     Check(ProberId),
+    Cold(ColdId),
     /// The agents that this fault killed are due back.
     Restart(u32),
     Upkeep,

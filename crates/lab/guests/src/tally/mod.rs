@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 pub use effects::{Effect, ProbeResult};
 pub use histogram::Histogram;
-use meshgate_workload::TenantIx;
+use meshgate_workload::{ChangeIx, Micros, TenantIx};
 use serde::{Deserialize, Serialize};
 
 /// How many examples of each kind are kept.
@@ -34,6 +34,8 @@ pub struct Tally {
     pub lag: Histogram,
     /// One for each prober of each change that was sent. See [`Tally::effects`].
     pub probes: Vec<ProbeResult>,
+    /// For each change, when the last cold probe left that still met the old config.
+    pub stale_until: BTreeMap<ChangeIx, Micros>,
     /// Kinds that never occurred are absent.
     pub violations: BTreeMap<Violation, Findings>,
     /// What the generator itself did, over the whole run.
@@ -98,6 +100,10 @@ pub struct Work {
     pub frames_received: u64,
     /// Probes sent after the warm-up.
     pub probes_sent: u64,
+    /// Single probes that timed a change on a quiet host.
+    pub cold_probes_sent: u64,
+    /// Single probes that tried a deleted rule after 3 s.
+    pub sweep_probes_sent: u64,
     /// Standing connections that were opened, replacements included.
     pub standing_opened: u64,
     /// Connections that could not start, since their caller had no port left for that callee.
@@ -119,6 +125,8 @@ impl Work {
         self.frames_sent += other.frames_sent;
         self.frames_received += other.frames_received;
         self.probes_sent += other.probes_sent;
+        self.cold_probes_sent += other.cold_probes_sent;
+        self.sweep_probes_sent += other.sweep_probes_sent;
         self.standing_opened += other.standing_opened;
         self.out_of_ports += other.out_of_ports;
         self.frames_damaged += other.frames_damaged;
@@ -210,6 +218,10 @@ impl Tally {
         }
         self.lag.merge(&other.lag);
         self.probes.extend(other.probes);
+        for (change, theirs) in other.stale_until {
+            let mine = self.stale_until.entry(change).or_default();
+            *mine = theirs.max(*mine);
+        }
         for (violation, findings) in other.violations {
             self.violations.entry(violation).or_default().merge(findings);
         }

@@ -23,6 +23,21 @@ pub struct Change {
     pub after: Vec<ChangeIx>,
     /// At most 8. Empty if it is not timed.
     pub probes: Vec<Probe>,
+    /// Whether it was drawn to be timed. It may still lack probes, if no VM suits.
+    pub sampled: bool,
+    /// Calls that are each tried only once.
+    pub cold: ColdProbes,
+}
+
+/// Single calls that test hosts which the repeated probes leave alone. A host that is probed
+/// every 2 ms is busy, and Meshgate may tell busy hosts of a change first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ColdProbes {
+    /// Each is sent this long after the change is due, and decided on another quiet host.
+    pub timed: Vec<(Micros, Path)>,
+    /// For a deleted rule: a call that it allowed, on each host of the tenant that can receive
+    /// one. They are sent when every host must have the change.
+    pub sweep: Vec<Path>,
 }
 
 /// What a change does. A `rule` indexes the tenant's rules, and a `route` its routes.
@@ -64,6 +79,14 @@ pub enum ChangeKind {
     Rule,
     Route,
     FloatingIp,
+}
+
+impl ChangeKind {
+    /// Whether every host of the tenant enforces it, so that it is not in effect until the last
+    /// one has it. The others concern one VM or address, and traffic to it shows their effect.
+    pub fn needs_every_host(self) -> bool {
+        !matches!(self, Self::Boot | Self::Move | Self::FloatingIp)
+    }
 }
 
 impl Action {

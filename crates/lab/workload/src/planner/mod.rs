@@ -1,6 +1,7 @@
 //! Makes a [`Plan`], in steps: what is wanted when, the first objects, the changes that serve
 //! each want, their probes, and the faults.
 
+mod cold;
 mod edits;
 mod faults;
 mod layout;
@@ -35,6 +36,7 @@ pub(crate) fn plan(spec: Spec) -> Result<Plan, SpecError> {
     layout::lay_out(&mut plan, &wants, &mut random)?;
     script::write(&mut plan, &wants, &mut random);
     probes::choose(&mut plan, &mut random);
+    cold::choose(&mut plan);
     faults::choose(&mut plan, &mut random);
     Ok(plan)
 }

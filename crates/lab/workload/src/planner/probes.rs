@@ -1,14 +1,14 @@
 //! Chooses who times each change. The whole timeline is known by now, so a prober can be a VM
 //! that is not itself about to be moved or deleted.
 
-use std::net::Ipv4Addr;
+use std::{collections::HashSet, net::Ipv4Addr};
 
 use rand::{Rng, seq::IndexedRandom};
 
 use super::Random;
 use crate::{
-    Action, Change, End, FloatingIp, FloatingIx, HostIx, Micros, OPEN_TCP_PORT, OPEN_UDP_PORT,
-    Path, Plan, Probe, Protocol, SECOND, Vm, VmIx, route_destination,
+    Action, Change, End, FloatingIp, FloatingIx, Micros, OPEN_TCP_PORT, OPEN_UDP_PORT, Path, Plan,
+    Probe, Protocol, SECOND, Vm, VmIx, route_destination,
 };
 
 const PROBERS: usize = 8;
@@ -33,10 +33,16 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
     for second in timed.chunk_by(|a, b| a.0 == b.0) {
         for &(_, index) in second.choose_multiple(random, MAX_PROBED_PER_S) {
             let change = &plan.changes[index];
-            let probes = Chooser { plan, change, steady: &steady, random }.probes();
-            plan.changes[index].probes = probes;
+            let probes = Chooser { plan, change, steady: &steady, random, most: PROBERS }.probes();
+            (plan.changes[index].probes, plan.changes[index].sampled) = (probes, true);
         }
     }
+}
+
+/// Up to `most` calls that a change decides, each on another host.
+pub(super) fn paths(plan: &Plan, change: &Change, most: usize, random: &mut Random) -> Vec<Path> {
+    let probes = Chooser { plan, change, steady: &[], random, most }.probes();
+    probes.into_iter().map(|probe| probe.path).collect()
 }
 
 struct Chooser<'a> {
@@ -45,6 +51,8 @@ struct Chooser<'a> {
     /// Floating IPs that never move.
     steady: &'a [FloatingIp],
     random: &'a mut Random,
+    /// How many hosts are wanted.
+    most: usize,
 }
 
 impl Chooser<'_> {
@@ -114,22 +122,17 @@ impl Chooser<'_> {
         Probe { path, control: control.filter(|_| !self.change.action.opens()) }
     }
 
-    /// Up to 8 of the tenant's VMs that suit. Those that move meanwhile serve only if no other can.
+    /// Some of the tenant's VMs that suit. Those that move meanwhile serve only if no other can.
     fn on_different_hosts(&mut self, suits: impl Fn(VmIx, &Vm) -> bool) -> Vec<VmIx> {
         let vms = &self.plan.tenant(self.change.tenant).vms;
         let (early, late) = vms.split_at(self.random.random_range(0..vms.len()));
         let pick = |fit: &dyn Fn(VmIx) -> bool| {
-            let mut hosts: Vec<Option<HostIx>> = Vec::new();
+            let mut hosts = HashSet::new();
             let suitable =
                 late.iter().chain(early).copied().filter(|&vm| suits(vm, self.plan.vm(vm)));
-            let apart = suitable.filter(|&vm| fit(vm)).filter(|&vm| {
-                let host = self.plan.host_at(vm, self.change.at);
-                !hosts.contains(&host) && {
-                    hosts.push(host);
-                    true
-                }
-            });
-            apart.take(PROBERS).collect::<Vec<_>>()
+            let apart = suitable
+                .filter(|&vm| fit(vm) && hosts.insert(self.plan.host_at(vm, self.change.at)));
+            apart.take(self.most).collect::<Vec<_>>()
         };
         let still = pick(&|vm| self.stays_put(vm));
         if still.is_empty() { pick(&|vm| self.lasts(vm)) } else { still }

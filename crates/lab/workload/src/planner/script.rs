@@ -155,7 +155,17 @@ impl<'a> Script<'a> {
         let waited = after.iter().map(|&change| self.plan.change(change).at);
         let at = waited.fold(self.want.at + delay, Micros::max);
         let of_event = self.want.event.is_some();
-        self.plan.changes.push(Change { at, tenant, action, of_event, after, probes: Vec::new() });
+        let (probes, sampled, cold) = Default::default();
+        self.plan.changes.push(Change {
+            at,
+            tenant,
+            action,
+            of_event,
+            after,
+            probes,
+            sampled,
+            cold,
+        });
         index
     }
 

@@ -25,12 +25,16 @@ pub(crate) struct Applied {
     pub last: HostIx,
     /// How many had to apply it.
     pub holders: u32,
+    /// When the last connected host, gateways aside, applied it, and which. Time without a store
+    /// majority is left out. `Micros::MAX` is never.
+    pub last_host: Option<(Micros, HostIx)>,
 }
 
 impl Applied {
     fn merge(&mut self, other: Self) {
         (self.took, self.last) = (self.took, self.last).max((other.took, other.last));
         self.holders += other.holders;
+        self.last_host = self.last_host.max(other.last_host);
     }
 }
 
@@ -57,6 +61,8 @@ pub(super) struct Checker<'a> {
     ending: &'a Ending,
     /// When the logs were read.
     ended_at: Micros,
+    /// Agents from this index on are gateways.
+    hosts: HostIx,
     /// Indices into the acknowledgements, by version.
     by_tenant: HashMap<TenantId, Vec<usize>>,
     by_needy_host: HashMap<HostIx, Vec<usize>>,
@@ -82,7 +88,7 @@ struct Agent<'a> {
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(ending: &'a Ending, ended_at: Micros) -> Self {
+    pub fn new(ending: &'a Ending, ended_at: Micros, hosts: HostIx) -> Self {
         let mut by_tenant = HashMap::<_, Vec<_>>::new();
         let mut by_needy_host = HashMap::<_, Vec<_>>::new();
         for (index, ack) in ending.acks.iter().enumerate() {
@@ -93,7 +99,15 @@ impl<'a> Checker<'a> {
         }
         by_tenant.values_mut().for_each(|acks| acks.sort_by_key(|&ack| ending.acks[ack].version));
         let applied = vec![Applied::default(); ending.acks.len()];
-        Self { ending, ended_at, by_tenant, by_needy_host, applied, found: Applies::default() }
+        Self {
+            ending,
+            ended_at,
+            hosts,
+            by_tenant,
+            by_needy_host,
+            applied,
+            found: Applies::default(),
+        }
     }
 
     /// `plan_time` converts the log's times.
@@ -195,7 +209,10 @@ impl<'a> Checker<'a> {
         }
         let connected = !agent.own_stops.iter().any(|&(from, to)| from <= until && ack.at <= to);
         let took = if applied_at.is_none() && lag > LAWFUL_LAG { Micros::MAX } else { lag };
+        // A host may apply a write before its caller has the answer.
+        let at = applied_at.unwrap_or(Micros::MAX).min(ack.at.saturating_add(took));
         self.applied[index].merge(Applied {
+            last_host: (connected && agent.index < self.hosts).then_some((at, agent.index)),
             took: if connected { took } else { 0 },
             last: agent.index,
             holders: 1,

@@ -35,7 +35,7 @@ impl Case {
         let ack =
             Ack { tenant: TENANT, version: Version(5), at: 10 * SECOND, needed_by: self.needed_by };
         let ending = Ending { acks: vec![ack], outages: self.outages.clone() };
-        let mut checker = Checker::new(&ending, 60 * SECOND);
+        let mut checker = Checker::new(&ending, 60 * SECOND, 1);
         checker.check(0, "host-0", log, &self.downtime.iter().collect::<Vec<_>>(), |unix| unix);
         let found = checker.finish();
         (

@@ -1,0 +1,208 @@
+//! Time to effect, from its three sources: repeated probes, cold probes, and the agents' logs.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    ops::Range,
+};
+
+use meshgate_guests::{Effect, Tally};
+use meshgate_workload::{ChangeIx, ChangeKind, HostIx, Micros, Plan, SECOND};
+
+use super::times::{Timed, in_order, slowest, within};
+use crate::{
+    clock::millis,
+    machine::Applies,
+    report::{Effects, NEVER_MS, ProbedEffects, Spread, WeightedSpread},
+    tenancy::Journal,
+};
+
+const KINDS: [(ChangeKind, &str); 5] = [
+    (ChangeKind::Boot, "boot"),
+    (ChangeKind::Move, "move"),
+    (ChangeKind::Rule, "rule"),
+    (ChangeKind::Route, "route"),
+    (ChangeKind::FloatingIp, "floating_ip"),
+];
+
+/// What showed a change last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    Probes,
+    ColdProbe,
+    Log(HostIx),
+}
+
+/// One timed change.
+struct Sample {
+    probed: Effect,
+    probed_ms: f64,
+    last: Evidence,
+    /// How many changes it stands for.
+    weight: f64,
+    contradicts_logs: bool,
+}
+
+pub(super) struct EffectTimes<'a> {
+    plan: &'a Plan,
+    saved: HashSet<ChangeIx>,
+    /// In order of time.
+    samples: Vec<Timed<Sample>>,
+}
+
+impl<'a> EffectTimes<'a> {
+    /// `clock_error` is how far two machines' clocks may differ.
+    pub fn new(
+        plan: &'a Plan,
+        journal: &Journal,
+        tally: &Tally,
+        applies: &Applies,
+        clock_error: Micros,
+    ) -> Self {
+        let logged = applies.by_ack.iter().filter_map(|(&ack, applied)| {
+            Some((*journal.acked.get(ack as usize)?, applied.last_host?))
+        });
+        let (logged, weights): (HashMap<_, _>, _) = (logged.collect(), weights(plan));
+        let sample = |probed: Effect| {
+            let (index, change) = (probed.change, plan.change(probed.change));
+            let since = journal.timed_from.get(&index).copied().unwrap_or(change.at);
+            let ms = |at: Micros| millis(at.saturating_sub(since)).min(NEVER_MS);
+            let by_probes = probed.at.unwrap_or(Micros::MAX);
+            let is_fleet_wide = change.action.kind().is_some_and(ChangeKind::needs_every_host);
+            let by_log = logged.get(&index).copied().filter(|_| is_fleet_wide);
+            let by_cold = tally.stale_until.get(&index).copied();
+            let (at, last) = (by_log.map(|(at, host)| (at, Evidence::Log(host))).into_iter())
+                .chain(by_cold.map(|at| (at, Evidence::ColdProbe)))
+                .fold((by_probes, Evidence::Probes), Ord::max);
+            let contradicts_logs = (by_cold.zip(by_log))
+                .is_some_and(|(cold, (log, _))| cold > log.saturating_add(clock_error));
+            let weight = weights.get(&(change.at / SECOND)).copied().unwrap_or(1.0);
+            let what = Sample { probed, probed_ms: ms(by_probes), last, weight, contradicts_logs };
+            Timed { at: change.at, ms: ms(at), what }
+        };
+        let samples = in_order(tally.effects().into_iter().map(sample));
+        Self { plan, saved: journal.acked.iter().copied().collect(), samples }
+    }
+
+    pub fn spread(&self, during: &Range<Micros>) -> WeightedSpread {
+        weighted(within(&self.samples, during))
+    }
+
+    pub fn effects(&self, during: &Range<Micros>) -> Effects {
+        let contradicted =
+            within(&self.samples, during).iter().filter(|it| it.what.contradicts_logs);
+        Effects {
+            all: self.spread(during),
+            by_kind: self.by_kind(during, weighted),
+            left_out: self.left_out(during),
+            logs_contradicted: contradicted.count() as u64,
+        }
+    }
+
+    pub fn probed(&self, during: &Range<Micros>) -> ProbedEffects {
+        ProbedEffects {
+            all: unweighted(within(&self.samples, during)),
+            by_kind: self.by_kind(during, unweighted),
+        }
+    }
+
+    fn by_kind<'s, T>(
+        &'s self,
+        during: &Range<Micros>,
+        spread: impl Fn(Vec<&'s Timed<Sample>>) -> T,
+    ) -> BTreeMap<String, T> {
+        BTreeMap::from(KINDS.map(|(kind, name)| {
+            let same = within(&self.samples, during).iter().filter(|sample| {
+                self.plan.change(sample.what.probed.change).action.kind() == Some(kind)
+            });
+            (name.to_owned(), spread(same.collect()))
+        }))
+    }
+
+    fn left_out(&self, during: &Range<Micros>) -> BTreeMap<String, u64> {
+        const REASONS: [&str; 4] = ["not_saved", "not_sampled", "no_prober", "overtaken"];
+        let timed: HashSet<_> = self.samples.iter().map(|it| it.what.probed.change).collect();
+        let mut counts = [0; REASONS.len()];
+        for (index, change) in (0..).zip(&self.plan.changes) {
+            let is_due = during.contains(&change.at) && change.action.kind().is_some();
+            if is_due && !timed.contains(&index) {
+                let applies =
+                    [!self.saved.contains(&index), !change.sampled, change.probes.is_empty()];
+                counts[applies.iter().position(|&it| it).unwrap_or(applies.len())] += 1;
+            }
+        }
+        REASONS.map(str::to_owned).into_iter().zip(counts).collect()
+    }
+
+    pub fn slowest(&self, during: &Range<Micros>) -> Vec<String> {
+        slowest(within(&self.samples, during), |sample| {
+            let probes = sample.probed.describe(self.plan);
+            match sample.last {
+                Evidence::Probes => probes,
+                Evidence::ColdProbe => format!("a cold probe still met the old config; {probes}"),
+                Evidence::Log(host) => {
+                    format!("{} was the last host; {probes}", self.plan.host_name(host))
+                }
+            }
+        })
+    }
+}
+
+/// For each second of the plan, how many changes each sampled one stands for.
+fn weights(plan: &Plan) -> HashMap<Micros, f64> {
+    let weigh = |second: &[meshgate_workload::Change]| {
+        let all = second.iter().filter(|change| change.action.kind().is_some()).count();
+        let sampled = second.iter().filter(|change| change.sampled).count();
+        (second[0].at / SECOND, all as f64 / sampled.max(1) as f64)
+    };
+    plan.changes.chunk_by(|a, b| a.at / SECOND == b.at / SECOND).map(weigh).collect()
+}
+
+fn weighted<'a>(samples: impl IntoIterator<Item = &'a Timed<Sample>>) -> WeightedSpread {
+    WeightedSpread::of(samples.into_iter().map(|sample| (sample.ms, sample.what.weight)))
+}
+
+fn unweighted<'a>(samples: impl IntoIterator<Item = &'a Timed<Sample>>) -> Spread {
+    Spread::of(samples.into_iter().map(|sample| sample.what.probed_ms))
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_guests::ProbeResult;
+    use meshgate_workload::Spec;
+
+    use super::*;
+    use crate::machine::Applied;
+
+    /// The time to effect and the probed one, in ms, of one change of this kind. The probes see it
+    /// after 10 ms, and the last host's log after 80.
+    fn times(kind: ChangeKind, stale_at: Option<Micros>) -> (f64, f64, u64) {
+        let spec = Spec::load("name = 'test'\nduration_s = 400", 0.01, &[]).unwrap();
+        let plan = Plan::new(spec).unwrap();
+        let mut changes = (0..).zip(&plan.changes);
+        let (change, planned) = changes.find(|(_, it)| it.action.kind() == Some(kind)).unwrap();
+        let (saved_at, effect_at) = (Some(planned.at + 5000), Some(planned.at + 10_000));
+        let tally = Tally {
+            probes: vec![ProbeResult { change, saved_at, effect_at, ..ProbeResult::default() }],
+            stale_until: stale_at.map(|at| (change, planned.at + at)).into_iter().collect(),
+            ..Tally::default()
+        };
+        let applied = Applied { last_host: Some((planned.at + 80_000, 3)), ..Applied::default() };
+        let applies = Applies { by_ack: [(0, applied)].into(), ..Applies::default() };
+        let mut journal = Journal::default();
+        journal.acked.push(change);
+        let (times, always) =
+            (EffectTimes::new(&plan, &journal, &tally, &applies, 0), 0..Micros::MAX);
+        let effects = times.effects(&always);
+        let planned = plan.changes.iter().filter(|it| it.action.kind().is_some()).count() as u64;
+        assert_eq!(effects.left_out.values().sum::<u64>() + effects.all.count, planned);
+        (effects.all.max, times.probed(&always).all.max, effects.logs_contradicted)
+    }
+
+    #[test]
+    fn a_rule_is_in_effect_when_the_probes_and_the_last_host_agree() {
+        assert_eq!(times(ChangeKind::Rule, None), (80.0, 10.0, 0));
+        assert_eq!(times(ChangeKind::Rule, Some(60_000)), (80.0, 10.0, 0));
+        assert_eq!(times(ChangeKind::Rule, Some(300_000)), (300.0, 10.0, 1));
+        assert_eq!(times(ChangeKind::Boot, None), (10.0, 10.0, 0));
+    }
+}
