@@ -1,6 +1,7 @@
 # Granting public addresses and NAT ranges
 
-The rule: nothing public gets a new owner until every gateway has confirmed its release. These
+The rule: nothing public gets a new owner until every gateway has confirmed its release. (The rest that
+follows, and the choice of an address, [changed later](hold-down.md).) These
 choices were argued, not built twice.
 
 ## Remembering a release

@@ -57,11 +57,17 @@ groups:
         annotations:
           summary: "Writes keep timing out in the store."
       - alert: MeshgateAddressesNotFreed
-        expr: min_over_time(meshgate_api_revisions_not_cleared[10m]) > 1000
-        for: 5m
+        expr: meshgate_api_gateways_unconfirmed_seconds > 60
+        for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "A gateway is not confirming releases, so public addresses cannot be reused."
+          summary: "A gateway is not confirming releases, so public addresses cannot be reused. `meshgate status` names it."
+      - alert: MeshgatePublicPoolFilling
+        expr: max(meshgate_api_public_addresses / (meshgate_api_public_pool_size > 0)) > 0.8
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the public addresses are held or resting. Add a public subnet."
   - name: meshgate-fleet
     rules:
       - alert: MeshgateChangesLate

@@ -52,6 +52,9 @@ pub struct UpArgs {
     /// Make each agent capture one in N of its tunnel packets
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     capture_sample: Option<u32>,
+    /// Shorten the 20 minutes for which a released public address rests between tenants
+    #[arg(long, value_name = "MS")]
+    hold_down_ms: Option<u32>,
 }
 
 pub async fn up(args: UpArgs) -> Result<()> {
@@ -74,6 +77,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
         agent_faults: args.allow_faults,
         apply_logs: args.apply_logs,
         capture_sample: args.capture_sample,
+        api_flags: args.hold_down_ms.iter().map(|ms| format!("--hold-down-ms={ms}")).collect(),
         ..Options::new(layout, &dir, Secret::load_or_create(&dir.join(SECRET_FILE))?)?
     };
     tokio::select! {

@@ -93,9 +93,13 @@ impl Cloud {
 
     /// Calls the API as the admin.
     pub fn call(&self, request: Request) -> Value {
+        self.try_call(request.clone()).unwrap_or_else(|error| panic!("{request:?}: {error}"))
+    }
+
+    /// The same for a request that may be refused.
+    pub fn try_call(&self, request: Request) -> Result<Value, String> {
         let outcome = self.runtime.block_on(self.client.settle(0, &request, PATIENCE));
-        let reply = outcome.into_result().unwrap_or_else(|error| panic!("{request:?}: {error}"));
-        reply.json().unwrap_or_default()
+        Ok(outcome.into_result().map_err(|error| error.to_string())?.json().unwrap_or_default())
     }
 
     /// Returns once every agent has every change so far.

@@ -8,6 +8,7 @@
 
 #![cfg(test)]
 
+mod addresses;
 mod cloud;
 mod devices;
 mod faults;

@@ -15,6 +15,8 @@
 
 mod chance;
 mod follow;
+mod hold_down;
+mod pool;
 mod settings;
 mod side;
 mod view;
@@ -23,5 +25,5 @@ mod write;
 pub use chance::Chance;
 pub use follow::{Ledger, RelayState};
 pub use settings::Settings;
-pub use view::{Scene, View};
+pub use view::{PoolUsage, Scene, View};
 pub use write::{ANSWER_TIME, Answer, Convoy, IdempotencyKey, Lane, Position, Step, Work, Write};

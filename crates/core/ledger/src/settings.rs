@@ -11,7 +11,8 @@ pub struct Settings {
     pub server: u64,
     /// How many writes a second one tenant may make here, and in one burst. Admins are exempt.
     pub writes_per_second: u32,
-    /// How long a released address or range rests after the last gateway has confirmed it.
+    /// How long a released address rests between tenants, after the last gateway has confirmed the
+    /// release. A NAT range rests for as long, but for no more than 4 minutes.
     pub hold_down: Duration,
     /// How long an `Idempotency-Key` is remembered. Time without a store majority does not count.
     pub receipt_time: Duration,
@@ -28,7 +29,8 @@ impl Default for Settings {
         Self {
             server: 0,
             writes_per_second: 20_000,
-            hold_down: Duration::from_secs(1),
+            // A Linux server retransmits for 15.4 minutes before it gives up on a silent peer.
+            hold_down: Duration::from_secs(20 * 60),
             receipt_time: Duration::from_secs(300),
             quotas: Quotas::default(),
             underlay_mtu: 1500,

@@ -2,7 +2,7 @@
 
 use std::{fmt, net::Ipv4Addr};
 
-use meshgate_model::{DecodeError, ObjectRef, SideWrite, TenantId, Version};
+use meshgate_model::{DecodeError, ObjectRef, Revision, SideWrite, TenantId, Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Position;
@@ -10,7 +10,7 @@ use crate::Position;
 /// The name of a side key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SideKey {
-    /// A [`Claim`]. An address without one is free.
+    /// A [`Claim`]. An address without one was never used.
     Address(Ipv4Addr),
     /// The [`Receipt`]s of the writes in one change.
     Receipts(TenantId, Version),
@@ -18,6 +18,8 @@ pub(crate) enum SideKey {
     Ticket,
     /// The latest epoch that every gateway has confirmed.
     ConfirmedEpoch,
+    /// The latest epoch that every gateway had confirmed a whole hold-down ago.
+    RestedEpoch,
     /// Changes with every claim. Whoever relies on a subnet being unused guards it.
     LastClaim,
     /// Changes with every edit to an external network. Whoever claims an address guards it.
@@ -34,8 +36,9 @@ impl SideKey {
                 let (tenant, version) = rest.split_once('/')?;
                 Some(Self::Receipts(TenantId(number(tenant)?), Version(number(version)?)))
             }
-            _ => [Self::Ticket, Self::ConfirmedEpoch, Self::LastClaim, Self::LastPoolEdit]
+            _ => [Self::Ticket, Self::LastClaim, Self::LastPoolEdit]
                 .into_iter()
+                .chain([Self::ConfirmedEpoch, Self::RestedEpoch])
                 .find(|key| key.to_string() == name),
         }
     }
@@ -58,6 +61,7 @@ impl fmt::Display for SideKey {
             Self::Receipts(tenant, version) => write!(f, "receipts/{tenant}/{:x}", version.0),
             Self::Ticket => f.write_str("ticket"),
             Self::ConfirmedEpoch => f.write_str("confirmed-epoch"),
+            Self::RestedEpoch => f.write_str("rested-epoch"),
             Self::LastClaim => f.write_str("last-claim"),
             Self::LastPoolEdit => f.write_str("last-pool-edit"),
         }
@@ -68,13 +72,25 @@ pub(crate) fn decode<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option
     value.map(postcard::from_bytes).transpose().map_err(|_| DecodeError::Damaged)
 }
 
-/// Why a public address is not free.
+/// The state of a public address that has been used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Claim {
     /// This router or floating IP has it.
     Held(ObjectRef),
-    /// This change gave it up, and a gateway may not know yet.
+    /// This change gave it up. A gateway may not know yet, and replies may still be on their way.
     Released(TenantId, Version),
+    /// Its hold-down was over at this revision, and any tenant may have it.
+    Rested(Revision),
+}
+
+impl Claim {
+    /// Whose quota the address counts against.
+    pub fn tenant(self) -> Option<TenantId> {
+        match self {
+            Self::Held(ObjectRef { tenant, .. }) | Self::Released(tenant, _) => Some(tenant),
+            Self::Rested(_) => None,
+        }
+    }
 }
 
 /// A server's request for the next turn at a tenant that others are writing too.
@@ -132,6 +148,8 @@ mod tests {
         let writes = [
             address.holding(Some(&Claim::Held(ObjectRef { tenant, id: Id(8) }))),
             address.holding(Some(&Claim::Released(tenant, version))),
+            address.holding(Some(&Claim::Rested(Revision(10)))),
+            SideKey::RestedEpoch.deleted(),
             SideKey::Receipts(tenant, version).holding(Some(&receipts.to_vec())),
             SideKey::Ticket.holding(Some(&Ticket { tenant, server: 9, since: version })),
             SideKey::ConfirmedEpoch.deleted(),
@@ -140,6 +158,6 @@ mod tests {
         ];
         let digest =
             siphasher::sip::SipHasher13::new().hash(&postcard::to_stdvec(&writes).unwrap());
-        assert_eq!((STORE_FORMAT, format!("{digest:x}").as_str()), (1, "7c987a02a6e5f398"));
+        assert_eq!((STORE_FORMAT, format!("{digest:x}").as_str()), (2, "9e5c9c8f509908bf"));
     }
 }

@@ -1,6 +1,6 @@
 //! Everything that an API server knows at one moment.
 
-use std::{net::Ipv4Addr, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use meshgate_model::{
@@ -8,13 +8,15 @@ use meshgate_model::{
 };
 use meshgate_neutron::{
     Cloud, Quotas, Tenant,
-    state::{Key, Port},
+    state::{Key, Network, Port, Subnet},
 };
 use meshgate_wire::tunnel::OVERHEAD_BYTES;
 
 use crate::{
     Chance, Settings,
-    side::{Claim, KeyDigest, SavedReceipt, Ticket},
+    hold_down::HoldDowns,
+    pool::PublicPool,
+    side::{KeyDigest, SavedReceipt, Ticket},
 };
 
 /// The store at one revision, and how far the fleet has got. A clone is cheap and never changes.
@@ -23,10 +25,11 @@ pub struct View {
     pub(crate) revision: Revision,
     pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
     pub(crate) external_tenants: OrdSet<TenantId>,
-    pub(crate) claims: OrdMap<Ipv4Addr, Claim>,
+    pub(crate) pool: PublicPool,
     pub(crate) last_claim: Option<u64>,
     pub(crate) last_pool_edit: Option<u64>,
     pub(crate) confirmed_epoch: Epoch,
+    pub(crate) rested_epoch: Epoch,
     pub(crate) receipts: OrdMap<(TenantId, KeyDigest), Arc<SavedReceipt>>,
     /// The servers that wait for a turn at a tenant, first to last.
     pub(crate) lines: OrdMap<TenantId, Vec<Ticket>>,
@@ -34,8 +37,19 @@ pub struct View {
     pub(crate) present: OrdMap<HostId, u32>,
     /// What every connected host has applied.
     pub(crate) live: Reached,
-    /// What every gateway has confirmed, a hold-down ago.
-    pub(crate) cleared: Reached,
+    /// What every gateway has confirmed, and how long ago.
+    pub(crate) hold_downs: HoldDowns,
+}
+
+/// How full the public pools are, all together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PoolUsage {
+    /// The addresses in the allocation pools of external networks.
+    pub size: usize,
+    /// Those that tenants have, and those that rest.
+    pub unavailable: usize,
+    /// Those that were released, and that no other tenant may have yet.
+    pub resting: usize,
 }
 
 /// A revision, with each tenant's version at it.
@@ -62,9 +76,9 @@ impl View {
         self.live.revision
     }
 
-    /// What was released up to this may have a new owner.
+    /// Every gateway has confirmed all releases up to this.
     pub fn cleared_revision(&self) -> Revision {
-        self.cleared.revision
+        self.hold_downs.in_flight.passed.revision
     }
 
     /// One tenant, if it was ever written.
@@ -104,21 +118,42 @@ impl View {
 
     /// How many public addresses are held, or released and not yet free.
     pub fn public_addresses(&self) -> usize {
-        self.claims.len()
+        self.pool.unavailable()
     }
 
-    /// Whether nobody holds a public address, and no gateway can believe that anybody does.
-    pub(crate) fn is_free(&self, address: Ipv4Addr) -> bool {
-        match self.claims.get(&address) {
-            None => true,
-            Some(Claim::Held(_)) => false,
-            Some(&Claim::Released(tenant, version)) => self.cleared.covers(tenant, version),
+    /// How full the public pools are.
+    pub fn pool_usage(&self) -> PoolUsage {
+        let mut size = 0;
+        for owner in self.external_tenants.iter().filter_map(|&id| self.tenant(id)) {
+            let networks = owner.find::<Network>(Key::External);
+            let subnets = networks.flat_map(|(id, _)| owner.naming::<Subnet>(id));
+            let pools = subnets.flat_map(|(_, subnet)| &subnet.pools);
+            size += pools.map(|pool| (pool.start..=pool.end).size_hint().0).sum::<usize>();
         }
+        PoolUsage { size, unavailable: self.pool.unavailable(), resting: self.pool.resting().len() }
+    }
+
+    /// Whether an address that `tenant` gave up in `released` may go to another tenant.
+    pub(crate) fn has_rested(&self, tenant: TenantId, released: Version) -> bool {
+        self.hold_downs.addresses.passed.covers(tenant, released)
+    }
+
+    /// How long it is until it may, at least.
+    pub(crate) fn rest_left(&self, tenant: TenantId, released: Version) -> Duration {
+        self.hold_downs.addresses.wait_for(|reached| reached.covers(tenant, released))
     }
 
     /// After a restore, gateways may still act on grants that the store has forgotten.
     pub fn may_grant(&self) -> bool {
-        self.confirmed_epoch.max(self.cleared.revision.epoch()) >= self.revision.epoch()
+        self.confirmed_epoch.max(self.cleared_revision().epoch()) >= self.revision.epoch()
+    }
+
+    /// A restored store has forgotten who used which address since its backup, so every address
+    /// rests as if it had just been released. Returns how long that still lasts.
+    pub fn rest_left_after_restore(&self) -> Option<Duration> {
+        let (hold_down, epoch) = (&self.hold_downs.addresses, self.revision.epoch());
+        let is_over = self.rested_epoch.max(hold_down.passed.revision.epoch()) >= epoch;
+        (!is_over).then(|| hold_down.wait_for(|reached| reached.revision.epoch() >= epoch))
     }
 }
 
@@ -174,6 +209,10 @@ impl Cloud for Scene<'_> {
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
         let binding = port.object.binding;
         binding.is_some_and(|binding| self.view.is_live(binding.host.id, id.tenant, port.placed_at))
+    }
+
+    fn public_addresses(&self, tenant: TenantId) -> usize {
+        self.view.pool.charged_to(tenant)
     }
 
     fn default_quotas(&self) -> Quotas {

@@ -1,6 +1,6 @@
 //! What a request needs from outside its own tenant.
 
-use std::net::Ipv4Addr;
+use std::{net::Ipv4Addr, time::Duration};
 
 use meshgate_model::{HostRef, ObjectRef, TenantId, Version};
 
@@ -32,6 +32,11 @@ pub trait Cloud {
     /// Whether the hosts that need this bound port have applied [`Port::placed_at`].
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
 
+    /// How many public addresses a tenant holds, or has released and that still rest.
+    fn public_addresses(&self, _tenant: TenantId) -> usize {
+        0
+    }
+
     /// The limits of a tenant that has none of its own.
     fn default_quotas(&self) -> Quotas;
 
@@ -54,6 +59,7 @@ pub trait Claims {
         subnet: &PublicSubnet,
         wanted: Option<Ipv4Addr>,
         owner: ObjectRef,
+        limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError>;
 
     /// Gives up an address that this tenant holds.
@@ -67,7 +73,7 @@ pub trait Claims {
         true
     }
 
-    /// Whether what this tenant gave up in version `released` may have a new owner: every
+    /// Whether the ranges that this tenant gave up in version `released` may have a new owner: every
     /// gateway has confirmed the release, and a hold-down has passed.
     fn is_cleared(&self, _released: Version) -> bool {
         false
@@ -90,11 +96,27 @@ pub struct PublicSubnet {
     pub pools: Vec<Pool>,
 }
 
-/// Why a public address was not granted.
+/// What may keep a tenant from taking one more address out of the pool.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClaimLimits {
+    /// The most that it may hold and have resting, together.
+    pub quota: Option<usize>,
+    /// Traffic asks for it, and not a person. It is refused to a tenant that already has as many
+    /// addresses as are free.
+    pub is_optional: bool,
+}
+
+/// Why a public address was not granted. A wait is the least that it can take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ClaimError {
-    /// The wanted address has an owner, or not every gateway has forgotten its last one.
+    /// The wanted address has an owner.
     Taken,
-    /// The pools have no free address.
-    Exhausted,
+    /// Another tenant has released the wanted address, and it rests for this much longer.
+    Resting(Duration),
+    /// The pools have no free address. If some rest, one is free after this.
+    Exhausted(Option<Duration>),
+    /// The tenant has all the addresses that it may.
+    OverQuota,
+    /// The store was restored from a backup, and all addresses rest for this much longer.
+    Restored(Duration),
 }

@@ -19,7 +19,7 @@ mod resources;
 mod serve;
 pub mod state;
 
-pub use cloud::{ClaimError, Claims, Cloud, PublicSubnet};
+pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet};
 pub use draft::{Draft, Edit};
 pub use http::{Caller, Error, Response, Role};
 pub use serve::{Request, Target, read};

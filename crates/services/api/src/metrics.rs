@@ -27,6 +27,7 @@ pub struct Metrics {
     pub turns_asked: Counter,
     pub range_asks: Counter,
     pub nova_events: Family<Label<&'static str>, Counter>,
+    pub gateways_unconfirmed_seconds: Seconds,
     store_stale_seconds: Seconds,
     relays_linked: Gauge,
     agents_enrolled: Family<Label<&'static str>, Gauge>,
@@ -34,6 +35,8 @@ pub struct Metrics {
     revisions_not_live: Gauge,
     revisions_not_cleared: Gauge,
     public_addresses: Gauge,
+    public_addresses_resting: Gauge,
+    public_pool_size: Gauge,
 }
 
 impl Metrics {
@@ -62,6 +65,13 @@ impl Metrics {
                 "Not yet confirmed by every gateway; what they release cannot be reused",
             ),
             public_addresses: add(r, "public_addresses", "Held, or released and not yet free"),
+            public_addresses_resting: add(r, "public_addresses_resting", "Released, not yet free"),
+            public_pool_size: add(r, "public_pool_size", "Addresses in the allocation pools"),
+            gateways_unconfirmed_seconds: add(
+                r,
+                "gateways_unconfirmed_seconds",
+                "How long some gateway has confirmed nothing, so that released addresses pile up",
+            ),
         }
     }
 
@@ -69,7 +79,10 @@ impl Metrics {
     pub fn observe(&self, view: &View, store_stale: Duration, relays_linked: usize) {
         self.store_stale_seconds.set(store_stale.as_secs_f64());
         self.relays_linked.set(relays_linked as i64);
-        self.public_addresses.set(view.public_addresses() as i64);
+        let pool = view.pool_usage();
+        self.public_addresses.set(pool.unavailable as i64);
+        self.public_addresses_resting.set(pool.resting as i64);
+        self.public_pool_size.set(pool.size as i64);
         let behind = |reached| view.revision().since(reached) as i64;
         self.revisions_not_live.set(behind(view.live_revision()));
         self.revisions_not_cleared.set(behind(view.cleared_revision()));

@@ -1,10 +1,7 @@
 //! Hosts report progress in store revisions, and objects are dated in tenant versions. A frontier
 //! translates the one into the other.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use meshgate_model::{Revision, TenantId, Version};
 
@@ -36,25 +33,5 @@ impl Frontier {
         while let Some((_, tenant, version)) = self.waiting.pop_front_if(|change| change.0 <= to) {
             reached.versions.insert(tenant, version);
         }
-    }
-}
-
-/// Delays each confirmed revision, so that packets in flight to a former owner have ended.
-#[derive(Debug)]
-pub(super) struct HoldDown {
-    time: Duration,
-    held: VecDeque<(Duration, Revision)>,
-}
-
-impl HoldDown {
-    pub fn new(time: Duration) -> Self {
-        Self { time, held: VecDeque::new() }
-    }
-
-    /// Takes what is confirmed now, and gives the newest revision whose hold-down has just ended.
-    pub fn pass(&mut self, confirmed: Revision, now: Duration) -> Option<Revision> {
-        self.held.push_back((now + self.time, confirmed));
-        let ended = std::iter::from_fn(|| self.held.pop_front_if(|(until, _)| *until <= now));
-        ended.map(|(_, revision)| revision).max()
     }
 }

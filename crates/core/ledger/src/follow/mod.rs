@@ -2,10 +2,11 @@
 
 mod expiry;
 mod frontier;
+mod reclaims;
 mod relays;
 mod turns;
 
-use std::{collections::BTreeSet, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use meshgate_model::{
     Change, Commit, DecodeError, HostId, HostRole, Revision, Snapshot, TenantId, Transaction,
@@ -14,33 +15,33 @@ use meshgate_neutron::Tenant;
 use meshgate_wire::stream::Progress;
 pub use relays::RelayState;
 
-use self::{
-    expiry::Expiry,
-    frontier::{Frontier, HoldDown},
-    relays::Relays,
-    turns::Turns,
-};
+use self::{expiry::Expiry, frontier::Frontier, reclaims::Reclaims, relays::Relays, turns::Turns};
 use crate::{
-    Settings, View,
+    Settings, View, Work, Write,
+    hold_down::HoldDowns,
     side::{Claim, SideKey, decode},
+    view::Reached,
 };
 
-/// How many keys of each sort one round of upkeep deletes.
+/// How many keys of each sort one round of upkeep writes or deletes.
 const MAX_SWEPT_KEYS: usize = 20_000;
 
 /// The one writer of an API server's [`View`].
 ///
 /// Feed it the store and the relays, call [`tick`](Self::tick) every few tens of milliseconds,
-/// and commit what [`upkeep`](Self::upkeep) gives about once a second.
+/// and about once a second commit what [`upkeep`](Self::upkeep) gives, and submit the
+/// [`reclaims`](Self::reclaims).
 #[derive(Debug)]
 pub struct Ledger {
     view: View,
     gateways: Vec<HostId>,
     relays: Relays,
     live: Frontier,
-    cleared: Frontier,
-    hold_down: HoldDown,
-    released: BTreeSet<Ipv4Addr>,
+    unconfirmed: Frontier,
+    /// What every gateway has confirmed, and when that last rose or lacked nothing.
+    confirmed: Reached,
+    confirmed_at: Duration,
+    reclaims: Reclaims,
     expiry: Expiry,
     turns: Turns,
 }
@@ -49,13 +50,14 @@ impl Ledger {
     /// Knows nothing until the first [`reset`](Self::reset).
     pub fn new(settings: &Settings) -> Self {
         Self {
-            view: View::default(),
+            view: View { hold_downs: HoldDowns::new(settings.hold_down), ..View::default() },
             gateways: Vec::new(),
             relays: Relays::default(),
             live: Frontier::default(),
-            cleared: Frontier::default(),
-            hold_down: HoldDown::new(settings.hold_down),
-            released: BTreeSet::new(),
+            unconfirmed: Frontier::default(),
+            confirmed: Reached::default(),
+            confirmed_at: Duration::ZERO,
+            reclaims: Reclaims::new(settings.server),
             expiry: Expiry::new(settings.receipt_time),
             turns: Turns::default(),
         }
@@ -68,10 +70,10 @@ impl Ledger {
 
     /// Replaces all that came from the store. After an error the ledger is of no further use.
     pub fn reset(&mut self, snapshot: &Snapshot, now: Duration) -> Result<(), DecodeError> {
-        let View { present, live, cleared, .. } = std::mem::take(&mut self.view);
-        self.view = View { revision: snapshot.revision, present, live, cleared, ..View::default() };
+        let View { present, live, hold_downs, .. } = std::mem::take(&mut self.view);
+        self.view =
+            View { revision: snapshot.revision, present, live, hold_downs, ..View::default() };
         self.gateways.clear();
-        self.released.clear();
         self.expiry.clear();
         self.turns = Turns::default();
         for change in &snapshot.tenants {
@@ -105,6 +107,7 @@ impl Ledger {
         let (view, id) = (&mut self.view, change.tenant);
         let tenant = view.tenants.entry(id).or_insert_with(|| Arc::new(Tenant::new(id)));
         Arc::make_mut(tenant).apply(change)?;
+        self.reclaims.on_change(tenant);
         match (tenant.has_external_networks(), view.external_tenants.contains(&id)) {
             (true, false) => drop(view.external_tenants.insert(id)),
             (false, true) => drop(view.external_tenants.remove(&id)),
@@ -115,7 +118,7 @@ impl Ledger {
             self.gateways = gateways.map(|(id, _)| id).collect();
         }
         self.live.expect(view.revision, id, change.head.version);
-        self.cleared.expect(view.revision, id, change.head.version);
+        self.unconfirmed.expect(view.revision, id, change.head.version);
         self.turns.on_change(view, change, now);
         Ok(())
     }
@@ -128,7 +131,7 @@ impl Ledger {
     ) -> Result<(), DecodeError> {
         let view = &mut self.view;
         match key {
-            SideKey::Address(address) => self.claim(address, decode(value)?),
+            SideKey::Address(address) => view.pool.set(address, decode(value)?),
             SideKey::Receipts(tenant, version) => match decode(value)? {
                 Some(receipts) => self.expiry.add(view, tenant, version, receipts),
                 None => self.expiry.remove(view, tenant, version),
@@ -137,21 +140,11 @@ impl Ledger {
                 decode(value)?.into_iter().for_each(|t| self.turns.on_ticket(view, t, now));
             }
             SideKey::ConfirmedEpoch => view.confirmed_epoch = decode(value)?.unwrap_or_default(),
+            SideKey::RestedEpoch => view.rested_epoch = decode(value)?.unwrap_or_default(),
             SideKey::LastClaim => view.last_claim = decode(value)?,
             SideKey::LastPoolEdit => view.last_pool_edit = decode(value)?,
         }
         Ok(())
-    }
-
-    fn claim(&mut self, address: Ipv4Addr, claim: Option<Claim>) {
-        match claim {
-            Some(Claim::Released(..)) => self.released.insert(address),
-            _ => self.released.remove(&address),
-        };
-        match claim {
-            Some(claim) => self.view.claims.insert(address, claim),
-            None => self.view.claims.remove(&address),
-        };
     }
 
     /// The store's leader has just confirmed that the feed is current.
@@ -178,9 +171,16 @@ impl Ledger {
         // The list of gateways is known to be whole only up to the view's own revision.
         let confirmed = self.gateways().map(|(_, revision)| revision);
         let confirmed = confirmed.fold(self.view.revision, Revision::min);
-        if let Some(revision) = self.hold_down.pass(confirmed, now) {
-            self.cleared.advance(&mut self.view.cleared, revision);
+        if confirmed > self.confirmed.revision || confirmed == self.view.revision {
+            self.confirmed_at = now;
         }
+        self.unconfirmed.advance(&mut self.confirmed, confirmed);
+        self.view.hold_downs.tick(&self.confirmed, now);
+    }
+
+    /// For how long some gateway has kept released addresses from beginning their rest.
+    pub fn unconfirmed_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.confirmed_at)
     }
 
     fn advance_live(&mut self, now: Duration) {
@@ -199,19 +199,31 @@ impl Ledger {
         self.gateways.iter().map(|&gateway| (gateway, self.relays.confirmed(gateway)))
     }
 
-    /// Deletes side keys that have done their job, and notes an epoch that all gateways have
-    /// confirmed. Every server does this, and whatever the outcome, nothing needs to follow.
+    /// Writes that free NAT ranges whose rest is over. Nobody needs their answers.
+    pub fn reclaims(&mut self) -> Vec<Write> {
+        let write = |tenant| Write { work: Work::Reclaim(tenant), key: None, limited: false };
+        self.reclaims.next_round(&self.view).into_iter().map(write).collect()
+    }
+
+    /// Deletes old receipts, and records the hold-downs that have ended, so that a restart does not
+    /// begin them again. Every server does this, and whatever the outcome, nothing needs to follow.
     pub fn upkeep(&mut self) -> Vec<Transaction> {
         let view = &self.view;
         let blank = || Transaction { basis: view.revision, ..Transaction::default() };
         let mut grants = blank();
-        let epoch = view.cleared.revision.epoch();
+        let epoch = view.cleared_revision().epoch();
         if epoch > view.confirmed_epoch {
             grants.side.push(SideKey::ConfirmedEpoch.holding(Some(&epoch)));
         }
-        for &address in self.released.iter().filter(|&&a| view.is_free(a)).take(MAX_SWEPT_KEYS) {
-            grants.side_guards.push(SideKey::Address(address).holding(view.claims.get(&address)));
-            grants.side.push(SideKey::Address(address).deleted());
+        let epoch = view.hold_downs.addresses.passed.revision.epoch();
+        if epoch > view.rested_epoch {
+            grants.side.push(SideKey::RestedEpoch.holding(Some(&epoch)));
+        }
+        let rested = view.pool.resting().filter(|&(tenant, at, _)| view.has_rested(tenant, at));
+        for (.., address) in rested.take(MAX_SWEPT_KEYS) {
+            let key = SideKey::Address(address);
+            grants.side_guards.push(key.holding(view.pool.get(address)));
+            grants.side.push(key.holding(Some(&Claim::Rested(view.revision))));
         }
         let side = self.expiry.due().take(MAX_SWEPT_KEYS).map(SideKey::deleted).collect();
         let receipts = Transaction { side, ..blank() };

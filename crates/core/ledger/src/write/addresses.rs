@@ -1,18 +1,25 @@
 //! Claims on public addresses, the one thing that tenants compete for.
 //!
-//! Each address is a side key, guarded in the claimant's own transaction. A search for a free one
-//! starts at a random place, so concurrent claimants rarely pick the same and need share nothing.
+//! Each address is a side key, guarded in the claimant's own transaction. The choice of a free one
+//! has some chance in it, so concurrent claimants rarely pick the same and need share nothing.
 
-use std::{cell::Cell, net::Ipv4Addr};
+use std::{cell::Cell, net::Ipv4Addr, time::Duration};
 
 use imbl::OrdMap;
 use meshgate_model::{ObjectRef, TenantId, Transaction, Version};
-use meshgate_neutron::{ClaimError, Claims, PublicSubnet, ranges::RangeSizes};
+use meshgate_neutron::{
+    ClaimError, ClaimLimits, Claims, PublicSubnet, ranges::RangeSizes, state::Pool,
+};
 
 use crate::{
     Scene,
+    pool::PublicPool,
     side::{Claim, SideKey},
 };
+
+/// Claimants choose at random among the longest-rested sixteenth of the free addresses, and among
+/// no more than this many. If all took the very first, all but one would lose the race for it.
+const MAX_CANDIDATES: usize = 128;
 
 /// The claims and releases of one change. A clone is a point to go back to.
 #[derive(Clone)]
@@ -20,52 +27,32 @@ pub(super) struct Addresses<'a> {
     scene: Scene<'a>,
     tenant: TenantId,
     version: Version,
-    edits: OrdMap<Ipv4Addr, Edited>,
+    /// The view's, with `edits`.
+    pool: PublicPool,
+    edits: OrdMap<Ipv4Addr, Claim>,
     relied_on_disuse: Cell<bool>,
-}
-
-#[derive(Clone, Copy)]
-struct Edited {
-    claim: Claim,
-    /// Whether this change took it from the pool. What the tenant held, its head guards.
-    taken: bool,
 }
 
 impl<'a> Addresses<'a> {
     /// For the change that takes `tenant` to `version`.
     pub fn new(scene: Scene<'a>, tenant: TenantId, version: Version) -> Self {
-        Self { scene, tenant, version, edits: OrdMap::new(), relied_on_disuse: Cell::new(false) }
+        let (pool, edits) = (scene.view.pool.clone(), OrdMap::new());
+        Self { scene, tenant, version, pool, edits, relied_on_disuse: Cell::new(false) }
     }
 
-    fn is_free(&self, address: Ipv4Addr) -> bool {
-        self.scene.view.is_free(address) && !self.edits.contains_key(&address)
-    }
-
-    fn find_free(&self, subnet: &PublicSubnet) -> Option<Ipv4Addr> {
-        let pools = || subnet.pools.iter().map(|p| (p.start.to_bits(), p.end.to_bits()));
-        let size = |(first, last): (u32, u32)| u64::from(last.saturating_sub(first)) + 1;
-        let mut offset = self.scene.chance.draw_u64().checked_rem(pools().map(size).sum())?;
-        let start = pools().find_map(|pool| {
-            let inside = (offset < size(pool)).then(|| pool.0 + offset as u32);
-            offset = offset.saturating_sub(size(pool));
-            inside
-        })?;
-        let above = pools().flat_map(|(first, last)| first.max(start)..=last);
-        let below = pools().flat_map(|(first, last)| first..start.min(last.saturating_add(1)));
-        above.chain(below).map(Ipv4Addr::from_bits).find(|&address| self.is_free(address))
-    }
-
-    /// Adds the writes, and guards on all that was assumed.
-    pub fn finish(self, transaction: &mut Transaction) {
-        let view = self.scene.view;
-        for (&address, edited) in &self.edits {
-            let key = SideKey::Address(address);
-            transaction.side.push(key.holding(Some(&edited.claim)));
-            if edited.taken {
-                transaction.side_guards.push(key.holding(view.claims.get(&address)));
+    /// Adds the writes, and guards on all that was assumed. Returns what it wrote.
+    pub fn finish(self, transaction: &mut Transaction) -> OrdMap<Ipv4Addr, Claim> {
+        let (view, mut took_any) = (self.scene.view, false);
+        for (&address, claim) in &self.edits {
+            let (key, before) = (SideKey::Address(address), view.pool.get(address));
+            transaction.side.push(key.holding(Some(claim)));
+            // What the tenant held, its head guards.
+            if !matches!(before, Some(Claim::Held(_))) {
+                transaction.side_guards.push(key.holding(before));
+                took_any = true;
             }
         }
-        if self.edits.values().any(|edited| edited.taken) {
+        if took_any {
             transaction.side.push(SideKey::LastClaim.holding(Some(&self.scene.chance.draw_u64())));
             let pools_unchanged = SideKey::LastPoolEdit.holding(view.last_pool_edit.as_ref());
             transaction.side_guards.push(pools_unchanged);
@@ -73,6 +60,76 @@ impl<'a> Addresses<'a> {
         if self.relied_on_disuse.get() {
             transaction.side_guards.push(SideKey::LastClaim.holding(view.last_claim.as_ref()));
         }
+        self.edits
+    }
+
+    fn set(&mut self, address: Ipv4Addr, claim: Claim) {
+        self.pool.set(address, Some(claim));
+        self.edits.insert(address, claim);
+    }
+
+    fn check_wanted(&self, address: Ipv4Addr, limits: ClaimLimits) -> Result<(), ClaimError> {
+        match self.pool.get(address) {
+            Some(Claim::Held(_)) => return Err(ClaimError::Taken),
+            Some(&Claim::Released(tenant, _)) if tenant == self.tenant => return Ok(()),
+            Some(&Claim::Released(tenant, at)) if !self.scene.view.has_rested(tenant, at) => {
+                return Err(ClaimError::Resting(self.scene.view.rest_left(tenant, at)));
+            }
+            _ => {}
+        }
+        self.check_quota(limits)
+    }
+
+    fn check_quota(&self, limits: ClaimLimits) -> Result<(), ClaimError> {
+        let is_over = limits.quota.is_some_and(|quota| self.pool.charged_to(self.tenant) >= quota);
+        if is_over { Err(ClaimError::OverQuota) } else { Ok(()) }
+    }
+
+    /// A free address is the best, because no reply is on its way to it. But a tenant that has as
+    /// many as are left for all the others, or as its quota allows, takes back one of its own.
+    fn choose(&self, pools: &[Pool], limits: ClaimLimits) -> Result<Ipv4Addr, ClaimError> {
+        let mut own = self.pool.resting_of(self.tenant);
+        let own = own.find(|&address| pools.iter().any(|pool| pool.contains(address)));
+        if let Err(over) = self.check_quota(limits) {
+            return own.ok_or(over);
+        }
+        let may_do_without = own.is_some() || limits.is_optional;
+        let free =
+            if may_do_without && self.has_its_share(pools) { None } else { self.free(pools) };
+        free.or(own).ok_or_else(|| ClaimError::Exhausted(self.soonest_free(pools)))
+    }
+
+    fn has_its_share(&self, pools: &[Pool]) -> bool {
+        let unused = self.pool.never_used(pools, Ipv4Addr::UNSPECIFIED);
+        unused.chain(self.pool.rested(pools)).nth(self.pool.charged_to(self.tenant)).is_none()
+    }
+
+    /// One that was never used, or else one of the longest rested.
+    fn free(&self, pools: &[Pool]) -> Option<Ipv4Addr> {
+        let first_unused = |start| self.pool.never_used(pools, start).next();
+        let unused = first_unused(self.anywhere_in(pools)?);
+        unused.or_else(|| first_unused(Ipv4Addr::UNSPECIFIED)).or_else(|| {
+            let candidates = self.pool.rested(pools).take(MAX_CANDIDATES * 16).count().div_ceil(16);
+            let nth = (self.scene.chance.draw_u64() as usize).checked_rem(candidates)?;
+            self.pool.rested(pools).nth(nth)
+        })
+    }
+
+    fn anywhere_in(&self, pools: &[Pool]) -> Option<Ipv4Addr> {
+        let size = |p: &Pool| u64::from(p.end.to_bits().saturating_sub(p.start.to_bits())) + 1;
+        let mut offset = self.scene.chance.draw_u64().checked_rem(pools.iter().map(size).sum())?;
+        pools.iter().find_map(|pool| {
+            let inside = (offset < size(pool)).then(|| pool.start.to_bits() + offset as u32);
+            offset = offset.saturating_sub(size(pool));
+            inside.map(Ipv4Addr::from_bits)
+        })
+    }
+
+    /// For a refusal's message. It looks at only some of the resting addresses, to stay cheap.
+    fn soonest_free(&self, pools: &[Pool]) -> Option<Duration> {
+        let is_pooled = |address| pools.iter().any(|pool| pool.contains(address));
+        let resting = self.pool.resting().filter(|&(.., address)| is_pooled(address));
+        resting.take(MAX_CANDIDATES).map(|(id, at, _)| self.scene.view.rest_left(id, at)).min()
     }
 }
 
@@ -82,29 +139,26 @@ impl Claims for Addresses<'_> {
         subnet: &PublicSubnet,
         wanted: Option<Ipv4Addr>,
         owner: ObjectRef,
+        limits: ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError> {
-        let (found, error) = match wanted {
-            Some(wanted) => (self.is_free(wanted).then_some(wanted), ClaimError::Taken),
-            None => (self.find_free(subnet), ClaimError::Exhausted),
+        if let Some(wait) = self.scene.view.rest_left_after_restore() {
+            return Err(ClaimError::Restored(wait));
+        }
+        let address = match wanted {
+            Some(wanted) => self.check_wanted(wanted, limits).map(|()| wanted)?,
+            None => self.choose(&subnet.pools, limits)?,
         };
-        let address = found.filter(|_| self.may_grant()).ok_or(error)?;
-        self.edits.insert(address, Edited { claim: Claim::Held(owner), taken: true });
+        self.set(address, Claim::Held(owner));
         Ok(address)
     }
 
     fn release(&mut self, address: Ipv4Addr) {
-        let taken = self.edits.get(&address).is_some_and(|edited| edited.taken);
-        let claim = Claim::Released(self.tenant, self.version);
-        self.edits.insert(address, Edited { claim, taken });
+        self.set(address, Claim::Released(self.tenant, self.version));
     }
 
     fn in_use(&self, subnet: &PublicSubnet) -> bool {
         self.relied_on_disuse.set(true);
-        let range = || subnet.cidr.network()..=subnet.cidr.broadcast();
-        let edited = self.edits.range(range()).map(|(_, edited)| &edited.claim);
-        let stored = self.scene.view.claims.range(range());
-        let stored = stored.filter(|(address, _)| !self.edits.contains_key(*address));
-        edited.chain(stored.map(|(_, claim)| claim)).any(|claim| matches!(claim, Claim::Held(_)))
+        self.pool.any_held(subnet.cidr.network(), subnet.cidr.broadcast())
     }
 
     fn may_grant(&self) -> bool {
@@ -112,7 +166,7 @@ impl Claims for Addresses<'_> {
     }
 
     fn is_cleared(&self, released: Version) -> bool {
-        self.scene.view.cleared.covers(self.tenant, released)
+        self.scene.view.hold_downs.ranges.passed.covers(self.tenant, released)
     }
 
     fn range_sizes(&self) -> RangeSizes {

@@ -1,12 +1,15 @@
 //! Many writes to one tenant, decided in a row, which share one transaction.
 
+use std::net::Ipv4Addr;
+
+use imbl::OrdMap;
 use meshgate_model::{Change, Head, TenantId, Transaction};
 use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, state::Port};
 
 use super::{Work, Write, addresses::Addresses, hosts};
 use crate::{
     Scene,
-    side::{Receipt, SideKey},
+    side::{Claim, Receipt, SideKey},
 };
 
 /// A batch takes no further write once it has this many records, so that it stays quick to save.
@@ -26,6 +29,8 @@ pub(super) struct Sealed {
     /// The tenant once that is saved.
     pub tenant: Tenant,
     pub receipts: Vec<Receipt>,
+    /// The public addresses that it takes or releases.
+    pub claims: OrdMap<Ipv4Addr, Claim>,
 }
 
 impl<'a> Batch<'a> {
@@ -71,6 +76,10 @@ impl<'a> Batch<'a> {
                 ranges::answer(edit, *host, ask);
                 Ok(Response::empty(204))
             }),
+            Work::Reclaim(_) => draft.attempt(scene, addresses, |edit| {
+                ranges::reclaim(edit, FULL_RECORDS / 4);
+                Ok(Response::empty(204))
+            }),
             Work::Enrol(all) => draft.attempt(scene, addresses, |edit| hosts::enrol(edit, all)),
             Work::Remove { name, force } => draft
                 .attempt(scene, addresses, |edit| hosts::remove(edit, scene.view, name, *force)),
@@ -91,7 +100,7 @@ impl<'a> Batch<'a> {
         let change = Change { tenant: id, head, records };
 
         let mut transaction = Transaction { basis: scene.view.revision, ..Transaction::default() };
-        addresses.finish(&mut transaction);
+        let claims = addresses.finish(&mut transaction);
         if edits_a_pool(&base, &change) {
             transaction.side.push(SideKey::LastPoolEdit.holding(Some(&scene.chance.draw_u64())));
         }
@@ -103,7 +112,7 @@ impl<'a> Batch<'a> {
             transaction.unchanged.push((TenantId::FLEET, scene.view.version(TenantId::FLEET)));
         }
         transaction.changes.push(change);
-        Sealed { transaction, tenant, receipts }
+        Sealed { transaction, tenant, receipts, claims }
     }
 }
 

@@ -1,7 +1,8 @@
 //! One tenant's writes on one server: one transaction in flight, and a queue for the next.
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem, net::Ipv4Addr, sync::Arc, time::Duration};
 
+use imbl::OrdMap;
 use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
 use meshgate_neutron::{Error, Response, Tenant};
 
@@ -12,7 +13,7 @@ use super::{
 };
 use crate::{
     Scene, Settings, View,
-    side::{Receipt, SideKey, Ticket},
+    side::{Claim, Receipt, SideKey, Ticket},
 };
 
 /// A write that has waited this long is refused, rather than sent with no time left to hear back.
@@ -69,12 +70,15 @@ struct Flight<T> {
     base: Version,
     tenant: Tenant,
     receipts: Vec<Receipt>,
+    claims: OrdMap<Ipv4Addr, Claim>,
 }
 
 struct Ahead {
     revision: Revision,
     tenant: Tenant,
     receipts: Vec<(Position, Receipt)>,
+    /// Oldest first. Without them the tenant's quota of public addresses would be counted short.
+    claims: Vec<(Revision, Ipv4Addr, Claim)>,
 }
 
 /// How far a wait for a current view has got.
@@ -159,7 +163,9 @@ impl<T> Lane<T> {
         // The lane's own last change need not wait for the feed.
         let Some(ahead) = &self.ahead else { return self.decide(scene) };
         let tenants = view.tenants.update(self.tenant, Arc::new(ahead.tenant.clone()));
-        self.decide(Scene { view: &View { tenants, ..view.clone() }, ..scene })
+        let mut pool = view.pool.clone();
+        ahead.claims.iter().for_each(|&(_, address, claim)| pool.set(address, Some(claim)));
+        self.decide(Scene { view: &View { tenants, pool, ..view.clone() }, ..scene })
     }
 
     /// Ends the waits that this view meets.
@@ -168,6 +174,7 @@ impl<T> Lane<T> {
         if let Some(ahead) = &mut self.ahead {
             // A busy lane may stay ahead of the feed for ever.
             ahead.receipts.retain(|(saved, _)| saved.revision > view.revision);
+            ahead.claims.retain(|&(saved, ..)| saved > view.revision);
         }
         self.beaten
             .take_if(|(check, lost)| check.is_met(view) || view.version(self.tenant) > *lost);
@@ -203,7 +210,8 @@ impl<T> Lane<T> {
                 continue;
             }
             // A host repeats its request, so it needs no more than what it has seen itself.
-            let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base);
+            let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
+                || matches!(job.write.work, Work::Reclaim(_));
             match batch.decide(&job.write, job.confirmed || seen) {
                 None => self.doubted.push((Check::Wanted, job)),
                 // Even a refusal waits for the transaction if it may rest on writes in it.
@@ -217,8 +225,8 @@ impl<T> Lane<T> {
         if jobs.is_empty() {
             return None;
         }
-        let Sealed { transaction, tenant, receipts } = batch.seal();
-        self.flight = Some(Flight { jobs, base, tenant, receipts });
+        let Sealed { transaction, tenant, receipts, claims } = batch.seal();
+        self.flight = Some(Flight { jobs, base, tenant, receipts, claims });
         Some(Step::Commit(transaction))
     }
 
@@ -263,9 +271,11 @@ impl<T> Lane<T> {
         for (job, response) in flight.jobs {
             self.answer(job, Answer::at(response, position));
         }
-        let mut receipts = self.ahead.take().map(|ahead| ahead.receipts).unwrap_or_default();
+        let earlier = self.ahead.take().map(|ahead| (ahead.receipts, ahead.claims));
+        let (mut receipts, mut claims) = earlier.unwrap_or_default();
+        claims.extend(flight.claims.into_iter().map(|(address, claim)| (revision, address, claim)));
         receipts.extend(flight.receipts.into_iter().map(|receipt| (position, receipt)));
-        self.ahead = Some(Ahead { revision, tenant: flight.tenant, receipts });
+        self.ahead = Some(Ahead { revision, tenant: flight.tenant, receipts, claims });
     }
 
     fn checks(&mut self) -> impl Iterator<Item = &mut Check> {

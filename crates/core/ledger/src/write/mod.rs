@@ -26,6 +26,8 @@ pub enum Work {
     Request(Request),
     /// A host's request about a port's NAT ranges.
     Ranges(HostId, RangeAsk),
+    /// Frees the NAT ranges whose rest is over, and releases the addresses that this empties.
+    Reclaim(TenantId),
     /// Adds hosts and gateways to the fleet. Those that are there already stay as they are.
     Enrol(Vec<Host>),
     /// Takes a host or gateway out of the fleet.
@@ -43,6 +45,7 @@ impl Work {
         match self {
             Self::Request(request) => request.target().tenant,
             Self::Ranges(_, ask) => ask.port.tenant,
+            Self::Reclaim(tenant) => *tenant,
             Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
         }
     }

@@ -22,19 +22,19 @@ fn port(rig: &Rig, id: &str) -> meshgate_model::Port {
     rig.servers[0].ledger.view().tenant(tenant).unwrap().get::<Port>(id).unwrap().object.clone()
 }
 
-fn ranges(rig: &Rig, id: &str) -> Vec<NatRange> {
+pub fn ranges(rig: &Rig, id: &str) -> Vec<NatRange> {
     port(rig, id).detail.map(|detail| detail.ranges).unwrap_or_default()
 }
 
 /// How many ports a VM has that are active, spare and resting.
-fn sizes(rig: &Rig, id: &str) -> [usize; 3] {
+pub fn sizes(rig: &Rig, id: &str) -> [usize; 3] {
     let total = |state: RangeState| {
         ranges(rig, id).iter().filter(|r| r.state == state).map(|r| (r.first..=r.last).len()).sum()
     };
     [Active, Spare, Resting].map(total)
 }
 
-fn request(rig: &Rig, id: &str, need: RangeNeed) -> Work {
+pub fn request(rig: &Rig, id: &str, need: RangeNeed) -> Work {
     let (binding, port) = (port(rig, id).binding.unwrap(), object(id));
     let seen = rig.servers[0].ledger.view().version(port.tenant);
     Work::Ranges(binding.host.id, RangeAsk { port, generation: binding.generation, seen, need })
@@ -50,7 +50,7 @@ fn ask(rig: &mut Rig, id: &str, need: RangeNeed) {
 }
 
 /// Every block of 64 ports that a range covers.
-fn blocks(ranges: &[NatRange]) -> impl Iterator<Item = (std::net::IpAddr, u16)> {
+pub fn blocks(ranges: &[NatRange]) -> impl Iterator<Item = (std::net::IpAddr, u16)> {
     ranges.iter().flat_map(|r| (r.first..=r.last).step_by(64).map(|first| (r.address, first)))
 }
 

@@ -27,6 +27,7 @@ pub struct Rig {
     /// The external network.
     pub public: String,
     answers: Vec<Option<Answer>>,
+    hold_down: Duration,
 }
 
 pub fn caller(project: &str) -> Caller {
@@ -53,10 +54,15 @@ pub fn member(body: &[u8]) -> Value {
 }
 
 impl Rig {
-    /// With `pool` as the public subnet.
+    /// With `pool` as the public subnet, and a hold-down of one second.
     pub fn new(pool: &str) -> Self {
+        Self::with_hold_down(pool, Duration::from_secs(1))
+    }
+
+    pub fn with_hold_down(pool: &str, hold_down: Duration) -> Self {
         let (store, servers, answers) = (Store::default(), Vec::new(), Vec::new());
-        let mut rig = Self { store, servers, answers, now: Duration::ZERO, public: String::new() };
+        let mut rig =
+            Self { store, servers, answers, hold_down, now: Duration::ZERO, public: String::new() };
         rig.servers = (0..3).map(|index| rig.boot(index)).collect();
         let agents = AGENTS.iter().zip(1..).map(|(name, port)| Host {
             name: name.to_string(),
@@ -75,7 +81,8 @@ impl Rig {
 
     /// A server that has just read the store.
     pub fn boot(&self, index: u8) -> Server {
-        let settings = Settings { server: index.into(), ..Settings::default() };
+        let settings =
+            Settings { server: index.into(), hold_down: self.hold_down, ..Settings::default() };
         let mut ledger = Ledger::new(&settings);
         ledger.reset(&self.store.snapshot(), self.now).unwrap();
         // Every start has its own seed, as a real one does.
@@ -197,6 +204,9 @@ impl Rig {
     pub fn keep_up(&mut self) {
         self.feed(0);
         self.servers[0].ledger.upkeep().iter().for_each(|upkeep| drop(self.store.commit(upkeep)));
+        for reclaim in self.servers[0].ledger.reclaims() {
+            self.run(0, reclaim);
+        }
         self.feed(0);
     }
 

@@ -1,17 +1,14 @@
 //! The public addresses that a router's ranges lie on: its gateway's, and more as it needs them.
 
-use std::net::IpAddr;
+use std::{collections::BTreeSet, net::IpAddr};
 
 use ipnet::IpNet;
-use meshgate_model::{Id, NatRange};
+use meshgate_model::{Id, NatRange, RangeState};
 
 use crate::{
-    Edit, PublicSubnet, Tenant,
+    ClaimLimits, Edit, PublicSubnet, Tenant,
     state::{Blocks, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router, Subnet},
 };
-
-/// How many retirements one grant ends. More than it can cause, so that they never pile up.
-const MAX_RECLAIMED: usize = 32;
 
 fn gateway(tenant: &Tenant, router: Id) -> Option<PublicAddress> {
     tenant.get::<Router>(router)?.gateway
@@ -32,8 +29,11 @@ pub(super) fn belongs(tenant: &Tenant, range: &NatRange) -> bool {
     })
 }
 
-/// Claims one more address on the router's external network, if there is one.
-pub(super) fn take_another(edit: &mut Edit<'_>, router: Id) -> Option<()> {
+/// Claims one more address on the router's external network, if there is one and the quota allows.
+/// The quota holds whoever asks, because it is an admin that boots every VM.
+pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_optional: bool) -> Option<()> {
+    let quota = edit.cloud.default_quotas().public_addresses(edit);
+    let limits = ClaimLimits { quota, is_optional };
     let network = gateway(edit, router)?.network;
     let is_own = network.tenant == edit.id();
     let provider = if is_own { Tenant::clone(edit) } else { edit.cloud.tenant(network.tenant)? };
@@ -42,7 +42,7 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id) -> Option<()> {
         let IpNet::V4(cidr) = subnet.object.cidr else { return None };
         let subnet =
             PublicSubnet { id: provider.object_ref(id), cidr, pools: subnet.pools.clone() };
-        let address = edit.claims.claim(&subnet, None, owner).ok()?;
+        let address = edit.claims.claim(&subnet, None, owner, limits).ok()?;
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;
     let id = edit.take_id();
@@ -50,27 +50,32 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id) -> Option<()> {
     Some(())
 }
 
-/// Frees the retired ranges that every gateway has forgotten, and addresses that this empties.
-pub(super) fn reclaim(edit: &mut Edit<'_>) {
-    let cleared: Vec<_> = (edit.all::<RetiredRanges>().take(MAX_RECLAIMED))
-        .take_while(|(_, retired)| edit.claims.is_cleared(retired.released))
-        .map(|(id, retired)| (id, retired.ranges.clone()))
-        .collect();
-    for (id, ranges) in cleared {
-        edit.remove(id);
-        for range in ranges {
-            if is_surplus(edit, range.router, range.address) {
-                give_back(edit, Key::NatAddress(range.router, range.address));
-            }
+/// Frees the oldest retired ranges, up to `most` records, if they have had their rest. Then
+/// releases the addresses that their routers can do without.
+pub fn reclaim(edit: &mut Edit<'_>, most: usize) {
+    let cleared = (edit.all::<RetiredRanges>().take(most))
+        .take_while(|(_, retired)| edit.claims.is_cleared(retired.released));
+    let (mut records, mut routers) = (Vec::new(), BTreeSet::new());
+    for (id, retired) in cleared {
+        records.push(id);
+        routers.extend(retired.ranges.iter().map(|range| range.router));
+    }
+    records.into_iter().for_each(|id| edit.remove(id));
+    for router in routers {
+        for address in surplus(edit, router) {
+            give_back(edit, Key::NatAddress(router, address));
         }
     }
 }
 
-/// Whether an address is empty, and the others have so much room that it won't soon be missed.
-fn is_surplus(tenant: &Tenant, router: Id, address: IpAddr) -> bool {
+/// A router's empty addresses, newest first, for as long as the rest leave it half an address's
+/// room. With less it would soon take one again.
+fn surplus(tenant: &Tenant, router: Id) -> Vec<IpAddr> {
     let free = |address| tenant.nat_space.of(address).free;
-    free(address) == Blocks::ALL
-        && with_room(tenant, router).map(free).sum::<u32>() >= Blocks::ALL * 3 / 2
+    let room: u32 = with_room(tenant, router).map(free).sum();
+    let spare = room.saturating_sub(Blocks::ALL / 2) / Blocks::ALL;
+    let empty = tenant.nat_space.with_room(router).filter(|&address| free(address) == Blocks::ALL);
+    empty.rev().take(spare as usize).collect()
 }
 
 /// Releases the further addresses that `key` finds.
@@ -82,11 +87,29 @@ fn give_back(edit: &mut Edit<'_>, key: Key) {
     }
 }
 
+/// The ports that are taken on a router's addresses, as few ranges.
+pub(crate) fn ports_taken(tenant: &Tenant, router: Id) -> Vec<NatRange> {
+    let further = tenant.naming::<NatAddress>(router).map(|(_, further)| further.public);
+    let mut taken = Vec::new();
+    for public in gateway(tenant, router).into_iter().chain(further) {
+        let (address, state) = (public.address.into(), RangeState::Resting);
+        let range = |(first, last)| NatRange { id: Id(0), router, address, first, last, state };
+        taken.extend(tenant.nat_space.of(address).taken().map(range));
+    }
+    taken
+}
+
 /// Releases the further addresses of a router that has been put without a gateway, and whose
-/// ports have been settled.
-pub(crate) fn gateway_cleared(edit: &mut Edit<'_>, router: Id) {
+/// ports have been settled. The ports that were `taken` on its addresses are retired, because the
+/// tenant may have those addresses again at once.
+pub(crate) fn gateway_cleared(edit: &mut Edit<'_>, router: Id, taken: Vec<NatRange>) {
     give_back(edit, Key::Names(router, Kind::NatAddress));
-    let is_moot = |range: &NatRange| range.router == router;
-    let moot = edit.all::<RetiredRanges>().filter(|(_, r)| r.ranges.iter().all(is_moot));
-    moot.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| edit.remove(id));
+    let addresses: BTreeSet<_> = taken.iter().map(|range| range.address).collect();
+    let is_covered = |range: &NatRange| addresses.contains(&range.address);
+    let covered = edit.all::<RetiredRanges>().filter(|(_, r)| r.ranges.iter().all(is_covered));
+    covered.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| edit.remove(id));
+    if !taken.is_empty() {
+        let (id, released) = (edit.take_id(), edit.version());
+        edit.put(id, RetiredRanges { released, ranges: taken });
+    }
 }

@@ -17,6 +17,9 @@ const MAX_PIECE_BLOCKS: u32 = 256;
 /// A port with this many ranges grows no further.
 const MAX_RANGES: usize = 64;
 
+/// How many retirements one grant ends. More than it can cause, so that they never pile up.
+const MAX_RECLAIMED: usize = 32;
+
 /// A port whose ranges are being edited. The caller puts it afterwards.
 pub(super) struct Holder<'a, 'e> {
     edit: &'a mut Edit<'e>,
@@ -37,7 +40,7 @@ impl<'a, 'e> Holder<'a, 'e> {
     pub fn retire(&mut self, is_void: impl Fn(&Edit<'_>, &NatRange) -> bool) {
         let Some(detail) = &mut self.port.object.detail else { return };
         let mut ranges: Vec<_> = detail.ranges.extract_if(.., |r| is_void(self.edit, r)).collect();
-        // An address that the router has lost waits for the gateways as a whole.
+        // An address that the router has lost is retired as a whole.
         ranges.retain(|range| addresses::belongs(self.edit, range));
         if !ranges.is_empty() {
             let (id, released) = (self.edit.take_id(), self.edit.version());
@@ -98,10 +101,12 @@ impl<'a, 'e> Holder<'a, 'e> {
         }
         // Only before the first grant: an address that holds none but unsaved ranges looks empty.
         if self.ranges().iter().all(|range| range.id <= self.last_id_before) {
-            addresses::reclaim(self.edit);
+            addresses::reclaim(self.edit, MAX_RECLAIMED);
         }
         let place = self.place(router, blocks, reserve).or_else(|| {
-            addresses::take_another(self.edit, router)?;
+            let is_growth =
+                state == RangeState::Active && ports_in(self.ranges(), router, state) > 0;
+            addresses::take_another(self.edit, router, is_growth)?;
             self.place(router, blocks, reserve)
         });
         let Some((address, (first, last))) = place else { return false };

@@ -3,7 +3,7 @@
 //! A bound port behind a router has an active range and a spare on one of that router's public
 //! addresses, and its host asks for more. A range that a port gives up is *retired*: it stays
 //! taken until every gateway has confirmed that, so no gateway can send the next owner's replies
-//! to the last one.
+//! to the last one, and for a hold-down more, so the last owner's replies do not reach the next.
 //!
 //! Nothing here fails a request. A port that gets no range still works inside its tenant, and
 //! its host keeps asking.
@@ -13,7 +13,8 @@ mod grant;
 
 use meshgate_model::{HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState};
 
-pub(crate) use self::addresses::gateway_cleared;
+pub use self::addresses::reclaim;
+pub(crate) use self::addresses::{gateway_cleared, ports_taken};
 use self::grant::Holder;
 use crate::{Edit, state::Port};
 

@@ -1,13 +1,13 @@
 //! Taking an address on an external network, which another tenant owns.
 
-use std::net::Ipv4Addr;
+use std::{net::Ipv4Addr, time::Duration};
 
 use ipnet::IpNet;
 use meshgate_model::{Id, ObjectRef};
 
 use super::{Collection, networks::NETWORKS, subnets::SUBNETS};
 use crate::{
-    Caller, ClaimError, Cloud, Edit, Error, PublicSubnet, Tenant,
+    Caller, ClaimError, ClaimLimits, Cloud, Edit, Error, PublicSubnet, Tenant,
     http::{Field, Result},
     state::{Key, Kind, Network, PublicAddress, Resource, Subnet},
 };
@@ -83,24 +83,57 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
         let holder = edit.object_ref(holder);
+        let quota = edit.cloud.default_quotas().public_addresses(edit);
+        let limits =
+            ClaimLimits { quota: quota.filter(|_| !caller.is_admin()), is_optional: false };
+        let mut refusal = ClaimError::Exhausted(None);
         for subnet in self.subnets_for(caller, wish)? {
-            match (edit.claims.claim(&subnet, wish.address, holder), wish.address) {
-                (Ok(address), _) => {
+            match edit.claims.claim(&subnet, wish.address, holder, limits) {
+                Ok(address) => {
                     return Ok(PublicAddress { network: self.id(), subnet: subnet.id, address });
                 }
-                (Err(ClaimError::Taken), Some(address)) => {
-                    let message = format!(
-                        "IP address {address} already allocated in subnet {}. One that was just \
-                         released is free once every gateway has confirmed that.",
-                        subnet.id.uuid()
-                    );
-                    return Err(Error::conflict("IpAddressAlreadyAllocated", message));
-                }
-                (Err(_), _) => {}
+                Err(ClaimError::Exhausted(None)) => {}
+                Err(other) => refusal = other,
             }
         }
-        let message = format!("No more IP addresses available on network {}.", self.id().uuid());
-        Err(Error::conflict("IpAddressGenerationFailure", message))
+        Err(self.explain(refusal, wish))
+    }
+
+    fn explain(&self, refusal: ClaimError, wish: Wish<'_>) -> Error {
+        let network = self.id().uuid();
+        let retry = |wait: Duration| {
+            let seconds = wait.as_secs() + 1;
+            format!("Try again in {seconds} s; it takes longer if a gateway is down.")
+        };
+        let refuse = |why: String| match wish.address {
+            Some(address) => Error::conflict(
+                "IpAddressAlreadyAllocated",
+                format!("IP address {address} already allocated on network {network}.{why}"),
+            ),
+            None => Error::conflict(
+                "IpAddressGenerationFailure",
+                format!("No more IP addresses available on network {network}.{why}"),
+            ),
+        };
+        match refusal {
+            ClaimError::Taken | ClaimError::Exhausted(None) => refuse(String::new()),
+            ClaimError::Resting(wait) | ClaimError::Exhausted(Some(wait)) => refuse(format!(
+                " An address that another project has released rests until no more replies can come \
+                 for it. {}",
+                retry(wait)
+            )),
+            ClaimError::Restored(wait) => refuse(format!(
+                " The cloud was restored from a backup, and all addresses rest until no more replies \
+                 can come for whoever used them since. {}",
+                retry(wait)
+            )),
+            ClaimError::OverQuota => Error::conflict(
+                "OverQuota",
+                "Quota exceeded for resources: ['public_address']. It counts floating IPs, routers' \
+                 addresses, and released addresses while they rest. Release one, which this project \
+                 may take again at once, or ask an admin to raise the quota.",
+            ),
+        }
     }
 
     fn subnets_for(&self, caller: &Caller, wish: Wish<'_>) -> Result<Vec<PublicSubnet>> {

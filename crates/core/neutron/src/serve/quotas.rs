@@ -8,19 +8,21 @@ use super::{
     route::{Method, QuotaRoute},
 };
 use crate::{
-    Caller, Edit, Error, Quotas, Response, Tenant,
+    Caller, Cloud, Edit, Error, Quotas, Response, Tenant,
     http::{Field, Result},
-    state::{Kind, QuotaOverrides},
+    state::{Kind, PUBLIC_ADDRESSES, QuotaOverrides},
 };
 
 /// Refuses a write that added to a kind of which the tenant now has too many.
-/// An admin is exempt: it could raise the limit anyway.
+/// An admin is exempt: it could raise the limit anyway. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: &Tenant, edit: &Edit<'_>) -> Result<()> {
     if caller.is_admin() {
         return Ok(());
     }
     let over = |&(kind, _, limit): &(Kind, &str, i64)| {
-        edit.count(kind) > before.count(kind) && (0..edit.count(kind).into()).contains(&limit)
+        kind != PUBLIC_ADDRESSES
+            && edit.count(kind) > before.count(kind)
+            && (0..edit.count(kind).into()).contains(&limit)
     };
     let quotas = edit.cloud.default_quotas().of(edit);
     let names: Vec<_> =
@@ -48,8 +50,8 @@ pub fn read(reader: Reader<'_>, route: &QuotaRoute) -> Result<Response> {
             return Ok(Response::json(200, &json!({"tenant": project, "project": project})));
         }
         QuotaRoute::Limits(project) => limits(defaults.of(&tenant(project)?)),
-        QuotaRoute::Defaults(project) => tenant(project).map(|_| limits(defaults))?,
-        QuotaRoute::Details(project) => details(defaults, &tenant(project)?),
+        QuotaRoute::Defaults(project) => tenant(project).map(|_| limits(defaults.filled_in(0)))?,
+        QuotaRoute::Details(project) => details(reader.cloud, &tenant(project)?),
     };
     Ok(Response::wrapping(200, "quota", shown.into()))
 }
@@ -72,9 +74,18 @@ fn limits(quotas: Quotas) -> Map<String, Value> {
     quotas.iter().map(|(_, name, limit)| (name.into(), limit.into())).collect()
 }
 
-fn details(defaults: Quotas, tenant: &Tenant) -> Map<String, Value> {
-    let show = |kind, limit| json!({"limit": limit, "used": tenant.count(kind), "reserved": 0});
-    defaults.of(tenant).iter().map(|(kind, name, limit)| (name.into(), show(kind, limit))).collect()
+fn details(cloud: &dyn Cloud, tenant: &Tenant) -> Map<String, Value> {
+    let show =
+        |kind, limit| json!({"limit": limit, "used": used(cloud, tenant, kind), "reserved": 0});
+    let quotas = cloud.default_quotas().of(tenant);
+    quotas.iter().map(|(kind, name, limit)| (name.into(), show(kind, limit))).collect()
+}
+
+fn used(cloud: &dyn Cloud, tenant: &Tenant, kind: Kind) -> i64 {
+    if kind != PUBLIC_ADDRESSES {
+        return tenant.count(kind).into();
+    }
+    cloud.public_addresses(tenant.id()).saturating_sub(tenant.addresses_beyond_quota()) as i64
 }
 
 /// A PUT sets some limits; a DELETE brings back the defaults.
@@ -96,8 +107,8 @@ pub fn write(request: &Request, edit: &mut Edit<'_>, project: &str) -> Result<Re
     let (id, mut set) = old.unwrap_or_else(|| (edit.take_id(), QuotaOverrides::default()));
     for (kind, name, _) in defaults.iter() {
         let Some(field) = fields.given(name) else { continue };
-        let (limit, used) = (field.integer_in(-1..=i32::MAX.into())?, edit.count(kind));
-        if checked && (0..used.into()).contains(&limit) {
+        let (limit, used) = (field.integer_in(-1..=i32::MAX.into())?, used(edit.cloud, edit, kind));
+        if checked && (0..used).contains(&limit) {
             return Err(field.invalid(format_args!("{used} are in use; pass force to set it")));
         }
         set.0.retain(|&(old, _)| old != kind);

@@ -12,8 +12,10 @@ mod types;
 
 pub use index::Key;
 pub(crate) use nat_space::{BLOCK_PORTS, Blocks};
+pub(crate) use quotas::PUBLIC_ADDRESSES;
 pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
+pub use runs::Runs;
 pub use tenant::Tenant;
 pub use types::{
     Association, Common, DhcpOption, FloatingIp, Group, HostBinding, NatAddress, Network, Pool,

@@ -62,7 +62,7 @@ impl NatSpace {
     }
 
     /// A router's further addresses that have a free block, oldest first.
-    pub fn with_room(&self, router: Id) -> impl Iterator<Item = IpAddr> {
+    pub fn with_room(&self, router: Id) -> impl DoubleEndedIterator<Item = IpAddr> {
         self.with_room.range((router, Id(0))..=(router, Id(u64::MAX))).map(|(_, &address)| address)
     }
 
@@ -96,6 +96,16 @@ impl Blocks {
         let (start, _) = self.gaps().find(|&(_, size)| size >= count)?;
         let first = FIRST_PORT + start * BLOCK_PORTS;
         Some((first.try_into().ok()?, (first + count * BLOCK_PORTS - 1).try_into().ok()?))
+    }
+
+    /// The first and last port of each run of blocks that are not free.
+    pub fn taken(&self) -> impl Iterator<Item = (u16, u16)> {
+        let mut next = FIRST_PORT;
+        self.owners.chunk_by(|a, b| (*a == 0) == (*b == 0)).filter_map(move |run| {
+            let first = next;
+            next += run.len() as u32 * BLOCK_PORTS;
+            (run[0] > 0).then_some((first as u16, (next - 1) as u16))
+        })
     }
 
     /// Where each run of free blocks starts, and its size.

@@ -4,14 +4,28 @@ use std::str::FromStr;
 
 use super::{Kind, QuotaOverrides, Tenant};
 
+/// Stands for all of a tenant's public addresses: floating IPs, routers' own, those that routers
+/// took for source NAT, and those that it released and that still rest.
+pub(crate) const PUBLIC_ADDRESSES: Kind = Kind::NatAddress;
+
+/// `openstack quota set` knows only `floatingip`. So unless `public_address` is set, it is that
+/// limit and this many more, for routers.
+const ADDRESSES_FOR_ROUTERS: i64 = 10;
+const UNSET: i64 = i64::MIN;
+
+/// One address has the first NAT ranges of 100 VMs. A tenant gets one beyond its quota for this many
+/// running VMs, so that any number of them can boot. Only an admin, such as Nova, can bind a port.
+const VMS_PER_FREE_ADDRESS: u32 = 64;
+
 /// Each limited kind, with its name in `/quotas` and its limit unless an operator sets another.
-const LIMITED: [(Kind, &str, i64); 9] = [
+const LIMITED: [(Kind, &str, i64); 10] = [
     (Kind::Network, "network", 1_000),
     (Kind::Subnet, "subnet", 1_000),
     (Kind::SubnetPool, "subnetpool", 100),
     (Kind::Port, "port", 10_000),
     (Kind::Router, "router", 100),
-    (Kind::FloatingIp, "floatingip", 1_000),
+    (Kind::FloatingIp, "floatingip", 50),
+    (PUBLIC_ADDRESSES, "public_address", UNSET),
     (Kind::PortForwarding, "port_forwarding", 10_000),
     (Kind::Group, "security_group", 1_000),
     (Kind::Rule, "security_group_rule", 10_000),
@@ -38,7 +52,35 @@ impl Quotas {
         for &(kind, limit) in tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.0) {
             self.0.iter_mut().filter(|entry| entry.0 == kind).for_each(|entry| entry.2 = limit);
         }
+        self.filled_in(tenant.count(Kind::FloatingIp))
+    }
+
+    /// Works out `public_address` if it is not set. An admin may have given a tenant more
+    /// `floating_ips` than its quota, and those must not take the place of its NAT addresses.
+    pub(crate) fn filled_in(mut self, floating_ips: u32) -> Self {
+        let derived = match self.limit(Kind::FloatingIp) {
+            ..0 => -1,
+            limit => limit.max(floating_ips.into()).saturating_add(ADDRESSES_FOR_ROUTERS),
+        };
+        self.0.iter_mut().filter(|entry| entry.2 == UNSET).for_each(|entry| entry.2 = derived);
         self
+    }
+
+    /// The most public addresses that `tenant` may hold and have resting, given these defaults.
+    pub(crate) fn public_addresses(self, tenant: &Tenant) -> Option<usize> {
+        let limit = usize::try_from(self.of(tenant).limit(PUBLIC_ADDRESSES)).ok()?;
+        Some(limit.saturating_add(tenant.addresses_beyond_quota()))
+    }
+
+    fn limit(self, of: Kind) -> i64 {
+        self.iter().find(|&(kind, ..)| kind == of).map_or(-1, |(.., limit)| limit)
+    }
+}
+
+impl Tenant {
+    /// How many public addresses its running VMs entitle it to, which its quota does not count.
+    pub(crate) fn addresses_beyond_quota(&self) -> usize {
+        (self.bound_ports / VMS_PER_FREE_ADDRESS) as usize
     }
 }
 
@@ -46,7 +88,8 @@ impl Quotas {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "'{0}' is not a quota; write NAME=LIMIT, with -1 for no limit, where NAME is network, subnet, \
-     subnetpool, port, router, floatingip, port_forwarding, security_group or security_group_rule"
+     subnetpool, port, router, floatingip, public_address, port_forwarding, security_group or \
+     security_group_rule"
 )]
 pub struct ParseQuotasError(String);
 

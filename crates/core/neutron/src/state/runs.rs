@@ -5,7 +5,7 @@ use meshgate_model::Id;
 
 /// Maps a subnet and the first number of a run to its last. Runs never touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Runs(OrdMap<(Id, u32), u32>);
+pub struct Runs(OrdMap<(Id, u32), u32>);
 
 impl Runs {
     /// The lowest unused number that is not below `from`.
@@ -13,6 +13,7 @@ impl Runs {
         self.run_at(subnet, from).map_or(Some(from), |(_, last)| last.checked_add(1))
     }
 
+    /// Marks a number as used.
     pub fn insert(&mut self, subnet: Id, number: u32) {
         if self.run_at(subnet, number).is_some() {
             return;
@@ -23,6 +24,7 @@ impl Runs {
         self.0.insert((subnet, first), after.unwrap_or(number));
     }
 
+    /// Marks a number as unused.
     pub fn remove(&mut self, subnet: Id, number: u32) {
         let Some((first, last)) = self.run_at(subnet, number) else { return };
         if first < number {

@@ -26,6 +26,8 @@ pub struct Tenant {
     used_addresses: Runs,
     pub(crate) nat_space: NatSpace,
     counts: [u32; Kind::COUNT],
+    /// How many of its ports are bound to a host.
+    pub(crate) bound_ports: u32,
 }
 
 impl Tenant {
@@ -39,6 +41,7 @@ impl Tenant {
             used_addresses: Runs::default(),
             nat_space: NatSpace::default(),
             counts: [0; Kind::COUNT],
+            bound_ports: 0,
         }
     }
 
@@ -155,6 +158,7 @@ impl Tenant {
         self.index.insert((key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] += 1,
+            Key::HostName(_) => self.bound_ports += 1,
             Key::NatAddress(router, address) => self.nat_space.add_further(router, id, address),
             Key::Address(subnet, IpAddr::V4(address)) => {
                 self.used_addresses.insert(subnet, address.into());
@@ -170,6 +174,7 @@ impl Tenant {
         self.index.remove(&(key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] -= 1,
+            Key::HostName(_) => self.bound_ports -= 1,
             Key::NatAddress(router, address) => self.nat_space.remove_further(router, id, address),
             // A stored change may list an address's new owner before its old one.
             Key::Address(subnet, IpAddr::V4(address)) if self.ids(key).next().is_none() => {

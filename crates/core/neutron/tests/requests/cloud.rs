@@ -61,12 +61,13 @@ impl Claims for Addresses {
         subnet: &PublicSubnet,
         wanted: Option<Ipv4Addr>,
         owner: ObjectRef,
+        _: meshgate_neutron::ClaimLimits,
     ) -> Result<Ipv4Addr, ClaimError> {
         let is_free = |address: &Ipv4Addr| !self.0.contains_key(address);
         let mut pooled = subnet.pools.iter().flat_map(|pool| pool.start..=pool.end);
         let address = match wanted {
             Some(wanted) => Some(wanted).filter(is_free).ok_or(ClaimError::Taken)?,
-            None => pooled.find(is_free).ok_or(ClaimError::Exhausted)?,
+            None => pooled.find(is_free).ok_or(ClaimError::Exhausted(None))?,
         };
         self.0.insert(address, owner);
         Ok(address)

@@ -158,6 +158,7 @@ impl Launch {
         self.flag("--relays", all_advertised(Role::Relay, options));
         self.path("--users", folders.users_file());
         self.switch("--no-tls", !options.tls);
+        self.command.extend(options.api_flags.iter().cloned());
     }
 
     fn relay(&mut self, place: &Place, options: &Options, folders: &Folders) {

@@ -74,6 +74,8 @@ pub struct Options {
     /// Whether store members, API servers and relays can be cut off. Their connections to each
     /// other then run through the launcher, which costs time.
     pub control_cuts: bool,
+    /// Further flags for every API server.
+    pub api_flags: Vec<String>,
 }
 
 impl Options {
@@ -95,6 +97,7 @@ impl Options {
             capture_sample: None,
             agent_faults: false,
             control_cuts: false,
+            api_flags: Vec::new(),
         })
     }
 

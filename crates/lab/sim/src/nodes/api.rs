@@ -16,9 +16,13 @@ const UPKEEP_PERIOD: Duration = ms(1_000);
 /// How long the store's client waits for a reply.
 const STORE_PATIENCE: Duration = ms(4_000);
 
+/// Short enough for addresses to change hands several times in a run.
+pub const HOLD_DOWN: Duration = ms(1_000);
+
 /// With ranges so small that a burst of connections outgrows one.
 pub fn settings(server: u64) -> Settings {
-    Settings { server, ranges: RangeSizes { active: 64, spare: 64, most: 512 }, ..<_>::default() }
+    let ranges = RangeSizes { active: 64, spare: 64, most: 512 };
+    Settings { server, ranges, hold_down: HOLD_DOWN, ..<_>::default() }
 }
 
 /// A request to the store whose reply a lane waits for.
@@ -157,6 +161,7 @@ impl Process for Api {
         if now >= self.next_upkeep {
             self.next_upkeep = now + UPKEEP_PERIOD;
             self.ledger.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
+            self.ledger.reclaims().into_iter().for_each(|write| self.submit(write, None, io));
         }
         let view = self.ledger.view();
         let (live, cleared) = (view.live_revision(), view.cleared_revision());

@@ -11,7 +11,7 @@ mod store;
 use std::{collections::BTreeMap, rc::Rc};
 
 pub use agent::Agent;
-pub use api::{Api, settings};
+pub use api::{Api, HOLD_DOWN, settings};
 pub use disk::{Disk, Files};
 use meshgate_ledger::{Answer, Write};
 use meshgate_model::{

@@ -151,6 +151,9 @@ impl Follower {
                 self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
             }
         }
+        self.ledger.reclaims().into_iter().for_each(|write| self.engine.write_unattended(write));
+        let unconfirmed = self.ledger.unconfirmed_time(self.engine.now());
+        self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
         let FleetReport { store_stale, relays, .. } = self.report();
         let stale = store_stale.unwrap_or(self.engine.now());
         self.engine.metrics.observe(self.ledger.view(), stale, relays.len());

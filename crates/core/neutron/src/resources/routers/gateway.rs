@@ -67,8 +67,9 @@ pub fn clear(edit: &mut Edit<'_>, id: Id) -> Result<()> {
         );
         return Err(Error::conflict("RouterExternalGatewayInUseByFloatingIp", message));
     }
+    let taken = ranges::ports_taken(edit, id);
     set(edit, id, None, false)?;
-    ranges::gateway_cleared(edit, id);
+    ranges::gateway_cleared(edit, id, taken);
     edit.claims.release(held.address);
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The state of the whole system, as this server sees it.
 
 use axum::Json;
+use meshgate_ledger::View;
 use meshgate_model::HostRole;
 use meshgate_wire::operator::{Agent, Relay, Status};
 use tokio::sync::oneshot;
@@ -39,7 +40,7 @@ pub(super) async fn status(Admin { server, .. }: Admin) -> Json<Status> {
         hosts,
         problems: Vec::new(),
     };
-    status.problems = problems(&status, view.may_grant());
+    status.problems = problems(&status, &view);
     Json(status)
 }
 
@@ -52,13 +53,18 @@ fn relay(fleet: &FleetReport, index: usize, address: String) -> Relay {
     Relay { address, connected: true, revision, applied, stale_ms, agents }
 }
 
-fn problems(status: &Status, may_grant: bool) -> Vec<String> {
+fn problems(status: &Status, view: &View) -> Vec<String> {
     let mut problems = Vec::new();
     if status.stale_ms.is_none_or(|stale| stale > MAX_LAG_MS) {
         let text = "the store has no majority: writes are refused, and hosts keep forwarding";
         problems.push(text.to_owned());
     }
-    if !may_grant {
+    let pool = view.pool_usage();
+    if pool.size > 0 && pool.unavailable >= pool.size {
+        let text = "the public pool is empty: add a public subnet, or wait for those that rest";
+        problems.push(format!("{text} ({} of {})", pool.resting, pool.size));
+    }
+    if !view.may_grant() {
         let text = "no public address is granted until every gateway has confirmed the restore";
         problems.push(text.to_owned());
     }

@@ -1,0 +1,96 @@
+//! A server that goes on answering after its caller has given up its public address or ports.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr, UdpSocket},
+    thread::sleep,
+    time::Duration,
+};
+
+use meshgate_client::Request;
+use serde_json::{Value, json};
+
+use crate::{
+    PATIENCE,
+    cloud::{Cloud, SERVER},
+    guest::Guest,
+    tenant::{Tenant, id},
+};
+
+/// Well past the moment at which every gateway has confirmed a release.
+const PAUSE: Duration = Duration::from_secs(3);
+const FLOWS: u16 = 200;
+
+struct Server(UdpSocket);
+
+impl Server {
+    fn start(cloud: &Cloud) -> Self {
+        let socket = cloud.internet.inside(|| UdpSocket::bind((SERVER, 53)).unwrap());
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        Self(socket)
+    }
+
+    /// Has `guest` open many flows. Gives its sockets, and where they seem to be.
+    fn called_by(&self, guest: &Guest) -> (Vec<UdpSocket>, Vec<SocketAddr>) {
+        let call = |port| {
+            let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 20_000 + port)).unwrap();
+            socket.set_read_timeout(Some(PATIENCE)).unwrap();
+            socket.send_to(b"question", (SERVER, 53)).unwrap();
+            (socket, self.0.recv_from(&mut [0; 16]).unwrap().1)
+        };
+        guest.ping(SERVER, "");
+        guest.inside(|| (0..FLOWS).map(call).unzip())
+    }
+
+    /// Answers `earlier` callers, and then `guest`. Returns how many of the first answers it got.
+    fn late_answers_read_by(&self, guest: &Guest, earlier: &[SocketAddr]) -> usize {
+        let (sockets, seen) = self.called_by(guest);
+        let answer = |text: &[u8], to| {
+            self.0.send_to(text, to).unwrap();
+            sleep(Duration::from_micros(200));
+        };
+        earlier.iter().for_each(|to| answer(b"late", to));
+        seen.iter().for_each(|to| answer(b"for you", to));
+        sockets.iter().filter(|socket| socket.recv(&mut [0; 16]).unwrap() == b"late".len()).count()
+    }
+}
+
+/// Asks for a floating IP by name, in the project of `guest`.
+fn claim(cloud: &Cloud, guest: &Guest, address: &Value) -> Result<Value, String> {
+    let fields = json!({
+        "floating_network_id": cloud.manifest["public_network"], "floating_ip_address": address,
+        "port_id": guest.port["id"], "project_id": guest.port["project_id"],
+    });
+    let made = cloud.try_call(Request::post("/v2.0/floatingips", &json!({"floatingip": fields})));
+    cloud.settle();
+    made.map(|mut reply| reply["floatingip"].take())
+}
+
+#[test]
+fn late_replies_to_a_released_address_do_not_reach_another_tenant() {
+    let Some(cloud) = Cloud::start() else { return };
+    let server = Server::start(&cloud);
+    let [old, new] = ["a", "b"].map(|t| Tenant::new(&cloud, t).boot(&cloud, "10.1.0.10", "host-0"));
+    let floating = claim(&cloud, &old, &Value::Null).unwrap();
+    let (_, seen) = server.called_by(&old);
+    cloud.call(Request::delete(format!("/v2.0/floatingips/{}", id(&floating))));
+    sleep(PAUSE);
+
+    let address = &floating["floating_ip_address"];
+    let claimed = claim(&cloud, &new, address);
+    assert_eq!(server.late_answers_read_by(&new, &seen), 0);
+    assert!(claimed.unwrap_err().contains("Try again in"));
+
+    claim(&cloud, &old, address).expect("its old owner may have it at once");
+    assert_eq!(old.exchange(SERVER, &cloud.internet), *address);
+}
+
+#[test]
+fn late_replies_to_a_deleted_vm_do_not_reach_the_next_one_of_its_tenant() {
+    let Some(cloud) = Cloud::start() else { return };
+    let (server, tenant) = (Server::start(&cloud), Tenant::new(&cloud, "a"));
+    let old = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let (_, seen) = server.called_by(&old);
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&old.port))));
+    sleep(PAUSE);
+    assert_eq!(server.late_answers_read_by(&tenant.boot(&cloud, "10.1.0.11", "host-1"), &seen), 0);
+}
