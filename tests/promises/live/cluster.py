@@ -87,6 +87,8 @@ class Cluster:
         self.folder = SCRATCH / "cluster"
         up = f"up --dir {self.folder} --hosts {HOSTS} --gateways {GATEWAYS} --detach --no-tls"
         up += f" --taps --outside-tun outside --apply-logs --capture-sample {CAPTURE_SAMPLE}"
+        # One floating IP goes from tenant to tenant many times in a run.
+        up += " --hold-down-ms 1000"
         subprocess.run([programs / "meshgate", *up.split()], check=True, stdout=subprocess.DEVNULL)
         description = json.loads((self.folder / "cluster.json").read_text())
         self.token = description["tokens"]["admin"]

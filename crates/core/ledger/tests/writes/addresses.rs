@@ -71,13 +71,15 @@ fn no_time_frees_an_address_that_a_gateway_has_not_confirmed() {
 }
 
 #[test]
-fn removing_the_silent_gateway_frees_it_and_the_store_forgets_it() {
+fn removing_the_silent_gateway_frees_it_and_the_store_says_so() {
     let mut rig = after_a_release();
     rig.run(0, plain(Work::Remove { name: GATEWAYS[1].into(), force: false }));
     rig.confirm(&GATEWAYS[..1]);
     rig.pass(1100);
     rig.keep_up();
-    assert!(!rig.store.side.keys().any(|key| key.contains(ADDRESS)));
+    // A server that starts later needs no gateway's word for it, and no hold-down.
+    rig.servers[1] = rig.boot(1);
+    assert_eq!(rig.servers[1].ledger.view().public_addresses(), 0);
     assert_eq!(status(&mut rig, 1, Some(ADDRESS)), 201);
 }
 

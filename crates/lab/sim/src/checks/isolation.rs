@@ -15,6 +15,7 @@ use meshgate_sync::timing::Now;
 use super::{Arrival, Verdict, order::Order, require};
 use crate::{
     Tally,
+    nodes::HOLD_DOWN,
     scenario::Fleet,
     workload::{History, Side, State, is_public},
 };
@@ -39,12 +40,15 @@ pub struct Isolation {
     /// What each tenant holds now, and what any has ever held.
     claims: BTreeMap<TenantId, Vec<Claim>>,
     former: Vec<Claim>,
+    /// What was given up, by a change or by a restore: by whom, and when.
+    released: Vec<(TenantId, Claim, Now)>,
     /// Addresses that a restore handed back to an earlier owner. Stale gateways cannot know.
     revived: BTreeSet<IpAddr>,
 }
 
 impl Isolation {
-    /// The rule behind the promise: nothing is granted that a gateway still gives to another.
+    /// The rule behind the promise: nothing is granted that a gateway still gives to another, or
+    /// that another has had within the hold-down. A tenant may take back a whole address at once.
     pub fn saved(
         &mut self,
         commit: &Commit,
@@ -57,16 +61,17 @@ impl Isolation {
         }
         for tenant in commit.changes.iter().map(|change| change.tenant) {
             for claim in self.take_in(tenant, history, now, tally) {
+                let is_rival = |other: TenantId, old: &Claim| match other == tenant {
+                    true => claim.overlaps(old) && claim.is_another_range_than(old),
+                    false => claim.address == old.address && !self.revived.contains(&old.address),
+                };
+                let mut recent = self.released.iter().filter(|(.., at)| now < *at + HOLD_DOWN);
+                let rival = recent.find(|(other, old, _)| is_rival(*other, old));
+                require!(rival.is_none(), "no-rest", "{tenant} got {claim:?} just after {rival:?}");
                 let beliefs = fleet.gateway_agents().flat_map(|gateway| order.versions(gateway));
                 for (other, version) in beliefs {
                     let believed = history.at(other, version).map(claims_of).unwrap_or_default();
-                    let is_rival = |old: &&Claim| match other == tenant {
-                        true => claim.overlaps(old) && claim.range != old.range,
-                        false => {
-                            claim.address == old.address && !self.revived.contains(&old.address)
-                        }
-                    };
-                    let rival = believed.iter().find(is_rival);
+                    let rival = believed.iter().find(|old| is_rival(other, old));
                     require!(
                         rival.is_none(),
                         "early-reuse",
@@ -119,6 +124,8 @@ impl Isolation {
     ) -> Vec<Claim> {
         let mut claims = history.latest(tenant).map(claims_of).unwrap_or_default();
         let before = self.claims.insert(tenant, claims.clone()).unwrap_or_default();
+        let released = before.iter().filter(|claim| !claims.contains(claim));
+        self.released.extend(released.map(|claim| (tenant, claim.clone(), now)));
         claims.retain(|claim| !before.contains(claim));
         for claim in &claims {
             let tenures = self.tenures.entry(claim.address).or_default();
@@ -142,6 +149,10 @@ impl Isolation {
 }
 
 impl Claim {
+    fn is_another_range_than(&self, other: &Self) -> bool {
+        self.range.zip(other.range).is_some_and(|(own, other)| own != other)
+    }
+
     fn overlaps(&self, other: &Self) -> bool {
         self.address == other.address
             && self.ports.start() <= other.ports.end()
