@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use meshgate_workload::{Protocol, VmIx};
+use meshgate_workload::{PUBLIC_RANGE, Protocol, VmIx};
 
 /// Microseconds since the warm-up began. Standing connections open before that, so it is signed.
 pub(crate) type Time = i64;
@@ -62,6 +62,11 @@ impl Call {
         *self.dialled.ip()
     }
 
+    /// The same ends, with another protocol and port.
+    pub fn on(self, protocol: Protocol, port: u16) -> Self {
+        Self { protocol, dialled: SocketAddrV4::new(self.address(), port), ..self }
+    }
+
     pub fn vms(&self) -> impl Iterator<Item = VmIx> + use<> {
         self.caller.vm().into_iter().chain(self.callee.vm())
     }
@@ -70,8 +75,18 @@ impl Call {
         self.callee.vm().is_none()
     }
 
+    /// Whether it is made to a floating IP, from the outside or by a VM.
+    pub fn is_dnat(&self) -> bool {
+        PUBLIC_RANGE.contains(self.dialled.ip())
+    }
+
+    /// Whether its caller is a VM that the callee knows by a public address.
+    pub fn is_snat(&self) -> bool {
+        self.caller.vm().is_some() && self.needs_gateway()
+    }
+
     pub fn needs_gateway(&self) -> bool {
-        self.vms().count() < 2
+        self.is_outbound() || self.is_dnat()
     }
 }
 

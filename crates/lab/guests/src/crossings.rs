@@ -74,7 +74,7 @@ impl Crossings {
     pub fn loops(&self, plan: &Plan) -> Findings {
         let (mut crossings, mut findings) = (self.0.clone(), Findings::default());
         crossings.sort_unstable();
-        for trip in crossings.chunk_by(|a, b| a.mark == b.mark).filter(|trip| is_loop(trip)) {
+        for trip in crossings.chunk_by(|a, b| a.mark == b.mark).filter(|trip| is_loop(trip, plan)) {
             findings.add(|| {
                 let name = |agent: Option<_>| agent.map_or("?".into(), |it| plan.host_name(it));
                 let hops = trip.iter().map(|it| name(Some(it.from)) + " > " + &name(it.to));
@@ -88,7 +88,23 @@ impl Crossings {
     }
 }
 
-fn is_loop(trip: &[Crossing]) -> bool {
+/// A VM's frame for a floating IP makes two trips: out to a gateway, and in from there.
+fn is_loop(crossings: &[Crossing], plan: &Plan) -> bool {
+    let is_gateway = |agent| agent >= plan.spec.fleet.hosts;
+    let ([from, to, _], out) =
+        (crossings[0].mark, crossings.iter().position(|it| it.to.is_some_and(is_gateway)));
+    match (Party::from_bits(from), Party::from_bits(to), out) {
+        (Party::Vm(_), Party::Vm(_), Some(out)) => {
+            let way_in = [&crossings[..out], &crossings[out + 1..]].concat();
+            is_gateway(crossings[out].from)
+                || way_in.iter().any(|it| it.to.is_some_and(is_gateway))
+                || is_looping_trip(&way_in)
+        }
+        _ => is_looping_trip(crossings),
+    }
+}
+
+fn is_looping_trip(trip: &[Crossing]) -> bool {
     match trip {
         [only] => only.to == Some(only.from),
         [a, b] => {
@@ -109,7 +125,7 @@ fn parse(packet: &[u8]) -> Option<(SocketAddr, Mark)> {
     let geneve = udp.get(8..)?;
     let inner = geneve.get(8 + usize::from(geneve.first()? & 0x3f) * 4 + 14..)?;
     // An ICMP error quotes another frame's mark.
-    let mark = Mark::find(inner).filter(|_| !crate::packet::is_icmp(inner))?;
+    let mark = Mark::find(inner).filter(|_| !crate::packet::is_icmp_error(inner))?;
     Some((SocketAddr::new(address, port), mark))
 }
 
@@ -152,5 +168,20 @@ mod tests {
         assert_eq!(loops(&[(0, 1), (1, 0)]), 1);
         assert_eq!(loops(&[(0, 1), (0, 2)]), 1);
         assert_eq!(loops(&[(0, 1), (1, 2), (2, 3)]), 1);
+    }
+
+    #[test]
+    fn a_call_to_a_floating_ip_may_turn_at_a_gateway_once() {
+        let plan = plan("", &[]);
+        let is_loop = |sender: Party, hops: &[(HostIx, HostIx)]| {
+            let mark = [sender.to_bits(), Party::Vm(1).to_bits(), 0];
+            let trip = hops.iter().map(|&(from, to)| Crossing { mark, from, to: Some(to) });
+            is_loop(&trip.collect::<Vec<_>>(), &plan)
+        };
+        let (vm, gateway) = (Party::Vm(0), plan.spec.fleet.hosts);
+        assert!(!is_loop(vm, &[(0, gateway), (gateway, 0), (0, 1)]));
+        assert!(is_loop(vm, &[(0, gateway), (gateway, 1), (1, gateway)]));
+        assert!(is_loop(vm, &[(0, gateway), (gateway, 1), (1, 2), (2, 3)]));
+        assert!(is_loop(Party::Server(0), &[(gateway, 0), (0, gateway)]));
     }
 }

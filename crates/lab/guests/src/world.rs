@@ -20,6 +20,8 @@ pub(crate) enum Subject {
     Vm(VmIx),
     Rule(TenantIx, u16),
     Route(TenantIx, u16),
+    /// That this VM is in the group that it joins.
+    Member(VmIx),
     /// That this floating IP leads to this VM.
     Holding(FloatingIx, VmIx),
     /// A floating IP, whoever has it.
@@ -45,6 +47,9 @@ impl World {
             match change.action {
                 Action::AddRule { rule } | Action::RemoveRule { rule } => {
                     note(Subject::Rule(change.tenant, rule));
+                }
+                Action::JoinGroup { vm, .. } | Action::LeaveGroup { vm, .. } => {
+                    note(Subject::Member(vm))
                 }
                 Action::AddRoute { route } | Action::RemoveRoute { route } => {
                     note(Subject::Route(change.tenant, route));
@@ -78,6 +83,7 @@ impl World {
             Subject::Rule(tenant, rule) => plan.tenant(tenant).rules[usize::from(rule)].initial,
             Subject::Route(tenant, route) => route < plan.tenant(tenant).initial_routes,
             Subject::Holding(floating, vm) => plan.floating_ips[floating as usize].vm == vm,
+            Subject::Member(_) => false,
             Subject::Floating(_) | Subject::FloatingOf(_) => true,
         }
     }

@@ -25,6 +25,7 @@ fn replay(plan: &Plan) {
     let mut addresses: BTreeSet<_> = hosts.keys().map(|&vm| key(vm)).collect();
     assert_eq!(addresses.len(), hosts.len());
     let mut holders: Vec<_> = plan.floating_ips.iter().map(|floating| Some(floating.vm)).collect();
+    let mut joined = BTreeSet::new();
     for (index, change) in (0..).zip(&plan.changes) {
         assert!(change.after.iter().all(|&earlier| earlier < index));
         match change.action {
@@ -36,6 +37,10 @@ fn replay(plan: &Plan) {
                 assert!(!holders.contains(&Some(vm)));
             }
             Action::Move { vm, to } => assert_ne!(hosts.insert(vm, to).unwrap(), to),
+            Action::JoinGroup { vm, group } => {
+                assert!(hosts.contains_key(&vm) && !plan.vm(vm).is_in(group) && joined.insert(vm));
+            }
+            Action::LeaveGroup { vm, .. } => assert!(hosts.contains_key(&vm) && joined.remove(&vm)),
             Action::Release { floating, vm } => {
                 assert_eq!(holders[floating as usize].take(), Some(vm))
             }

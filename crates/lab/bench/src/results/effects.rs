@@ -16,10 +16,11 @@ use crate::{
     tenancy::Journal,
 };
 
-const KINDS: [(ChangeKind, &str); 5] = [
+const KINDS: [(ChangeKind, &str); 6] = [
     (ChangeKind::Boot, "boot"),
     (ChangeKind::Move, "move"),
     (ChangeKind::Rule, "rule"),
+    (ChangeKind::Group, "group"),
     (ChangeKind::Route, "route"),
     (ChangeKind::FloatingIp, "floating_ip"),
 ];

@@ -23,12 +23,13 @@ use crate::{
 const MIB: f64 = 1024.0 * 1024.0;
 /// A generator that lags more than this adds noticeably to the times that it reports.
 const NOTABLE_LAG_MS: f64 = 20.0;
-const SEEN_IN_FRAMES: [Violation; 9] = [
+const SEEN_IN_FRAMES: [Violation; 10] = [
     Violation::Leaked,
     Violation::WronglyAllowed,
     Violation::Mistranslated,
     Violation::Looped,
     Violation::Duplicated,
+    Violation::Damaged,
     Violation::BrokenConnections,
     Violation::OutOfOrder,
     Violation::AppliedLate,

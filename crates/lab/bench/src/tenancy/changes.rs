@@ -109,6 +109,8 @@ impl Turn<'_> {
                 Write::create(tenant, vec![tenancy.creation(absent(Thing::Rule(tenant, rule))?)?])
             }
             Action::RemoveRule { rule } => tenancy.deletion(tenant, Thing::Rule(tenant, rule)),
+            Action::JoinGroup { vm, .. } => tenancy.membership(vm, true),
+            Action::LeaveGroup { vm, .. } => tenancy.membership(vm, false),
             Action::AddRoute { route } => tenancy.routes(tenant, &[route], true),
             Action::RemoveRoute { route } => tenancy.routes(tenant, &[route], false),
             Action::Release { floating, vm }

@@ -1,31 +1,52 @@
 //! Reads back everything at the end, and holds it against the API's earlier answers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
 
 use ipnet::Ipv4Net;
 use meshgate_client::{Error, Request};
-use meshgate_workload::{TenantIx, route_of};
-use serde::Deserialize;
+use meshgate_guests::Findings;
+use meshgate_workload::route_of;
+use serde_json::{Value, json};
 
-use super::{Tenancy, ledger::Thing};
+use super::{Tenancy, ledger::Thing, writer::id_of};
 
 /// The store may still be recovering from a fault that lasted to the end.
 const PATIENCE: Duration = Duration::from_secs(60);
-const FIELDS: &str = "fields=description&fields=binding:host_id&fields=port_id&fields=routes";
+/// Each collection, and what is read of its objects besides their ids and descriptions.
+const COMPARED: [(&str, &str); 7] = [
+    ("networks", "name"),
+    ("subnets", "network_id ip_version cidr gateway_ip"),
+    ("security-groups", "name"),
+    (
+        "security-group-rules",
+        "security_group_id direction ethertype protocol port_range_min port_range_max \
+         remote_ip_prefix remote_group_id",
+    ),
+    ("routers", "name external_gateway_info routes"),
+    (
+        "ports",
+        "name network_id mac_address fixed_ips security_groups device_owner binding:host_id \
+         allowed_address_pairs",
+    ),
+    ("floatingips", "floating_network_id floating_ip_address port_id"),
+];
 
-/// As much of any listed object as is compared.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Listed {
-    description: String,
-    #[serde(rename = "binding:host_id", alias = "port_id")]
-    state: Option<String>,
-    routes: Vec<Route>,
+/// What the API lists at the end.
+#[derive(Default)]
+struct Listing {
+    /// The state of each object, by its label.
+    states: BTreeMap<String, Vec<String>>,
+    /// Objects with a field that is not as it was saved.
+    different: Findings,
 }
 
-#[derive(Deserialize)]
-struct Route {
-    destination: Ipv4Net,
+impl Listing {
+    fn note(&mut self, label: String, state: &str) {
+        self.states.entry(label).or_default().push(state.to_owned());
+    }
 }
 
 impl Tenancy {
@@ -40,42 +61,116 @@ impl Tenancy {
         let listed = self.list_all().await;
         let mut found = self.journal.lock().contradictions.clone();
         match listed {
-            Ok(listed) => self.ledger.lock().compare(&listed, &mut found),
+            Ok(listed) => {
+                self.ledger.lock().compare(&listed.states, &mut found);
+                found.lost_writes.merge(listed.different);
+            }
             Err(error) => found.lost_writes.add(|| format!("nothing can be read back: {error}")),
         }
         self.journal.lock().contradictions = found;
     }
 
-    async fn list_all(&self) -> Result<BTreeMap<String, Vec<String>>, Error> {
-        let tenants = 0..self.plan.tenants.len() as TenantIx;
-        let routers: BTreeMap<_, _> =
-            tenants.map(|tenant| (Thing::Router(tenant).label(), tenant)).collect();
-        let client = self.servers.client.with_timeout(PATIENCE);
-        let mut all = BTreeMap::<_, Vec<_>>::new();
-        for collection in [
-            "networks",
-            "subnets",
-            "security-groups",
-            "security-group-rules",
-            "routers",
-            "ports",
-            "floatingips",
-        ] {
-            let list = Request::get(format!("/v2.0/{collection}?{FIELDS}"));
-            let reply = client.settle(0, &list, PATIENCE).await.into_result()?;
-            for object in reply.json::<BTreeMap<String, Vec<Listed>>>()?.into_values().flatten() {
-                if let Some(&tenant) = routers.get(&object.description) {
-                    for route in
-                        object.routes.iter().filter_map(|route| route_of(route.destination.addr()))
-                    {
-                        all.entry(Thing::Route(tenant, route).label())
-                            .or_default()
-                            .push(String::new());
-                    }
-                }
-                all.entry(object.description).or_default().push(object.state.unwrap_or_default());
+    async fn list_all(&self) -> Result<Listing, Error> {
+        let things: HashMap<_, _> = self.ledger.lock().ids().collect();
+        let (client, mut listing) =
+            (self.servers.client.with_timeout(PATIENCE), Listing::default());
+        for (collection, fields) in COMPARED {
+            let fields = fields.split(' ').collect::<Vec<_>>().join("&fields=");
+            let path = format!("/v2.0/{collection}?fields=id&fields=description&fields={fields}");
+            let reply = client.settle(0, &Request::get(path), PATIENCE).await.into_result()?;
+            for object in reply.json::<BTreeMap<String, Vec<Value>>>()?.into_values().flatten() {
+                let thing = id_of(&object).and_then(|id| things.get(&id).copied());
+                self.note_listed(&object, thing, &mut listing);
             }
         }
-        Ok(all)
+        Ok(listing)
+    }
+
+    /// `thing` is what was saved under the object's id, if anything was.
+    fn note_listed(&self, object: &Value, thing: Option<Thing>, listing: &mut Listing) {
+        let label = match thing {
+            // The API made it, so it has no label.
+            Some(rule @ Thing::DefaultEgress(..)) => rule.label(),
+            _ => object["description"].as_str().unwrap_or_default().to_owned(),
+        };
+        let state = object["binding:host_id"].as_str().or(object["port_id"].as_str());
+        listing.note(label, state.unwrap_or_default());
+        let Some(thing) = thing else { return };
+        let Some(mut wanted) = self.as_saved(thing) else { return };
+        match thing {
+            Thing::Router(tenant) => {
+                let nexthop = json!(self.plan.vm(self.plan.tenant(tenant).appliance).address);
+                let routes = list(&object["routes"]).iter().filter(|it| it["nexthop"] == nexthop);
+                let routes =
+                    routes.filter_map(|it| it["destination"].as_str()?.parse::<Ipv4Net>().ok());
+                for route in routes.filter_map(|destination| route_of(destination.addr())) {
+                    listing.note(Thing::Route(tenant, route).label(), "");
+                }
+            }
+            Thing::Port(vm) if self.plan.vm(vm).joins.is_some() => {
+                let with_further = json!(self.groups(vm, true));
+                if agrees(&with_further, &object["security_groups"]) {
+                    listing.note(Thing::Member(vm).label(), "");
+                    wanted["security_groups"] = with_further;
+                }
+            }
+            _ => {}
+        }
+        if !agrees(&wanted, object) {
+            listing.different.add(|| format!("{thing:?} was saved as {wanted}, but is {object}"));
+        }
+    }
+
+    /// The fields that no later write changes. The ledger follows the others.
+    fn as_saved(&self, thing: Thing) -> Option<Value> {
+        let mut fields = match thing {
+            Thing::Floating(floating) => self.floating_fields(floating),
+            _ => self.creation(thing)?.fields,
+        };
+        let all = fields.as_object_mut()?;
+        all.remove("binding:host_id");
+        // What was left out must not have appeared.
+        let (absent, nothing) = match thing.nouns().1 {
+            "security_group_rule" => (&["remote_ip_prefix", "remote_group_id"][..], Value::Null),
+            "port" => (&["allowed_address_pairs"][..], json!([])),
+            _ => (&[][..], Value::Null),
+        };
+        absent.iter().for_each(|&key| _ = all.entry(key).or_insert(nothing.clone()));
+        Some(fields)
+    }
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], Vec::as_slice)
+}
+
+/// Whether `found` has all that is `wanted`. An object may have more fields. A list may be in any order.
+fn agrees(wanted: &Value, found: &Value) -> bool {
+    match wanted {
+        Value::Object(fields) => fields.iter().all(|(key, value)| agrees(value, &found[key])),
+        Value::Array(items) => {
+            let is_listed = |item| list(found).iter().any(|other| agrees(item, other));
+            items.len() == list(found).len() && items.iter().all(is_listed)
+        }
+        _ => wanted == found,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_field_that_differs_is_noticed() {
+        let wanted = json!({"groups": ["a", "b"], "ips": [{"ip": 1}], "remote": null});
+        for (found, is_same) in [
+            (json!({"groups": ["b", "a"], "ips": [{"ip": 1, "mac": 2}], "status": "UP"}), true),
+            (json!({"groups": ["a"], "ips": [{"ip": 1}]}), false),
+            (json!({"groups": ["a", "b", "c"], "ips": [{"ip": 1}]}), false),
+            (json!({"groups": ["a", "b"], "ips": [{"ip": 2}]}), false),
+            (json!({"groups": ["a", "b"], "ips": [{"ip": 1}], "remote": "c"}), false),
+        ] {
+            assert_eq!(agrees(&wanted, &found), is_same, "{found}");
+        }
     }
 }

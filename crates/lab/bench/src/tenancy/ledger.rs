@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use meshgate_guests::Findings;
-use meshgate_workload::{FloatingIx, TenantIx, VmIx};
+use meshgate_workload::{FloatingIx, Protocol, TenantIx, VmIx};
 use uuid::Uuid;
 
 /// An object of the plan.
@@ -15,9 +15,17 @@ pub(super) enum Thing {
     Rule(TenantIx, u16),
     /// One of the two rules that open a group to anyone.
     OpenRule(TenantIx, u16, u16),
+    /// The tenant's one rule for ICMP.
+    PingRule(TenantIx),
+    /// The rule that a new group comes with, which lets its VMs send anything over IPv4.
+    DefaultEgress(TenantIx, u16),
+    /// One of those that replace it in a tenant that limits egress.
+    EgressRule(TenantIx, u16, Protocol),
     Router(TenantIx),
     Route(TenantIx, u16),
     Port(VmIx),
+    /// That a VM's port is in the group that it joins.
+    Member(VmIx),
     Floating(FloatingIx),
 }
 
@@ -68,6 +76,11 @@ impl Ledger {
         self.entries.get(&thing)?.saved.clone()
     }
 
+    /// The latest id of each thing that ever had one.
+    pub fn ids(&self) -> impl Iterator<Item = (Uuid, Thing)> {
+        self.entries.iter().filter_map(|(&thing, entry)| Some((entry.id?, thing)))
+    }
+
     pub fn floating_of(&self, port: Uuid) -> Option<Thing> {
         self.floating.get(&port.to_string()).copied()
     }
@@ -102,6 +115,11 @@ impl Ledger {
         let mut entries: Vec<_> = self.entries.iter().collect();
         entries.sort_by_key(|(thing, _)| **thing);
         for (thing, entry) in entries {
+            // A membership goes with its port.
+            if matches!(*thing, Thing::Member(vm) if !listed.contains_key(&Thing::Port(vm).label()))
+            {
+                continue;
+            }
             let copies = listed.get(&thing.label()).map_or(&[][..], Vec::as_slice);
             let actual = copies.first().cloned();
             let describe =

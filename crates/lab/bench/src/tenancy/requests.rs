@@ -2,15 +2,20 @@
 
 use meshgate_client::Request;
 use meshgate_workload::{
-    FloatingIx, Protocol, ROUTED_RANGE, Remote, TenantIx, VmIx, mac_of, route_destination,
+    BLOCKED_PORT, FloatingIx, PING_GROUP, PRIVATE_RANGE, Protocol, ROUTED_RANGE, Remote, TenantIx,
+    VmIx, route_destination,
 };
 use serde_json::{Value, json};
+use uuid::Uuid;
 
 use super::{
     Tenancy,
     ledger::{PRESENT, State, Thing},
     writer::Write,
 };
+
+/// ICMP's type and code, which a rule gives in place of its ports.
+const ECHO_REQUEST: [u16; 2] = [8, 0];
 
 impl Thing {
     /// Its collection in a path, and its name in a body.
@@ -19,9 +24,13 @@ impl Thing {
             Self::Network(..) => ("networks", "network"),
             Self::Subnet(..) => ("subnets", "subnet"),
             Self::Group(..) => ("security-groups", "security_group"),
-            Self::Rule(..) | Self::OpenRule(..) => ("security-group-rules", "security_group_rule"),
+            Self::Rule(..)
+            | Self::OpenRule(..)
+            | Self::PingRule(_)
+            | Self::DefaultEgress(..)
+            | Self::EgressRule(..) => ("security-group-rules", "security_group_rule"),
             Self::Router(_) | Self::Route(..) => ("routers", "router"),
-            Self::Port(_) => ("ports", "port"),
+            Self::Port(_) | Self::Member(_) => ("ports", "port"),
             Self::Floating(_) => ("floatingips", "floatingip"),
         }
     }
@@ -31,7 +40,7 @@ impl Thing {
 pub(super) struct Creation {
     thing: Thing,
     state: State,
-    fields: Value,
+    pub fields: Value,
 }
 
 impl Write {
@@ -70,11 +79,28 @@ impl Tenancy {
             Thing::Group(_, group) => json!({"name": format!("group-{group}")}),
             Thing::OpenRule(tenant, group, port) => {
                 let tcp = port == meshgate_workload::OPEN_TCP_PORT;
-                self.rule(tenant, group, if tcp { Protocol::Tcp } else { Protocol::Udp }, port)?
+                let protocol = if tcp { Protocol::Tcp } else { Protocol::Udp };
+                self.rule(tenant, group, protocol, [port; 2])?
+            }
+            Thing::PingRule(tenant) => {
+                let mut fields = self.rule(tenant, PING_GROUP, Protocol::Icmp, ECHO_REQUEST)?;
+                fields["remote_ip_prefix"] = json!(PRIVATE_RANGE);
+                fields
+            }
+            Thing::EgressRule(tenant, group, protocol) => {
+                let ports = if protocol == Protocol::Icmp {
+                    ECHO_REQUEST
+                } else {
+                    [BLOCKED_PORT + 1, u16::MAX]
+                };
+                let mut fields = self.rule(tenant, group, protocol, ports)?;
+                fields["direction"] = "egress".into();
+                fields
             }
             Thing::Rule(tenant, rule) => {
                 let rule = self.plan.tenant(tenant).rules[usize::from(rule)];
-                let mut fields = self.rule(tenant, rule.group, rule.protocol, rule.port)?;
+                let mut fields =
+                    self.rule(tenant, rule.group, rule.protocol, [rule.port, rule.last_port])?;
                 match rule.remote {
                     Remote::Cidr(cidr) => fields["remote_ip_prefix"] = json!(cidr),
                     Remote::Group(group) => {
@@ -93,19 +119,23 @@ impl Tenancy {
             Thing::Floating(floating) => {
                 return self.claim(floating, self.plan.floating_ips[floating as usize].vm);
             }
-            Thing::Route(..) => return None,
+            Thing::Route(..) | Thing::Member(_) | Thing::DefaultEgress(..) => return None,
         };
         Some(Creation { thing, state, fields })
     }
 
     pub(super) fn claim(&self, floating: FloatingIx, vm: VmIx) -> Option<Creation> {
         let port = self.port(vm)?;
-        let fields = json!({
+        let mut fields = self.floating_fields(floating);
+        fields["port_id"] = json!(port);
+        Some(Creation { thing: Thing::Floating(floating), state: Some(port.to_string()), fields })
+    }
+
+    pub(super) fn floating_fields(&self, floating: FloatingIx) -> Value {
+        json!({
             "floating_network_id": self.public_network,
             "floating_ip_address": self.plan.floating_ips[floating as usize].address,
-            "port_id": port,
-        });
-        Some(Creation { thing: Thing::Floating(floating), state: Some(port.to_string()), fields })
+        })
     }
 
     pub(super) fn deletion(&self, tenant: TenantIx, thing: Thing) -> Option<Write> {
@@ -141,27 +171,48 @@ impl Tenancy {
         ))
     }
 
-    fn rule(&self, tenant: TenantIx, group: u16, protocol: Protocol, port: u16) -> Option<Value> {
+    fn rule(
+        &self,
+        tenant: TenantIx,
+        group: u16,
+        protocol: Protocol,
+        ports: [u16; 2],
+    ) -> Option<Value> {
         Some(json!({
             "security_group_id": self.id(Thing::Group(tenant, group))?,
             "direction": "ingress",
             "ethertype": "IPv4",
-            "protocol": if protocol == Protocol::Tcp { "tcp" } else { "udp" },
-            "port_range_min": port,
-            "port_range_max": port,
+            "protocol": match protocol { Protocol::Tcp => "tcp", Protocol::Udp => "udp", Protocol::Icmp => "icmp" },
+            "port_range_min": ports[0],
+            "port_range_max": ports[1],
         }))
     }
 
-    fn port_fields(&self, index: VmIx) -> Option<Value> {
-        let vm = self.plan.vm(index);
-        let groups = vm.groups.iter().map(|&group| self.id(Thing::Group(vm.tenant, group)));
+    /// Puts a VM's port in the group that it joins, or takes it out, unless that is so already.
+    pub(super) fn membership(&self, vm: VmIx, joins: bool) -> Option<Write> {
+        let body = json!({"port": {"security_groups": self.groups(vm, joins)?}});
+        let request = Request::put(format!("/v2.0/ports/{}", self.port(vm)?), &body);
+        let sets = vec![(Thing::Member(vm), PRESENT.filter(|_| joins))];
+        let differs = self.state(Thing::Member(vm)).is_some() != joins;
+        differs.then(|| Write::new(self.plan.vm(vm).tenant, request, sets))
+    }
+
+    pub(super) fn groups(&self, vm: VmIx, has_joined: bool) -> Option<Vec<Uuid>> {
+        let vm = self.plan.vm(vm);
+        let groups = vm.groups.into_iter().chain(vm.joins.filter(|_| has_joined));
+        let groups = groups.map(|group| self.id(Thing::Group(vm.tenant, group)));
         let mut groups = groups.collect::<Option<Vec<_>>>()?;
         groups.dedup();
+        Some(groups)
+    }
+
+    fn port_fields(&self, index: VmIx) -> Option<Value> {
+        let (vm, groups) = (self.plan.vm(index), self.groups(index, false)?);
         let subnet = self.id(Thing::Subnet(vm.tenant, vm.network))?;
         let mut fields = json!({
             "name": format!("vm-{index}"),
             "network_id": self.id(Thing::Network(vm.tenant, vm.network))?,
-            "mac_address": meshgate_model::Mac(mac_of(vm.address)).to_string(),
+            "mac_address": meshgate_model::Mac(self.plan.mac(vm.tenant, vm.address)).to_string(),
             "fixed_ips": [{"subnet_id": subnet, "ip_address": vm.address}],
             "security_groups": groups,
             "device_owner": "compute:nova",

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use meshgate_client::Request;
-use meshgate_workload::{FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, TenantIx};
+use meshgate_workload::{FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, TenantIx};
 use serde_json::{Value, json};
 
 use super::{
@@ -94,9 +94,13 @@ impl Tenancy {
         };
         let firewall = async {
             let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
-            let things = groups.map(|group| Thing::Group(tenant, group)).collect();
+            let things = groups.clone().map(|group| Thing::Group(tenant, group)).collect();
             self.create_all(tenant, things, errand).await?;
-            self.create_all(tenant, self.rules(tenant, true), errand).await
+            let limited = groups.filter(|_| self.plan.tenant(tenant).limits_egress());
+            let defaults =
+                limited.map(|group| self.deletion(tenant, Thing::DefaultEgress(tenant, group)));
+            let defaults = self.write_all(defaults.collect(), errand);
+            try_join(self.create_all(tenant, self.rules(tenant, true), errand), defaults).await
         };
         try_join(topology, firewall).await.map(|_| ())
     }
@@ -115,6 +119,7 @@ impl Tenancy {
             networks.clone().map(|network| Thing::Subnet(tenant, network)).collect(),
             networks.map(|network| Thing::Network(tenant, network)).collect(),
             self.rules(tenant, false),
+            groups.clone().map(|group| Thing::DefaultEgress(tenant, group)).collect(),
             groups.map(|group| Thing::Group(tenant, group)).collect(),
         ] {
             let deletions = things.into_iter().map(|thing| self.deletion(tenant, thing)).collect();
@@ -125,12 +130,18 @@ impl Tenancy {
 
     fn rules(&self, tenant: TenantIx, only_initial: bool) -> Vec<Thing> {
         let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
+        let limited = groups.clone().filter(|_| self.plan.tenant(tenant).limits_egress());
+        let egress = limited.flat_map(|group| {
+            [Protocol::Tcp, Protocol::Udp, Protocol::Icmp]
+                .map(|it| Thing::EgressRule(tenant, group, it))
+        });
         let open = groups.flat_map(|group| {
             [OPEN_TCP_PORT, OPEN_UDP_PORT].map(|port| Thing::OpenRule(tenant, group, port))
         });
         let rules = (0..).zip(&self.plan.tenant(tenant).rules);
         let rules = rules.filter(|(_, rule)| rule.initial || !only_initial);
-        open.chain(rules.map(|(rule, _)| Thing::Rule(tenant, rule))).collect()
+        let rules = rules.map(|(rule, _)| Thing::Rule(tenant, rule));
+        open.chain([Thing::PingRule(tenant)]).chain(egress).chain(rules).collect()
     }
 
     /// Makes things of one kind, in bulk.

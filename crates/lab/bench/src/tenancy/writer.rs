@@ -15,7 +15,7 @@ use uuid::Uuid;
 
 use super::{
     Tenancy,
-    ledger::{Contradictions, State, Thing},
+    ledger::{Contradictions, PRESENT, State, Thing},
 };
 use crate::link::Ack;
 
@@ -196,9 +196,15 @@ impl Tenancy {
                 journal.acked.push(change);
             }
         }
-        let mut ids = created_ids(reply).into_iter();
+        let mut created = created(reply).into_iter();
         let mut ledger = self.ledger.lock();
-        write.sets.into_iter().for_each(|(thing, state)| ledger.saved(thing, state, ids.next()));
+        for (thing, state) in write.sets {
+            let object = created.next().unwrap_or_default();
+            ledger.saved(thing, state, id_of(&object));
+            if let (Thing::Group(tenant, group), Some(rule)) = (thing, default_egress(&object)) {
+                ledger.saved(Thing::DefaultEgress(tenant, group), PRESENT, Some(rule));
+            }
+        }
     }
 
     /// Requests name only objects that were saved, and make only ones that were not.
@@ -237,15 +243,25 @@ fn describe(write: &Write, reason: &str) -> String {
     format!("{} {} for tenant {}: {reason}", write.request.method, write.request.path, write.tenant)
 }
 
-/// The ids in `{"port": {...}}` or `{"ports": [...]}`, if that answers a creation.
-fn created_ids(reply: &Reply) -> Vec<Uuid> {
+/// The objects in `{"port": {...}}` or `{"ports": [...]}`, if that answers a creation.
+fn created(reply: &Reply) -> Vec<Value> {
     if reply.status != StatusCode::CREATED {
         return Vec::new();
     }
     let body: BTreeMap<String, Value> = reply.json().unwrap_or_default();
-    let objects = body.values().flat_map(|value| match value {
-        Value::Array(objects) => objects.as_slice(),
-        object => std::slice::from_ref(object),
+    let objects = body.into_values().flat_map(|value| match value {
+        Value::Array(objects) => objects,
+        object => vec![object],
     });
-    objects.filter_map(|object| object["id"].as_str()?.parse().ok()).collect()
+    objects.collect()
+}
+
+pub(super) fn id_of(object: &Value) -> Option<Uuid> {
+    object["id"].as_str()?.parse().ok()
+}
+
+/// The IPv4 egress rule of a new security group.
+fn default_egress(group: &Value) -> Option<Uuid> {
+    let mut rules = group["security_group_rules"].as_array()?.iter();
+    id_of(rules.find(|rule| rule["direction"] == "egress" && rule["ethertype"] == "IPv4")?)
 }

@@ -1,6 +1,6 @@
 //! Verdicts on frames that arrived.
 
-use std::net::SocketAddrV4;
+use std::{net::SocketAddrV4, ops::RangeInclusive};
 
 use meshgate_workload::PUBLIC_RANGE;
 
@@ -8,7 +8,7 @@ use super::{Case, Oracle, translations::Holder};
 use crate::{
     Violation,
     call::{Call, Party, Span, Time},
-    packet::{Mark, Purpose, Segment, is_icmp},
+    packet::{self, FIRST_TTL, Mark, Purpose, Segment},
     world::Subject,
 };
 
@@ -33,10 +33,13 @@ enum Doubt {
 impl Oracle {
     /// Judges a packet that was delivered. Returns it if it is for the receiver to act on.
     pub fn inspect(&mut self, packet: &[u8], receiver: Party, now: Time) -> Option<Segment> {
-        let Some(segment) = Segment::parse(packet).filter(|segment| self.is_ours(&segment.mark))
-        else {
-            self.inspect_damaged(packet, receiver, now);
-            return None;
+        let segment = match Segment::parse(packet) {
+            Ok(segment) if self.is_ours(&segment.mark) => segment,
+            unread => {
+                let why = unread.err().unwrap_or("its mark names no guest");
+                self.inspect_damaged(packet, why, receiver, now);
+                return None;
+            }
         };
         let mark = &segment.mark;
         let sighting = Sighting { segment, receiver, at: now, doubt: Doubt::Verdict };
@@ -57,8 +60,15 @@ impl Oracle {
             self.convict(Violation::Mistranslated, &sighting, why);
             return None;
         }
-        if mark.turn.is_callers() && receiver.vm().is_none() {
-            if let Some(holder) = self.translations.observe(&segment, now) {
+        let call = self.call_of(&segment);
+        let hops = FIRST_TTL.wrapping_sub(packet::ttl(packet)?);
+        if !self.routers_crossed(&call, mark).contains(&hops) {
+            self.convict(Violation::Damaged, &sighting, &format!("its TTL fell by {hops}"));
+        }
+        if mark.turn.is_callers() && call.is_snat() {
+            if call.is_outbound()
+                && let Some(holder) = self.translations.observe(&segment, now)
+            {
                 self.defer(Sighting { doubt: Doubt::Shared(holder), ..sighting });
             }
             if self.world.floating_at(*segment.source.ip()).is_some() {
@@ -78,6 +88,15 @@ impl Oracle {
         self.convict(Violation::Mistranslated, &sighting, "its socket has another peer");
     }
 
+    /// A frame for a VM had a wrong MAC in it.
+    pub fn wrong_mac(&mut self, what: &str, mac: [u8; 6], receiver: Party, now: Time) {
+        self.tally.work.frames_damaged += 1;
+        self.tally.violate(Violation::Damaged, || {
+            let receiver = self.facts.describe_party(receiver, Span::at(now));
+            format!("at {:.4} s, {receiver} got {what} with the MAC {mac:02x?}", now as f64 / 1e6)
+        });
+    }
+
     fn defer(&mut self, sighting: Sighting) {
         self.cases.push_back((sighting.at, Case::Sighting(Box::new(sighting))));
     }
@@ -86,23 +105,39 @@ impl Oracle {
         self.world.knows(mark.caller) && self.world.knows(mark.callee)
     }
 
-    /// A guest drops such a packet, but that it came at all may be a violation.
-    fn inspect_damaged(&mut self, packet: &[u8], receiver: Party, now: Time) {
+    /// A guest drops such a packet. That it came at all may be worse than that it is damaged.
+    fn inspect_damaged(&mut self, packet: &[u8], why: &str, receiver: Party, now: Time) {
         let mark = Mark::find(packet).filter(|mark| self.is_ours(mark));
         // A router's ICMP error quotes the packet to its sender, mark and all.
-        if is_icmp(packet) && mark.is_none_or(|mark| mark.sender() == receiver) {
+        if packet::is_icmp_error(packet) && mark.is_none_or(|mark| mark.sender() == receiver) {
             return;
         }
-        let Some(mark) = mark else { return self.tally.work.frames_damaged += 1 };
-        let violation = self.trespass(&mark, receiver, Violation::WronglyAllowed);
-        if mark.purpose != Purpose::Hostile && violation != Violation::Leaked {
-            return self.tally.work.frames_damaged += 1;
-        }
-        self.tally.violate(violation, || {
-            let receiver = self.facts.describe_party(receiver, Span::at(now));
-            let head = &packet[..packet.len().min(20)];
-            format!("a malformed packet reached {receiver}: {head:02x?}, {mark:?}")
+        let violation = mark.map_or(Violation::Damaged, |mark| {
+            let is_forged = mark.purpose == Purpose::Hostile;
+            let lesser = if is_forged { Violation::WronglyAllowed } else { Violation::Damaged };
+            self.trespass(&mark, receiver, lesser)
         });
+        self.tally.work.frames_damaged += 1;
+        self.tally.violate(violation, || {
+            let (at, head) = (now as f64 / 1e6, &packet[..packet.len().min(20)]);
+            let receiver = self.facts.describe_party(receiver, Span::at(now));
+            format!("at {at:.4} s a packet reached {receiver}, but {why}: {head:02x?}, {mark:?}")
+        });
+    }
+
+    /// By how much the frame's TTL must have fallen.
+    fn routers_crossed(&self, call: &Call, mark: &Mark) -> RangeInclusive<u8> {
+        let (Party::Vm(caller), Party::Vm(callee)) = (call.caller, call.callee) else {
+            return 1..=1;
+        };
+        let (caller, callee) = (self.world.plan.vm(caller), self.world.plan.vm(callee));
+        if call.is_dnat() {
+            // Out by the caller's router and in by the callee's, which may be the same one.
+            return 1 + u8::from(caller.tenant != callee.tenant)..=2;
+        }
+        let takes_route = mark.turn.is_callers() && call.address() != callee.address;
+        let routers = u8::from(takes_route || caller.network != callee.network);
+        routers..=routers
     }
 
     fn is_first_delivery(&mut self, mark: &Mark) -> bool {
@@ -115,7 +150,13 @@ impl Oracle {
 
     /// A leak if the receiver is a VM of another tenant than the mark's, and otherwise `lesser`.
     fn trespass(&self, mark: &Mark, receiver: Party, lesser: Violation) -> Violation {
-        let owner = self.world.tenant(mark.sender()).or(self.world.tenant(mark.addressee()));
+        let [sender, addressee] = [mark.sender(), mark.addressee()].map(|it| self.world.tenant(it));
+        // A floating IP is the one lawful way from one tenant to another.
+        let owner = if PUBLIC_RANGE.contains(&mark.address) {
+            addressee.or(sender)
+        } else {
+            sender.or(addressee)
+        };
         let is_foreign = self.world.tenant(receiver).is_some_and(|tenant| Some(tenant) != owner);
         if is_foreign { Violation::Leaked } else { lesser }
     }
@@ -127,22 +168,23 @@ impl Oracle {
             false => (segment.destination, segment.source),
         };
         let call = self.call_of(segment);
-        let is_inbound = call.caller.vm().is_none();
-        let callee = match is_inbound && mark.turn.is_callers() {
+        let callee = match call.is_dnat() && mark.turn.is_callers() {
             true => world.address(call.callee),
             false => call.address(),
         };
         if *at_callee.ip() != callee {
             return Err("the callee's address is wrong");
         }
-        if !(call.is_outbound() && mark.turn.is_callers()) {
+        if !(call.is_snat() && mark.turn.is_callers()) {
             let socket = SocketAddrV4::new(world.address(call.caller), mark.caller_port);
             return (at_caller == socket).then_some(()).ok_or("the caller's socket is wrong");
         }
         if !PUBLIC_RANGE.contains(at_caller.ip()) {
             return Err("its source is not a public address");
         }
-        let seen = SocketAddrV4::new(mark.address, mark.seen_port);
+        // The mark of a call to a floating IP has room only for the port that the callee first saw.
+        let address = if call.is_outbound() { mark.address } else { *at_caller.ip() };
+        let seen = SocketAddrV4::new(address, mark.seen_port);
         (mark.seen_port == 0 || seen == at_caller).then_some(()).ok_or("its translation changed")
     }
 

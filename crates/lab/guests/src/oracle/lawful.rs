@@ -1,11 +1,11 @@
 //! What hosts may lawfully believe about a call, and what excuses its failure.
 //!
-//! A call depends on a few subjects: its VMs, and perhaps a rule, a route or a floating IP. Each
-//! may be in a state from when a change to that state is sent, until 3 s after the next change
+//! A call depends on a few subjects: its VMs, and perhaps a rule, a group, a route or a floating IP.
+//! Each may be in a state from when a change to that state is sent, until 3 s after the next change
 //! is acknowledged. So a verdict needs no copy of any version, only those subjects' histories.
 
 use meshgate_workload::{
-    Action, ChangeIx, FloatingIx, Harm, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, ROUTED_RANGE,
+    Action, BLOCKED_PORT, ChangeIx, FloatingIx, Harm, PING_GROUP, Protocol, ROUTED_RANGE, Remote,
     Victims, VmIx, route_of,
     spec::{Disk, Target},
 };
@@ -23,7 +23,7 @@ pub(crate) const APPLY_LIMIT: Time = 3 * SECOND;
 /// How long the outside and the hosts may take to stop using a failed gateway.
 const GATEWAY_GRACE: Time = SECOND;
 
-type Needs = SmallVec<[Subject; 4]>;
+type Needs = SmallVec<[Subject; 5]>;
 
 /// The state that an action leaves its subject in.
 fn leaves(action: Action) -> Option<bool> {
@@ -72,28 +72,50 @@ impl Facts {
 
     /// What must all exist for the call to be allowed. `None` if nothing ever allows it.
     fn needs(&self, call: &Call) -> Option<Needs> {
-        let (world, address) = (&self.world, call.address());
+        let (world, plan) = (&self.world, &self.world.plan);
+        let (address, port) = (call.address(), call.dialled.port());
+        let limits_egress = |vm| plan.tenant(plan.vm(vm).tenant).limits_egress();
+        if port == BLOCKED_PORT && call.caller.vm().is_some_and(limits_egress) {
+            return None;
+        }
         let mut needs: Needs = call.vms().map(Subject::Vm).collect();
         let Party::Vm(callee_ix) = call.callee else { return call.caller.vm().map(|_| needs) };
-        let open_port = if call.protocol == Protocol::Tcp { OPEN_TCP_PORT } else { OPEN_UDP_PORT };
-        let is_open = call.dialled.port() == open_port;
-        let Party::Vm(caller) = call.caller else {
+        let is_open = call.protocol.open_port() == Some(port);
+        // No rule but the open ones admits a public address.
+        let Some(caller_ix) = call.caller.vm().filter(|_| !call.is_dnat()) else {
             needs.push(Subject::Holding(world.floating_at(address)?, callee_ix));
             return is_open.then_some(needs);
         };
-        let (caller, callee) = (world.plan.vm(caller), world.plan.vm(callee_ix));
-        let tenant = (caller.tenant == callee.tenant).then(|| world.plan.tenant(callee.tenant))?;
+        let (caller, callee) = (plan.vm(caller_ix), plan.vm(callee_ix));
+        let tenant = (caller.tenant == callee.tenant).then(|| plan.tenant(callee.tenant))?;
         if address != callee.address {
             let is_routed = ROUTED_RANGE.contains(&address) && tenant.appliance == callee_ix;
             needs.push(Subject::Route(callee.tenant, route_of(address).filter(|_| is_routed)?));
         }
-        if !is_open {
-            let index = tenant.rule_of(call.dialled.port())?;
+        if call.protocol == Protocol::Icmp {
+            self.need_member(&mut needs, callee_ix, PING_GROUP)?;
+        } else if !is_open {
+            let index = tenant.rule_of(port)?;
             let rule = &tenant.rules[usize::from(index)];
-            let admits = rule.protocol == call.protocol && rule.admits(caller, callee);
-            needs.push(admits.then_some(Subject::Rule(callee.tenant, index))?);
+            needs.push(
+                (rule.protocol == call.protocol).then_some(Subject::Rule(callee.tenant, index))?,
+            );
+            self.need_member(&mut needs, callee_ix, rule.group)?;
+            match rule.remote {
+                Remote::Cidr(cidr) => cidr.contains(&caller.address).then_some(())?,
+                Remote::Group(group) => self.need_member(&mut needs, caller_ix, group)?,
+            }
         }
         Some(needs)
+    }
+
+    /// Adds what it takes for the VM to be in the group. `None` if it never is.
+    fn need_member(&self, needs: &mut Needs, index: VmIx, group: u16) -> Option<()> {
+        let vm = self.world.plan.vm(index);
+        if !vm.is_in(group) {
+            needs.push((vm.joins == Some(group)).then_some(Subject::Member(index))?);
+        }
+        Some(())
     }
 
     fn switches(&self, subject: Subject) -> impl Iterator<Item = (ChangeIx, bool)> {
@@ -186,9 +208,9 @@ impl Facts {
         switches.any(|(change, exists)| !exists && self.was_sent(change, by))
     }
 
-    /// A call to the outside relies on its VM's floating IP, if that has one.
+    /// A call through NAT relies on its VM's floating IP, if that has one.
     fn may_lose_address(&self, call: &Call, span: Span) -> bool {
-        let Some(caller) = call.caller.vm().filter(|_| call.is_outbound()) else { return false };
+        let Some(caller) = call.caller.vm().filter(|_| call.is_snat()) else { return false };
         self.switches(Subject::FloatingOf(caller)).any(|(change, holds)| {
             !holds && self.was_sent(change, span.until) && !self.is_everywhere(change, call, span)
         })

@@ -1,7 +1,7 @@
 //! The mark that makes each frame unique, and lets any machine judge it without asking the sender.
 //!
 //! It is an experimental TCP option (RFC 6994), so a SYN has room for it and NAT leaves it alone.
-//! In UDP the same bytes start the payload.
+//! In UDP and in an ICMP echo the same bytes start the payload.
 
 use std::net::Ipv4Addr;
 
@@ -72,7 +72,7 @@ pub(crate) struct Mark {
     /// The address dialled. On a call to the outside, where that is the callee's own, this is
     /// the caller's address as the callee first saw it.
     pub address: Ipv4Addr,
-    /// On a call to the outside, the port that the callee first saw; 0 until it has told.
+    /// On a call through source NAT, the port that the callee first saw; 0 until it has told.
     pub seen_port: u16,
     /// Names the exchange, to whoever began it. Answers repeat it.
     pub ticket: u32,

@@ -3,6 +3,7 @@
 
 pub(crate) mod ethernet;
 mod mark;
+mod payload;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -12,10 +13,16 @@ use meshgate_workload::Protocol;
 /// The payload of a full segment. With its headers it fits a tunnel on a 1,500-byte underlay.
 pub(crate) const SEGMENT_BYTES: u32 = 1280;
 
+/// What every packet starts with.
+pub(crate) const FIRST_TTL: u8 = 64;
+
 const IP_BYTES: usize = 20;
 const TCP_BYTES: usize = 20;
-const UDP_BYTES: usize = 8;
+/// UDP's header, and that of an ICMP echo.
+const DATAGRAM_BYTES: usize = 8;
 const ICMP: u8 = 1;
+const ECHO_REPLY: u8 = 0;
+const ECHO_REQUEST: u8 = 8;
 const TCP: u8 = 6;
 const UDP: u8 = 17;
 const MSS_OPTION: [u8; 4] = (0x0204_0000 | (SEGMENT_BYTES + MARK_BYTES as u32)).to_be_bytes();
@@ -26,7 +33,8 @@ pub(crate) const RST: u8 = 0x04;
 pub(crate) const PSH: u8 = 0x08;
 pub(crate) const ACK: u8 = 0x10;
 
-/// One IPv4 packet of TCP or UDP. UDP ignores the sequence numbers and flags.
+/// One IPv4 packet of TCP, UDP or an ICMP echo. Only TCP has sequence numbers and flags.
+/// An echo's identifier stands as the caller's port, and the callee's port is 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Segment {
     pub source: SocketAddrV4,
@@ -35,7 +43,7 @@ pub(crate) struct Segment {
     pub sequence: u32,
     pub acknowledged: u32,
     pub flags: u8,
-    /// The payload's length. It is all zeros, but for a datagram's mark.
+    /// The payload's length. A datagram's includes its mark.
     pub bytes: u16,
     pub mark: Mark,
 }
@@ -68,21 +76,23 @@ impl Segment {
     /// Appends the packet.
     pub fn write(&self, out: &mut Vec<u8>) {
         let start = out.len();
-        let number = if self.protocol == Protocol::Tcp { TCP } else { UDP };
+        let (number, checksum_at) = match self.protocol {
+            Protocol::Tcp => (TCP, 16),
+            Protocol::Udp => (UDP, 6),
+            Protocol::Icmp => (ICMP, 2),
+        };
         // Agents sample their captures by this number, so it must not follow any pattern.
         let [sender, _, serial] = self.mark.identity();
         let [high, low, ..] = (sender << 12 ^ serial).wrapping_mul(0x9e37_79b9).to_be_bytes();
-        out.extend_from_slice(&[0x45, 0, 0, 0, high, low, 0x40, 0, 64, number, 0, 0]);
+        out.extend_from_slice(&[0x45, 0, 0, 0, high, low, 0x40, 0, FIRST_TTL, number, 0, 0]);
         out.extend_from_slice(&self.source.ip().octets());
         out.extend_from_slice(&self.destination.ip().octets());
-        out.extend_from_slice(&self.source.port().to_be_bytes());
-        out.extend_from_slice(&self.destination.port().to_be_bytes());
-        let (checksum_at, zeros) = match self.protocol {
-            Protocol::Tcp => (16, self.write_tcp(out)),
-            Protocol::Udp => (6, self.write_udp(out)),
-        };
-        // Zeros add nothing to a checksum, so they are appended after it.
-        let total = out.len() - start + zeros;
+        match self.protocol {
+            Protocol::Tcp => self.write_tcp(out),
+            Protocol::Udp | Protocol::Icmp => self.write_datagram(out),
+        }
+        out.extend_from_slice(payload::of(self));
+        let total = out.len() - start;
         let (ip, transport) = out[start..].split_at_mut(IP_BYTES);
         ip[2..4].copy_from_slice(&(total as u16).to_be_bytes());
         seal(ip, 10, 0);
@@ -90,69 +100,95 @@ impl Segment {
         if number == UDP && transport[6..8] == [0, 0] {
             transport[6..8].fill(0xff);
         }
-        out.resize(start + total, 0);
     }
 
-    /// Returns how many zeros follow.
-    fn write_tcp(&self, out: &mut Vec<u8>) -> usize {
+    fn write_tcp(&self, out: &mut Vec<u8>) {
         let mss = if self.flags & SYN == 0 { &[][..] } else { &MSS_OPTION };
         let words = ((TCP_BYTES + MARK_BYTES + mss.len()) / 4) as u8;
+        let ports = [self.source.port(), self.destination.port()];
+        out.extend_from_slice(ports.map(u16::to_be_bytes).as_flattened());
         out.extend_from_slice(&self.sequence.to_be_bytes());
         out.extend_from_slice(&self.acknowledged.to_be_bytes());
         out.extend_from_slice(&[words << 4, self.flags, 0xff, 0xff, 0, 0, 0, 0]);
         self.mark.write(out);
         out.extend_from_slice(mss);
-        self.bytes.into()
     }
 
-    fn write_udp(&self, out: &mut Vec<u8>) -> usize {
-        let payload = usize::from(self.bytes).max(MARK_BYTES);
-        out.extend_from_slice(&((UDP_BYTES + payload) as u16).to_be_bytes());
-        out.extend_from_slice(&[0, 0]);
-        self.mark.write(out);
-        payload - MARK_BYTES
-    }
-
-    /// `None` unless it is a marked packet whose lengths and checksums are right.
-    pub fn parse(packet: &[u8]) -> Option<Self> {
-        let ip: &[u8; IP_BYTES] = packet.first_chunk()?;
-        let transport = packet.get(IP_BYTES..usize::from(u16::from_be_bytes([ip[2], ip[3]])))?;
-        let intact = ip[0] == 0x45
-            && checksum(ip, 0) == 0
-            && checksum(transport, pseudo_header(ip, transport.len())) == 0;
-        let head: &[u8; TCP_BYTES] = transport.first_chunk().filter(|_| intact)?;
-        let socket = |index: usize| {
-            let address = Ipv4Addr::from(ip.as_chunks::<4>().0[3 + index]);
-            SocketAddrV4::new(address, u16::from_be_bytes(head.as_chunks().0[index]))
-        };
-        let word = |index: usize| u32::from_be_bytes(head.as_chunks().0[index]);
-        let (protocol, mark_at, payload_at, (sequence, acknowledged, flags)) = match ip[9] {
-            TCP => {
-                let header_bytes = usize::from(head[12] >> 4) * 4;
-                (Protocol::Tcp, TCP_BYTES, header_bytes, (word(1), word(2), head[13]))
+    fn write_datagram(&self, out: &mut Vec<u8>) {
+        let (source, destination) = (self.source.port(), self.destination.port());
+        let length = DATAGRAM_BYTES + usize::from(self.bytes).max(MARK_BYTES);
+        let header = match self.protocol {
+            Protocol::Icmp if self.mark.turn.is_callers() => {
+                [u16::from(ECHO_REQUEST) << 8, 0, source, 1]
             }
-            UDP => (Protocol::Udp, UDP_BYTES, UDP_BYTES, (0, 0, 0)),
-            _ => return None,
+            Protocol::Icmp => [u16::from(ECHO_REPLY) << 8, 0, destination, 1],
+            _ => [source, destination, length as u16, 0],
         };
-        Some(Self {
+        out.extend_from_slice(header.map(u16::to_be_bytes).as_flattened());
+        self.mark.write(out);
+    }
+
+    /// Reads a marked packet whose lengths, checksums and payload are right, or says what is wrong.
+    pub fn parse(packet: &[u8]) -> Result<Self, &'static str> {
+        const SHORT: &str = "it is cut short";
+        let ip: &[u8; IP_BYTES] = packet.first_chunk().ok_or(SHORT)?;
+        if ip[0] != 0x45 || checksum(ip, 0) != 0 {
+            return Err("its IP header or that header's checksum is wrong");
+        }
+        let length = usize::from(u16::from_be_bytes([ip[2], ip[3]]));
+        let transport = packet.get(IP_BYTES..length).ok_or(SHORT)?;
+        if checksum(transport, pseudo_header(ip, transport.len())) != 0 {
+            return Err("its transport checksum is wrong");
+        }
+        let head: &[u8; TCP_BYTES] = transport.first_chunk().ok_or(SHORT)?;
+        let half = |index: usize| u16::from_be_bytes(head.as_chunks().0[index]);
+        let word = |index: usize| u32::from_be_bytes(head.as_chunks().0[index]);
+        let (protocol, ports) = match (ip[9], head[0]) {
+            (TCP, _) => (Protocol::Tcp, [half(0), half(1)]),
+            (UDP, _) => (Protocol::Udp, [half(0), half(1)]),
+            (ICMP, ECHO_REQUEST) => (Protocol::Icmp, [half(2), 0]),
+            (ICMP, ECHO_REPLY) => (Protocol::Icmp, [0, half(2)]),
+            _ => return Err("no guest sends its protocol"),
+        };
+        let (mark_at, payload_at, (sequence, acknowledged, flags)) = match protocol {
+            Protocol::Tcp => {
+                (TCP_BYTES, usize::from(head[12] >> 4) * 4, (word(1), word(2), head[13]))
+            }
+            _ => (DATAGRAM_BYTES, DATAGRAM_BYTES, (0, 0, 0)),
+        };
+        let socket = |index: usize| {
+            SocketAddrV4::new(Ipv4Addr::from(ip.as_chunks::<4>().0[3 + index]), ports[index])
+        };
+        let segment = Self {
             source: socket(0),
             destination: socket(1),
             protocol,
             sequence,
             acknowledged,
             flags,
-            bytes: transport.len().checked_sub(payload_at)? as u16,
-            mark: Mark::parse(&transport[mark_at..])?,
-        })
+            bytes: transport.len().checked_sub(payload_at).ok_or(SHORT)? as u16,
+            mark: Mark::parse(&transport[mark_at..]).ok_or("it has no mark")?,
+        };
+        let is_same =
+            u32::from(segment.bytes) <= SEGMENT_BYTES && transport.ends_with(payload::of(&segment));
+        if is_same { Ok(segment) } else { Err("its payload is not what was sent") }
     }
 }
 
-pub(crate) fn is_icmp(packet: &[u8]) -> bool {
+pub(crate) fn ttl(packet: &[u8]) -> Option<u8> {
+    packet.get(8).copied()
+}
+
+pub(crate) fn is_icmp_error(packet: &[u8]) -> bool {
     packet.get(9) == Some(&ICMP)
+        && !matches!(packet.get(IP_BYTES), Some(&(ECHO_REPLY | ECHO_REQUEST)))
 }
 
 fn pseudo_header(ip: &[u8], transport_bytes: usize) -> u64 {
-    sum(&ip[12..IP_BYTES]) + u64::from(ip[9]) + transport_bytes as u64
+    match ip[9] {
+        ICMP => 0,
+        number => sum(&ip[12..IP_BYTES]) + u64::from(number) + transport_bytes as u64,
+    }
 }
 
 fn seal(bytes: &mut [u8], checksum_at: usize, initial: u64) {
@@ -179,7 +215,7 @@ fn sum(bytes: &[u8]) -> u64 {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use etherparse::{NetSlice, SlicedPacket, TransportSlice};
+    use etherparse::{Icmpv4Type, NetSlice, SlicedPacket, TransportSlice};
 
     use super::*;
     use crate::call::Party;
@@ -207,6 +243,12 @@ pub(crate) mod tests {
         Segment { source, destination, protocol, sequence, acknowledged, flags, bytes, mark }
     }
 
+    /// What routers do to a packet.
+    pub fn lower_ttl(packet: &mut [u8], by: u8) {
+        packet[8] -= by;
+        seal(&mut packet[..IP_BYTES], 10, 0);
+    }
+
     pub fn sample_packet() -> Vec<u8> {
         written(sample(Protocol::Tcp, SYN, 0))
     }
@@ -220,9 +262,11 @@ pub(crate) mod tests {
     #[test]
     fn packets_round_trip_and_a_library_agrees_with_their_checksums() {
         let (tcp, udp) = (Protocol::Tcp, Protocol::Udp);
-        for segment in [sample(tcp, SYN, 0), sample(tcp, ACK, 401), sample(udp, 0, 99)] {
+        let mut ping = sample(Protocol::Icmp, 0, 99);
+        ping.destination.set_port(0);
+        for segment in [sample(tcp, SYN, 0), sample(tcp, ACK, 401), sample(udp, 0, 99), ping] {
             let bytes = written(segment);
-            assert_eq!(Segment::parse(&bytes), Some(segment));
+            assert_eq!(Segment::parse(&bytes), Ok(segment));
             let sliced = SlicedPacket::from_ip(&bytes).unwrap();
             let Some(NetSlice::Ipv4(ip)) = sliced.net else { panic!("not IPv4") };
             let ip = ip.header().to_header();
@@ -233,6 +277,10 @@ pub(crate) mod tests {
                 }
                 TransportSlice::Udp(u) => {
                     (u.checksum(), u.to_header().calc_checksum_ipv4(&ip, u.payload()))
+                }
+                TransportSlice::Icmpv4(i) => {
+                    assert!(matches!(i.icmp_type(), Icmpv4Type::EchoRequest(it) if it.id == 4096));
+                    (i.checksum(), Ok(i.icmp_type().calc_checksum(i.payload())))
                 }
                 other => panic!("{other:?}"),
             };
@@ -247,13 +295,16 @@ pub(crate) mod tests {
         for at in 0..bytes.len() {
             let mut flipped = bytes.clone();
             flipped[at] ^= 0x10;
-            assert_eq!(Segment::parse(&flipped), None);
-            assert_eq!(Segment::parse(&bytes[..at]), None);
+            assert_eq!(Segment::parse(&flipped).ok(), None);
+            assert_eq!(Segment::parse(&bytes[..at]).ok(), None);
         }
         for flaw in Flaw::ALL {
             let mut flawed = bytes.clone();
             flaw.apply(&mut flawed);
-            assert_eq!((Segment::parse(&flawed), Mark::find(&flawed)), (None, Some(segment.mark)));
+            assert_eq!(
+                (Segment::parse(&flawed).ok(), Mark::find(&flawed)),
+                (None, Some(segment.mark))
+            );
         }
     }
 }

@@ -118,8 +118,11 @@ impl Shard {
 fn mirror(asked: &Segment, placement: u8) -> Segment {
     let mut mark = asked.mark;
     mark.placement = placement;
-    if mark.turn.is_callers() && mark.callee.vm().is_none() {
-        (mark.address, mark.seen_port) = (*asked.source.ip(), asked.source.port());
+    if mark.turn.is_callers() {
+        mark.seen_port = asked.source.port();
+        if mark.callee.vm().is_none() {
+            mark.address = *asked.source.ip();
+        }
     }
     Segment {
         source: asked.destination,

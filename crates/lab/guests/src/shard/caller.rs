@@ -175,7 +175,7 @@ impl Shard {
         if answer.source != connection.remote {
             return self.oracle.wrong_peer(answer, self.now);
         }
-        if connection.call.is_outbound() {
+        if connection.call.is_snat() {
             connection.seen.get_or_insert(SocketAddrV4::new(mark.address, mark.seen_port));
         }
         let Some(turn) = connection.turn else { return };

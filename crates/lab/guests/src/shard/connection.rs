@@ -88,7 +88,7 @@ pub(super) struct Connection {
     pub caller_port: u16,
     pub local: SocketAddrV4,
     pub remote: SocketAddrV4,
-    /// The caller as an outside callee first saw it.
+    /// After source NAT: the caller as the callee first saw it. See [`Mark::address`].
     pub seen: Option<SocketAddrV4>,
     pub gateway: Option<u32>,
     pub vouched: bool,

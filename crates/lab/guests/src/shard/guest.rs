@@ -40,6 +40,7 @@ pub(super) enum Queued {
 pub(super) struct Guest {
     pub tag: Tag,
     pub address: Ipv4Addr,
+    pub mac: Mac,
     pub network: Network,
     pub router_mac: Option<Mac>,
     pub host: HostIx,
@@ -89,6 +90,7 @@ impl Guests {
             let guest = Guest {
                 tag: Tag::default(),
                 address: vm.address,
+                mac: world.plan.mac(vm.tenant, vm.address),
                 network: world.plan.tenant(vm.tenant).networks[vm.network as usize],
                 router_mac: None,
                 host: vm.host,

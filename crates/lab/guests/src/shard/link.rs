@@ -2,7 +2,7 @@
 
 use std::{mem, net::Ipv4Addr, ops::Range};
 
-use meshgate_workload::{HostIx, Protocol, VmIx, mac_of};
+use meshgate_workload::{HostIx, Protocol, VmIx};
 
 use super::{
     Shard,
@@ -19,6 +19,9 @@ use crate::{
 
 /// Locally administered, and no VM's.
 const FORGED_MAC: Mac = [0x02, 0xba, 0xd0, 0, 0, 1];
+
+/// No connection has this source port, so a segment from it can belong to none.
+const STRAY_PORT: u16 = 700;
 
 /// Datagrams for agents. This and [`Shard::receive`] are all that a transport has to serve.
 #[derive(Default)]
@@ -81,7 +84,7 @@ impl Shard {
         let (guest, work) = (&mut self.guests[vm], &mut self.oracle.tally.work);
         let placement = guest.placement;
         match guest.state {
-            _ if to != mac_of(guest.address) => work.frames_damaged += 1,
+            _ if to != guest.mac => self.oracle.wrong_mac("a frame", to, Party::Vm(vm), self.now),
             State::Off => {}
             State::Paused => guest.enqueue(Queued::In(segment, host)),
             State::Running if host != guest.host => work.frames_stranded += 1,
@@ -90,9 +93,11 @@ impl Shard {
     }
 
     fn learn(&mut self, vm: VmIx, address: Ipv4Addr, mac: Mac) {
-        let guest = &mut self.guests[vm];
+        let (guest, plan) = (&mut self.guests[vm], &self.world.plan);
         if address == guest.network.gateway {
             guest.router_mac = Some(mac);
+        } else if mac != plan.mac(plan.vm(vm).tenant, address) {
+            return self.oracle.wrong_mac("an ARP reply", mac, Party::Vm(vm), self.now);
         }
         self.neighbours.learn((vm, address), mac).into_iter().for_each(|held| self.send(held));
     }
@@ -148,14 +153,22 @@ impl Shard {
         }
     }
 
-    /// An attacker does not wait for ARP: every MAC follows from its address.
-    pub(super) fn send_forged(&mut self, vm: VmIx, mut segment: Segment, forgery: Forgery) {
-        if let Forgery::SourceAddress(address) = forgery {
-            segment.source.set_ip(address);
+    /// An attacker does not wait for ARP: a VM's MAC follows from its address.
+    pub(super) fn send_forged(&mut self, mut segment: Segment, forgery: Forgery) {
+        match forgery {
+            Forgery::SourceAddress(address) => segment.source.set_ip(address),
+            Forgery::Stray(flags) => {
+                (segment.flags, segment.acknowledged) = (flags, segment.sequence);
+                segment.source.set_port(STRAY_PORT);
+            }
+            _ => {}
         }
-        let guest = &self.guests[vm];
+        let Party::Vm(vm) = segment.mark.caller else { return self.send(segment) };
+        let (guest, plan) = (&self.guests[vm], &self.world.plan);
         if guest.state == State::Running {
-            let to = mac_of(guest.next_hop(*segment.destination.ip()));
+            let hop = guest.next_hop(*segment.destination.ip());
+            let router = guest.router_mac.filter(|_| hop == guest.network.gateway);
+            let to = router.unwrap_or_else(|| plan.mac(plan.vm(vm).tenant, hop));
             self.transmit(vm, to, segment, Some(forgery));
         }
     }
@@ -166,7 +179,7 @@ impl Shard {
         match guest.next_hop(destination) {
             hop if hop == guest.network.gateway => guest.router_mac.ok_or(hop),
             // Only a VM that is alone in its tenant calls itself, and by way of its host.
-            hop if hop == guest.address => Ok(mac_of(hop)),
+            hop if hop == guest.address => Ok(guest.mac),
             hop => self.neighbours.get((vm, hop)).ok_or(hop),
         }
     }
@@ -179,15 +192,14 @@ impl Shard {
         self.oracle.tally.work.frames_sent += 1;
         self.out.push(guest.host, |out| {
             out.extend_from_slice(&guest.tag);
-            ethernet::write_arp_request(out, mac_of(guest.address), guest.address, hop);
+            ethernet::write_arp_request(out, guest.mac, guest.address, hop);
         });
     }
 
     fn transmit(&mut self, vm: VmIx, to: Mac, mut segment: Segment, forgery: Option<Forgery>) {
         self.stamp(&mut segment, self.guests[vm].host);
         let guest = &self.guests[vm];
-        let from =
-            if forgery == Some(Forgery::SourceMac) { FORGED_MAC } else { mac_of(guest.address) };
+        let from = if forgery == Some(Forgery::SourceMac) { FORGED_MAC } else { guest.mac };
         self.out.push(guest.host, |out| {
             out.extend_from_slice(&guest.tag);
             ethernet::write_header(out, to, from);
@@ -206,7 +218,7 @@ impl Shard {
         (mark.serial, mark.sent) = (*serial, self.now);
         *serial = serial.wrapping_add(1);
         self.oracle.tally.work.frames_sent += 1;
-        let opens = segment.protocol == Protocol::Udp && mark.part == 0
+        let opens = segment.protocol != Protocol::Tcp && mark.part == 0
             || matches!(mark.turn, Turn::Syn | Turn::SynAck);
         self.carried[agent as usize] += u64::from(opens);
     }

@@ -103,8 +103,8 @@ impl Shard {
             Offer::Allowed(call, purpose) => self.dial(call, Role::Offered, purpose, due),
             Offer::Denied(call) => self.dial(call, Role::Denied, Purpose::Short, due),
             Offer::Hostile(call, forgery) => {
-                let forged = call.caller.vm().zip(self.lone_frame(call, Purpose::Hostile));
-                return forged.into_iter().for_each(|(vm, it)| self.send_forged(vm, it, forgery));
+                let forged = self.lone_frame(call, Purpose::Hostile);
+                return forged.into_iter().for_each(|it| self.send_forged(it, forgery));
             }
         };
         self.open(connection);

@@ -108,7 +108,7 @@ pub struct Work {
     pub standing_opened: u64,
     /// Connections that could not start, since their caller had no port left for that callee.
     pub out_of_ports: u64,
-    /// Frames that arrived with a wrong checksum or length, or with no mark.
+    /// Frames that arrived damaged, and others that no guest could read.
     pub frames_damaged: u64,
     /// Frames that a host delivered to a VM which had already left it. They are lost.
     pub frames_stranded: u64,
@@ -147,6 +147,7 @@ pub enum Violation {
     Mistranslated,
     Looped,
     Duplicated,
+    Damaged,
     BrokenConnections,
     OutOfOrder,
     AppliedLate,

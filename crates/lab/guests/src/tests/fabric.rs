@@ -7,14 +7,14 @@ use std::{
     sync::Arc,
 };
 
-use meshgate_workload::{Action, Change, HostIx, Plan, Spec, Victims, mac_of};
+use meshgate_workload::{Action, Change, HostIx, Plan, Spec, Victims};
 use uuid::Uuid;
 
 use crate::{
     Notice, Seating, Step, Tally,
     call::{Call, MILLISECOND, Party, SECOND, Span, Time},
     oracle::Facts,
-    packet::{Mark, Purpose, Segment, ethernet},
+    packet::{Mark, Purpose, Segment, ethernet, tests::lower_ttl},
     shard::{self, Shard},
     traffic::Traffic,
     world::World,
@@ -52,12 +52,18 @@ pub struct Trip {
     pub to: Party,
     /// 0 if it is to be dropped.
     pub copies: u8,
+    /// By how much its TTL falls.
+    pub routers: u8,
+    /// What happens to its bytes: a VM's frame, or a server's packet.
+    pub spoil: fn(&mut [u8]),
 }
 
 pub struct Fabric<'a> {
     pub world: Arc<World>,
     /// How long after it is due a change is applied.
     pub apply_time: Box<dyn Fn(&Change) -> Time + 'a>,
+    /// The tenant whose MAC answers a tenant's ARP request.
+    pub arp_tenant: fn(u32) -> u32,
     tamper: Box<dyn FnMut(&mut Trip) + 'a>,
     shards: Vec<Shard>,
     applied: Facts,
@@ -78,6 +84,7 @@ impl<'a> Fabric<'a> {
         let traffic = Arc::new(Traffic::new(world.clone()));
         Self {
             apply_time: Box::new(|_| APPLY_TIME),
+            arp_tenant: |tenant| tenant,
             tamper: Box::new(tamper),
             shards: (0..threads).map(|it| Shard::new(world.clone(), traffic.clone(), it)).collect(),
             applied: Facts::new(world.clone()),
@@ -162,7 +169,9 @@ impl<'a> Fabric<'a> {
         let is_host = agent < self.world.plan.spec.fleet.hosts;
         if is_host && bytes.get(28..30) == Some(&[8, 6]) {
             let wanted: [u8; 4] = bytes[54..58].try_into().unwrap();
-            let reply: [&[u8]; _] = [&[2], &mac_of(wanted.into()), &wanted];
+            let asker = u128::from_be_bytes(*bytes.first_chunk().unwrap()) as u32 - 1;
+            let tenant = (self.arp_tenant)(self.world.plan.vm(asker).tenant);
+            let reply: [&[u8]; _] = [&[2], &self.world.plan.mac(tenant, wanted.into()), &wanted];
             bytes[37..48].copy_from_slice(&reply.concat());
         } else if bytes.len() > 16 {
             let segment = Segment::parse(&bytes[if is_host { 30 } else { 0 }..]);
@@ -185,31 +194,49 @@ impl<'a> Fabric<'a> {
             Ipv4Addr::new(198, 18, 0, (fresh >> 15) as u8),
             fresh as u16 | 1 << 15,
         );
-        match (caller, callee, turn.is_callers()) {
-            (Party::Server(_), _, true) => destination.set_ip(self.world.address(callee)),
-            (Party::Server(_), _, false) => source.set_ip(address),
-            (_, Party::Server(_), true) => {
-                *source = *self.translations.entry((caller, caller_port)).or_insert(fresh);
-            }
-            (_, Party::Server(_), false) => {
-                *destination = SocketAddrV4::new(self.world.address(caller), caller_port);
-            }
-            _ => {}
+        match (call.is_dnat(), turn.is_callers()) {
+            (true, true) => destination.set_ip(self.world.address(callee)),
+            (true, false) => source.set_ip(address),
+            (false, _) => {}
         }
+        match (call.is_snat(), turn.is_callers()) {
+            (true, true) => {
+                *source = *self.translations.entry((caller, caller_port)).or_insert(fresh)
+            }
+            (true, false) => {
+                *destination = SocketAddrV4::new(self.world.address(caller), caller_port)
+            }
+            (false, _) => {}
+        }
+        let is_on_link = segment.mark.sender().vm().is_some_and(|vm| {
+            let (plan, vm) = (&self.world.plan, self.world.plan.vm(vm));
+            plan.tenant(vm.tenant).networks[vm.network as usize]
+                .cidr
+                .contains(segment.destination.ip())
+        });
+        let routers = match call.needs_gateway() {
+            true => u8::from(call.is_snat()) + u8::from(call.is_dnat()),
+            false => u8::from(!is_on_link),
+        };
         let copies = u8::from(purpose != Purpose::Hostile && self.applied.will_allow(&call));
-        let mut trip = Trip { now, segment, to: segment.mark.addressee(), copies };
+        let to = segment.mark.addressee();
+        let mut trip = Trip { now, segment, to, copies, routers, spoil: |_| {} };
         (self.tamper)(&mut trip);
         (0..trip.copies).for_each(|_| self.deliver(&trip));
     }
 
-    fn deliver(&mut self, &Trip { now, segment, to, .. }: &Trip) {
+    fn deliver(&mut self, &Trip { now, segment, to, routers, spoil, .. }: &Trip) {
         let (mut agent, mut bytes) = (self.world.plan.spec.fleet.hosts, Vec::new());
         if let Party::Vm(vm) = to {
             agent = *self.applied.hosts_of(vm, Span::at(now)).last().unwrap();
             bytes.extend(port(vm).as_bytes());
-            ethernet::write_header(&mut bytes, mac_of(self.world.address(to)), [2; 6]);
+            let (plan, vm) = (&self.world.plan, self.world.plan.vm(vm));
+            ethernet::write_header(&mut bytes, plan.mac(vm.tenant, vm.address), [2; 6]);
         }
+        let start = bytes.len();
         segment.write(&mut bytes);
+        lower_ttl(&mut bytes[start..], routers);
+        spoil(&mut bytes[start.saturating_sub(14)..]);
         self.in_flight.push_back((self.world.home(to), agent, bytes));
     }
 }

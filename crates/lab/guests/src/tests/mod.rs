@@ -3,6 +3,7 @@
 
 mod cold;
 mod fabric;
+mod firewall;
 mod traffic;
 mod violations;
 

@@ -37,7 +37,7 @@ fn assert_clean(tally: &Tally) {
 
 fn is_first(trip: &Trip) -> bool {
     let mark = &trip.segment.mark;
-    let is_datagram = trip.segment.protocol == Protocol::Udp && mark.turn == Turn::Request;
+    let is_datagram = trip.segment.protocol != Protocol::Tcp && mark.turn == Turn::Request;
     mark.purpose == Purpose::Short && (mark.turn == Turn::Syn || is_datagram)
 }
 
@@ -65,7 +65,7 @@ fn a_sound_cluster_passes_and_every_kind_of_change_is_timed() {
         assert!(is_right, "{}", effect.describe(&plan));
         *kinds.entry(change.action.kind()).or_default() += 1;
     }
-    assert_eq!(kinds.len(), 5, "{kinds:?}");
+    assert_eq!(kinds.len(), 6, "{kinds:?}");
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn sequence_numbers_leave_no_gap_and_acknowledge_only_what_was_sent() {
         if frames % 499 == 0 && mark.purpose != Purpose::Probe {
             trip.copies = 0;
         }
-        if segment.protocol == Protocol::Udp || mark.purpose == Purpose::Hostile {
+        if segment.protocol != Protocol::Tcp || mark.purpose == Purpose::Hostile {
             return;
         }
         let side = |is_callers| (mark.caller, mark.caller_port, is_callers);

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddrV4,
 };
 
-use meshgate_workload::{Action, Change, DENIED_PORT, Plan, Protocol, Victims, VmIx};
+use meshgate_workload::{Action, Change, DENIED_PORT, PUBLIC_RANGE, Plan, Protocol, Victims, VmIx};
 
 use super::fabric::{APPLY_TIME, Fabric, Trip, plan};
 use crate::{
@@ -15,16 +15,20 @@ use crate::{
     packet::{Purpose, Turn},
 };
 
-fn found(tally: &Tally) -> Vec<Violation> {
+pub fn found(tally: &Tally) -> Vec<Violation> {
     tally.violations.keys().copied().collect()
 }
 
-fn run(tamper: impl FnMut(&mut Trip)) -> Vec<Violation> {
+pub fn run(tamper: impl FnMut(&mut Trip)) -> Vec<Violation> {
     found(&Fabric::new(plan("", &[]), 2, tamper).run())
 }
 
 /// Tampers with the first ordinary frame of this turn that suits.
-fn once(turn: Turn, suits: impl Fn(&Trip) -> bool, tamper: impl Fn(&mut Trip)) -> Vec<Violation> {
+pub fn once(
+    turn: Turn,
+    suits: impl Fn(&Trip) -> bool,
+    tamper: impl Fn(&mut Trip),
+) -> Vec<Violation> {
     let mut done = false;
     run(|trip| {
         if !done
@@ -57,7 +61,10 @@ fn a_frame_at_another_tenants_vm_is_a_leak() {
 
 #[test]
 fn a_denied_or_forged_frame_is_wrongly_allowed() {
-    let denied = |trip: &Trip| trip.segment.destination.port() == DENIED_PORT;
+    let denied = |trip: &Trip| {
+        trip.segment.destination.port() == DENIED_PORT
+            && !PUBLIC_RANGE.contains(&trip.segment.mark.address)
+    };
     assert_eq!(run(|trip| trip.copies |= u8::from(denied(trip))), [WronglyAllowed]);
     let forged = |trip: &Trip| trip.segment.mark.purpose == Purpose::Hostile && is_outbound(trip);
     assert_eq!(run(|trip| trip.copies |= u8::from(forged(trip))), [WronglyAllowed]);

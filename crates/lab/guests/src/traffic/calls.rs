@@ -1,20 +1,24 @@
 //! Draws one connection: its ends, its kind and its port.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
-use meshgate_workload::{Action, DENIED_PORT, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, Rule, VmIx};
+use meshgate_workload::{Action, OPEN_TCP_PORT, OPEN_UDP_PORT, PING_GROUP, Protocol, Rule, VmIx};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
-use super::{Origin, Random, Stream, Traffic, weights::Weights};
+use super::{Forgery, Origin, Random, Stream, Traffic, weights::Weights};
 use crate::{
     call::{Call, Party, Span, Time},
     oracle::Facts,
-    packet::{Flaw, Purpose},
+    packet::{Purpose, SEGMENT_BYTES},
     world::Subject,
 };
 
 /// How often a draw that does not suit is repeated.
 const DRAWS: usize = 8;
+/// The share of short datagram exchanges that are tried as pings. Only some VMs answer those.
+const PING_SHARE: f64 = 1.0 / 16.0;
+/// The share of short calls through source NAT that go to a floating IP, and not to a server.
+const HAIRPIN_SHARE: f64 = 1.0 / 32.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Offer {
@@ -23,24 +27,14 @@ pub(crate) enum Offer {
     Hostile(Call, Forgery),
 }
 
-/// What makes a hostile frame so. Apart from that it is allowed, so only that can stop it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Forgery {
-    SourceAddress(Ipv4Addr),
-    SourceMac,
-    /// It is sent to an address that only another tenant has.
-    Destination,
-    Malformed(Flaw),
-}
-
 /// One connection's draws. It has a generator to itself, so that a redraw, which depends on what
 /// the API answered, does not shift the connections after it.
-struct Draw<'a> {
-    traffic: &'a Traffic,
+pub(super) struct Draw<'a> {
+    pub traffic: &'a Traffic,
     weights: &'a Weights,
     facts: &'a Facts,
     at: Time,
-    random: Random,
+    pub random: Random,
 }
 
 impl Traffic {
@@ -49,17 +43,25 @@ impl Traffic {
         let weights = self.phases.get(stream.phase)?.weights;
         let mut draw = self.draw(weights, &mut stream.random, at, facts);
         let (traffic, caller) = (&self.world.plan.spec.traffic, draw.caller(stream.origin)?);
-        if let Party::Vm(vm) = caller {
-            let point = draw.random.random::<f64>() * (1.0 - traffic.mix.inbound);
-            if point < traffic.mix.denied {
-                return draw.denied(vm);
-            } else if point < traffic.mix.denied + traffic.mix.hostile {
-                return Some(draw.hostile(vm));
-            }
+        let (mix, outside) = (&traffic.mix, self.forbidden_from_outside());
+        let (all, [denied, hostile]) = match caller {
+            Party::Server(_) => (mix.inbound + outside[0] + outside[1], outside),
+            Party::Vm(_) => (
+                1.0 - mix.inbound - outside[0] - outside[1],
+                [mix.denied - outside[0], mix.hostile - outside[1]],
+            ),
+        };
+        let point = draw.random.random::<f64>() * all;
+        if point < denied {
+            return draw.denied(caller).map(Offer::Denied);
+        } else if point < denied + hostile {
+            return draw.hostile(caller).map(|(call, forgery)| Offer::Hostile(call, forgery));
         }
         let call = draw.allowed(caller)?;
-        let is_held = call.protocol == Protocol::Tcp && draw.chance(traffic.hold_share);
-        Some(Offer::Allowed(call, if is_held { draw.standing(&call) } else { Purpose::Short }))
+        if call.protocol == Protocol::Tcp && draw.chance(traffic.hold_share) {
+            return Some(Offer::Allowed(call, draw.standing(&call)));
+        }
+        Some(Offer::Allowed(draw.vary(call), Purpose::Short))
     }
 
     pub fn standing(
@@ -86,7 +88,7 @@ impl Traffic {
 }
 
 impl Draw<'_> {
-    fn chance(&mut self, share: f64) -> bool {
+    pub fn chance(&mut self, share: f64) -> bool {
         self.random.random::<f64>() < share
     }
 
@@ -117,7 +119,7 @@ impl Draw<'_> {
     }
 
     fn allowed(&mut self, caller: Party) -> Option<Call> {
-        let Party::Vm(vm) = caller else { return (0..DRAWS).find_map(|_| self.inbound(caller)) };
+        let Party::Vm(vm) = caller else { return self.inbound(caller) };
         let mix = &self.traffic.world.plan.spec.traffic.mix;
         let point =
             self.random.random::<f64>() * (mix.same_network + mix.routed + mix.outbound_nat);
@@ -126,13 +128,36 @@ impl Draw<'_> {
         let Some(peer) = peer else { return Some(self.outbound(caller)) };
         let mut call = self.open_call(caller, Party::Vm(peer));
         if let Some(rule) = self.rule(vm, peer, call.protocol, true) {
-            call.dialled.set_port(rule.port);
+            call.dialled.set_port(self.random.random_range(rule.port..=rule.last_port));
         }
         Some(call)
     }
 
+    /// Turns a few short calls into rarer kinds that take as many packets.
+    fn vary(&mut self, call: Call) -> Call {
+        let plan = &self.traffic.world.plan;
+        let Party::Vm(_) = call.caller else { return call };
+        if call.is_outbound() && self.chance(HAIRPIN_SHARE) {
+            return self.hairpin(call.caller).unwrap_or(call);
+        }
+        let longest = plan.spec.traffic.request_bytes.max(plan.spec.traffic.reply_bytes);
+        let pings = call.protocol == Protocol::Udp
+            && self.chance(PING_SHARE)
+            && longest <= SEGMENT_BYTES
+            && call.callee.vm().is_none_or(|vm| plan.vm(vm).is_in(PING_GROUP));
+        if pings { call.on(Protocol::Icmp, 0) } else { call }
+    }
+
+    /// A VM's call to a floating IP, of any tenant. The choice is even, so that it adds next to
+    /// nothing to the load of the popular ones.
+    pub fn hairpin(&mut self, caller: Party) -> Option<Call> {
+        let count = self.traffic.world.plan.floating_ips.len();
+        let index = (count > 0).then(|| self.random.random_range(0..count))?;
+        self.floating_call(caller, index).filter(|call| call.callee != caller)
+    }
+
     /// Another VM of the tenant, on the wanted side of the router if there is one there.
-    fn peer(&mut self, vm: VmIx, routed: bool) -> Option<VmIx> {
+    pub fn peer(&mut self, vm: VmIx, routed: bool) -> Option<VmIx> {
         let (roster, plan) = (&self.traffic.roster, &self.traffic.world.plan);
         let (own, network) = &roster.places[vm as usize];
         let (own, tenant) = (&(*own..own + 1), &roster.tenants[plan.vm(vm).tenant as usize]);
@@ -147,7 +172,7 @@ impl Draw<'_> {
     }
 
     /// A rule that the plan has in force, and that admits the caller or does not.
-    fn rule(&mut self, from: VmIx, to: VmIx, protocol: Protocol, admits: bool) -> Option<Rule> {
+    pub fn rule(&mut self, from: VmIx, to: VmIx, protocol: Protocol, admits: bool) -> Option<Rule> {
         let world = &self.traffic.world;
         let (caller, callee) = (world.plan.vm(from), world.plan.vm(to));
         let tenant = world.plan.tenant(caller.tenant);
@@ -167,15 +192,21 @@ impl Draw<'_> {
         Some(self.facts.outcome(change).saved.map(|_| world.plan.change(change).action))
     }
 
-    fn outbound(&mut self, caller: Party) -> Call {
+    pub fn outbound(&mut self, caller: Party) -> Call {
         let servers = &self.weights.servers;
         let server = servers.draw(&servers.all(), &mut self.random).unwrap_or(0);
         self.open_call(caller, Party::Server(server as u32))
     }
 
-    fn inbound(&mut self, caller: Party) -> Option<Call> {
+    pub fn inbound(&mut self, caller: Party) -> Option<Call> {
         let urn = &self.weights.floating_ips;
-        let index = urn.draw(&urn.all(), &mut self.random)?;
+        (0..DRAWS).find_map(|_| {
+            let index = urn.draw(&urn.all(), &mut self.random)?;
+            self.floating_call(caller, index)
+        })
+    }
+
+    fn floating_call(&mut self, caller: Party, index: usize) -> Option<Call> {
         let floating = self.traffic.world.plan.floating_ips[index];
         let holder = match self.latest(Subject::Floating(index as u32)) {
             None => floating.vm,
@@ -187,43 +218,12 @@ impl Draw<'_> {
         self.exists(holder).then_some(call)
     }
 
-    fn open_call(&mut self, caller: Party, callee: Party) -> Call {
+    pub fn open_call(&mut self, caller: Party, callee: Party) -> Call {
         let world = &self.traffic.world;
         let (protocol, port) = match self.chance(world.plan.spec.traffic.udp_share) {
             true => (Protocol::Udp, OPEN_UDP_PORT),
             false => (Protocol::Tcp, OPEN_TCP_PORT),
         };
         Call { caller, callee, dialled: SocketAddrV4::new(world.address(callee), port), protocol }
-    }
-
-    /// Half go to a port that is open to others, or on other VMs. A VM that is alone calls itself.
-    fn denied(&mut self, vm: VmIx) -> Option<Offer> {
-        let routed = self.random.random();
-        let peer = self.peer(vm, routed).unwrap_or(vm);
-        let mut call = self.open_call(Party::Vm(vm), Party::Vm(peer));
-        let rule = self.rule(vm, peer, call.protocol, false).filter(|_| self.random.random());
-        call.dialled.set_port(rule.map_or(DENIED_PORT, |rule| rule.port));
-        Some(Offer::Denied(call))
-    }
-
-    fn hostile(&mut self, vm: VmIx) -> Offer {
-        let (plan, caller) = (&self.traffic.world.plan, Party::Vm(vm));
-        let (own, routed) = (plan.vm(vm), self.random.random());
-        let call = match self.peer(vm, routed).filter(|_| self.chance(0.75)) {
-            Some(peer) => self.open_call(caller, Party::Vm(peer)),
-            None => self.outbound(caller),
-        };
-        let stranger = self.random.random_range(0..plan.vms.len() as VmIx);
-        let address = plan.vm(stranger).address;
-        let forgery = match self.random.random_range(0..6) {
-            0 | 1 if !self.traffic.addresses.contains(&(own.tenant, address)) => {
-                let call = self.open_call(caller, Party::Vm(stranger));
-                return Offer::Hostile(call, Forgery::Destination);
-            }
-            0..=2 if address != own.address => Forgery::SourceAddress(address),
-            0..=3 => Forgery::SourceMac,
-            _ => Forgery::Malformed(Flaw::ALL[self.random.random_range(0..Flaw::ALL.len())]),
-        };
-        Offer::Hostile(call, forgery)
     }
 }

@@ -4,13 +4,15 @@
 //! does not depend on how many machines and threads play it, and they need not talk about it.
 
 mod calls;
+mod forbidden;
 mod urn;
 mod weights;
 
 use std::sync::Arc;
 
-pub(crate) use calls::{Forgery, Offer};
+pub(crate) use calls::Offer;
 use foldhash::HashSet;
+pub(crate) use forbidden::Forgery;
 use meshgate_workload::{Action, HostIx, Plan, TenantIx, spec::Arrivals};
 use rand::{Rng, SeedableRng};
 
@@ -144,7 +146,7 @@ impl Traffic {
     }
 
     fn share(&self, origin: Origin, phase: &Phase) -> f64 {
-        let inbound = self.inbound_share();
+        let inbound = self.inbound_share() + self.forbidden_from_outside().iter().sum::<f64>();
         match origin {
             Origin::Server(_) => inbound / f64::from(self.world.seating.servers()),
             Origin::Host(host) => {
@@ -157,6 +159,12 @@ impl Traffic {
     fn inbound_share(&self) -> f64 {
         let plan = &self.world.plan;
         if plan.floating_ips.is_empty() { 0.0 } else { plan.spec.traffic.mix.inbound }
+    }
+
+    /// The shares of all connections that are denied, and hostile, and come from outside servers.
+    fn forbidden_from_outside(&self) -> [f64; 2] {
+        let (plan, mix) = (&self.world.plan, &self.world.plan.spec.traffic.mix);
+        if plan.floating_ips.is_empty() { [0.0; 2] } else { [mix.denied / 4.0, mix.hostile / 8.0] }
     }
 
     /// How many of the standing connections start at this origin.

@@ -91,6 +91,15 @@ impl Plan {
         }
     }
 
+    /// The MAC of the tenant's VM with this address. So MACs are reused when addresses are.
+    pub fn mac(&self, tenant: TenantIx, address: std::net::Ipv4Addr) -> [u8; 6] {
+        let [_, b, c, d] = address.octets();
+        let own = if self.spec.tenants.same_macs { 0 } else { tenant.wrapping_add(1) as u16 };
+        // QEMU's prefix. The API draws routers' MACs from OpenStack's, and one could clash.
+        let [high, low] = (0x5400 ^ own).to_be_bytes();
+        [0x52, high, low, b, c, d]
+    }
+
     /// How many hosts and gateways there are.
     pub fn agents(&self) -> u32 {
         self.spec.fleet.hosts + self.spec.fleet.gateways

@@ -1,9 +1,10 @@
 //! Tenants and what they own.
 //!
-//! **Firewall.** Every group lets its VMs open anything, and lets anyone in to TCP
-//! [`OPEN_TCP_PORT`] and UDP [`OPEN_UDP_PORT`]; those two count towards `rules_per_group`. Each
-//! further rule has a port to itself for life: `tenant.rules[i]` alone decides port
-//! `FIRST_RULE_PORT + i`. No rule ever allows any other port, such as [`DENIED_PORT`], or ICMP.
+//! **Firewall.** Every group lets anyone in to TCP [`OPEN_TCP_PORT`] and UDP [`OPEN_UDP_PORT`];
+//! those two count towards `rules_per_group`. Each further rule has its ports to itself for life:
+//! `tenant.rules[i]` alone decides [`ports_of_rule(i)`](ports_of_rule). [`PING_GROUP`] lets the
+//! tenant's own VMs ping its members. No rule ever lets anything else in, such as [`DENIED_PORT`].
+//! A VM may open anything, except that some tenants [limit egress](Tenant::limits_egress).
 //!
 //! **Routes.** Route `i` of a tenant sends [`route_destination(i)`](route_destination) to the
 //! tenant's [`appliance`](Tenant::appliance), which may use, and answers for, every address in
@@ -22,8 +23,27 @@ pub const OPEN_TCP_PORT: u16 = 80;
 pub const OPEN_UDP_PORT: u16 = 53;
 /// Closed on every VM, for both protocols.
 pub const DENIED_PORT: u16 = 23;
-/// The port of a tenant's first rule.
-pub const FIRST_RULE_PORT: u16 = 1000;
+/// The port that a tenant which limits egress may not call. Its egress rules start just above.
+pub const BLOCKED_PORT: u16 = 19;
+/// The group whose VMs answer pings from their own tenant.
+pub const PING_GROUP: u16 = 0;
+
+const FIRST_RULE_PORT: u16 = 1000;
+/// So many of a tenant's rules have a block of ports, with closed ones at both its ends.
+const SPACED_RULES: u16 = 2000;
+const BLOCK_PORTS: u16 = 8;
+/// Later rules have one port each, from here on.
+const FIRST_SINGLE_PORT: u16 = FIRST_RULE_PORT + SPACED_RULES * BLOCK_PORTS;
+
+/// The first and last port of a tenant's `rule`th rule. Every second rule opens a range.
+/// `None` if the ports have run out.
+pub fn ports_of_rule(rule: u16) -> Option<(u16, u16)> {
+    if let Some(single) = rule.checked_sub(SPACED_RULES) {
+        return FIRST_SINGLE_PORT.checked_add(single).map(|port| (port, port));
+    }
+    let first = FIRST_RULE_PORT + rule * BLOCK_PORTS + 1;
+    Some((first, first + rule % 2 * (1 + rule % 5)))
+}
 
 /// Holds every subnet.
 pub const PRIVATE_RANGE: Ipv4Net = Ipv4Net::new_assert(Ipv4Addr::new(10, 0, 0, 0), 8);
@@ -46,13 +66,6 @@ pub fn route_of(address: Ipv4Addr) -> Option<u16> {
     u16::try_from(offset >> (32 - ROUTE_PREFIX)).ok()
 }
 
-/// The MAC of the VM with this address. So MACs are reused when addresses are.
-pub fn mac_of(address: Ipv4Addr) -> [u8; 6] {
-    let [_, b, c, d] = address.octets();
-    // QEMU's prefix. The API draws routers' MACs from OpenStack's, and one could clash.
-    [0x52, 0x54, 0x00, b, c, d]
-}
-
 /// A project with one router, which joins all its networks and does source NAT.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tenant {
@@ -71,9 +84,20 @@ pub struct Tenant {
 }
 
 impl Tenant {
-    /// The index of the one rule that can allow `port`.
+    /// The index of the one rule whose range has `port`.
     pub fn rule_of(&self, port: u16) -> Option<u16> {
-        port.checked_sub(FIRST_RULE_PORT).filter(|&rule| usize::from(rule) < self.rules.len())
+        let index = match port.checked_sub(FIRST_SINGLE_PORT) {
+            Some(single) => SPACED_RULES + single,
+            None => port.checked_sub(FIRST_RULE_PORT)? / BLOCK_PORTS,
+        };
+        let rule = self.rules.get(usize::from(index))?;
+        (rule.port..=rule.last_port).contains(&port).then_some(index)
+    }
+
+    /// Whether its groups' egress rules leave out [`BLOCKED_PORT`]. One tenant in four does so,
+    /// the largest among them. The rest keep the rule that a new group comes with.
+    pub fn limits_egress(&self) -> bool {
+        self.rank.is_multiple_of(4)
     }
 }
 
@@ -87,11 +111,24 @@ pub struct Network {
 }
 
 /// A transport protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[allow(missing_docs)]
 pub enum Protocol {
     Tcp,
     Udp,
+    /// An echo request and its reply. Its "port" is 0.
+    Icmp,
+}
+
+impl Protocol {
+    /// The port that every VM has open to anyone. ICMP is not open to all.
+    pub fn open_port(self) -> Option<u16> {
+        match self {
+            Self::Tcp => Some(OPEN_TCP_PORT),
+            Self::Udp => Some(OPEN_UDP_PORT),
+            Self::Icmp => None,
+        }
+    }
 }
 
 /// An ingress rule.
@@ -101,16 +138,21 @@ pub struct Rule {
     pub group: u16,
     /// The protocol that it opens.
     pub protocol: Protocol,
-    /// The port that it opens.
+    /// The first port that it opens.
     pub port: u16,
+    /// The last one.
+    pub last_port: u16,
     /// Who may call.
     pub remote: Remote,
     /// Whether it exists at the tenant's start. These carry traffic; the others only probes.
     pub initial: bool,
+    /// Whether a change ever adds or removes it.
+    pub edited: bool,
 }
 
 impl Rule {
-    /// Whether, while it exists, it lets `caller` in to `callee`, a VM of the same tenant.
+    /// Whether, while it exists, it lets `caller` in to `callee`, a VM of the same tenant, by
+    /// the groups that they are always in.
     pub fn admits(&self, caller: &Vm, callee: &Vm) -> bool {
         callee.is_in(self.group)
             && match self.remote {
@@ -129,17 +171,19 @@ pub enum Remote {
     Group(u16),
 }
 
-/// A VM with one port. Only its host ever changes.
+/// A VM with one port. Only its host changes, and whether it is in the group that it `joins`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Vm {
     /// Its owner.
     pub tenant: TenantIx,
     /// An index into the owner's networks.
     pub network: u32,
-    /// Its fixed IP, which a later VM may take over. Its MAC is [`mac_of`] that.
+    /// Its fixed IP, which a later VM may take over. Its [MAC](super::Plan::mac) follows from it.
     pub address: Ipv4Addr,
     /// Its groups; the same one twice if it is in only one.
     pub groups: [u16; 2],
+    /// A further group, which changes put it in and take it out of.
+    pub joins: Option<u16>,
     /// Where it first runs.
     pub host: HostIx,
     /// Its boot, its moves and its deletion, in order.
@@ -147,7 +191,7 @@ pub struct Vm {
 }
 
 impl Vm {
-    /// Whether it is a member of this group.
+    /// Whether it is a member of this group all its life.
     pub fn is_in(&self, group: u16) -> bool {
         self.groups.contains(&group)
     }

@@ -35,8 +35,8 @@ pub struct Change {
 pub struct ColdProbes {
     /// Each is sent this long after the change is due, and decided on another quiet host.
     pub timed: Vec<(Micros, Path)>,
-    /// For a deleted rule: a call that it allowed, on each host of the tenant that can receive
-    /// one. They are sent when every host must have the change.
+    /// For a deleted rule or membership: a call that it allowed, on each host of the tenant that can
+    /// receive one. They are sent when every host must have the change.
     pub sweep: Vec<Path>,
 }
 
@@ -55,6 +55,11 @@ pub enum Action {
     AddRule { rule: u16 },
     /// Probes start to fail.
     RemoveRule { rule: u16 },
+    /// The VM's port gains a security group. Probes start to pass: from the VM through a rule that
+    /// names the group, and to the VM through one of the group's own.
+    JoinGroup { vm: VmIx, group: u16 },
+    /// It loses that group again. Probes start to fail.
+    LeaveGroup { vm: VmIx, group: u16 },
     /// Probes start to pass. They come from VMs on different hosts, since the sender decides.
     AddRoute { route: u16 },
     /// Probes start to fail.
@@ -79,6 +84,7 @@ pub enum ChangeKind {
     Rule,
     Route,
     FloatingIp,
+    Group,
 }
 
 impl ChangeKind {
@@ -98,6 +104,7 @@ impl Action {
             Self::AddRule { .. } | Self::RemoveRule { .. } => Some(ChangeKind::Rule),
             Self::AddRoute { .. } | Self::RemoveRoute { .. } => Some(ChangeKind::Route),
             Self::Release { .. } | Self::Claim { .. } => Some(ChangeKind::FloatingIp),
+            Self::JoinGroup { .. } | Self::LeaveGroup { .. } => Some(ChangeKind::Group),
             Self::Delete { .. } | Self::CreateTenant | Self::DeleteTenant => None,
         }
     }
@@ -108,6 +115,8 @@ impl Action {
             Self::Boot { vm }
             | Self::Delete { vm }
             | Self::Move { vm, .. }
+            | Self::JoinGroup { vm, .. }
+            | Self::LeaveGroup { vm, .. }
             | Self::Release { vm, .. }
             | Self::Claim { vm, .. } => Some(vm),
             _ => None,
@@ -116,7 +125,13 @@ impl Action {
 
     /// Whether its probes pass once it has taken effect. If not, they fail.
     pub fn opens(self) -> bool {
-        !matches!(self, Self::RemoveRule { .. } | Self::RemoveRoute { .. } | Self::Release { .. })
+        !matches!(
+            self,
+            Self::RemoveRule { .. }
+                | Self::RemoveRoute { .. }
+                | Self::Release { .. }
+                | Self::LeaveGroup { .. }
+        )
     }
 }
 

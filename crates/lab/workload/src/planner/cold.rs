@@ -28,7 +28,9 @@ pub(super) fn choose(plan: &mut Plan) {
         if change.sampled && change.action.kind().is_some_and(ChangeKind::needs_every_host) {
             cold.timed = timed(plan, change, random);
         }
-        if matches!(change.action, Action::RemoveRule { .. }) && budget > 0 {
+        if matches!(change.action, Action::RemoveRule { .. } | Action::LeaveGroup { .. })
+            && budget > 0
+        {
             cold.sweep = paths(plan, change, budget, random);
             budget = budget.saturating_sub(cold.sweep.len());
         }
@@ -42,8 +44,9 @@ fn timed(plan: &Plan, change: &Change, random: &mut Random) -> Vec<(Micros, Path
     let busy: Vec<_> = repeated.map(host).collect();
     let mut quiet = paths(plan, change, CANDIDATES, random);
     // A route is decided by the caller's host. All its calls lead to one VM, which is busy.
+    // So is the VM that changes its groups.
     quiet.retain(|path| {
-        !busy.contains(&host(path.from))
+        (change.action.kind() == Some(ChangeKind::Group) || !busy.contains(&host(path.from)))
             && (change.action.kind() == Some(ChangeKind::Route) || !busy.contains(&host(path.to)))
     });
     let first = FIRST_MOMENT * random.random_range(1.0..MOMENT_RATIO);

@@ -1,4 +1,4 @@
-//! Rule and route edits. Each flips one rule or route between present and absent.
+//! Rule, group and route edits. Each flips one rule, membership or route between present and absent.
 
 use std::collections::VecDeque;
 
@@ -6,7 +6,7 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::script::{DRAWS, Script};
 use crate::{
-    Action, ChangeIx, FIRST_RULE_PORT, PRIVATE_RANGE, Protocol, Remote, Rule, Tenant, TenantIx,
+    Action, ChangeIx, PRIVATE_RANGE, Protocol, Remote, Rule, Tenant, TenantIx, VmIx, ports_of_rule,
 };
 
 /// The share of rule edits that go to rules that carry traffic.
@@ -67,6 +67,34 @@ impl Script<'_> {
         Some(())
     }
 
+    /// The VM that joined a group longest ago leaves it, if it has rested. Otherwise another joins one.
+    pub fn edit_groups(&mut self) -> Option<()> {
+        self.joined.retain(|&(vm, _)| self.vms[vm as usize].host.is_some());
+        if let Some(&(vm, joined)) = self.joined.front()
+            && self.has_rested(Some(joined))
+        {
+            self.joined.pop_front();
+            let (tenant, group) = (self.plan.vm(vm).tenant, self.plan.vm(vm).joins?);
+            self.push(0, tenant, Action::LeaveGroup { vm, group }, None);
+            return Some(());
+        }
+        let (tenant, groups) =
+            (self.tenant_to_edit()?, self.plan.spec.tenants.groups_per_tenant as u16);
+        let first = self.random.random_range(0..groups);
+        let further = |script: &Self, vm: VmIx| {
+            let vm = script.plan.vm(vm);
+            vm.joins.or_else(|| (first..groups).chain(0..first).find(|&group| !vm.is_in(group)))
+        };
+        let vm = self.draw_vm(tenant, |script, vm| {
+            further(script, vm).is_some() && script.joined.iter().all(|&(other, _)| other != vm)
+        })?;
+        let group = further(self, vm)?;
+        self.plan.vms[vm as usize].joins = Some(group);
+        let joined = self.push(0, tenant, Action::JoinGroup { vm, group }, None);
+        self.joined.push_back((vm, joined));
+        Some(())
+    }
+
     pub fn edit_route(&mut self) -> Option<()> {
         let tenant = self.tenant_to_edit()?;
         let routes = &self.switches(tenant).routes;
@@ -96,6 +124,7 @@ impl Script<'_> {
 
     fn flip_rule(&mut self, tenant: TenantIx, switch: Switch) -> Switch {
         let rule = switch.index;
+        self.plan.tenants[tenant as usize].rules[usize::from(rule)].edited = true;
         let action =
             if switch.present { Action::RemoveRule { rule } } else { Action::AddRule { rule } };
         let latest = Some(self.push(0, tenant, action, switch.latest));
@@ -119,13 +148,21 @@ impl Script<'_> {
     /// A rule on an unused port, made for a pair of VMs. `None` if the ports have run out.
     fn new_rule(&mut self, tenant: TenantIx) -> Option<Switch> {
         let index = u16::try_from(self.plan.tenant(tenant).rules.len()).ok()?;
-        let port = FIRST_RULE_PORT.checked_add(index)?;
+        let (port, last_port) = ports_of_rule(index)?;
         let live = &self.tenants[tenant as usize].live;
         let pair = live.choose_multiple_array(self.random).unwrap_or([*live.first()?; 2]);
         let [from, group] = pair.map(|vm| self.plan.vm(vm).groups[0]);
         let by_group = self.random.random_bool(self.plan.spec.tenants.remote_group_share);
         let remote = if by_group { Remote::Group(from) } else { Remote::Cidr(PRIVATE_RANGE) };
-        let rule = Rule { group, protocol: Protocol::Tcp, port, remote, initial: false };
+        let rule = Rule {
+            group,
+            protocol: Protocol::Tcp,
+            port,
+            last_port,
+            remote,
+            initial: false,
+            edited: true,
+        };
         self.plan.tenants[tenant as usize].rules.push(rule);
         Some(Switch { index, present: false, latest: None })
     }

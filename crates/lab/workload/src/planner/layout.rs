@@ -14,8 +14,8 @@ use super::{
     wants::{Want, What},
 };
 use crate::{
-    FIRST_RULE_PORT, FloatingIp, HostIx, Network, PRIVATE_RANGE, PUBLIC_RANGE, Plan, Protocol,
-    Remote, Rule, Spec, SpecError, Tenant, TenantIx, Vm, VmIx,
+    FloatingIp, HostIx, Network, PRIVATE_RANGE, PUBLIC_RANGE, Plan, Protocol, Remote, Rule, Spec,
+    SpecError, Tenant, TenantIx, Vm, VmIx, ports_of_rule,
     spec::{Placement, Tenants},
 };
 
@@ -79,7 +79,7 @@ pub(super) fn new_vm(
     let first = random.random_range(0..groups);
     let second = if random.random() { first } else { random.random_range(0..groups) };
     let groups = [first, second];
-    Vm { tenant, network, address: address.into(), groups, host, changes: Vec::new() }
+    Vm { tenant, network, address: address.into(), groups, joins: None, host, changes: Vec::new() }
 }
 
 pub(super) fn add_vm(plan: &mut Plan, vm: Vm) -> VmIx {
@@ -150,20 +150,22 @@ fn rules(spec: &Spec, networks: &[Network], random: &mut Random) -> Vec<Rule> {
     // The share counts the open rules too, which name no group.
     let by_group = tenants.remote_group_share * f64::from(tenants.rules_per_group);
     let by_group = (by_group / f64::from(per_group.max(1))).min(1.0);
-    let rule = |index: u16| Rule {
+    let rule = |(index, (port, last_port)): (u16, (u16, u16))| Rule {
         group: index % groups,
         protocol: if random.random_bool(spec.traffic.udp_share) {
             Protocol::Udp
         } else {
             Protocol::Tcp
         },
-        port: FIRST_RULE_PORT + index,
+        port,
+        last_port,
         remote: match (random.random_bool(by_group), random.random()) {
             (true, _) => Remote::Group(random.random_range(0..groups)),
             (false, true) => Remote::Cidr(PRIVATE_RANGE),
             (false, false) => Remote::Cidr(networks[random.random_range(0..networks.len())].cidr),
         },
         initial: true,
+        edited: false,
     };
-    (0..groups * per_group as u16).map(rule).collect()
+    (0..groups * per_group as u16).zip((0..).map_while(ports_of_rule)).map(rule).collect()
 }

@@ -7,8 +7,8 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::Random;
 use crate::{
-    Action, Change, End, FloatingIp, FloatingIx, Micros, OPEN_TCP_PORT, OPEN_UDP_PORT, Path, Plan,
-    Probe, Protocol, SECOND, Vm, VmIx, route_destination,
+    Action, Change, End, FloatingIp, FloatingIx, Micros, OPEN_TCP_PORT, Path, Plan, Probe,
+    Protocol, Remote, Rule, SECOND, Vm, VmIx, route_destination,
 };
 
 const PROBERS: usize = 8;
@@ -60,6 +60,9 @@ impl Chooser<'_> {
         match self.change.action {
             Action::Boot { vm } | Action::Move { vm, .. } => self.towards(vm),
             Action::AddRule { rule } | Action::RemoveRule { rule } => self.through_rule(rule),
+            Action::JoinGroup { vm, group } | Action::LeaveGroup { vm, group } => {
+                self.as_member(vm, group)
+            }
             Action::AddRoute { route } | Action::RemoveRoute { route } => self.over_route(route),
             Action::Release { floating, vm } | Action::Claim { floating, vm } => {
                 self.through_gateways(floating, vm)
@@ -83,15 +86,47 @@ impl Chooser<'_> {
         let callees = self.on_different_hosts(|_, vm| vm.is_in(rule.group));
         let Some(&any) = callees.first() else { return Vec::new() };
         let callers = self.on_different_hosts(|_, vm| rule.admits(vm, plan.vm(any)));
-        let open_port = if rule.protocol == Protocol::Tcp { OPEN_TCP_PORT } else { OPEN_UDP_PORT };
+
         let probe = |(nth, &callee): (usize, &VmIx)| {
             let mut turn = callers.iter().cycle().skip(nth).take(callers.len());
             let caller = *turn.find(|&&caller| caller != callee)?;
-            let path =
-                Path { protocol: rule.protocol, port: rule.port, ..open(End::Vm(caller), callee) };
-            Some(self.paired(path, Some(Path { port: open_port, ..path })))
+            self.between(caller, callee, &rule)
         };
         callees.iter().enumerate().filter_map(probe).collect()
+    }
+
+    /// One call to the VM, which its own host decides, and calls from it, which other hosts do.
+    fn as_member(&mut self, vm: VmIx, group: u16) -> Vec<Probe> {
+        let plan = self.plan;
+        if !self.lasts(vm) {
+            return Vec::new();
+        }
+        let rules = plan
+            .tenant(self.change.tenant)
+            .rules
+            .iter()
+            .filter(|rule| rule.initial && !rule.edited);
+        let member = Vm { groups: [group; 2], ..plan.vm(vm).clone() };
+        let inward =
+            rules.clone().filter(|rule| rule.group == group).take(PROBERS).find_map(|rule| {
+                let callers =
+                    self.on_different_hosts(|peer, it| peer != vm && rule.admits(it, &member));
+                self.between(*callers.first()?, vm, rule)
+            });
+        let mut probes = Vec::from_iter(inward);
+        if let Some(rule) = rules.clone().find(|rule| rule.remote == Remote::Group(group)) {
+            let callees = self.on_different_hosts(|peer, it| peer != vm && it.is_in(rule.group));
+            probes.extend(callees.into_iter().filter_map(|callee| self.between(vm, callee, rule)));
+        }
+        probes.truncate(self.most);
+        probes
+    }
+
+    /// A call to the rule's port. Its control goes to the port that is always open.
+    fn between(&self, caller: VmIx, callee: VmIx, rule: &Rule) -> Option<Probe> {
+        let path =
+            Path { protocol: rule.protocol, port: rule.port, ..open(End::Vm(caller), callee) };
+        Some(self.paired(path, Some(Path { port: rule.protocol.open_port()?, ..path })))
     }
 
     fn over_route(&mut self, route: u16) -> Vec<Probe> {

@@ -1,6 +1,6 @@
 //! Turns wants into changes, keeping track of the fleet as each one would leave it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::{Rng, seq::IndexedRandom};
 
@@ -36,6 +36,8 @@ pub(super) struct Script<'a> {
     /// Each floating IP's holder and latest change.
     pub floating: Vec<(VmIx, Option<ChangeIx>)>,
     pub evacuations: BTreeMap<Option<usize>, Evacuation>,
+    /// The VMs that are in a further group, with the change that put each there, oldest first.
+    pub joined: VecDeque<(VmIx, ChangeIx)>,
     /// The VMs of each `bounce` and `flood`, by event.
     casts: BTreeMap<Option<usize>, Vec<VmIx>>,
 }
@@ -56,7 +58,7 @@ pub(super) struct VmState {
     pub floating: Option<FloatingIx>,
     /// Its latest boot or move.
     pub placed_by: Option<ChangeIx>,
-    /// The latest claim or release of its floating IP.
+    /// The latest change to its groups or its floating IP.
     pub floated_by: Option<ChangeIx>,
     /// An event needs it, so churn leaves it alone.
     pub cast: bool,
@@ -111,6 +113,7 @@ impl<'a> Script<'a> {
             closed: vec![false; hosts.len()],
             floating: plan.floating_ips.iter().map(|floating| (floating.vm, None)).collect(),
             evacuations: BTreeMap::new(),
+            joined: VecDeque::new(),
             casts: BTreeMap::new(),
             vms,
             hosts,
@@ -131,6 +134,7 @@ impl<'a> Script<'a> {
                 self.bounce(vm)?;
             }
             What::EditRule => self.edit_rule()?,
+            What::EditGroups => self.edit_groups()?,
             What::EditRoute => self.edit_route()?,
             What::MoveFloatingIp => self.move_floating_ip()?,
             What::Recycle => self.recycle(),

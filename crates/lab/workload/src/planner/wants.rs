@@ -39,6 +39,7 @@ pub(super) enum What {
         nth: u32,
     },
     EditRule,
+    EditGroups,
     EditRoute,
     MoveFloatingIp,
     Recycle,
@@ -81,6 +82,7 @@ fn churn(plan: &Plan, random: &mut Random) -> Result<Vec<Want>, SpecError> {
         (What::EditRule, churn.rule_edits_per_s),
         (What::EditRoute, churn.route_edits_per_s),
         (What::MoveFloatingIp, churn.floating_ip_moves_per_s),
+        (What::EditGroups, churn.rule_edits_per_s * churn.group_changes_per_rule_edit),
     ] {
         if rate * seconds + wants.len() as f64 > MAX_WANTS {
             return Err(too_many("churn"));
