@@ -94,6 +94,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} finds no live gateway."
+      - alert: MeshgateDevicesMissing
+        expr: meshgate_agent_devices_missing > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ports on {{ $labels.instance }} have no device, and carry nothing. `meshgate status` lists them."
       - alert: MeshgateFlowTableFilling
         expr: meshgate_agent_flows / meshgate_agent_flow_capacity > 0.8
         for: 5m

@@ -15,8 +15,9 @@ use super::Connection;
 use super::output::{Output, count, table};
 
 const EXAMPLES: &str = "\
-Each port is moved as in a live migration: a prepared binding, then its activation. Its
-connections survive. This moves bindings only; the VMs must be moved by their hypervisor.
+This moves ports, not VMs: each gets a prepared binding on another host, which is then activated.
+A VM that stays behind is cut off. So if any port is Nova's (device_owner compute:*), nothing is
+moved; use `openstack server migrate` or `openstack server evacuate`, which move both.
 It exits with 1 if a port could not be moved. Running it again finishes the job.
 
 Examples:
@@ -46,6 +47,9 @@ pub struct Args {
     /// How many ports move at once
     #[arg(long, value_name = "N", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
     parallel: u16,
+    /// Move Nova's ports too, although that cuts off every VM that is not moved by other means
+    #[arg(long)]
+    force: bool,
     /// Only list the moves
     #[arg(long)]
     dry_run: bool,
@@ -61,6 +65,8 @@ struct Move {
     name: String,
     from: String,
     to: String,
+    /// Whether the port is Nova's.
+    nova: bool,
     error: Option<String>,
 }
 
@@ -71,6 +77,8 @@ pub async fn run(args: Args) -> Result<bool> {
         args.output.print(&moves, |moves| listing(moves.iter()))?;
         return Ok(true);
     }
+    let novas = moves.iter().filter(|one| one.nova).count();
+    ensure!(args.force || novas == 0, "nothing was moved: {}", refusal(novas));
     let bar = ProgressBar::new(moves.len() as u64).with_style(ProgressStyle::with_template(BAR)?);
     let carry_out = async |one: &mut Move| {
         one.error = migrate(&client, one).await.err().map(|error| format!("{error:#}"));
@@ -86,6 +94,14 @@ pub async fn run(args: Args) -> Result<bool> {
         format!("{failures}Moved {moved} of {all} in {:.1?}.", began.elapsed())
     })?;
     Ok(failed.is_empty())
+}
+
+fn refusal(novas: usize) -> String {
+    format!(
+        "Nova owns {}, and moving a port without its VM cuts the VM off. Move the servers with \
+         `openstack server migrate` or `openstack server evacuate`, or add --force",
+        count(novas, "port")
+    )
 }
 
 async fn plan(client: &Client, args: &Args) -> Result<Vec<Move>> {
@@ -109,6 +125,7 @@ async fn plan(client: &Client, args: &Args) -> Result<Vec<Move>> {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
         moves.extend(ports.into_iter().zip(&mut targets).map(|(port, target)| Move {
             port: port.id,
+            nova: port.is_novas(),
             name: port.name,
             from: source.name.clone(),
             to: target.name.clone(),
@@ -143,13 +160,13 @@ async fn migrate(client: &Client, Move { port, from, to, .. }: &Move) -> Result<
 }
 
 fn listing<'a>(moves: impl Iterator<Item = &'a Move>) -> String {
-    let rows = moves.map(|Move { port, name, from, to, error }| {
+    let rows = moves.map(|Move { port, name, from, to, nova, error }| {
         [
             port.to_string(),
             name.clone(),
             from.clone(),
             to.clone(),
-            error.clone().unwrap_or_default(),
+            error.clone().unwrap_or_else(|| if *nova { "Nova's" } else { "" }.to_owned()),
         ]
     });
     table(["PORT", "NAME", "FROM", "TO", ""], rows)

@@ -17,6 +17,7 @@ Examples:
 
 /// A larger fleet shows only its worst hosts.
 const HOSTS_SHOWN: usize = 12;
+const PORTS_SHOWN: usize = 12;
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -42,9 +43,23 @@ fn render(status: &Status, all: bool) -> String {
         table(["RELAY", "STATE", "REVISION", "STALE", "AGENTS"], status.relays.iter().map(relay)),
         agents("GATEWAY", &status.gateways),
         hosts(&status.hosts, if all { usize::MAX } else { HOSTS_SHOWN }),
+        ports_without_device(status, if all { usize::MAX } else { PORTS_SHOWN }),
         verdict(status),
     ];
-    parts.join("\n")
+    parts.into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n")
+}
+
+fn ports_without_device(status: &Status, most: usize) -> String {
+    if status.devices_missing == 0 {
+        return String::new();
+    }
+    let rows = status.ports_without_device.iter().take(most).map(|port| {
+        let state = if port.overdue { "MISSING" } else { "none" }.to_owned();
+        [port.port.to_string(), state, port.host.clone(), port.name.clone(), port.server.clone()]
+    });
+    let rest = status.devices_missing.saturating_sub(rows.len());
+    let table = table(["PORT", "DEVICE", "HOST", "NAME", "SERVER"], rows);
+    if rest == 0 { table } else { format!("{table}... and {rest} more without a device\n") }
 }
 
 fn member(member: &MemberStatus) -> [String; 5] {
@@ -106,7 +121,11 @@ fn verdict(status: &Status) -> String {
     let (saved, live) = (status.revision, status.live_revision);
     let problems: String =
         status.problems.iter().flat_map(|problem| ["PROBLEM: ", problem, "\n"]).collect();
-    let problems = if problems.is_empty() { "All is well." } else { &problems };
+    let problems = match status.devices_missing {
+        _ if !problems.is_empty() => problems,
+        0 => "All is well.".to_owned(),
+        new => format!("DOWN until a VM is attached: {} with no device.", count(new, "port")),
+    };
     format!(
         "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{problems}"
     )

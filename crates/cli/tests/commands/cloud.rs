@@ -125,6 +125,18 @@ impl Cloud {
         outcome.into_result().unwrap().json().unwrap()
     }
 
+    /// Attaches an emulated VM that never speaks to the port of this name.
+    pub fn attach(&self, port: &str, host: &str) {
+        let found = self.call(Request::get(format!("/v2.0/ports?name={port}")));
+        let id: uuid::Uuid = found["ports"][0]["id"].as_str().unwrap().parse().unwrap();
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(self.process(host)["addresses"]["vm"].as_str().unwrap()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        eventually("the agent confirms", || {
+            socket.send(id.as_bytes()).is_ok() && socket.recv(&mut [0; 16]).is_ok()
+        });
+    }
+
     /// Creates an object, and returns its id.
     pub fn create(&self, kind: &str, fields: Value) -> String {
         let path = format!("/v2.0/{}s", kind.replace('_', "-"));

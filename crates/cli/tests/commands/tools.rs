@@ -43,6 +43,10 @@ fn agents_on(trip: &Value) -> Vec<&str> {
 fn trace_explains_each_kind_of_trip_and_changes_nothing() {
     let cloud = Cloud::up("--hosts 2 --store-replicas 1");
     let (floating, rule) = build_network(&cloud);
+    cloud.run("trace client web --tcp 80").expect(1, &["DROPPED on host-0: not_attached"]);
+    cloud.attach("client", "host-0");
+    cloud.run("trace client web --tcp 80").expect(1, &["DROPPED on host-1: not_attached"]);
+    cloud.attach("web", "host-1");
     let allowed =
         ["host-0 (tenant version", &rule, "group shop: tcp 80 from anywhere", "Delivered"];
     cloud.run("trace client web --tcp 80").expect(0, &allowed);
@@ -99,9 +103,39 @@ fn a_connection_is_listed_captured_and_survives_an_evacuation() {
 }
 
 #[test]
+fn a_port_that_is_moved_without_its_vm_is_called_broken() {
+    let cloud = Cloud::up("--hosts 2 --store-replicas 1");
+    build_network(&cloud);
+    let web = || cloud.call(Request::get("/v2.0/ports?name=web"))["ports"][0].take();
+    let path = format!("/v2.0/ports/{}", web()["id"].as_str().unwrap());
+    cloud.call(Request::put(path, &json!({"port": {"device_owner": "compute:nova"}})));
+    let says = |code, words: &str| {
+        let status = cloud.run("status");
+        status.code == Some(code) && status.out.contains(words)
+    };
+    eventually("status lists both", || says(0, "2 ports with no device"));
+    assert_eq!(web()["status"], "DOWN");
+    cloud.attach("client", "host-0");
+    cloud.attach("web", "host-1");
+    eventually("it is ACTIVE", || web()["status"] == "ACTIVE" && says(0, "All is well"));
+
+    cloud.run("evacuate host-1").expect(4, &["nothing was moved", "Nova owns 1 port", "--force"]);
+    assert_eq!(web()["binding:host_id"], "host-1");
+    cloud.run("evacuate host-1 --force").expect(0, &["Moved 1 of 1"]);
+    eventually("status names it", || says(1, "PROBLEM: 1 port has no device"));
+    assert_eq!(web()["status"], "DOWN");
+    cloud.run("trace client web --tcp 80").expect(1, &["this host has no tap", "not_attached"]);
+
+    cloud.attach("web", "host-0");
+    eventually("it is ACTIVE", || web()["status"] == "ACTIVE" && says(0, "All is well"));
+}
+
+#[test]
 fn status_and_wait_name_a_frozen_host() {
     let cloud = Cloud::up("--hosts 2 --store-replicas 1");
     build_network(&cloud);
+    cloud.attach("client", "host-0");
+    cloud.attach("web", "host-1");
     eventually("all is well", || cloud.run("status").code == Some(0));
     cloud.run("status --token wrong").expect(4, &["401"]);
     cloud.run("wait --revision 0.999999 --timeout 0.1").expect(1, &["not saved yet"]);

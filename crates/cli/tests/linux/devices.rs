@@ -88,6 +88,35 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     peer.exchange(guest.address(), &guest);
 }
 
+#[test]
+fn a_port_is_active_while_a_hypervisor_holds_its_tap() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let restart = |cloud: &mut Cloud| {
+        cloud.kill("host-1");
+        cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    };
+    restart(&mut cloud);
+    let guest = Guest::new(Tenant::new(&cloud, "a").port(&cloud, "10.1.0.11", "host-1"));
+    let (device, path) = (guest.device(), format!("/v2.0/ports/{}", id(&guest.port)));
+    let reads = |cloud: &Cloud, status| cloud.call(Request::get(&path))["port"]["status"] == status;
+    let has = |cloud: &Cloud, gauge| cloud.counters("host-1").unwrap()["gauges"][gauge] == 1;
+
+    cloud.fleet.run(&format!("ip tuntap add {device} mode tap; ip link set {device} up"));
+    eventually("the agent has the TAP", || has(&cloud, "devices_attached"));
+    cloud.call(Request::get("/meshgate/v1/wait"));
+    assert!(reads(&cloud, "DOWN"));
+    let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
+    eventually("it is ACTIVE", || reads(&cloud, "ACTIVE"));
+    drop(hypervisor);
+    eventually("it is DOWN with its VM", || reads(&cloud, "DOWN"));
+
+    let _hypervisor = tun::attach(&device, Kind::Tap).unwrap();
+    restart(&mut cloud);
+    eventually("it is ACTIVE after a restart", || reads(&cloud, "ACTIVE"));
+    cloud.fleet.run(&format!("ip link delete {device}"));
+    eventually("it is DOWN", || reads(&cloud, "DOWN") && has(&cloud, "devices_missing"));
+}
+
 /// What a hypervisor does between its TAP and its guest. It ends when the test drops them.
 fn shuttle(from: &Arc<File>, to: &Arc<File>) {
     let (from, to, mut frame) = (Arc::downgrade(from), Arc::downgrade(to), vec![0; 1 << 17]);

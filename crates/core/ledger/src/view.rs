@@ -10,7 +10,7 @@ use meshgate_neutron::{
     Cloud, Quotas, Tenant,
     state::{Key, Network, Port, Subnet},
 };
-use meshgate_wire::tunnel::OVERHEAD_BYTES;
+use meshgate_wire::{stream::Devices, tunnel::OVERHEAD_BYTES};
 
 use crate::{
     Chance, Settings,
@@ -35,6 +35,10 @@ pub struct View {
     pub(crate) lines: OrdMap<TenantId, Vec<Ticket>>,
     /// How many relays have each connected agent.
     pub(crate) present: OrdMap<HostId, u32>,
+    /// The devices of each connected host that has listed them.
+    pub(crate) devices: OrdMap<HostId, Devices>,
+    /// The hosts that have just left a relay, most of them for another.
+    pub(crate) reconnecting: OrdMap<HostId, LastSeen>,
     /// What every connected host has applied.
     pub(crate) live: Reached,
     /// What every gateway has confirmed, and how long ago.
@@ -50,6 +54,15 @@ pub struct PoolUsage {
     pub unavailable: usize,
     /// Those that were released, and that no other tenant may have yet.
     pub resting: usize,
+}
+
+/// How a host stood when it left its relay. Its ports keep their status by this for a moment, so
+/// that they do not read `DOWN` whenever an agent restarts or changes relays.
+#[derive(Clone, Debug)]
+pub(crate) struct LastSeen {
+    pub devices: Devices,
+    pub live: Reached,
+    pub until: Duration,
 }
 
 /// A revision, with each tenant's version at it.
@@ -114,6 +127,43 @@ impl View {
     /// Whether `host` is connected, and every connected host has this version if it needs it.
     pub fn is_live(&self, host: HostId, tenant: TenantId, version: Version) -> bool {
         self.is_present(host) && self.live.covers(tenant, version)
+    }
+
+    /// A host's devices, or `None` if it is not connected or has yet to list them.
+    pub fn devices(&self, host: HostId) -> Option<&Devices> {
+        self.devices.get(&host)
+    }
+
+    /// Whether a port's VM can talk: the hosts that need its binding have it, and its own host has
+    /// its device, with a VM at the other end. A VM runs on the host of its prepared binding for a
+    /// moment before that is activated, so a device there counts too.
+    pub fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
+        port.object.binding.is_some()
+            && port.object.placed_on().any(|host| self.runs_on(host, id, port))
+    }
+
+    fn runs_on(&self, host: HostId, id: ObjectRef, port: &Port) -> bool {
+        let connected = self.devices(host).filter(|_| self.is_present(host));
+        let last_seen = || self.reconnecting.get(&host).map(|last| (&last.devices, &last.live));
+        let known = connected.map(|devices| (devices, &self.live)).or_else(last_seen);
+        known.is_some_and(|(devices, live)| {
+            devices.get(id).is_some_and(|device| device.carrier)
+                && live.covers(id.tenant, port.placed_at)
+        })
+    }
+
+    /// Every port whose host has its binding and says that it has no device for it.
+    pub fn ports_without_device(&self) -> impl Iterator<Item = (ObjectRef, &Port)> {
+        let lacks_device = |(id, port): &(ObjectRef, &Port)| {
+            port.object.binding.is_some_and(|binding| {
+                self.devices(binding.host.id).is_some_and(|devices| devices.get(*id).is_none())
+                    && self.is_live(binding.host.id, id.tenant, port.placed_at)
+                    && !self.is_active(*id, port)
+            })
+        };
+        self.tenants()
+            .flat_map(|tenant| tenant.all().map(|(id, port)| (tenant.object_ref(id), port)))
+            .filter(lacks_device)
     }
 
     /// How many public addresses are held, or released and not yet free.
@@ -207,8 +257,7 @@ impl Cloud for Scene<'_> {
     }
 
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
-        let binding = port.object.binding;
-        binding.is_some_and(|binding| self.view.is_live(binding.host.id, id.tenant, port.placed_at))
+        self.view.is_active(id, port)
     }
 
     fn public_addresses(&self, tenant: TenantId) -> usize {

@@ -29,7 +29,8 @@ pub trait Cloud {
     /// The enrolled host of this name. A gateway is not one: it runs no VMs.
     fn host(&self, name: &str) -> Option<HostRef>;
 
-    /// Whether the hosts that need this bound port have applied [`Port::placed_at`].
+    /// Whether the hosts that need this bound port have applied [`Port::placed_at`], and its own
+    /// host has its device.
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
 
     /// How many public addresses a tenant holds, or has released and that still rest.

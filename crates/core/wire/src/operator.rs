@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use meshgate_model::{HostId, HostRole, Revision};
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 /// `GET /status`. It is answered during an outage too, from what this server last knew.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,8 +29,30 @@ pub struct Status {
     pub gateways: Vec<Agent>,
     /// Every enrolled host.
     pub hosts: Vec<Agent>,
+    /// How many bound ports have no device on their host. That is normal while a VM is being built.
+    #[serde(default)]
+    pub devices_missing: usize,
+    /// Up to a hundred of them, the overdue ones first.
+    #[serde(default)]
+    pub ports_without_device: Vec<PortWithoutDevice>,
     /// What is wrong, and what to do about it. Empty when all is well.
     pub problems: Vec<String>,
+}
+
+/// A port that is bound to a host which has no device for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PortWithoutDevice {
+    /// Its id.
+    pub port: Uuid,
+    /// Its name, which Nova leaves empty.
+    pub name: String,
+    /// Its `device_id`: the server that uses it.
+    pub server: String,
+    /// The host.
+    pub host: String,
+    /// Whether Nova should have made the device by now: the port is a server's, and it has moved
+    /// or has not been edited for five minutes.
+    pub overdue: bool,
 }
 
 /// What one store member says about itself.

@@ -8,3 +8,8 @@ use rustix::time::{ClockId, clock_gettime};
 pub fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
+
+/// The wall clock, in seconds since 1970. No packet's fate depends on it.
+pub fn unix_seconds() -> u64 {
+    clock_gettime(ClockId::Realtime).tv_sec.try_into().unwrap_or_default()
+}

@@ -124,6 +124,7 @@ impl<R: Role> EventLoop<R> {
         }
         self.agent.flush();
         self.agent.uplink.send_requests(&mut self.control);
+        self.control.report_devices(self.agent.role.take_changed_devices());
         self.serve_operators();
     }
 

@@ -17,6 +17,8 @@ pub struct Port {
     pub project_id: String,
     pub mac_address: String,
     pub status: String,
+    #[serde(default)]
+    pub device_owner: String,
     pub fixed_ips: Vec<FixedIp>,
     #[serde(rename = "binding:host_id", default)]
     host: Option<String>,
@@ -33,6 +35,11 @@ impl Port {
     /// The host that it is bound to. Only an admin is told.
     pub fn host(&self) -> Option<&str> {
         self.host.as_deref().filter(|host| !host.is_empty())
+    }
+
+    /// Whether it belongs to one of Nova's servers.
+    pub fn is_novas(&self) -> bool {
+        self.device_owner.starts_with("compute:")
     }
 
     /// Its first address.

@@ -52,6 +52,7 @@ impl Errands {
         match message {
             FromAgent::Hello { .. } => {}
             FromAgent::Applied => fanout.applied(stream),
+            FromAgent::Devices(devices) => fanout.set_devices(stream, devices),
             FromAgent::Want(want) => fanout.want(stream, want, now),
             FromAgent::Ranges(ask) => {
                 // In turn, so that a repeated request gets past a frozen API server.
@@ -96,9 +97,11 @@ impl Errands {
         let mut due = Vec::new();
         for (stream, api) in &mut self.apis {
             let progress = fanout.progress(&mut api.presence, now);
-            let gist = Progress { stale_ms: 0, presence: Vec::new(), ..progress.clone() };
+            let (presence, devices) = Default::default();
+            let gist = Progress { stale_ms: 0, presence, devices, ..progress.clone() };
             if gist != api.told
                 || !progress.presence.is_empty()
+                || !progress.devices.is_empty()
                 || api.told_at + PROGRESS_HEARTBEAT <= now
             {
                 (api.told, api.told_at) = (gist, now);

@@ -3,6 +3,7 @@
 #![allow(unsafe_code, reason = "that is this crate's job; each block says why it is sound")]
 #![deny(clippy::undocumented_unsafe_blocks)]
 
+pub mod links;
 mod mapped;
 mod options;
 mod process;

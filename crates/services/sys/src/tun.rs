@@ -14,7 +14,7 @@ use std::{
     ptr,
 };
 
-use socket2::{Domain, Protocol, Socket, Type};
+use socket2::{Domain, Socket, Type};
 
 use crate::{
     check,
@@ -96,26 +96,13 @@ fn set(device: &File, request: libc::Ioctl, value: libc::c_ulong) -> io::Result<
     check(unsafe { libc::ioctl(device.as_raw_fd(), request, value) }).map(drop)
 }
 
-fn index(name: &str) -> Option<u32> {
+pub(crate) fn index(name: &str) -> Option<u32> {
     let name = CString::new(name).ok()?;
     // SAFETY: `name` ends in a zero and outlives the call.
     Some(unsafe { libc::if_nametoindex(name.as_ptr()) }).filter(|&index| index != 0)
 }
 
-/// A socket that becomes readable when a device of this network namespace comes, goes or changes.
-pub fn link_events() -> io::Result<Socket> {
-    let protocol = Protocol::from(libc::NETLINK_ROUTE);
-    let socket = Socket::new(Domain::from(libc::AF_NETLINK), Type::DGRAM, Some(protocol))?;
-    socket.set_nonblocking(true)?;
-    // SAFETY: `sockaddr_nl` is plain C data, for which zeros are valid.
-    let mut address: libc::sockaddr_nl = unsafe { mem::zeroed() };
-    address.nl_family = libc::AF_NETLINK as libc::sa_family_t;
-    address.nl_groups = libc::RTMGRP_LINK as u32;
-    bind(&socket, &address)?;
-    Ok(socket)
-}
-
-fn bind<A>(socket: &Socket, address: &A) -> io::Result<()> {
+pub(crate) fn bind<A>(socket: &Socket, address: &A) -> io::Result<()> {
     let (pointer, length) = (ptr::from_ref(address).cast(), size_of::<A>() as libc::socklen_t);
     // SAFETY: the pointer and the length describe `address`, which the kernel only reads.
     check(unsafe { libc::bind(socket.as_raw_fd(), pointer, length) }).map(drop)

@@ -1,5 +1,6 @@
 //! Keeps a [`View`] up to date with the store and the relays.
 
+mod devices;
 mod expiry;
 mod frontier;
 mod reclaims;
@@ -70,9 +71,11 @@ impl Ledger {
 
     /// Replaces all that came from the store. After an error the ledger is of no further use.
     pub fn reset(&mut self, snapshot: &Snapshot, now: Duration) -> Result<(), DecodeError> {
-        let View { present, live, hold_downs, .. } = std::mem::take(&mut self.view);
+        let View { present, devices, reconnecting, live, hold_downs, .. } =
+            std::mem::take(&mut self.view);
+        let revision = snapshot.revision;
         self.view =
-            View { revision: snapshot.revision, present, live, hold_downs, ..View::default() };
+            View { revision, present, devices, reconnecting, live, hold_downs, ..View::default() };
         self.gateways.clear();
         self.expiry.clear();
         self.turns = Turns::default();

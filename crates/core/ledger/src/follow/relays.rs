@@ -6,9 +6,10 @@ use std::{
 };
 
 use meshgate_model::{HostId, Revision};
-use meshgate_wire::stream::Progress;
+use meshgate_wire::stream::{Devices, Progress};
 
-use crate::View;
+use super::devices::DeviceLists;
+use crate::{View, view::LastSeen};
 
 /// A relay that was current this recently is working.
 const FRESH_TIME: Duration = Duration::from_secs(1);
@@ -34,6 +35,7 @@ pub(super) struct Relays {
     relays: BTreeMap<usize, Relay>,
     /// A gateway syncs before it confirms, so this holds even after it has gone.
     confirmed: BTreeMap<HostId, Revision>,
+    devices: DeviceLists,
 }
 
 #[derive(Debug, Default)]
@@ -60,20 +62,25 @@ impl Relay {
         }
     }
 
-    fn dismiss(&mut self, view: &mut View, agent: HostId) {
+    fn dismiss(&mut self, view: &mut View, agent: HostId, now: Duration) {
         self.arriving.remove(&agent);
-        if self.agents.remove(&agent)
-            && let Some(relays @ 2..) = view.present.remove(&agent)
-        {
+        if !self.agents.remove(&agent) {
+            return;
+        }
+        if let Some(devices) = view.devices(agent).cloned() {
+            let (live, until) = (view.live.clone(), now + FAILOVER_TIME);
+            view.reconnecting.insert(agent, LastSeen { devices, live, until });
+        }
+        if let Some(relays @ 2..) = view.present.remove(&agent) {
             view.present.insert(agent, relays - 1);
         }
     }
 
-    fn dismiss_all(&mut self, view: &mut View) {
-        self.arriving.clear();
-        while let Some(&agent) = self.agents.first() {
-            self.dismiss(view, agent);
-        }
+    /// Returns the agents that it had.
+    fn dismiss_all(&mut self, view: &mut View, now: Duration) -> Vec<HostId> {
+        let all: Vec<_> = self.agents.iter().chain(self.arriving.keys()).copied().collect();
+        all.iter().for_each(|&agent| self.dismiss(view, agent, now));
+        all
     }
 
     /// Whether a change is not live until this relay says so.
@@ -88,24 +95,35 @@ impl Relay {
 impl Relays {
     pub fn on_progress(&mut self, view: &mut View, index: usize, report: &Progress, now: Duration) {
         let relay = self.relays.entry(index).or_default();
-        if !std::mem::replace(&mut relay.linked, true) {
-            relay.dismiss_all(view);
-        }
+        let was_linked = std::mem::replace(&mut relay.linked, true);
+        let mut gone = if was_linked { Vec::new() } else { relay.dismiss_all(view, now) };
         relay.heard = now;
         relay.stale_when_heard = Duration::from_millis(report.stale_ms.into());
         (relay.revision, relay.applied) = (report.revision, report.applied);
         for &(agent, came) in &report.presence {
             if !came {
-                relay.dismiss(view, agent);
+                relay.dismiss(view, agent, now);
+                gone.push(agent);
             } else if !relay.agents.contains(&agent) {
                 relay.arriving.insert(agent, view.live.revision);
             }
         }
         relay.admit(view);
+        gone.into_iter().for_each(|host| self.set_devices(view, host, index, None));
+        for (host, devices) in &report.devices {
+            self.set_devices(view, *host, index, Some(devices.clone()));
+        }
         for &(gateway, revision) in &report.gateways {
             let confirmed = self.confirmed.entry(gateway).or_default();
             *confirmed = revision.max(*confirmed);
         }
+    }
+
+    fn set_devices(&mut self, view: &mut View, host: HostId, relay: usize, list: Option<Devices>) {
+        match self.devices.set(host, relay, list) {
+            Some(devices) => view.devices.insert(host, devices),
+            None => view.devices.remove(&host),
+        };
     }
 
     pub fn on_link_lost(&mut self, index: usize) {
@@ -113,13 +131,16 @@ impl Relays {
     }
 
     pub fn tick(&mut self, view: &mut View, now: Duration) {
-        self.relays.retain(|_, relay| {
-            let gone = !relay.linked && now >= relay.heard + FAILOVER_TIME;
-            if gone {
-                relay.dismiss_all(view);
+        for (host, _) in view.reconnecting.clone().iter().filter(|(_, last)| last.until <= now) {
+            view.reconnecting.remove(host);
+        }
+        let is_gone =
+            |_: &_, relay: &mut Relay| !relay.linked && now >= relay.heard + FAILOVER_TIME;
+        for (index, mut relay) in self.relays.extract_if(.., is_gone).collect::<Vec<_>>() {
+            for host in relay.dismiss_all(view, now) {
+                self.set_devices(view, host, index, None);
             }
-            !gone
-        });
+        }
     }
 
     /// What every connected agent has applied; `None` without a working relay.

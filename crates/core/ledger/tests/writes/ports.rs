@@ -1,16 +1,29 @@
 //! Hosts, and when a port is `ACTIVE`.
 
 use meshgate_ledger::Work;
-use meshgate_model::Revision;
-use meshgate_wire::stream::Progress;
+use meshgate_model::{HostId, Revision};
+use meshgate_neutron::state::Port;
+use meshgate_wire::stream::{Device, Devices, Progress};
 use serde_json::json;
 
 use crate::rig::*;
 
-/// Relay `n`, which has `host-n`, reports to server 0.
+/// A host's list, with a device for each of the ports that there are.
+fn all_devices(rig: &mut Rig, host: &str, carrier: bool) -> Vec<(HostId, Devices)> {
+    rig.feed(0);
+    let tenants = rig.servers[0].ledger.view().tenants();
+    let ports =
+        tenants.flat_map(|tenant| tenant.all::<Port>().map(|(id, _)| tenant.object_ref(id)));
+    let devices: Vec<_> = ports.map(|port| Device { port, carrier, ..Device::default() }).collect();
+    vec![(rig.agent(host), devices.into())]
+}
+
+/// Relay `n`, which has `host-n` with every device, reports to server 0.
 fn report(rig: &mut Rig, relay: usize, applied: Revision, present: bool) {
-    let presence = vec![(rig.agent(&format!("host-{relay}")), present)];
-    let progress = Progress { revision: applied, applied, presence, ..Progress::default() };
+    let host = format!("host-{relay}");
+    let (presence, devices) = (vec![(rig.agent(&host), present)], all_devices(rig, &host, true));
+    let progress =
+        Progress { revision: applied, applied, presence, devices, ..Progress::default() };
     rig.servers[0].ledger.on_progress(relay, &progress, rig.now);
 }
 
@@ -33,6 +46,42 @@ fn a_port_is_active_once_every_relay_has_applied_it_and_while_its_host_is_there(
     report(&mut rig, 1, after, true);
     assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
     report(&mut rig, 0, after, false);
+    // It may only be changing relays.
+    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+    rig.pass(3000);
+    assert_eq!(rig.get("a", &port)["status"], "DOWN");
+}
+
+#[test]
+fn a_port_is_down_without_a_device_that_has_carrier_on_its_own_host() {
+    let (mut rig, port, _, after) = booted();
+    [0, 1].into_iter().for_each(|relay| report(&mut rig, relay, after, true));
+    for (devices, status, missing) in [
+        (vec![(rig.agent("host-0"), Devices::default())], "DOWN", 1),
+        (all_devices(&mut rig, "host-0", false), "DOWN", 0),
+        (all_devices(&mut rig, "host-0", true), "ACTIVE", 0),
+    ] {
+        let progress = Progress { applied: after, devices, ..Progress::default() };
+        rig.servers[0].ledger.on_progress(0, &progress, rig.now);
+        assert_eq!(rig.get("a", &port)["status"], status);
+        assert_eq!(rig.servers[0].ledger.view().ports_without_device().count(), missing);
+    }
+}
+
+#[test]
+fn the_old_relay_of_a_host_is_not_believed_once_it_has_let_go() {
+    let (mut rig, port, _, after) = booted();
+    [0, 1].into_iter().for_each(|relay| report(&mut rig, relay, after, true));
+    let (presence, devices) =
+        (vec![(rig.agent("host-0"), true)], all_devices(&mut rig, "host-0", false));
+    let moved = Progress { applied: after, presence, devices, ..Progress::default() };
+    rig.servers[0].ledger.on_progress(1, &moved, rig.now);
+    assert_eq!(rig.get("a", &port)["status"], "DOWN");
+    // The old relay wakes, repeats what it last heard, and then finds that the stream is dead.
+    report(&mut rig, 0, after, true);
+    let presence = vec![(rig.agent("host-0"), false)];
+    let gone = Progress { applied: after, presence, ..Progress::default() };
+    rig.servers[0].ledger.on_progress(0, &gone, rig.now);
     assert_eq!(rig.get("a", &port)["status"], "DOWN");
 }
 

@@ -124,6 +124,11 @@ pub struct Port {
 }
 
 impl Port {
+    /// Whether it belongs to one of Nova's servers.
+    pub fn is_novas(&self) -> bool {
+        self.device_owner.starts_with("compute:")
+    }
+
     /// The part that only its own hosts and the gateways are sent.
     pub fn detail_mut(&mut self) -> &mut model::PortDetail {
         self.object.detail.get_or_insert_default()

@@ -9,6 +9,7 @@
 
 mod admission;
 mod catalog;
+mod devices;
 mod dispatch;
 mod encoded;
 mod lanes;
@@ -21,7 +22,7 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meshgate_model::{HostId, Revision, TenantId};
-use meshgate_wire::stream::{ToAgent, put_message};
+use meshgate_wire::stream::{Devices, ToAgent, put_message};
 pub use progress::Presence;
 
 use self::{
@@ -114,6 +115,13 @@ impl Fanout {
     pub fn applied(&mut self, stream: StreamId) {
         if let Some(reader) = self.readers.get_mut(&stream) {
             reader.confirm();
+        }
+    }
+
+    /// The agent said which of its ports have devices.
+    pub fn set_devices(&mut self, stream: StreamId, devices: Devices) {
+        if let Some(reader) = self.readers.get_mut(&stream) {
+            reader.devices = Some(devices);
         }
     }
 

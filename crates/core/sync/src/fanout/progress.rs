@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use meshgate_model::{HostId, HostRole, Revision};
 use meshgate_wire::stream::{HostLag, Progress};
 
-use super::{Fanout, reader::Reader};
+use super::{Fanout, devices::SentDevices, reader::Reader};
 use crate::timing::{Now, whole_ms};
 
-/// The hosts that one API server was last told are present.
+/// The hosts that one API server was last told are present, and their devices.
 #[derive(Clone, Debug, Default)]
-pub struct Presence(BTreeSet<HostId>);
+pub struct Presence(BTreeSet<HostId>, SentDevices);
 
 impl Fanout {
     fn served(&self) -> impl Iterator<Item = (HostId, HostRole, &Reader)> {
@@ -39,6 +39,8 @@ impl Fanout {
             }
             if reader.is_present(now) {
                 present.push(host);
+                let devices = reader.devices.as_ref();
+                report.devices.extend(devices.and_then(|devices| known.1.update(host, devices)));
                 report.applied = report.applied.min(self.applied_by(reader));
             }
         }
@@ -49,6 +51,7 @@ impl Fanout {
                 .symmetric_difference(&known.0)
                 .map(|host| (*host, present.contains(host)))
                 .collect();
+            known.0.difference(&present).for_each(|&gone| known.1.forget(gone));
             known.0 = present;
         }
         report

@@ -7,7 +7,7 @@ use std::{
 
 use meshgate_model::{HostId, HostRole, Revision, TenantId, Version};
 use meshgate_wire::stream::{
-    Batch, Frame, FrameKind, IdSet, MAX_DOWN_BYTES, Resume, ToAgent, Want, put_message,
+    Batch, Devices, Frame, FrameKind, IdSet, MAX_DOWN_BYTES, Resume, ToAgent, Want, put_message,
 };
 
 use super::{catalog::Catalog, lanes::Lane, tenant::Audience};
@@ -55,6 +55,8 @@ pub(super) struct Reader {
     pub blocked: bool,
     pub last_sent: Now,
     pub told_stale: bool,
+    /// Its devices, once it has listed them on this stream.
+    pub devices: Option<Devices>,
     dirty: BTreeSet<TenantId>,
     unsent: Option<Debt>,
     /// Each with the length of its batch.

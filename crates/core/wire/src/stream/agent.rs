@@ -5,7 +5,7 @@ use std::{net::IpAddr, time::Duration};
 use meshgate_model::{RangeAsk, Revision, TenantId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Frame, IdSet};
+use super::{Devices, Frame, IdSet};
 
 /// From an agent, which its certificate names.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,8 @@ pub enum FromAgent {
         /// JSON.
         body: String,
     },
+    /// All of this host's devices. It is sent once on each stream, and again when they change.
+    Devices(Devices),
 }
 
 /// What an agent has when it opens a stream.

@@ -3,6 +3,8 @@
 use meshgate_model::{HostId, RangeAsk, Revision};
 use serde::{Deserialize, Serialize};
 
+use super::Devices;
+
 /// From an API server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FromApi {
@@ -63,6 +65,8 @@ pub struct Progress {
     pub gateways: Vec<(HostId, Revision)>,
     /// Agents that came (`true`) or went or fell silent since the last message; in the first, all.
     pub presence: Vec<(HostId, bool)>,
+    /// The devices of each host that came since the last message, or whose devices changed.
+    pub devices: Vec<(HostId, Devices)>,
 }
 
 /// How far one agent has got.

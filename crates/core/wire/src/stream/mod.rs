@@ -6,12 +6,14 @@
 mod agent;
 mod beacon;
 mod control;
+mod devices;
 mod frame;
 mod id_set;
 
 pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted};
 pub use beacon::Beacon;
 pub use control::{FromApi, HostLag, Progress, ToApi};
+pub use devices::{Device, Devices, MAX_DEVICES};
 pub use frame::{Entries, Entry, Frame, FrameKind, put_entry};
 pub use id_set::IdSet;
 use serde::{Deserialize, Serialize};

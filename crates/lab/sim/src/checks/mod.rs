@@ -9,6 +9,7 @@
 //! | 3: same translation, same verdict | `connections`, with `policy` |
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
+//! | a port is `ACTIVE` when its VM can talk | `status` |
 
 pub mod audit;
 pub mod connections;
@@ -16,6 +17,7 @@ pub mod deadline;
 pub mod isolation;
 pub mod order;
 mod policy;
+pub mod status;
 pub mod trips;
 pub mod writes;
 

@@ -16,6 +16,7 @@ use rand::Rng;
 
 use super::{
     Disk, Io, Message, Observation, Process,
+    devices::HostDevices,
     role::{Outputs, Role},
 };
 use crate::scenario::{Fleet, Node};
@@ -38,22 +39,28 @@ pub struct Agent {
     /// Replies that wait in the socket, which is read only while the seeker is asking.
     beacons: Vec<Beacon>,
     disk: Rc<RefCell<Disk>>,
+    devices: Rc<RefCell<HostDevices>>,
 }
 
 impl Agent {
     pub fn start(fleet: Fleet, index: usize, disk: Rc<RefCell<Disk>>, io: &mut Io) -> Self {
         io.show(Observation::Started);
         let mut role = Role::start(fleet, index, &mut disk.borrow_mut(), io);
-        let follower = replay(&mut disk.borrow_mut(), &mut role, io);
+        let devices = Rc::new(RefCell::new(HostDevices::new(index)));
+        let follower = replay(&mut disk.borrow_mut(), &mut role, devices.clone(), io);
         role.set_current(follower.revision() > Revision::ZERO);
         io.show(Observation::Ready);
         let seeker = Seeker::new(fleet.relays, io.random.random());
-        Self { role, follower, seeker, stream: None, beacons: Vec::new(), disk }
+        Self { role, follower, seeker, stream: None, beacons: Vec::new(), disk, devices }
     }
 
     fn outputs<'a>(&self, io: &'a mut Io) -> Outputs<'a> {
         let served = self.stream.filter(|stream| stream.is_served);
-        Outputs { io, relay: served.map(|stream| (stream.relay, stream.id)) }
+        Outputs {
+            io,
+            relay: served.map(|stream| (stream.relay, stream.id)),
+            devices: self.devices.clone(),
+        }
     }
 
     fn read(&mut self, bytes: &[u8], io: &mut Io) {
@@ -80,6 +87,7 @@ impl Agent {
         batch.frames.iter().for_each(|frame| self.role.apply(frame, &mut out));
         self.follower.advance(batch);
         self.role.set_current(self.follower.revision() > Revision::ZERO);
+        out.report_devices();
         if batch.confirm {
             out.tell_relay(FromAgent::Applied);
         }
@@ -141,6 +149,7 @@ impl Process for Agent {
                 Action::Ask(relay, beacon) => io.send(Node::Relay(relay), Message::Beacon(beacon)),
                 Action::Connect(relay) => {
                     self.hang_up(io);
+                    self.devices.borrow_mut().report.on_new_stream();
                     let (relay, id) = (Node::Relay(relay), StreamId(io.random.random()));
                     self.stream = Some(Stream { relay, id, is_served: false });
                     io.send(relay, Message::Up(id, self.follower.hello()));
@@ -151,7 +160,12 @@ impl Process for Agent {
 }
 
 /// Applies the log if its witness vouches for it, and otherwise starts a new one.
-fn replay(disk: &mut Disk, role: &mut Role, io: &mut Io) -> Follower {
+fn replay(
+    disk: &mut Disk,
+    role: &mut Role,
+    devices: Rc<RefCell<HostDevices>>,
+    io: &mut Io,
+) -> Follower {
     let read = disk.log_witness.and_then(|witness| Replay::read(&disk.log, witness).ok());
     let Some(Replay { batches, follower, good_bytes }) = read else {
         let log = io.random.random();
@@ -160,7 +174,7 @@ fn replay(disk: &mut Disk, role: &mut Role, io: &mut Io) -> Follower {
         disk.log = log::header(log);
         return Follower::after_loss(revision);
     };
-    let mut out = Outputs { io, relay: None };
+    let mut out = Outputs { io, relay: None, devices };
     batches.iter().flat_map(|batch| &batch.frames).for_each(|frame| role.apply(frame, &mut out));
     drop(batches);
     disk.log.truncate(good_bytes);

@@ -2,14 +2,17 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_ledger::{Answer, Chance, Lane, Ledger, Scene, Settings, Step, Work, Write};
+use meshgate_ledger::{Answer, Chance, Lane, Ledger, Scene, Settings, Step, View, Work, Write};
 use meshgate_model::{Outcome, Revision, TenantId, Transaction};
-use meshgate_neutron::ranges::RangeSizes;
+use meshgate_neutron::{ranges::RangeSizes, state::Port};
 use meshgate_sync::timing::Now;
 use rand::Rng;
 
 use super::{Io, Message, Observation, Process};
-use crate::scenario::{Fleet, Node, ms};
+use crate::{
+    checks::status::ActivePorts,
+    scenario::{Fleet, Node, ms},
+};
 
 const TICK: Duration = ms(100);
 const UPKEEP_PERIOD: Duration = ms(1_000);
@@ -162,6 +165,7 @@ impl Process for Api {
             self.next_upkeep = now + UPKEEP_PERIOD;
             self.ledger.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
             self.ledger.reclaims().into_iter().for_each(|write| self.submit(write, None, io));
+            io.show(Observation::Active(active_ports(self.ledger.view())));
         }
         let view = self.ledger.view();
         let (live, cleared) = (view.live_revision(), view.cleared_revision());
@@ -169,6 +173,15 @@ impl Process for Api {
             io.show(Observation::Reached { live, cleared });
         }
     }
+}
+
+fn active_ports(view: &View) -> ActivePorts {
+    let ports = view
+        .tenants()
+        .flat_map(|tenant| tenant.all::<Port>().map(|(id, port)| (tenant.object_ref(id), port)));
+    (ports.filter(|&(id, port)| view.is_active(id, port) && port.object.placed_on().count() == 1))
+        .filter_map(|(id, port)| Some((id, Fleet::agent_at(port.object.binding?.host.tunnel))))
+        .collect()
 }
 
 /// Commits something whose outcome does not matter.

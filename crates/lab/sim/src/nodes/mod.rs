@@ -3,6 +3,7 @@
 
 mod agent;
 mod api;
+mod devices;
 mod disk;
 mod relay;
 mod role;
@@ -104,6 +105,8 @@ pub enum Observation {
         live: Revision,
         cleared: Revision,
     },
+    /// The ports that an API server now calls `ACTIVE`.
+    Active(crate::checks::status::ActivePorts),
     /// An agent started. Frames from its log follow, and then [`Ready`](Self::Ready).
     Started,
     Ready,

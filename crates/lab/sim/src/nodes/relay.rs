@@ -45,6 +45,7 @@ impl Relay {
                 self.fanout.open(stream, Fleet::name(agent), resume, io.now);
             }
             FromAgent::Applied => self.fanout.applied(stream),
+            FromAgent::Devices(devices) => self.fanout.set_devices(stream, devices),
             FromAgent::Want(want) => self.fanout.want(stream, want, io.now),
             FromAgent::Ranges(ask) => {
                 let api = Node::Api(io.random.random_range(0..self.apis.len()));

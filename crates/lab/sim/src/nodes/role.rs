@@ -1,6 +1,6 @@
 //! An agent's datapath, in either role, and where its outputs go.
 
-use std::net::SocketAddr;
+use std::{cell::RefCell, net::SocketAddr, rc::Rc};
 
 use meshgate_datapath::{
     Host, Settings, Sink,
@@ -14,7 +14,7 @@ use meshgate_wire::{
 };
 use rand::Rng;
 
-use super::{AppliedFrame, Disk, Io, Message, Observation};
+use super::{AppliedFrame, Disk, Io, Message, Observation, devices::HostDevices};
 use crate::scenario::{Fleet, Node};
 
 pub enum Role {
@@ -26,6 +26,7 @@ pub struct Outputs<'a> {
     pub io: &'a mut Io,
     /// The stream that is serving the agent.
     pub relay: Option<(Node, StreamId)>,
+    pub devices: Rc<RefCell<HostDevices>>,
 }
 
 impl Role {
@@ -97,6 +98,11 @@ impl Role {
 }
 
 impl Outputs<'_> {
+    pub fn report_devices(&mut self) {
+        let report = self.relay.and_then(|_| self.devices.borrow_mut().report.poll());
+        report.into_iter().for_each(|report| self.tell_relay(report));
+    }
+
     pub fn tell_relay(&mut self, message: FromAgent) {
         if let Some((relay, stream)) = self.relay {
             self.io.send(relay, Message::Up(stream, message));
@@ -122,7 +128,10 @@ impl Sink for Outputs<'_> {
         self.tell_relay(FromAgent::Ranges(ask));
     }
 
-    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+    fn port_present(&mut self, port: ObjectRef, present: bool) {
+        self.devices.borrow_mut().set_present(port, present);
+        self.report_devices();
+    }
 }
 
 impl GatewaySink for Outputs<'_> {

@@ -4,7 +4,7 @@ use meshgate_model::{ObjectRef, TenantId, Version};
 
 use super::{World, network::Envelope};
 use crate::{
-    checks::{Verdict, audit::Audit, deadline, require},
+    checks::{Verdict, audit::Audit, deadline, require, status},
     scenario::{AUDIT_TIME, Damage, Dice, Fault, Node, STORM_BEGINS},
     workload::{Errand, Guests, Side},
 };
@@ -193,6 +193,8 @@ impl World {
                     "convergence",
                     "API server {api} has {live} live and {cleared} cleared, not {settled}"
                 );
+                let (active, vms) = (&self.checks.active[api], self.guests.vms());
+                status::check_none_is_left_out(api, active, &vms, &self.history)?;
             }
         }
         // After real loss of state, UDP to the outside may be dropped for its idle time.

@@ -14,6 +14,7 @@ use crate::{
         deadline,
         isolation::Isolation,
         order::Order,
+        status::{self, ActivePorts},
         trips::Trips,
         writes::Writes,
     },
@@ -34,6 +35,7 @@ pub struct Checks {
     pub settled: Revision,
     /// What each API server takes to be live and cleared.
     pub reached: Vec<(Revision, Revision)>,
+    pub active: Vec<ActivePorts>,
     /// For the agent that is starting.
     pub is_disk_intact: bool,
     /// Hosts whose new witness has yet to see config. VMs placed on them until then lose their state.
@@ -52,6 +54,7 @@ impl Checks {
             revision: Revision::ZERO,
             settled: Revision::ZERO,
             reached: vec![Default::default(); fleet.apis],
+            active: vec![ActivePorts::new(); fleet.apis],
             is_disk_intact: true,
             amnesiacs: BTreeSet::new(),
         }
@@ -77,6 +80,10 @@ impl World {
             }
             (Node::Api(api), Observation::Reached { live, cleared }) => {
                 checks.reached[api] = (live, cleared);
+            }
+            (Node::Api(api), Observation::Active(active)) => {
+                status::check_each_has_a_device(api, &active)?;
+                checks.active[api] = active;
             }
             (Node::Agent(agent), Observation::Started) => checks.order.started(agent),
             (Node::Agent(agent), Observation::Ready) => {

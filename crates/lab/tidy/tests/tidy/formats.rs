@@ -73,6 +73,8 @@ fn the_streams_and_an_agents_log() {
     let mut ids = IdSet::default();
     ids.set(Id(70), true);
     let resume = Resume { revision, held: vec![(tenant, version)], objects: vec![(tenant, ids)] };
+    let port = ObjectRef { tenant, id: Id(5) };
+    let devices = Devices::from(vec![Device { port, ifindex: 6, carrier: true, since: 7 }]);
     let messages = messages![
         FromAgent::Hello { format: 9, resume },
         FromAgent::Applied,
@@ -81,6 +83,7 @@ fn the_streams_and_an_agents_log() {
         FromAgent::Ranges(ask(RangeNeed::Grow { ports: 7 })),
         FromAgent::Ranges(ask(RangeNeed::Rotate { spare: Id(7) })),
         FromAgent::Answer { id: 5, body: "a".into() },
+        FromAgent::Devices(devices.clone()),
         ToAgent::Batch(batch),
         ToAgent::Query { id: 5, body: "a" },
         ToAgent::Refused("a"),
@@ -92,7 +95,8 @@ fn the_streams_and_an_agents_log() {
             stale_ms: 5,
             applied: Revision(6),
             gateways,
-            presence
+            presence,
+            devices: vec![(host, devices)],
         }),
         ToApi::Ranges(host, ask(RangeNeed::Release { range: Id(7) })),
         ToApi::Lags { id: 5, hosts: vec![lag] },

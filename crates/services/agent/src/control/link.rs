@@ -9,9 +9,9 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_pki::{Credentials, Peer, control_name};
-use meshgate_sync::follow::{Action, Follower, Seeker};
+use meshgate_sync::follow::{Action, DeviceReport, Follower, Seeker};
 use meshgate_sync::timing::{Now, SEEK_PAUSE};
-use meshgate_wire::stream::{Beacon, FromAgent, MAX_DOWN_BYTES};
+use meshgate_wire::stream::{Beacon, Devices, FromAgent, MAX_DOWN_BYTES};
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use rustls::{ClientConfig, ClientConnection};
@@ -33,6 +33,7 @@ pub(super) struct Link {
     seeker: Seeker,
     beacons: UdpSocket,
     stream: Option<Stream>,
+    devices: DeviceReport,
     scratch: Vec<u8>,
     cut: bool,
 }
@@ -67,6 +68,7 @@ impl Link {
             seeker: Seeker::new(options.relays.len(), RandomState::new().hash_one(&options.name)),
             beacons,
             stream: None,
+            devices: DeviceReport::default(),
             scratch: vec![0; SCRATCH_BYTES],
             cut: false,
         })
@@ -148,6 +150,18 @@ impl Link {
         }
     }
 
+    /// Takes the host's devices if they have changed, and sends them if the relay lacks them.
+    pub fn report_devices(&mut self, changed: Option<Devices>) {
+        changed.into_iter().for_each(|devices| self.devices.set(devices));
+        let has_room = |stream: &Stream| stream.served && !stream.channel.is_blocked();
+        if !self.cut
+            && self.stream.as_ref().is_some_and(has_room)
+            && let Some(message) = self.devices.poll()
+        {
+            self.offer(&message);
+        }
+    }
+
     pub fn fail(&mut self, error: &io::Error) {
         let served = self.stream.as_ref().is_some_and(|stream| stream.served);
         let relay = self.stream.take().map(|stream| tracing::field::display(stream.relay));
@@ -181,6 +195,7 @@ impl Link {
 
     fn connect(&mut self, relay: SocketAddr, follower: &Follower) -> io::Result<()> {
         self.stream = None;
+        self.devices.on_new_stream();
         let tls =
             ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
         let mut channel =

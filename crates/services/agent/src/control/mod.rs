@@ -13,7 +13,9 @@ use std::time::Instant;
 
 use meshgate_model::{RangeAsk, Revision};
 use meshgate_sync::follow::Follower;
-use meshgate_wire::stream::{Batch, Frame, FromAgent, MAX_DOWN_BYTES, ToAgent, Want, take_message};
+use meshgate_wire::stream::{
+    Batch, Devices, Frame, FromAgent, MAX_DOWN_BYTES, ToAgent, Want, take_message,
+};
 use mio::{Registry, Token};
 
 use self::{apply_log::ApplyLog, config_log::ConfigLog, link::Link};
@@ -123,6 +125,11 @@ impl Control {
     /// Asks about NAT ranges. It is dropped if the stream is busy or down.
     pub fn ask(&mut self, ask: RangeAsk) {
         self.link.offer(&FromAgent::Ranges(ask));
+    }
+
+    /// Keeps the relay informed of the host's devices. Call it on every turn, with any new list.
+    pub fn report_devices(&mut self, changed: Option<Devices>) {
+        self.link.report_devices(changed);
     }
 
     /// For fault tests: while cut, nothing is read from or written to any relay, and nothing is reset.

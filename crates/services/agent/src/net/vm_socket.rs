@@ -17,6 +17,8 @@ pub struct VmSocket {
     socket: Socket,
     /// A port stays in it after it leaves: its VM may be back before the config says so.
     attached: AddressBook<Uuid>,
+    /// Set when a VM attaches, for the owner to clear.
+    pub changed: bool,
 }
 
 impl VmSocket {
@@ -30,6 +32,7 @@ impl VmSocket {
             socket: Socket::open(address, "--vm-listen", Source::EdgeSocket, registry)?
                 .with_rings(args.ring_socket.as_deref(), registry)?,
             attached: AddressBook::open(folders.runtime_file("vms.addresses"))?,
+            changed: false,
         })
     }
 
@@ -48,12 +51,16 @@ impl VmSocket {
             self.socket.losses.malformed += 1;
             return None;
         };
-        self.attached.set(port.uuid(), from);
+        self.changed |= self.attached.set(port.uuid(), from);
         if frame.is_empty() {
             self.socket.send(from, &[datagram]);
             return None;
         }
         Some(port)
+    }
+
+    pub fn is_attached(&self, port: ObjectRef) -> bool {
+        self.attached.get(port.uuid()).is_some()
     }
 
     /// Returns `false` if no VM has attached to the port.

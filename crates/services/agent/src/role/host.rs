@@ -8,31 +8,22 @@ use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
     offload::Framing,
-    stream::{Frame, Want},
+    stream::{Devices, Frame, Want},
     vm::TAG_BYTES,
 };
 use mio::Registry;
 
-use super::{Inspect, Role, Uplink};
+use super::{Inspect, Role, Uplink, vms::Vms};
 use crate::{
     Args, clock,
     folders::Folders,
     net::{DeviceReader, Losses, Rings, Source, Taps, VmSocket},
-    operator::Captures,
 };
 
 pub struct HostShell {
     host: Host,
     vms: Vms,
     reader: DeviceReader,
-}
-
-/// A port's frames go to its device if it has one, and otherwise to the socket.
-struct Vms {
-    taps: Option<Taps>,
-    socket: Option<VmSocket>,
-    captures: Captures,
-    not_attached: u64,
 }
 
 struct Outputs<'a> {
@@ -43,15 +34,7 @@ struct Outputs<'a> {
 
 impl HostShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let vms = Vms {
-            taps: args.taps.map(|side| Taps::open(args, side, registry)).transpose()?,
-            socket: args
-                .vm_listen
-                .map(|at| VmSocket::open(at, args, folders, registry))
-                .transpose()?,
-            captures: Captures::default(),
-            not_attached: 0,
-        };
+        let vms = Vms::open(args, folders, registry)?;
         let settings = Settings { name: args.name.clone(), seed: rand::random() };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
         let host = Host::new(settings, memory, folders.peers()?, clock::now());
@@ -140,6 +123,11 @@ impl Role for HostShell {
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }
 
+    fn take_changed_devices(&mut self) -> Option<Devices> {
+        // Without its config, a host does not know which devices to look for.
+        self.host.id().and_then(|_| self.vms.take_changed_devices())
+    }
+
     fn flush(&mut self) {
         self.vms.taps.iter_mut().for_each(Taps::flush);
         self.vms.socket.iter_mut().for_each(VmSocket::flush);
@@ -163,20 +151,20 @@ impl Inspect for HostShell {
         let mut counters = self.host.counters(now);
         let (not_attached, malformed) = (self.vms.not_attached, self.reader.malformed);
         Losses { not_attached, malformed, send_failed: 0 }.report(&mut counters);
+        let (attached, missing) = self.vms.census();
+        counters.gauges.insert("devices_attached".into(), attached as u64);
+        counters.gauges.insert("devices_missing".into(), missing as u64);
         if let Some(socket) = &self.vms.socket {
             socket.losses().report(&mut counters);
         }
         if let Some(taps) = &self.vms.taps {
-            let (attached, missing) = taps.census();
-            counters.gauges.insert("devices_attached".into(), attached as u64);
-            counters.gauges.insert("devices_missing".into(), missing as u64);
             taps.losses().report(&mut counters);
         }
         counters
     }
 
     fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace {
-        self.host.trace(query, now)
+        self.vms.check_trace(query, self.host.trace(query, now))
     }
 
     fn flows(&mut self, port: ObjectRef, limit: usize, now: Duration) -> Option<Flows> {
@@ -197,7 +185,7 @@ impl Outputs<'_> {
 
 impl Sink for Outputs<'_> {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
-        let Vms { taps, socket, captures, not_attached } = self.vms;
+        let Vms { taps, socket, captures, not_attached, .. } = self.vms;
         captures.offer(port, frame, self.now);
         let sent = taps.as_mut().is_some_and(|taps| taps.send(port, frame))
             || socket.as_mut().is_some_and(|socket| socket.send(port, frame));
@@ -217,8 +205,6 @@ impl Sink for Outputs<'_> {
     }
 
     fn port_present(&mut self, port: ObjectRef, present: bool) {
-        if let Some(taps) = &mut self.vms.taps {
-            taps.set_present(port, present, self.now);
-        }
+        self.vms.set_present(port, present, self.now);
     }
 }

@@ -2,6 +2,7 @@
 
 mod gateway;
 mod host;
+mod vms;
 
 use std::{net::SocketAddr, time::Duration};
 
@@ -11,7 +12,7 @@ use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
-    stream::{Frame, Want},
+    stream::{Devices, Frame, Want},
 };
 
 use crate::{
@@ -63,6 +64,11 @@ pub trait Role: Inspect {
     fn next_deadline(&self) -> Option<Duration>;
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink);
+
+    /// All of a host's devices, if they may have changed since the last call.
+    fn take_changed_devices(&mut self) -> Option<Devices> {
+        None
+    }
 
     /// Sends what is queued for the edge.
     fn flush(&mut self);

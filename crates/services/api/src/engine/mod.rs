@@ -71,6 +71,11 @@ pub fn with_effort<T>(effort: Effort, work: impl FnOnce() -> T) -> T {
     }
 }
 
+/// The wall clock.
+pub fn unix_seconds() -> u64 {
+    jiff::Timestamp::now().as_second().try_into().unwrap_or_default()
+}
+
 impl Engine {
     pub fn start(
         store: Store,
@@ -93,8 +98,7 @@ impl Engine {
     }
 
     fn scene<'a>(&'a self, view: &'a View, chance: &'a Chance, base_url: &'a str) -> Scene<'a> {
-        let unix_seconds = jiff::Timestamp::now().as_second().try_into().unwrap_or_default();
-        Scene { view, settings: &self.settings, chance, unix_seconds, base_url }
+        Scene { view, settings: &self.settings, chance, unix_seconds: unix_seconds(), base_url }
     }
 
     /// The latest view, which may be stale.

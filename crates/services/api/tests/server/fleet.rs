@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use axum::{Json, Router, http::StatusCode, routing::post};
-use meshgate_model::{HostId, Revision};
+use meshgate_model::{HostId, ObjectRef, Revision};
 use meshgate_pki::Credentials;
 use meshgate_wire::stream::{
-    FromApi, HostLag, MAX_UP_BYTES, Progress, ToApi, put_message, take_message,
+    Device, Devices, FromApi, HostLag, MAX_UP_BYTES, Progress, ToApi, put_message, take_message,
 };
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -21,8 +21,8 @@ use crate::site::*;
 
 const VM: &str = "0b1f4f4e-5d0c-4a57-9c5e-3f1f6a8f2d10";
 
-/// A relay with one agent, which has applied what the test says. Returns its address.
-async fn relay(site: &Site, agent: HostId, applied: Arc<Mutex<Revision>>) -> String {
+/// A relay with one agent, which has the revision and the devices that the test says. Returns its address.
+async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>>) -> String {
     let tls = TlsAcceptor::from(Credentials::load(site.credentials()).unwrap().server_config());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -31,9 +31,10 @@ async fn relay(site: &Site, agent: HostId, applied: Arc<Mutex<Revision>>) -> Str
         let mut input = Vec::new();
         loop {
             let _ = timeout(Duration::from_millis(20), stream.read_buf(&mut input)).await;
-            let (applied, mut output) = (*applied.lock(), Vec::new());
+            let ((applied, devices), mut output) = (state.lock().clone(), Vec::new());
+            let devices = vec![(agent, devices)];
             let progress =
-                Progress { applied, presence: vec![(agent, true)], ..Progress::default() };
+                Progress { applied, devices, presence: vec![(agent, true)], ..Progress::default() };
             put_message(&mut output, &ToApi::Progress(progress));
             while let Some((message, size)) = take_message(&input, MAX_UP_BYTES).unwrap() {
                 input.drain(..size);
@@ -103,8 +104,12 @@ async fn a_port_turns_active_and_nova_hears_when_its_host_has_applied_it() {
     assert_eq!((&waited["done"], &waited["absent"]), (&json!(false), &json!(["away"])));
     assert_eq!((status().await, told.lock().len()), (json!("DOWN"), 0));
 
-    *applied.lock() = Revision(waited["revision"].as_u64().unwrap());
+    applied.lock().0 = Revision(waited["revision"].as_u64().unwrap());
     assert_eq!(wait(60_000).await["done"], true);
+    assert_eq!(status().await, "DOWN");
+
+    let id = ObjectRef::from_uuid(port.parse().unwrap()).unwrap();
+    applied.lock().1 = vec![Device { port: id, carrier: true, ..Device::default() }].into();
     until(async || status().await == "ACTIVE" && told.lock().len() == 2).await;
     let event = json!({"name": "network-vif-plugged", "server_uuid": VM, "tag": port, "status": "completed"});
     assert_eq!(told.lock()[1], json!({"events": [event]}));

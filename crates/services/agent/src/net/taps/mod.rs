@@ -10,19 +10,20 @@ mod writer;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
-    io::{self, Read},
+    io,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
 use meshgate_model::ObjectRef;
+use meshgate_sys::links::{Link, LinkEvent, Links};
+use meshgate_wire::stream::Device;
 use mio::Registry;
-use socket2::Socket;
 
 use self::{search::Search, writer::Writer};
 use super::{Losses, Source};
-use crate::{Args, args::TapSide};
+use crate::{Args, args::TapSide, clock};
 
 /// The kernel tells of no device in another namespace, nor of a file that comes free. So while a
 /// port lacks its device the search is repeated, after a share of the time that it has lasted.
@@ -33,10 +34,15 @@ const MAX_RETRY: Duration = Duration::from_secs(1);
 pub struct Taps {
     search: Search,
     registry: Registry,
-    link_events: Socket,
+    links: Links,
     /// By a number that is never used again, so a late event cannot name another port's device.
     devices: BTreeMap<usize, (ObjectRef, Arc<File>)>,
     numbers: BTreeMap<ObjectRef, usize>,
+    /// The state of each attached device, as the API servers are told it.
+    states: BTreeMap<ObjectRef, Device>,
+    /// Set when one of those changes, for the owner to clear.
+    pub changed: bool,
+    has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
     searching_since: Duration,
@@ -46,14 +52,17 @@ pub struct Taps {
 
 impl Taps {
     pub fn open(args: &Args, side: TapSide, registry: &Registry) -> anyhow::Result<Self> {
-        let link_events = meshgate_sys::tun::link_events().context("cannot watch for devices")?;
-        Source::Links.watch(&link_events, registry)?;
+        let links = Links::watch().context("cannot watch for devices")?;
+        Source::Links.watch(&links, registry)?;
         Ok(Self {
             search: Search::new(side, args.tap_namespaces.clone()),
             registry: registry.try_clone()?,
-            link_events,
+            links,
             devices: BTreeMap::new(),
             numbers: BTreeMap::new(),
+            states: BTreeMap::new(),
+            changed: false,
+            has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
             searching_since: Duration::ZERO,
@@ -67,14 +76,29 @@ impl Taps {
             self.missing.remove(&port);
             self.detach(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
+            self.has_yet_to_search = true;
             self.search_soon(now);
         }
     }
 
     /// Some device has come, gone or changed.
     pub fn on_link_event(&mut self, now: Duration) {
-        let drained = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
-        while !self.link_events.read(&mut [0; 64]).is_err_and(drained) {}
+        while let Some(event) = self.links.next_event() {
+            for state in self.states.values_mut().filter(|state| state.ifindex != 0) {
+                let link = match event {
+                    LinkEvent::Changed(link) => Some(link),
+                    LinkEvent::Overflow => self.links.query(&state.port.tap_name()),
+                };
+                if let Some(Link { ifindex, carrier }) = link
+                    && ifindex == state.ifindex
+                    && carrier != state.carrier
+                {
+                    tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
+                    *state = Device { carrier, since: clock::unix_seconds(), ..*state };
+                    self.changed = true;
+                }
+            }
+        }
         self.next_search = self.next_search.min(now + MIN_RETRY);
     }
 
@@ -94,6 +118,7 @@ impl Taps {
         if self.next_deadline().is_none_or(|deadline| now < deadline) {
             return;
         }
+        self.has_yet_to_search = false;
         // Names have 40 bits of a port's id. If two ports here share one, the later goes without.
         let taken: BTreeSet<_> = self.numbers.keys().map(|port| port.tap_name()).collect();
         let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
@@ -111,9 +136,14 @@ impl Taps {
         self.devices.get(&number).cloned()
     }
 
-    /// How many ports have their device, and how many lack it.
-    pub fn census(&self) -> (usize, usize) {
-        (self.devices.len(), self.missing.len())
+    /// `None` if the port has no device.
+    pub fn state(&self, port: ObjectRef) -> Option<Device> {
+        self.states.get(&port).copied()
+    }
+
+    /// Whether a port has just come, and its device has not been looked for.
+    pub fn has_yet_to_search(&self) -> bool {
+        self.has_yet_to_search && !self.missing.is_empty()
     }
 
     /// Returns `false` if the port has no device.
@@ -143,12 +173,19 @@ impl Taps {
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
         self.missing.remove(&port);
         self.numbers.insert(port, number);
+        // The kernel says nothing of a device in another namespace, so its carrier is assumed.
+        let elsewhere = Link { ifindex: 0, carrier: true };
+        let Link { ifindex, carrier } = self.links.query(&port.tap_name()).unwrap_or(elsewhere);
+        self.states.insert(port, Device { port, ifindex, carrier, since: clock::unix_seconds() });
+        self.changed = true;
         self.devices.insert(number, (port, Arc::new(file)));
     }
 
     fn detach(&mut self, port: ObjectRef) {
         if let Some(number) = self.numbers.remove(&port) {
             self.devices.remove(&number);
+            self.states.remove(&port);
+            self.changed = true;
         }
     }
 }

@@ -2,16 +2,20 @@
 
 use axum::Json;
 use meshgate_ledger::View;
-use meshgate_model::HostRole;
-use meshgate_wire::operator::{Agent, Relay, Status};
+use meshgate_model::{HostRole, ObjectRef};
+use meshgate_neutron::state::Port;
+use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status};
 use tokio::sync::oneshot;
 
 use super::Admin;
-use crate::engine::{Event, FleetReport};
+use crate::engine::{Effort, Event, FleetReport, unix_seconds, with_effort};
 
 /// The promise: a connected host applies a change within this.
 const MAX_LAG_MS: u64 = 3000;
 const MAX_NAMES: usize = 5;
+const MAX_LISTED_PORTS: usize = 100;
+/// How long a new VM may take to get its device. It is Nova's default `vif_plugging_timeout`.
+const BUILD_SECONDS: u64 = 300;
 
 pub(super) async fn status(Admin { server, .. }: Admin) -> Json<Status> {
     let engine = &server.engine;
@@ -27,6 +31,9 @@ pub(super) async fn status(Admin { server, .. }: Admin) -> Json<Status> {
         gateway.applied = fleet.confirmed.get(&gateway.id).copied().unwrap_or_default();
     }
     let relays = server.args.relays.iter().enumerate();
+    let mut missing = with_effort(Effort::Heavy, || ports_without_device(&view));
+    let (devices_missing, overdue) = (missing.len(), overdue_devices(&missing));
+    missing.truncate(MAX_LISTED_PORTS);
     let mut status = Status {
         revision: view.revision(),
         live_revision: view.live_revision(),
@@ -38,10 +45,40 @@ pub(super) async fn status(Admin { server, .. }: Admin) -> Json<Status> {
         relays: relays.map(|(index, address)| relay(&fleet, index, address.clone())).collect(),
         gateways,
         hosts,
+        devices_missing,
+        ports_without_device: missing,
         problems: Vec::new(),
     };
     status.problems = problems(&status, &view);
+    status.problems.extend(overdue);
     Json(status)
+}
+
+/// The overdue ones first.
+fn ports_without_device(view: &View) -> Vec<PortWithoutDevice> {
+    let now = unix_seconds();
+    let describe = |(id, port): (ObjectRef, &Port)| {
+        let has_moved = port.object.detail.as_ref().is_some_and(|d| !d.previous.is_empty());
+        PortWithoutDevice {
+            port: id.uuid(),
+            name: port.common.name.clone(),
+            server: port.device_id.clone(),
+            host: port.active.host.clone(),
+            overdue: port.is_novas() && (has_moved || port.common.updated_at + BUILD_SECONDS < now),
+        }
+    };
+    let mut ports: Vec<_> = view.ports_without_device().map(describe).collect();
+    ports.sort_by_key(|port| !port.overdue);
+    ports
+}
+
+fn overdue_devices(ports: &[PortWithoutDevice]) -> Option<String> {
+    let advice = "check that each VM runs on the host that its port is bound to";
+    match ports.iter().filter(|port| port.overdue).count() {
+        0 => None,
+        1 => Some(format!("1 port has no device on its host, and carries nothing: {advice}")),
+        n => Some(format!("{n} ports have no device on their hosts, and carry nothing: {advice}")),
+    }
 }
 
 fn relay(fleet: &FleetReport, index: usize, address: String) -> Relay {

@@ -1,0 +1,77 @@
+//! Which of a host's ports have their devices. Agents tell relays, and relays tell API servers.
+
+use std::sync::Arc;
+
+use meshgate_model::ObjectRef;
+use serde::{Deserialize, Serialize};
+
+/// A relay keeps this many devices per host. Any further ports of that host read `DOWN`.
+pub const MAX_DEVICES: usize = 16_384;
+
+/// The device of a port that is bound to a host, or prepared for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Device {
+    /// Whose.
+    pub port: ObjectRef,
+    /// The kernel's interface index, which tells a device that was made again from the one before.
+    /// It is zero for an emulated VM.
+    pub ifindex: u32,
+    /// Whether a VM is at the other end. A TAP has no carrier until a hypervisor opens it.
+    pub carrier: bool,
+    /// When the agent found it in this state, in seconds since 1970. Zero for an emulated VM.
+    pub since: u64,
+}
+
+/// All the devices of one host, sorted by port. A clone is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Device>", into = "Vec<Device>")]
+pub struct Devices(Arc<[Device]>);
+
+impl Devices {
+    /// The device of this port.
+    pub fn get(&self, port: ObjectRef) -> Option<&Device> {
+        self.0.get(self.0.binary_search_by_key(&port, |device| device.port).ok()?)
+    }
+
+    /// All of them.
+    pub fn iter(&self) -> impl Iterator<Item = &Device> {
+        self.0.iter()
+    }
+
+    /// Whether one is a clone of the other, which is quicker to tell than equality.
+    pub fn is_clone_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl From<Vec<Device>> for Devices {
+    fn from(mut devices: Vec<Device>) -> Self {
+        devices.sort_by_key(|device| device.port);
+        devices.dedup_by_key(|device| device.port);
+        devices.truncate(MAX_DEVICES);
+        Self(devices.into())
+    }
+}
+
+impl From<Devices> for Vec<Device> {
+    fn from(devices: Devices) -> Self {
+        devices.0.to_vec()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Id, TenantId};
+
+    use super::*;
+
+    #[test]
+    fn whatever_a_peer_sends_is_sorted_and_bounded() {
+        let port = |id| ObjectRef { tenant: TenantId(1), id: Id(id) };
+        let ids = (0..2 * MAX_DEVICES as u64).rev().chain([7]);
+        let sent: Vec<_> = ids.map(|id| Device { port: port(id), ..Device::default() }).collect();
+        let devices: Devices = postcard::from_bytes(&postcard::to_stdvec(&sent).unwrap()).unwrap();
+        assert_eq!(devices.iter().count(), MAX_DEVICES);
+        assert!((0..MAX_DEVICES as u64).all(|id| devices.get(port(id)).is_some()));
+    }
+}

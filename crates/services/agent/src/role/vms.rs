@@ -1,0 +1,105 @@
+//! A host's VMs as its shell sees them: the ports that are placed here, and their devices.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::{
+    admin::{Trace, TraceEntry, TraceOutcome, TraceQuery, TraceStep},
+    stream::{Device, Devices},
+};
+use mio::Registry;
+
+use crate::{
+    Args,
+    folders::Folders,
+    net::{Taps, VmSocket},
+    operator::Captures,
+};
+
+/// A port's frames go to its device if it has one, and otherwise to the socket.
+pub struct Vms {
+    pub taps: Option<Taps>,
+    pub socket: Option<VmSocket>,
+    pub captures: Captures,
+    pub not_attached: u64,
+    /// The ports that are bound to this host or prepared for it.
+    placed: BTreeSet<ObjectRef>,
+    placed_changed: bool,
+}
+
+impl Vms {
+    pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
+        let socket = args.vm_listen.map(|at| VmSocket::open(at, args, folders, registry));
+        Ok(Self {
+            taps: args.taps.map(|side| Taps::open(args, side, registry)).transpose()?,
+            socket: socket.transpose()?,
+            captures: Captures::default(),
+            not_attached: 0,
+            placed: BTreeSet::new(),
+            // Even an empty list is news at first.
+            placed_changed: true,
+        })
+    }
+
+    pub fn set_present(&mut self, port: ObjectRef, present: bool, now: Duration) {
+        self.placed_changed |=
+            if present { self.placed.insert(port) } else { self.placed.remove(&port) };
+        self.taps.iter_mut().for_each(|taps| taps.set_present(port, present, now));
+    }
+
+    /// An emulated VM that has attached counts as a device.
+    fn device(&self, port: ObjectRef) -> Option<Device> {
+        let is_emulated = || self.socket.as_ref().is_some_and(|socket| socket.is_attached(port));
+        let emulated = Device { port, carrier: true, ..Device::default() };
+        let tap = self.taps.as_ref().and_then(|taps| taps.state(port));
+        tap.or_else(|| is_emulated().then_some(emulated))
+    }
+
+    fn devices(&self) -> impl Iterator<Item = Device> {
+        self.placed.iter().filter_map(|&port| self.device(port))
+    }
+
+    /// All the devices, if they may have changed since the last call.
+    pub fn take_changed_devices(&mut self) -> Option<Devices> {
+        // A list made before the search would call a device missing that has been there all along.
+        if self.taps.as_ref().is_some_and(Taps::has_yet_to_search) {
+            return None;
+        }
+        let changed = mem::take(&mut self.placed_changed)
+            | self.taps.as_mut().is_some_and(|taps| mem::take(&mut taps.changed))
+            | self.socket.as_mut().is_some_and(|socket| mem::take(&mut socket.changed));
+        changed.then(|| self.devices().collect::<Vec<_>>().into())
+    }
+
+    /// How many ports have their device, and how many lack it.
+    pub fn census(&self) -> (usize, usize) {
+        let attached = self.devices().count();
+        (attached, self.placed.len() - attached)
+    }
+
+    /// The datapath knows nothing of devices. This ends its trace in a drop if the sender or the
+    /// receiver is a port here that no VM is attached to.
+    pub fn check_trace(&self, query: &TraceQuery, mut trace: Trace) -> Trace {
+        let sender = if let TraceEntry::Vm { port } = query.entry { Some(port) } else { None };
+        let receiver = match trace.outcome {
+            TraceOutcome::Dropped { .. } => return trace,
+            TraceOutcome::Delivered { port } => Some(port),
+            _ => None,
+        };
+        for port in sender.into_iter().chain(receiver).filter_map(ObjectRef::from_uuid) {
+            let name = port.tap_name();
+            let detail = match self.device(port) {
+                Some(device) if device.carrier => continue,
+                Some(_) => format!("{name} has no carrier: its VM is not running"),
+                None => format!("this host has no {name}, and no emulated VM has attached"),
+            };
+            trace.steps.push(TraceStep {
+                stage: "device".into(),
+                detail,
+                object: Some(port.uuid()),
+            });
+            trace.outcome = TraceOutcome::Dropped { reason: "not_attached".into() };
+        }
+        trace
+    }
+}
