@@ -232,16 +232,15 @@ fn restart_and_move(vms: u32, flows: u32) {
     let host = start(0, own_files, &entries);
     println!("restart with {vms} ports and {flows} flows: {:.1?}", began.elapsed());
     let mut hosts = [host, start(1, files(), &entries)];
-    let ahead = PortDetail { prepared: Some(host_ref(1)), ..PortDetail::default() };
+    let binding = Some(Binding { host: host_ref(1), generation: 2 });
     let copy = rebind(
         &mut hosts,
-        Port { detail: Some(ahead.into()), ..vm_port(0) },
+        Port { prepared: binding, detail: Some(Box::default()), ..vm_port(0) },
         1,
         Duration::from_secs(1),
     );
     let previous =
         PortDetail { previous: Vec::from_iter(vm_port(0).binding), ..PortDetail::default() };
-    let binding = Some(Binding { host: host_ref(1), generation: 2 });
     let moved = Port { binding, detail: Some(previous.into()), ..vm_port(0) };
     let frozen = rebind(&mut hosts, moved, 2, Duration::from_secs(1));
     assert_eq!(hosts[1].flows(vm(0).0, 0, NOW).total, flows as usize);

@@ -34,6 +34,9 @@ pub struct Port {
     pub router: Option<Id>,
     /// Where its VM runs.
     pub binding: Option<Binding>,
+    /// Where a live migration is taking it. That host copies its flows ahead, and takes the port
+    /// over under this generation as soon as the guest speaks there, before the store knows.
+    pub prepared: Option<Binding>,
     /// Present in the store; stripped for hosts that are not among [`Port::own_hosts`].
     pub detail: Option<Box<PortDetail>>,
 }
@@ -47,8 +50,14 @@ impl Port {
 
     /// The hosts that run this VM or are about to.
     pub fn placed_on(&self) -> impl Iterator<Item = HostId> + use<> {
-        let prepared = self.detail.as_ref().and_then(|detail| detail.prepared);
-        self.binding.map(|binding| binding.host).into_iter().chain(prepared).map(|host| host.id)
+        self.binding.into_iter().chain(self.prepared).map(|binding| binding.host.id)
+    }
+
+    /// The prepared binding, if the guest may complete that move by speaking there. It may not if
+    /// a restore brought the binding back, because the erased history may have used its generation.
+    pub fn pending_move(&self, version: Version) -> Option<Binding> {
+        let is_current = |to: &Binding| Version(to.generation).epoch() >= version.epoch();
+        self.prepared.filter(|to| self.binding.is_some() && is_current(to))
     }
 
     /// Whether any public address leads to it, which is when gateways need it.
@@ -95,13 +104,21 @@ pub struct Binding {
     pub generation: u64,
 }
 
+impl Binding {
+    /// For a prepared binding: the generation that the old host gets if the move is rolled back.
+    pub fn rollback_generation(self) -> u64 {
+        self.generation.saturating_add(1)
+    }
+}
+
 /// The part of a port that only its own hosts and the gateways are sent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PortDetail {
-    /// The host that a move has been prepared to, which copies flows ahead.
-    pub prepared: Option<HostRef>,
     /// Where it ran before, newest first. Empty for a VM that never moved.
     pub previous: Vec<Binding>,
+    /// The generations in `previous` that were prepared and never activated. Such a binding has
+    /// run only if the host of the one before it agreed to stop.
+    pub abandoned: Vec<u64>,
     /// Its source NAT ports, which move with it.
     pub ranges: Vec<NatRange>,
     /// Public addresses that are wholly its own.

@@ -119,12 +119,17 @@ fn mover(tenant: TenantId, generation: u64) -> Port {
     };
     let ranges = [range(0, RangeState::Active), range(1, RangeState::Spare)];
     let detail = PortDetail {
-        prepared: generation.is_multiple_of(3).then(|| placement(generation + 1).host),
         previous: (1..generation).rev().take(4).map(placement).collect(),
         ranges: ranges.into_iter().filter(|_| tenant == TENANT).collect(),
         ..PortDetail::default()
     };
-    Port { binding: Some(placement(generation)), detail: Some(detail.into()), ..port(MOVER, 1, 20) }
+    let prepared = generation.is_multiple_of(3).then(|| placement(generation + 1));
+    Port {
+        binding: Some(placement(generation)),
+        prepared,
+        detail: Some(detail.into()),
+        ..port(MOVER, 1, 20)
+    }
 }
 
 fn stayer(tenant: TenantId) -> Port {

@@ -96,7 +96,7 @@ impl Nova {
                 continue;
             }
             let bound = port.object.binding.filter(|_| port.placed_at == version).map(|b| b.host);
-            let prepared = port.object.detail.as_ref().and_then(|detail| detail.prepared);
+            let prepared = port.object.prepared.map(|binding| binding.host);
             for host in bound.into_iter().chain(prepared) {
                 let plug = Plug { server: port.device_id.clone(), version, since: Instant::now() };
                 self.waiting.insert((ObjectRef { tenant: change.tenant, id: *id }, host.id), plug);

@@ -102,6 +102,8 @@ pub struct Ports {
     by_mac: BTreeSet<(Id, Mac, Slot)>,
     /// By network and port.
     pairs: BTreeMap<(Id, Id), Vec<(Ipv4Net, Mac)>>,
+    /// By port, the host and generation of a prepared move that is not known to have happened.
+    pending: BTreeMap<Id, (Slot, u64)>,
 }
 
 impl Ports {
@@ -115,6 +117,7 @@ impl Ports {
             by_extra_address: BTreeSet::new(),
             by_mac: BTreeSet::new(),
             pairs: BTreeMap::new(),
+            pending: BTreeMap::new(),
         }
     }
 
@@ -220,6 +223,21 @@ impl Ports {
         self.slot_of(id).map(|slot| self.remove_at(slot)).is_some()
     }
 
+    /// Notes where a port that has just been put may turn up without further config.
+    pub fn expect_move(&mut self, id: Id, to: Binding, hosts: &mut Hosts) {
+        self.pending.insert(id, (hosts.intern(to.host), to.generation));
+    }
+
+    /// Takes word that a port runs under this generation, if that is of its prepared move.
+    pub fn follow_move(&mut self, id: Id, generation: u64) {
+        if let Some(&(host, _)) = self.pending.get(&id).filter(|to| to.1 == generation) {
+            self.pending.remove(&id);
+            if self.get(id).is_some_and(|known| known.generation() < generation) {
+                self.place(id, host, generation);
+            }
+        }
+    }
+
     /// Takes a placement from a packet, ahead of the config that will say the same.
     pub fn place(&mut self, id: Id, host: Slot, generation: u64) {
         let Some(slot) = self.slot_of(id) else { return };
@@ -254,6 +272,7 @@ impl Ports {
             }
             self.pairs.remove(&(network, id));
         }
+        self.pending.remove(&id);
         self.by_id.remove(slot, row.id_low);
         self.by_address.remove(slot, row.address_key());
         self.release_class(row.class);

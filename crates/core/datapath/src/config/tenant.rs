@@ -37,6 +37,7 @@ struct CompactSubnet {
 }
 
 /// What a frame did to a port.
+#[allow(clippy::large_enum_variant, reason = "it is passed on at once, and never stored")]
 pub enum Touched {
     Written(Port),
     Deleted,
@@ -83,6 +84,9 @@ impl Tenant {
                     interfaces.remove(&id);
                     self.interfaces.remove(id);
                     self.ports.put(id, &port, hosts);
+                    if let Some(to) = port.pending_move(frame.version) {
+                        self.ports.expect_move(id, to, hosts);
+                    }
                     touched(id, Touched::Written(port));
                 }
                 Some(object) => self.put(id, object),

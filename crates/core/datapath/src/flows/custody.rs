@@ -22,8 +22,12 @@ pub struct Custody {
     pub translated: bool,
     /// The newest binding on another host. No older one may become active here: this is the freeze.
     pub successor: Option<Binding>,
-    /// The fence that it had when this host last forgot it.
+    /// The fence that it had when this host last forgot it, or the generation of a prepared binding
+    /// on this host under which the guest has spoken.
     pub floor: u64,
+    /// The generation of a move that was already prepared when this record began, after a reboot.
+    /// This host cannot know whether it had stopped the port for that move, or taken it over.
+    pub unknown_move: u64,
     pub doubt: Doubt,
     /// A range that is being given back, and must not be used again.
     pub retiring: Option<Id>,
@@ -110,6 +114,13 @@ impl Doubt {
     pub fn lose_state(&mut self, is_blind: bool) {
         *self =
             Self { since: Some(Self::NOT_YET), is_blind, rotation: Rotation::NeedsSpare, ..*self };
+    }
+
+    /// Keeps off the active ranges until this host's own config shows the last rotation as done.
+    pub fn recheck_rotation(&mut self) {
+        if self.rotation == Rotation::Done && self.spare != Id::default() {
+            self.rotation = Rotation::UsingSpare;
+        }
     }
 
     pub fn extent(&self) -> Doubted {

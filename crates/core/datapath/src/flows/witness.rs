@@ -265,6 +265,7 @@ mod tests {
             settled: true,
             covers: Some(Cover { generation: max, doubted: Doubted::Everything }),
             floor: max,
+            unknown_move: max,
             translated: true,
             successor: Some(Binding { host, generation: max }),
             doubt: Doubt {
@@ -302,6 +303,6 @@ mod tests {
         witness.set_digest(16);
         let digest =
             words.iter().fold(0u64, |sum, word| sum.wrapping_mul(257).wrapping_add(load(word)));
-        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "f993e528dadf48be"));
+        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "3c0ee428dadf48be"));
     }
 }

@@ -36,6 +36,8 @@ struct Tenant {
 pub(super) struct PublicPort {
     pub up: bool,
     pub binding: Option<Binding>,
+    /// Where the guest may complete a prepared move, ahead of the store.
+    pending: Option<Binding>,
     /// The version of the host that showed `binding` before the config did, or zero.
     learned_at: Version,
     pub claims: Box<[Claim]>,
@@ -81,7 +83,13 @@ impl Config {
             Some(Object::Host(host)) if at.tenant == TenantId::FLEET => self.enrol(at.id, &host),
             Some(Object::Port(port)) => {
                 let mut new = self.claim(at, &port);
-                if let Some(old) = old.filter(|old| old.learned_at > tenant.version) {
+                new.pending = port.pending_move(tenant.version);
+                let has_moved = |old: &PublicPort| {
+                    old.binding.zip(new.pending).is_some_and(|(a, b)| a.generation == b.generation)
+                };
+                if let Some(old) =
+                    old.filter(|old| old.learned_at > tenant.version || has_moved(old))
+                {
                     (new.binding, new.learned_at) = (old.binding, old.learned_at);
                 }
                 tenant.ports.insert(at.id, new);
@@ -103,8 +111,9 @@ impl Config {
     fn claim(&mut self, owner: ObjectRef, port: &Port) -> PublicPort {
         let claims: Box<[_]> = port.detail.iter().flat_map(|detail| Claim::all(detail)).collect();
         claims.iter().for_each(|&claim| self.claims.insert(claim, owner));
-        self.underlay.extend(port.binding.map(|binding| binding.host.tunnel.ip()));
-        PublicPort { up: port.up, binding: port.binding, learned_at: Version::ZERO, claims }
+        self.underlay.extend(port.binding.iter().chain(&port.prepared).map(|b| b.host.tunnel.ip()));
+        let (pending, learned_at) = (None, Version::ZERO);
+        PublicPort { up: port.up, binding: port.binding, pending, learned_at, claims }
     }
 
     fn release(&mut self, owner: ObjectRef, port: &PublicPort) {
@@ -119,6 +128,17 @@ impl Config {
             && port.binding.is_none_or(|known| known.generation < binding.generation)
         {
             (port.binding, port.learned_at) = (Some(binding), version);
+        }
+    }
+
+    /// Takes word that a port runs under this generation, if that is of its prepared move.
+    pub fn follow_move(&mut self, port: ObjectRef, generation: u64) {
+        let tenant = self.tenants.get_mut(&port.tenant);
+        if let Some(port) = tenant.and_then(|tenant| tenant.ports.get_mut(&port.id))
+            && port.pending.is_some_and(|to| to.generation == generation)
+            && port.binding.is_some_and(|known| known.generation < generation)
+        {
+            port.binding = port.pending;
         }
     }
 

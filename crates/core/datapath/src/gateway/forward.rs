@@ -63,6 +63,7 @@ impl Gateway {
             return Ok(());
         }
         let host = HostRef { id: sender, tunnel: trip.from };
+        self.config.follow_move(port, source.generation);
         self.config.learn(port, Binding { host, generation: source.generation }, version);
 
         if self.config.claims.first_on(packet.destination()).is_some() {

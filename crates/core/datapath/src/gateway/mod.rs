@@ -16,7 +16,7 @@ mod trace;
 use std::{net::SocketAddr, time::Duration};
 
 use ipnet::IpNet;
-use meshgate_model::{HostId, TenantId, Version};
+use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
@@ -25,7 +25,7 @@ use meshgate_wire::{
 };
 
 use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold, standby::Standby};
-use crate::{DropCounts, DropReason};
+use crate::{DropCounts, DropReason, handoff::Message};
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
@@ -138,7 +138,14 @@ impl Gateway {
                     self.standby.hear(&header, now);
                     Ok(())
                 }
-                Kind::State => Err(DropReason::Unsupported),
+                Kind::State => match Message::decode(payload) {
+                    Some(Message::Moved { generation }) => {
+                        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+                        self.config.follow_move(port, generation);
+                        Ok(())
+                    }
+                    _ => Err(DropReason::Unsupported),
+                },
             }
         });
         self.count(result);

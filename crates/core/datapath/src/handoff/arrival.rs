@@ -31,9 +31,11 @@ pub struct Arrival {
     pub generation: Option<u64>,
     /// Newest first.
     sources: Vec<Source>,
-    began: Millis,
+    pub began: Millis,
     last_news: Millis,
     next_round: u64,
+    /// The store has not activated the binding, so only the old host's answer can end the wait.
+    pub needs_consent: bool,
     /// Flows that changed after the freeze.
     pub late: Vec<Flow>,
 }
@@ -54,7 +56,17 @@ impl Arrival {
     /// of its own there. `seed` must differ from any earlier arrival's.
     pub fn ahead(me: HostRef, from: Binding, into_table: bool, seed: u64, now: Millis) -> Self {
         let (sources, late) = (vec![Source::new(from, into_table)], Vec::new());
-        Self { me, generation: None, sources, began: now, last_news: now, next_round: seed, late }
+        let (began, last_news, needs_consent) = (now, now, false);
+        Self {
+            me,
+            generation: None,
+            sources,
+            began,
+            last_news,
+            next_round: seed,
+            needs_consent,
+            late,
+        }
     }
 
     /// Whether the port's flows in the table are this arrival's copy.
@@ -105,6 +117,12 @@ impl Arrival {
         arrival
     }
 
+    /// These bindings are known never to have run, so their hosts are not asked.
+    pub fn rule_out(&mut self, generations: &[u64]) {
+        let named = self.sources.iter_mut().filter(|s| generations.contains(&s.binding.generation));
+        named.for_each(|source| source.answer = Some(None));
+    }
+
     /// Sends the pulls that are due, and says when to call again.
     pub fn poll(&mut self, now: Millis, mut send: impl FnMut(HostRef, Pull)) -> Millis {
         let is_urgent = self.generation.is_some() && now < self.last_news + PATIENCE;
@@ -122,6 +140,14 @@ impl Arrival {
             }
         }
         due
+    }
+
+    /// Whether this chunk of a copy ahead shows that the VM has yet to leave its host, and that no
+    /// host before that one is needed.
+    pub fn shows_vm_unmoved(&self, from: HostId, chunk: &Chunk) -> bool {
+        self.generation.is_none()
+            && self.sources.iter().any(|s| s.binding.host.id == from && s.awaits(chunk))
+            && chunk.holding.is_some_and(|holding| holding.never_stopped && holding.settled)
     }
 
     /// Takes a chunk in. Call [`poll`](Self::poll) next.
@@ -150,11 +176,15 @@ impl Arrival {
         }
     }
 
+    pub fn lacks_consent(&self) -> bool {
+        self.needs_consent && self.sources.first().is_some_and(|old| old.answer.is_none())
+    }
+
     pub fn conclusion(&self, now: Millis) -> Conclusion {
         let relevant = self.relevant();
         let is_answered = relevant.iter().all(|source| source.answer.is_some());
         match relevant.last().and_then(Source::settled) {
-            _ if self.generation.is_none() => Conclusion::Waiting,
+            _ if self.generation.is_none() || self.lacks_consent() => Conclusion::Waiting,
             Some(holding) if is_answered => Conclusion::Complete(holding),
             _ if is_answered || now >= self.began + GIVE_UP => Conclusion::Lost,
             _ if now >= self.last_news + PATIENCE => Conclusion::Overdue,

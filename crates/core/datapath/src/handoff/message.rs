@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The first byte of every message. Raise it when one changes, or a flow's layout does.
-const STATE_FORMAT: u8 = 1;
+const STATE_FORMAT: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -30,6 +30,10 @@ pub enum Message {
     Straggler(Vec<u8>),
     /// A packet named a port that is gone at the version in this message's header.
     Behind,
+    /// The guest has completed the prepared move of this generation, which the store has yet to record.
+    Moved {
+        generation: u64,
+    },
 }
 
 /// Asks a host for the flows of one of a port's bindings.
@@ -82,12 +86,15 @@ pub struct Holding {
     pub covers: Option<Cover>,
     pub translated: bool,
     pub doubt: Doubt,
+    /// The host is sure that it has not been frozen for any later binding.
+    pub never_stopped: bool,
 }
 
 impl Holding {
     pub fn of(custody: &Custody) -> Self {
         let Custody { settled, covers, translated, doubt, .. } = *custody;
-        Self { settled, covers, translated, doubt }
+        let never_stopped = custody.fence().max(custody.unknown_move) == custody.holds;
+        Self { settled, covers, translated, doubt, never_stopped }
     }
 
     /// Turns its time into an age, or back.
@@ -164,7 +171,8 @@ mod tests {
         let doubt =
             Doubt { since: Some(5), is_blind: true, rotation: Rotation::NeedsSpare, spare: Id(6) };
         let covers = Some(Cover { generation: 7, doubted: Doubted::Nothing });
-        let holding = Some(Holding { settled: true, covers, translated: false, doubt });
+        let holding =
+            Some(Holding { settled: true, covers, translated: false, doubt, never_stopped: true });
         let runs = vec![(8, Run::Unchanged(9)), (17, Run::Changed(record))];
         let slots = vec![1..2, 3..4];
         let messages = [
@@ -181,10 +189,11 @@ mod tests {
             Message::Late(record),
             Message::Straggler(vec![8]),
             Message::Behind,
+            Message::Moved { generation: 9 },
         ];
         let bytes = messages.map(|message| message.encode()).concat();
         let digest =
             bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
-        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (1, "fea3657f9bbd6f6c"));
+        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "b6b00786e68a5f84"));
     }
 }

@@ -9,7 +9,9 @@ mod arrival;
 mod departure;
 mod message;
 mod source;
+mod switchover;
 
 pub use arrival::{Arrival, Conclusion};
 pub use departure::answer;
 pub use message::{Holding, Mark, Message, Pull, Record};
+pub use switchover::{Announcer, Switchover};

@@ -135,10 +135,13 @@ impl Host {
 /// lost. To say that it never did would make this host or a later one trust an older copy.
 fn as_if_lost(custody: Custody, config: &Port, me: HostId) -> Option<Custody> {
     let detail = config.detail.as_ref();
-    let mut bindings = config.binding.iter().chain(detail.into_iter().flat_map(|d| &d.previous));
+    let pending = config.pending_move(custody.known_at);
+    let previous = detail.into_iter().flat_map(|detail| &detail.previous);
+    let mut bindings = pending.iter().chain(&config.binding).chain(previous);
     let holds = bindings.find(|binding| binding.host.id == me)?.generation;
     let mut custody = Custody { holds, settled: true, translated: true, ..custody };
     custody.doubt.lose_state(true);
+    custody.unknown_move = pending.map_or(0, |to| to.generation);
     // It may have turned to the spare as well.
     let ranges = detail.into_iter().flat_map(|detail| &detail.ranges);
     let spares = ranges.filter(|range| range.state == RangeState::Spare);

@@ -36,6 +36,7 @@ impl Host {
             ("state_messages_sent", stats.state_messages_sent),
             ("handoffs_completed", stats.handoffs_completed),
             ("handoffs_overdue", stats.handoffs_overdue),
+            ("moves_started_by_guests", stats.moves_started_by_guests),
             ("flows_opened", self.flows.opened),
             ("flow_tables_refused", self.flows.losses),
         ];

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Sink,
     flows::{Custody, Doubt, Millis, Owner},
-    handoff::Arrival,
+    handoff::{Arrival, Switchover},
 };
 
 /// How long a port that has left is kept for a new host that has yet to ask.
@@ -29,6 +29,7 @@ impl Host {
     pub(super) fn tend(&mut self, owner: Owner, sink: &mut dyn Sink) {
         self.follow_restore(owner);
         let me = self.fleet.me;
+        let binding = self.switchover(owner).and_then(Switchover::binding);
         let Some(port) = self.ports.get_mut(owner) else { return };
         let (id, was_active) = (port.custody.port, port.phase == Phase::Active);
         let mut placed_on = port.config.iter().flat_map(|config| config.placed_on());
@@ -37,7 +38,6 @@ impl Host {
             sink.port_present(id, is_placed);
         }
         let fence = port.custody.fence();
-        let binding = port.config.as_ref().and_then(|config| config.binding);
         match (binding.filter(|binding| binding.generation >= fence), me) {
             (Some(binding), Some(me)) if binding.host.id == me.id => self.settle_in(owner, binding),
             (Some(later), Some(_)) if later.generation > fence => {
@@ -47,6 +47,7 @@ impl Host {
             _ => self.stand_by(owner, me),
         }
         self.pursue_arrival(owner, sink);
+        self.announce_move(owner, sink);
         match self.ports.get(owner).map(|port| port.phase) {
             Some(Phase::Active) => {
                 self.start_doubts(owner);
@@ -120,10 +121,14 @@ impl Host {
     /// The port is bound here.
     fn settle_in(&mut self, owner: Owner, binding: Binding) {
         let (seed, now) = (self.next_serial(), self.now);
+        let Some(switchover) = self.switchover(owner) else { return };
+        let previous: Vec<_> = switchover.previous().collect();
+        let never_ran: Vec<_> = switchover.never_ran().collect();
+        let is_unrecorded = switchover.unrecorded().is_some();
         let Some(port) = self.ports.get_mut(owner) else { return };
-        let detail = port.config.as_ref().and_then(|config| config.detail.as_ref());
-        let previous = detail.map_or(&[][..], |detail| &detail.previous);
-        let is_held = port.custody.holds == binding.generation;
+        // After a reboot it counts as held and lost, but the old host may never have been stopped.
+        let is_unsure = is_unrecorded && port.custody.unknown_move == binding.generation;
+        let is_held = port.custody.holds == binding.generation && !is_unsure;
         port.phase = if is_held || previous.is_empty() { Phase::Active } else { Phase::Arriving };
         port.handed_over = false;
         if !is_held && previous.is_empty() {
@@ -134,8 +139,12 @@ impl Host {
             port.arrival.as_ref().is_some_and(|a| a.generation == Some(binding.generation));
         if !(is_pulling || is_held && port.custody.settled) {
             let earlier = port.arrival.take().map(|arrival| *arrival);
-            let arrival = Arrival::last(binding, previous, &port.custody, earlier, seed, now);
+            let mut arrival = Arrival::last(binding, &previous, &port.custody, earlier, seed, now);
+            arrival.rule_out(&never_ran);
             port.arrival = Some(Box::new(arrival));
+        }
+        if let Some(arrival) = &mut port.arrival {
+            arrival.needs_consent = is_unrecorded && !is_held;
         }
     }
 
@@ -211,6 +220,10 @@ impl Host {
             None if is_current && tenant.is_some_and(|t| t.ports.get(id.id).is_none()) => Some(0),
             Some(_) if port.arrival.as_ref().is_some_and(|arrival| arrival.fills_table()) => None,
             Some(_) if holds == 0 => Some(0),
+            // The move is not recorded, and may yet be rolled back because the new host has died.
+            Some(config) if config.prepared.is_some() && config.prepared == port.successor() => {
+                None
+            }
             _ if port.handed_over => Some(STRAGGLER_TIME),
             // It has moved so often since that no host will ask.
             Some(config) if is_current && config.detail.is_none() => Some(STRAGGLER_TIME),
@@ -227,6 +240,6 @@ impl Host {
 
 /// The same port, with no flows and nothing owed.
 fn emptied(custody: &Custody) -> Custody {
-    let Custody { port, known_at, successor, floor, .. } = *custody;
-    Custody { port, known_at, successor, floor, ..Custody::default() }
+    let Custody { port, known_at, successor, floor, unknown_move, .. } = *custody;
+    Custody { port, known_at, successor, floor, unknown_move, ..Custody::default() }
 }

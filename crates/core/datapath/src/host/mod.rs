@@ -14,6 +14,7 @@ mod ranges;
 mod receive;
 mod record;
 mod send;
+mod switchover;
 mod trace;
 
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};

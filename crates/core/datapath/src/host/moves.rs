@@ -12,7 +12,7 @@ use super::{Host, hold::Entry, ports::Phase};
 use crate::{
     DropReason, Sink,
     flows::{Cover, Custody, Flow, Millis, NatKind, Owner, Rotation},
-    handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull},
+    handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull, Switchover},
 };
 
 /// How long after a freeze the old host still serves what the VM sent before it left.
@@ -59,6 +59,21 @@ impl Host {
             self.ports.owner_of(id).and_then(|owner| Some((owner, self.ports.get_mut(owner)?)));
         match (Message::decode(payload).ok_or(DropReason::MalformedTunnel)?, local) {
             (Message::Pull(pull), _) => self.answer_pull(header, id, &pull, sink),
+            // This host has rebooted, and now knows that the prepared binding never ran here.
+            (Message::Chunk(chunk), Some((owner, port)))
+                if port.custody.unknown_move != 0
+                    && port.custody.unknown_move == port.custody.holds
+                    && port
+                        .arrival
+                        .as_ref()
+                        .is_some_and(|a| a.shows_vm_unmoved(header.sender, &chunk)) =>
+            {
+                port.arrival = None;
+                self.amend(owner, |old| {
+                    *old = Custody { port: id, known_at: old.known_at, ..Custody::default() };
+                });
+                self.tend(owner, sink);
+            }
             (Message::Chunk(chunk), Some((owner, port))) => {
                 if let Some(arrival) = &mut port.arrival {
                     arrival.receive(header.sender, &chunk, owner, &mut self.flows, now);
@@ -73,6 +88,7 @@ impl Host {
             (Message::Straggler(mut frame), _) => {
                 self.process(Entry::Vm { port: id, relayed: true }, &mut frame, now, sink);
             }
+            (Message::Moved { generation }, _) => self.hear_of_move(id, generation, sink),
             (Message::Behind, _) if is_behind => {
                 self.outlet.want(header.tenant, Wanted::Version(header.version), now, sink);
             }
@@ -140,6 +156,13 @@ impl Host {
         let (id, is_waiting) = (port.custody.port, port.phase == Phase::Arriving);
         let conclusion = arrival.conclusion(self.now);
         match conclusion {
+            // The VM may have run here before a reboot, so earlier hosts' flows may be out of date.
+            _ if arrival.generation == Some(port.custody.unknown_move)
+                && !arrival.lacks_consent() =>
+            {
+                port.phase = Phase::Active;
+                return self.amend(owner, |custody| custody.unknown_move = 0);
+            }
             Conclusion::Complete(_) | Conclusion::Lost => {
                 self.install(owner, &arrival, conclusion);
                 self.outlet.stats.handoffs_completed += 1;
@@ -167,6 +190,7 @@ impl Host {
     /// last, a restart would only pull it all again.
     fn install(&mut self, owner: Owner, arrival: &Arrival, conclusion: Conclusion) {
         let (era, me) = (self.next_serial(), self.id());
+        let is_unrecorded = self.switchover(owner).and_then(Switchover::unrecorded).is_some();
         let Some(port) = self.ports.get_mut(owner) else { return };
         let is_first = port.phase == Phase::Arriving;
         (port.phase, port.era) = (Phase::Active, era);
@@ -177,6 +201,10 @@ impl Host {
             // A host that cannot be heard may have turned to the spare as well.
             custody.doubt.lose_state(true);
             custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
+        }
+        if is_unrecorded {
+            // The old host's config may be newer than this one's.
+            custody.doubt.recheck_rotation();
         }
         let version = self.tenants.get(&custody.port.tenant).map(|tenant| tenant.version);
         if version.is_some_and(|v| arrival.misses_nothing(v)) {

@@ -32,6 +32,7 @@ pub struct Stats {
     pub state_messages_sent: u64,
     pub handoffs_completed: u64,
     pub handoffs_overdue: u64,
+    pub moves_started_by_guests: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +40,8 @@ pub enum Hint {
     Want(Want),
     /// Telling a host that it is behind in a tenant.
     Behind(HostId, TenantId),
+    /// Telling a host or gateway that a VM has moved.
+    Moved(HostId, ObjectRef),
 }
 
 pub struct Outlet {
@@ -82,9 +85,11 @@ impl Outlet {
     pub fn may_hint(&mut self, hint: Hint, now: Millis) -> bool {
         while self.recent.pop_front_if(|(_, at)| now >= *at + HINT_GAP).is_some() {}
         // Scans for addresses, and forgeries, must not crowd out the hints that packets wait for.
-        let is_search =
-            matches!(hint, Hint::Want(Want { what: Wanted::Address(_) | Wanted::Tenant, .. }));
-        let room = if is_search { MAX_HINTS / 2 } else { MAX_HINTS };
+        let can_wait = matches!(
+            hint,
+            Hint::Moved(..) | Hint::Want(Want { what: Wanted::Address(_) | Wanted::Tenant, .. })
+        );
+        let room = if can_wait { MAX_HINTS / 2 } else { MAX_HINTS };
         let is_new = self.recent.len() < room && self.recent.iter().all(|(sent, _)| *sent != hint);
         if is_new {
             self.recent.push_back((hint, now));

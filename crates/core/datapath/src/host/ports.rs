@@ -9,7 +9,7 @@ use super::{Host, ranges::Demand};
 use crate::{
     DropReason,
     flows::{Custody, FlowTable, Millis, Owner},
-    handoff::Arrival,
+    handoff::{Announcer, Arrival, Switchover},
     pipeline::{Pool, View},
 };
 
@@ -32,6 +32,7 @@ pub struct LocalPort {
     pub config: Option<Port>,
     pub demand: Demand,
     pub arrival: Option<Box<Arrival>>,
+    pub announcer: Announcer,
     /// See [`Mark::era`](crate::handoff::Mark::era).
     pub era: u64,
     /// Its flows are safe on a later host.
@@ -48,6 +49,7 @@ impl LocalPort {
             config: None,
             demand: Demand::new(seed as u32),
             arrival: None,
+            announcer: Announcer::default(),
             era: seed,
             handed_over: false,
             present: false,
@@ -57,6 +59,11 @@ impl LocalPort {
     /// The later binding that this host's flows are frozen for.
     pub fn successor(&self) -> Option<Binding> {
         self.custody.successor.filter(|binding| binding.generation > self.custody.holds)
+    }
+
+    /// Where the VM went, if this host still has the config and flows to serve its last frames.
+    pub fn left_for(&self) -> Option<Binding> {
+        self.successor().filter(|_| self.config.is_some() && self.custody.holds != 0)
     }
 
     pub fn end(&self) -> End {
@@ -151,6 +158,13 @@ impl Host {
         }
         let (flows, fragments) = (&self.flows, &self.fragments);
         Ok(View { tenant, port, id, owner, pool: local.pool(), flows, fragments, now: self.now })
+    }
+
+    /// `None` until the config has both this host and the port.
+    pub(super) fn switchover(&self, owner: Owner) -> Option<Switchover<'_>> {
+        let LocalPort { config, custody, .. } = self.ports.get(owner)?;
+        let version = self.tenants.get(&custody.port.tenant)?.version;
+        Some(Switchover { me: self.id()?, port: config.as_ref()?, version, custody })
     }
 
     /// Changes a port's custody, in the witness too.

@@ -69,13 +69,15 @@ impl Host {
         sink: &mut dyn Sink,
     ) -> Result<(), Halt> {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        let named = header.destination.generation;
         match self.ports.find(id) {
             Some((_, port)) if port.phase == Phase::Arriving => {
                 Err(Halt::wait(DropReason::NotHere, Wait::Handoff, id))
             }
             Some((owner, port))
                 if port.phase == Phase::Active
-                    && header.destination.generation <= port.custody.holds =>
+                    && (named <= port.custody.holds
+                        || self.switchover(owner).is_some_and(|it| it.is_rollback(named))) =>
             {
                 self.deliver(owner, header, frame, sink)
             }
@@ -97,9 +99,10 @@ impl Host {
             return self.gateways.heard(header.sender, self.now);
         }
         let End { port, generation } = header.source;
-        let tenant = self.tenants.get_mut(&header.tenant);
+        let Some(tenant) = self.tenants.get_mut(&header.tenant) else { return };
+        tenant.ports.follow_move(port, generation);
         // The UDP source is not authenticated, so the address has to come from config.
-        if let Some(tenant) = tenant.filter(|tenant| tenant.version < header.version)
+        if tenant.version < header.version
             && tenant.ports.get(port).is_some_and(|known| known.generation() < generation)
             && let Some(host) = self.hosts.slot_of(header.sender)
         {
@@ -200,7 +203,7 @@ impl Host {
         let later = self.whereabouts(id).filter(|binding| {
             binding.generation > header.destination.generation && binding.host.id != me
         });
-        let Some(Binding { host, generation }) = later else {
+        let Some(later @ Binding { host, generation }) = later else {
             if header.forwarded || self.is_behind(header) {
                 self.outlet.want(id.tenant, Wanted::Version(header.version), self.now, sink);
                 return Err(Halt::wait(DropReason::NotHere, Wait::Handoff, id));
@@ -208,6 +211,9 @@ impl Host {
             self.tell_behind(header, from, sink);
             return Err(DropReason::NotHere.into());
         };
+        if !header.forwarded && header.sender != me {
+            self.redirect(header, from, later, sink);
+        }
         if header.forwarded || host.id == header.sender {
             return Err(DropReason::AlreadyForwarded.into());
         }

@@ -51,13 +51,21 @@ impl Host {
         sink: &mut dyn Sink,
     ) -> Result<(), Halt> {
         let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
+        if !relayed && link.ether_type == EtherType::RARP {
+            self.follow_guest(id, link, sink);
+            return Ok(());
+        }
         // The VM may be here before its binding or its flows are.
         let early = Halt::wait(DropReason::NotHere, Wait::Handoff, id);
         let (owner, local) = self.ports.find(id).ok_or(early)?;
         let successor = match local.phase {
             Phase::Active => None,
+            Phase::Away(_) if !relayed && self.is_expected(local) => {
+                let has_arrived = self.follow_guest(id, link, sink);
+                return if has_arrived { self.send(id, relayed, frame, sink) } else { Err(early) };
+            }
             Phase::Away(since) if !relayed && self.now < since + STRAGGLER_TIME => {
-                Some(self.left_for(local).ok_or(early)?)
+                Some(local.left_for().ok_or(early)?)
             }
             Phase::Away(_) | Phase::Arriving => return Err(early),
         };
@@ -69,12 +77,10 @@ impl Host {
         }
     }
 
-    /// Where a frozen port went, unless it is expected back, when a frame may as well be early.
-    fn left_for(&self, port: &LocalPort) -> Option<Binding> {
-        let detail = port.config.as_ref()?.detail.as_ref();
-        let is_expected =
-            detail.and_then(|detail| detail.prepared).map(|host| host.id) == self.id();
-        port.successor().filter(|_| port.custody.holds != 0 && !is_expected)
+    /// Whether a move is prepared to this host, so that a frame may as well be early as late.
+    fn is_expected(&self, port: &LocalPort) -> bool {
+        let prepared = port.config.as_ref().and_then(|config| config.prepared);
+        prepared.is_some_and(|to| Some(to.host.id) == self.id())
     }
 
     fn send_ipv4(

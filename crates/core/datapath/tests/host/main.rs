@@ -11,5 +11,6 @@ mod moves;
 mod nat;
 mod restarts;
 mod stale;
+mod switchover;
 mod udp;
 mod world;

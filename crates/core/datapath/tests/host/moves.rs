@@ -6,7 +6,7 @@ use meshgate_model::ObjectRef;
 use crate::world::*;
 
 /// Nothing is let in, so a packet for the VM passes only by a flow that came with it.
-fn talking() -> (World, ObjectRef, Vec<Connection>) {
+pub fn talking() -> (World, ObjectRef, Vec<Connection>) {
     let mut world = World::new();
     let (vm, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(3, "10.0.1.5"));
     world.edit(|cloud| cloud.port(neighbour).port_security = false);
@@ -17,7 +17,7 @@ fn talking() -> (World, ObjectRef, Vec<Connection>) {
 }
 
 #[track_caller]
-fn assert_intact(world: &mut World, vm: ObjectRef, all: &[Connection]) {
+pub fn assert_intact(world: &mut World, vm: ObjectRef, all: &[Connection]) {
     assert!(all.iter().all(|connection| world.works(connection)));
     for protocol in [TCP, UDP] {
         let fresh = world.connect(vm, SERVER, protocol).unwrap();

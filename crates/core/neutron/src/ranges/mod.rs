@@ -11,7 +11,9 @@
 mod addresses;
 mod grant;
 
-use meshgate_model::{HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState};
+use meshgate_model::{
+    self as model, Binding, HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState, Version,
+};
 
 pub use self::addresses::reclaim;
 pub(crate) use self::addresses::{gateway_cleared, ports_taken};
@@ -52,9 +54,7 @@ pub(crate) fn settle(edit: &mut Edit<'_>, port: &mut Port) {
 
 /// Carries out a host's request, unless the port has left that host or it is done already.
 pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) {
-    let is_askers = |port: &&Port| {
-        port.object.binding.is_some_and(|b| b.host.id == host && b.generation == ask.generation)
-    };
+    let is_askers = |port: &&Port| may_ask(&port.object, edit.version(), host, ask);
     let Some(mut port) = edit.get(ask.port.id).filter(is_askers).cloned() else { return };
     let routers = edit.snat_routers(&port);
     let mut holder = Holder::new(edit, &mut port);
@@ -72,8 +72,47 @@ pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) {
     edit.put(ask.port.id, port);
 }
 
+/// During a move either host may be the one that runs the VM: the new one asks only once it has
+/// stopped the old. But a release by the old one may be late, and the new one be using that range.
+fn may_ask(port: &model::Port, version: Version, host: HostId, ask: &RangeAsk) -> bool {
+    let is_askers = |b: Binding| b.host.id == host && b.generation == ask.generation;
+    let pending = port.pending_move(version);
+    let is_unsafe = pending.is_some() && matches!(ask.need, RangeNeed::Release { .. });
+    pending.is_some_and(is_askers) || port.binding.is_some_and(is_askers) && !is_unsafe
+}
+
 /// How many ports `ranges` have in one state on one router.
 fn ports_in(ranges: &[NatRange], router: Id, state: RangeState) -> u32 {
     let chosen = ranges.iter().filter(|range| range.router == router && range.state == state);
     chosen.map(|range| u32::from(range.last) + 1 - u32::from(range.first)).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Epoch, HostRef, ObjectRef};
+
+    use super::*;
+
+    #[test]
+    fn both_hosts_of_a_move_may_ask_but_only_the_new_one_may_release() {
+        let on = |id, generation| {
+            let host = HostRef { id: HostId(id), tunnel: ([1; 4], 1).into() };
+            Some(Binding { host, generation })
+        };
+        let port = model::Port { binding: on(1, 10), prepared: on(2, 20), ..Default::default() };
+        let (grow, release) = (RangeNeed::Grow { ports: 1 }, RangeNeed::Release { range: Id(1) });
+        for (epoch, host, generation, need, is_heard) in [
+            (0, 1, 10, grow, true),
+            (0, 2, 20, grow, true),
+            (0, 2, 19, grow, false),
+            (0, 1, 10, release, false),
+            (0, 2, 20, release, true),
+            (1, 2, 20, grow, false),
+            (1, 1, 10, release, true),
+        ] {
+            let seen = Version::new(Epoch(epoch), 1);
+            let ask = RangeAsk { port: ObjectRef::default(), generation, seen, need };
+            assert_eq!(may_ask(&port, seen, HostId(host), &ask), is_heard, "{ask:?}");
+        }
+    }
 }

@@ -67,7 +67,14 @@ fn check_ports(tenant: &Tenant) {
             assert!(tenant.get::<Router>(router).is_some() && object.placed_on().count() == 0);
         }
         let detail = object.detail.as_ref().unwrap();
-        assert!(detail.prepared.is_none() || detail.prepared != object.binding.map(|b| b.host));
+        assert!(
+            object.prepared.zip(object.binding).is_none_or(|(to, from)| {
+                to.host != from.host && to.generation > from.generation
+            })
+        );
+        assert!(
+            detail.abandoned.iter().all(|&g| detail.previous.iter().any(|b| b.generation == g))
+        );
         let ranged: BTreeSet<_> = detail.ranges.iter().map(|range| range.router).collect();
         assert!(ranged.iter().all(|router| tenant.snat_routers(port).contains(router)));
     }

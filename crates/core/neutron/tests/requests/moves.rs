@@ -17,7 +17,7 @@ fn booted() -> (Api, String) {
 fn places(api: &Api, port: &str) -> (Option<u64>, Option<u64>, Vec<u64>) {
     let (port, detail) = api.sent(port);
     let previous = detail.previous.iter().map(|binding| binding.host.id.0).collect();
-    (port.binding.map(|b| b.host.id.0), detail.prepared.map(|host| host.id.0), previous)
+    (port.binding.map(|b| b.host.id.0), port.prepared.map(|b| b.host.id.0), previous)
 }
 
 #[test]
@@ -43,13 +43,36 @@ fn a_prepared_move_rewrites_only_the_port_and_keeps_its_ranges() {
 }
 
 #[test]
-fn a_rollback_unprepares() {
+fn a_rollback_unprepares_and_remembers_that_the_vm_may_have_run_there() {
     let (mut api, port) = booted();
     let prepare = format!("POST ports/{port}/bindings");
     api.ok(&prepare, json!({"binding": {"host": "host-2"}}));
     api.refused(&prepare, json!({"binding": {"host": "host-2"}}), 409, "AlreadyExists");
     api.delete(&format!("ports/{port}/bindings/host-2"));
-    assert_eq!(places(&api, &port), (Some(1), None, vec![]));
+    assert_eq!(places(&api, &port), (Some(1), None, vec![2, 1]));
+}
+
+#[test]
+fn an_activation_keeps_the_prepared_generation_and_any_other_end_outranks_it() {
+    let bind = |host| json!({"port": {"binding:host_id": host}});
+    for (request, body, host, is_abandoned) in [
+        ("PUT /bindings/host-2/activate", json!(null), 2, false),
+        ("PUT ", bind("host-2"), 2, false),
+        ("PUT ", bind("host-3"), 3, true),
+        ("DELETE /bindings/host-2", json!(null), 1, true),
+        ("POST /bindings", json!({"binding": {"host": "host-3"}}), 1, true),
+    ] {
+        let (mut api, port) = booted();
+        api.ok(&format!("POST ports/{port}/bindings"), json!({"binding": {"host": "host-2"}}));
+        let prepared = api.sent(&port).0.prepared.unwrap();
+        api.ok(&request.replace(' ', &format!(" ports/{port}")), body);
+        let (after, detail) = api.sent(&port);
+        let binding = after.binding.unwrap();
+        assert_eq!(binding.host.id.0, host, "{request}");
+        assert!(binding == prepared || is_abandoned && binding.generation > prepared.generation);
+        assert_eq!(detail.abandoned == [prepared.generation], is_abandoned, "{request}");
+        assert_eq!(detail.previous[0] == prepared, is_abandoned, "{request}");
+    }
 }
 
 #[test]

@@ -70,7 +70,9 @@ impl Encoded {
 pub(super) fn is_policy_edit(old: Option<&Encoded>, new: Option<&Encoded>) -> bool {
     match (old.map(Encoded::vm_port), new.map(Encoded::vm_port)) {
         (Some(Some(_)), None) | (None, Some(Some(_))) => false,
-        (Some(Some(old)), Some(Some(new))) => Port { binding: new.binding, ..old } != new,
+        (Some(Some(old)), Some(Some(new))) => {
+            Port { binding: new.binding, prepared: new.prepared, ..old } != new
+        }
         _ => true,
     }
 }

@@ -40,6 +40,7 @@ fn expected(store: &Objects, n: u64) -> Objects {
 }
 
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "tests")]
 enum Step {
     Write(u64, u64, Option<Object>),
     Connect(u64),
@@ -55,7 +56,6 @@ fn any_port() -> impl Strategy<Value = Object> {
     (2..=AGENTS, hosts(), hosts(), any::<bool>(), any::<bool>()).prop_map(
         |(on, prepared, previous, public, up)| {
             let detail = PortDetail {
-                prepared: prepared.map(host),
                 previous: previous
                     .iter()
                     .map(|n| Binding { host: host(*n), generation: 0 })
@@ -67,7 +67,8 @@ fn any_port() -> impl Strategy<Value = Object> {
                 })),
                 ..PortDetail::default()
             };
-            Object::Port(Port { up, detail: Some(detail.into()), ..port(1, on) })
+            let prepared = prepared.map(|n| Binding { host: host(n), generation: 0 });
+            Object::Port(Port { up, prepared, detail: Some(detail.into()), ..port(1, on) })
         },
     )
 }

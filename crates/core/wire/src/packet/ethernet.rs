@@ -16,6 +16,8 @@ impl EtherType {
     pub const IPV4: Self = Self(0x0800);
     /// An [`Arp`](super::Arp) message.
     pub const ARP: Self = Self(0x0806);
+    /// Reverse ARP, which a hypervisor broadcasts for a guest that it has just received.
+    pub const RARP: Self = Self(0x8035);
 }
 
 /// An Ethernet header. The payload is the frame from [`ETHERNET_BYTES`] on.

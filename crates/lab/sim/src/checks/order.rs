@@ -134,7 +134,7 @@ impl Order {
             Object::Port(port) => {
                 let detail = port.detail.as_deref();
                 let bindings = port.binding.iter().chain(detail.iter().flat_map(|d| &d.previous));
-                let mut own = bindings.map(|b| b.host).chain(detail.and_then(|d| d.prepared));
+                let mut own = bindings.chain(&port.prepared).map(|b| b.host);
                 if !own.any(|host| host.tunnel == me) {
                     let common = meshgate_model::Port { detail: None, ..port.clone() };
                     return held == Some(&Object::Port(common));

@@ -167,7 +167,7 @@ impl Clients {
                 ("POST", port_path(vm?) + "/bindings", json!({"binding": {"host": host}}))
             }
             Errand::Activate(vm) => {
-                let prepared = history.port(vm)?.detail.as_ref()?.prepared?;
+                let prepared = history.port(vm)?.prepared?.host;
                 let host = Fleet::name(Fleet::agent_at(prepared.tunnel));
                 ("PUT", format!("{}/bindings/{host}/activate", port_path(vm)), Value::Null)
             }

@@ -26,8 +26,7 @@ impl State {
     /// Whether a VM runs on this host, or is about to.
     pub fn is_placed_on(&self, agent: usize) -> bool {
         self.ports().any(|(_, port)| {
-            let prepared = port.detail.as_ref().and_then(|detail| detail.prepared);
-            let mut hosts = port.binding.map(|binding| binding.host).into_iter().chain(prepared);
+            let mut hosts = port.binding.into_iter().chain(port.prepared).map(|b| b.host);
             hosts.any(|host| host.tunnel == Fleet::tunnel(agent))
         })
     }

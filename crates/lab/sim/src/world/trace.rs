@@ -97,10 +97,10 @@ fn describe_observation(observation: &Observation) -> Option<String> {
 
 fn describe_object(object: Option<&Object>) -> String {
     let Some(Object::Port(port)) = object else { return format!("{object:?}") };
-    let binding = port.binding.map(|b| (Fleet::agent_at(b.host.tunnel), b.generation));
-    let mut line = format!("on {binding:?} {:?}", port.groups);
+    let [binding, next] = [port.binding, port.prepared]
+        .map(|binding| binding.map(|b| (Fleet::agent_at(b.host.tunnel), b.generation)));
+    let mut line = format!("on {binding:?} next {next:?} {:?}", port.groups);
     if let Some(detail) = &port.detail {
-        line += &format!(" next {:?}", detail.prepared.map(|host| Fleet::agent_at(host.tunnel)));
         detail.floating.iter().for_each(|floating| line += &format!(" {}", floating.public));
         for range in &detail.ranges {
             line +=

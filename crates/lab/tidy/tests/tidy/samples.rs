@@ -26,7 +26,7 @@ fn ranges() -> Vec<NatRange> {
 
 fn port() -> Port {
     let detail = PortDetail {
-        prepared: Some(host(1)),
+        abandoned: vec![3],
         previous: vec![Binding { host: host(2), generation: 3 }],
         ranges: ranges(),
         floating: vec![forward().via],
@@ -43,6 +43,7 @@ fn port() -> Port {
         address_pairs: vec![AddressPair { cidr: ip(7).into(), mac: Mac([8; 6]) }],
         router: Some(Id(9)),
         binding: Some(Binding { host: host(10), generation: 11 }),
+        prepared: Some(Binding { host: host(1), generation: 12 }),
         detail: Some(detail.into()),
     }
 }

@@ -108,17 +108,34 @@ impl Cloud {
     }
 
     pub fn prepare(&mut self, vm: ObjectRef, host: usize) {
-        self.detail(vm).prepared = Some(host_ref(host));
+        self.roll_back(vm);
+        let [generation, _for_a_rollback] = [self.take_id().0, self.take_id().0];
+        self.port(vm).prepared = Some(Binding { host: host_ref(host), generation });
+    }
+
+    pub fn roll_back(&mut self, vm: ObjectRef) {
+        let Some((to, from)) = self.port(vm).prepared.take().zip(self.read(vm).binding) else {
+            return;
+        };
+        self.succeed(vm, to);
+        self.detail(vm).abandoned.push(to.generation);
+        self.succeed(vm, Binding { generation: to.rollback_generation(), ..from });
     }
 
     pub fn bind(&mut self, vm: ObjectRef, host: usize) {
-        let binding = Binding { host: host_ref(host), generation: self.take_id().0 };
+        let prepared = self.port(vm).prepared.take_if(|to| to.host == host_ref(host));
+        self.roll_back(vm);
+        let fresh = || Binding { host: host_ref(host), generation: self.take_id().0 };
+        let binding = prepared.unwrap_or_else(fresh);
+        self.succeed(vm, binding);
+        self.runs_on.insert(vm, host);
+    }
+
+    fn succeed(&mut self, vm: ObjectRef, binding: Binding) {
         let old = self.port(vm).binding.replace(binding);
         let detail = self.detail(vm);
-        detail.prepared = None;
         detail.previous =
             old.into_iter().chain(detail.previous.clone()).take(MAX_PREVIOUS_BINDINGS).collect();
-        self.runs_on.insert(vm, host);
     }
 
     pub fn float(&mut self, vm: ObjectRef, public: &str) {
@@ -185,7 +202,8 @@ impl Cloud {
 
     /// Returns whether it changed anything.
     pub fn answer(&mut self, ask: RangeAsk) -> bool {
-        if self.read(ask.port).binding.map(|binding| binding.generation) != Some(ask.generation) {
+        let Port { binding, prepared, .. } = self.read(ask.port);
+        if binding.iter().chain(prepared).all(|binding| binding.generation != ask.generation) {
             return false;
         }
         let mut ranges = self.ranges(ask.port).to_vec();

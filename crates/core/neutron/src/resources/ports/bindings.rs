@@ -1,5 +1,6 @@
 //! `/ports/ID/bindings`: how Nova moves a VM. It prepares a binding on the new host, activates
-//! it when the VM pauses, and then deletes the old one.
+//! it once the VM has moved, and then deletes the old one. Hosts do not wait for the activation:
+//! they follow the guest, and the activation records what they did.
 
 use meshgate_model::Id;
 use serde_json::{Value, json};
@@ -35,7 +36,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
     } else {
         placement::take_inactive(&mut port, &name);
         push_inactive(&mut port, HostBinding { host: name.clone(), profile });
-        port.detail_mut().prepared = Some(host);
+        placement::prepare(edit, &mut port, host);
     }
     settle(edit, id, port);
     show_one(edit, id, &name)
@@ -64,7 +65,6 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
         Error::conflict("PortBindingError", format!("Host {name} is no longer enrolled."))
     })?;
     let old = std::mem::replace(&mut port.active, new);
-    port.detail_mut().prepared = None;
     if !old.host.is_empty() {
         push_inactive(&mut port, old);
     }
@@ -79,6 +79,9 @@ pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
         placement::unbind(&mut port);
         port.active.profile.clear();
     } else {
+        if placement::is_prepared_for(&port, host) {
+            placement::roll_back(edit, &mut port);
+        }
         placement::take_inactive(&mut port, host).ok_or_else(|| not_found(edit, id, host))?;
     }
     settle(edit, id, port);

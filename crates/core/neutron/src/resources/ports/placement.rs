@@ -1,6 +1,6 @@
 //! Which host a port's VM runs on.
 
-use meshgate_model::{Binding, HostRef, MAX_PREVIOUS_BINDINGS};
+use meshgate_model::{Binding, HostRef, MAX_PREVIOUS_BINDINGS, PortDetail};
 use serde_json::{Value, json};
 
 use crate::{
@@ -70,13 +70,52 @@ pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
     if port.object.binding.is_some_and(|binding| binding.host == host) {
         return;
     }
-    let binding = Binding { host, generation: edit.take_id().0 };
-    if let Some(old) = port.object.binding.replace(binding) {
-        let previous = &mut port.detail_mut().previous;
-        previous.insert(0, old);
-        previous.truncate(MAX_PREVIOUS_BINDINGS);
+    let pending = port.object.pending_move(edit.version());
+    port.object.prepared = None;
+    match pending {
+        // The guest may run there already, under that generation.
+        Some(prepared) if prepared.host == host => succeed(port, prepared),
+        _ => {
+            pending.into_iter().for_each(|prepared| abandon(port, prepared));
+            succeed(port, Binding { host, generation: edit.take_id().0 });
+        }
     }
     port.placed_at = edit.version();
+}
+
+/// Prepares a move to `host`, in place of any other.
+pub fn prepare(edit: &mut Edit<'_>, port: &mut Port, host: HostRef) {
+    roll_back(edit, port);
+    let prepared = Binding { host, generation: edit.take_id().0 };
+    let reserved = edit.take_id();
+    debug_assert_eq!(reserved.0, prepared.rollback_generation());
+    port.object.prepared = Some(prepared);
+}
+
+/// Withdraws the prepared binding, if there is one. The store cannot know whether the guest has
+/// spoken there, so the old host gets a generation that outranks it.
+pub fn roll_back(edit: &Edit<'_>, port: &mut Port) {
+    let pending = port.object.pending_move(edit.version());
+    port.object.prepared = None;
+    if let Some((prepared, old)) = pending.zip(port.object.binding) {
+        abandon(port, prepared);
+        succeed(port, Binding { generation: prepared.rollback_generation(), ..old });
+    }
+}
+
+/// Enters a prepared binding in the port's history, as one that may have run.
+fn abandon(port: &mut Port, prepared: Binding) {
+    succeed(port, prepared);
+    port.detail_mut().abandoned.push(prepared.generation);
+}
+
+fn succeed(port: &mut Port, binding: Binding) {
+    let Some(old) = port.object.binding.replace(binding) else { return };
+    let PortDetail { previous, abandoned, .. } = port.detail_mut();
+    previous.insert(0, old);
+    previous.truncate(MAX_PREVIOUS_BINDINGS);
+    let oldest = previous.last().map_or(0, |binding| binding.generation);
+    abandoned.retain(|&generation| generation >= oldest);
 }
 
 /// The VM is gone, so a later binding has no connections to fetch from where it ran.
@@ -84,14 +123,17 @@ pub fn unbind(port: &mut Port) {
     port.active.host.clear();
     port.object.binding = None;
     port.detail_mut().previous.clear();
+    port.detail_mut().abandoned.clear();
 }
 
-/// Removes the inactive binding on a host, and with it any move that is prepared to there.
+/// Whether a move is prepared to the host of this name.
+pub fn is_prepared_for(port: &Port, host: &str) -> bool {
+    port.object.prepared.is_some() && port.inactive.last().is_some_and(|last| last.host == host)
+}
+
+/// Removes the inactive binding on a host. If it was prepared, the caller ends that move.
 pub fn take_inactive(port: &mut Port, host: &str) -> Option<HostBinding> {
     let at = port.inactive.iter().position(|binding| binding.host == host)?;
-    if at + 1 == port.inactive.len() {
-        port.detail_mut().prepared = None;
-    }
     Some(port.inactive.remove(at))
 }
 

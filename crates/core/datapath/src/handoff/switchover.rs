@@ -1,0 +1,162 @@
+//! A prepared move that the guest completes by speaking on its new host, with no write to the store.
+//!
+//! The old host arbitrates. The new one serves the port only once the old one has answered its
+//! freeze, or the store has activated the binding. So an old host that was never frozen knows that
+//! a rolled-back move never began, and need not ask a new host that may be dead.
+
+use meshgate_model::{Binding, HostId, Port, Version};
+use meshgate_wire::packet::{EtherType, Ethernet};
+
+use crate::flows::{Custody, Millis};
+
+/// How often a new host repeats where the VM is, until the store has recorded the move.
+const ANNOUNCE_GAP: Millis = 1_000;
+
+/// What one host can tell of a port's moves, from its config and its own durable record.
+#[derive(Clone, Copy)]
+pub struct Switchover<'a> {
+    pub me: HostId,
+    pub port: &'a Port,
+    /// Of the config that `port` is from.
+    pub version: Version,
+    pub custody: &'a Custody,
+}
+
+impl<'a> Switchover<'a> {
+    /// The prepared binding, on whichever host.
+    pub fn pending(self) -> Option<Binding> {
+        self.port.pending_move(self.version)
+    }
+
+    /// The prepared binding, if it is on this host and the guest has spoken here.
+    pub fn unrecorded(self) -> Option<Binding> {
+        self.incoming().filter(|to| self.custody.floor == to.generation)
+    }
+
+    /// Where this host takes the VM to run.
+    pub fn binding(self) -> Option<Binding> {
+        self.unrecorded().or(self.port.binding)
+    }
+
+    /// The bindings before [`binding`](Self::binding), newest first.
+    pub fn previous(self) -> impl Iterator<Item = Binding> + use<'a> {
+        let recorded = self.port.detail.iter().flat_map(|detail| &detail.previous);
+        self.unrecorded().and(self.port.binding).into_iter().chain(recorded.copied())
+    }
+
+    /// The binding that a frame from the port's device starts, if it shows that the guest runs here.
+    ///
+    /// A host's own kernel speaks on a TAP too, but from another address or only IPv6. Just after the
+    /// move was prepared, an ordinary frame `may_be_late`: left over from an earlier stay here.
+    pub fn started_by(self, link: Ethernet, may_be_late: bool) -> Option<Binding> {
+        let was_here = || self.previous().any(|binding| binding.host.id == self.me);
+        let is_evidence = match link.ether_type {
+            EtherType::RARP => true,
+            EtherType::ARP | EtherType::IPV4 => !(may_be_late && was_here()),
+            _ => false,
+        };
+        let is_guests = link.source == self.port.mac;
+        let Custody { floor, .. } = *self.custody;
+        let is_open = |to: &Binding| floor < to.generation && self.custody.fence() <= to.generation;
+        self.incoming().filter(|to| is_evidence && is_guests && is_open(to))
+    }
+
+    /// Whether this is the generation that a rollback of the prepared move would give this host.
+    pub fn is_rollback(self, generation: u64) -> bool {
+        self.port.binding.is_some_and(|binding| binding.generation == self.custody.holds)
+            && self.pending().is_some_and(|to| to.rollback_generation() == generation)
+    }
+
+    /// The generations of abandoned moves away from this host, for which it never stopped.
+    pub fn never_ran(self) -> impl Iterator<Item = u64> + use<'a> {
+        let Custody { holds, unknown_move, .. } = *self.custody;
+        let agreed_up_to = self.custody.fence().max(unknown_move);
+        self.port.detail.iter().filter(move |_| holds != 0).flat_map(move |detail| {
+            let moves = detail.previous.iter().zip(detail.previous.iter().skip(1));
+            let own = moves.filter(move |(_, from)| from.host.id == self.me);
+            own.map(|(to, _)| to.generation)
+                .filter(move |to| *to > agreed_up_to && detail.abandoned.contains(to))
+        })
+    }
+
+    fn incoming(self) -> Option<Binding> {
+        self.pending().filter(|to| to.host.id == self.me)
+    }
+}
+
+/// Paces a new host's announcements of an unrecorded move.
+#[derive(Debug, Default)]
+pub struct Announcer {
+    generation: u64,
+    next: Millis,
+}
+
+impl Announcer {
+    /// Whether to announce now, and when to call again.
+    pub fn poll(&mut self, generation: u64, now: Millis) -> (bool, Millis) {
+        let is_due = generation != self.generation || now >= self.next;
+        if is_due {
+            *self = Self { generation, next: now + ANNOUNCE_GAP };
+        }
+        (is_due, self.next)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Epoch, HostRef, Mac, PortDetail};
+
+    use super::*;
+
+    const GUEST: Mac = Mac([0xfa, 0, 0, 0, 0, 1]);
+    const TAP: Mac = Mac([0xfe, 0, 0, 0, 0, 1]);
+
+    fn on(host: u64, generation: u64) -> Binding {
+        Binding { host: HostRef { id: HostId(host), tunnel: ([1; 4], 1).into() }, generation }
+    }
+
+    fn port(binding: Binding, previous: &[Binding], abandoned: &[u64]) -> Port {
+        let (previous, abandoned) = (previous.into(), abandoned.into());
+        let detail = PortDetail { previous, abandoned, ..PortDetail::default() };
+        Port { mac: GUEST, binding: Some(binding), detail: Some(detail.into()), ..Port::default() }
+    }
+
+    #[test]
+    fn only_the_guest_starts_a_move() {
+        let port = Port { prepared: Some(on(2, 20)), ..port(on(1, 10), &[on(2, 5)], &[]) };
+        let (fresh, restored) = (Version(1), Version::new(Epoch(1), 1));
+        for (me, version, source, ether_type, may_be_late, starts) in [
+            (2, fresh, GUEST, EtherType::RARP, true, true),
+            (2, fresh, GUEST, EtherType::IPV4, false, true),
+            (2, fresh, GUEST, EtherType::ARP, false, true),
+            (2, fresh, GUEST, EtherType::IPV4, true, false),
+            (2, fresh, GUEST, EtherType(0x86dd), false, false),
+            (2, fresh, TAP, EtherType::IPV4, false, false),
+            (2, restored, GUEST, EtherType::RARP, false, false),
+            (3, fresh, GUEST, EtherType::RARP, false, false),
+        ] {
+            let custody = &Custody::default();
+            let switchover = Switchover { me: HostId(me), port: &port, version, custody };
+            let link = Ethernet { destination: Mac([0xff; 6]), source, ether_type };
+            assert_eq!(switchover.started_by(link, may_be_late).is_some(), starts, "{link:?}");
+        }
+    }
+
+    #[test]
+    fn only_an_old_host_that_remembers_never_stopping_rules_a_move_out() {
+        let running = Custody { holds: 10, ..Custody::default() };
+        for (me, custody, abandoned, is_ruled_out) in [
+            (1, running, &[20][..], true),
+            (1, running, &[], false),
+            (1, Custody { successor: Some(on(2, 20)), ..running }, &[20], false),
+            (1, Custody { unknown_move: 20, ..running }, &[20], false),
+            (1, Custody::default(), &[20], false),
+            (3, running, &[20], false),
+        ] {
+            let port = &port(on(me, 21), &[on(2, 20), on(1, 10)], abandoned);
+            let switchover =
+                Switchover { me: HostId(me), port, version: Version(1), custody: &custody };
+            assert_eq!(switchover.never_ran().eq([20]), is_ruled_out, "{custody:?}");
+        }
+    }
+}

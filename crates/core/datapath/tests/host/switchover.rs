@@ -1,0 +1,225 @@
+//! A prepared move that the guest completes by speaking. The VM goes from host 0 to host 1.
+
+use meshgate_model::{ObjectRef, RangeState};
+
+use crate::{
+    moves::{assert_intact, talking},
+    world::*,
+};
+
+fn prepared() -> (World, ObjectRef, Vec<Connection>) {
+    let (mut world, vm, all) = talking();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10);
+    (world, vm, all)
+}
+
+/// What QEMU does when the guest has come.
+fn resume(world: &mut World, vm: ObjectRef, host: usize) {
+    let rarp = [&[0xff; 6][..], &world.cloud.read(vm).mac.0, &[0x80, 0x35], &[0; 46]].concat();
+    world.cloud.runs_on.insert(vm, host);
+    world.hosts[host].send(vm, rarp, world.now);
+    world.settle();
+}
+
+fn roll_back(world: &mut World, vm: ObjectRef) {
+    world.cloud.runs_on.insert(vm, 0);
+    world.edit(|cloud| cloud.roll_back(vm));
+}
+
+/// The host that delivers each connection's next packet from its server.
+fn deliverers(world: &mut World, all: &[Connection]) -> Vec<usize> {
+    world.arrived.clear();
+    all.iter().for_each(|it| world.inject(it.server, &it.response.bytes()));
+    world.settle();
+    world.arrived.drain(..).map(|(_, host, _)| host).collect()
+}
+
+#[test]
+fn a_move_needs_no_store_and_outlasts_restarts_of_every_agent() {
+    let (mut world, vm, all) = prepared();
+    world.store_down = true;
+    resume(&mut world, vm, 1);
+    for host in [1, 0, 3, 1, 0] {
+        assert_eq!(deliverers(&mut world, &all), [1; 4]);
+        assert_intact(&mut world, vm, &all);
+        world.wait(20_000);
+        world.restart(host, Disk::Kept);
+    }
+    world.store_down = false;
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert_intact(&mut world, vm, &all);
+    assert_eq!(world.count("handoffs_completed"), 0, "the activation began another handoff");
+}
+
+#[test]
+fn peers_and_gateways_stop_going_through_the_old_host() {
+    let (mut world, vm, all) = prepared();
+    resume(&mut world, vm, 1);
+    assert_eq!(deliverers(&mut world, &all[..3]), [1; 3]);
+    assert_eq!(world.count("passed_on"), 1, "only the neighbour's first packet");
+    world.hosts[0].kill();
+    assert_eq!(deliverers(&mut world, &all), [1; 4]);
+
+    // With no old host to tell it, a peer learns from the VM's own packets.
+    world.restart(3, Disk::Kept);
+    assert!(world.client_speaks(&all[2]));
+    assert_eq!(deliverers(&mut world, &all), [1; 4]);
+}
+
+#[test]
+fn neighbours_on_both_hosts_follow_the_vm() {
+    let mut world = World::new();
+    let [vm, left, met] =
+        [(0, "10.0.0.5"), (0, "10.0.0.6"), (1, "10.0.0.7")].map(|(host, ip)| world.vm(host, ip));
+    let all = ["10.0.0.6:80", "10.0.0.7:80"].map(|to| world.connect(vm, to, TCP).unwrap());
+    assert_eq!([all[0].server, all[1].server], [left.into(), met.into()]);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    resume(&mut world, vm, 1);
+    assert_eq!(deliverers(&mut world, &all), [1; 2]);
+    roll_back(&mut world, vm);
+    assert_eq!(deliverers(&mut world, &all), [0; 2]);
+}
+
+#[test]
+fn a_guest_that_is_not_announced_is_noticed_by_its_first_packet() {
+    let (mut world, vm, all) = prepared();
+    world.cloud.runs_on.insert(vm, 1);
+    assert!(world.client_speaks(&all[0]));
+    assert_eq!(deliverers(&mut world, &all), [1; 4]);
+}
+
+#[test]
+fn a_late_frame_does_not_start_the_move_back() {
+    let (mut world, vm, all) = prepared();
+    resume(&mut world, vm, 1);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(1_500);
+    world.inject_at(0, vm, &all[0].request.bytes());
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.wait(2_000);
+    assert_eq!(deliverers(&mut world, &all), [1; 4]);
+}
+
+#[test]
+fn a_rollback_loses_nothing_even_if_the_new_host_is_dead_or_the_old_one_is_behind() {
+    for is_behind in [false, true] {
+        let (mut world, vm, all) = prepared();
+        world.hosts[1].kill();
+        world.cut(0, is_behind);
+        roll_back(&mut world, vm);
+        assert_intact(&mut world, vm, &all);
+        world.cut(0, false);
+        assert_intact(&mut world, vm, &all);
+        assert_eq!(world.count("held"), 0);
+    }
+}
+
+#[test]
+fn a_rollback_after_the_guest_spoke_brings_its_new_connections_back() {
+    let (mut world, vm, mut all) = prepared();
+    resume(&mut world, vm, 1);
+    all.extend([TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap()));
+    world.wait(5_000);
+    roll_back(&mut world, vm);
+    assert_eq!(deliverers(&mut world, &all), [0; 6]);
+    assert_intact(&mut world, vm, &all);
+}
+
+#[test]
+fn the_old_host_keeps_its_flows_until_the_move_is_recorded() {
+    let (mut world, vm, all) = prepared();
+    resume(&mut world, vm, 1);
+    world.wait(5_000);
+    world.hosts[1].kill();
+    roll_back(&mut world, vm);
+    world.wait(600);
+    assert!(all.iter().all(|connection| world.works(connection)));
+
+    let (mut world, vm, _) = prepared();
+    resume(&mut world, vm, 1);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(1_100);
+    assert_eq!(world.hosts[0].host.as_ref().unwrap().flows(vm, 0, world.now).total, 0);
+}
+
+#[test]
+fn a_new_host_that_missed_the_rollback_cannot_take_the_port() {
+    let (mut world, vm, all) = prepared();
+    world.cut(1, true);
+    roll_back(&mut world, vm);
+    resume(&mut world, vm, 1);
+    world.wait(2_000);
+    assert!(!world.client_speaks(&all[0]));
+    world.cloud.runs_on.insert(vm, 0);
+    assert_eq!(deliverers(&mut world, &all), [0; 4]);
+}
+
+#[test]
+fn a_silent_old_host_is_waited_for_until_it_answers_or_the_store_activates() {
+    for is_activated in [false, true] {
+        let (mut world, vm, all) = prepared();
+        world.hosts[0].kill();
+        resume(&mut world, vm, 1);
+        world.wait(2_000);
+        world.restart(1, Disk::Kept);
+        world.wait(2_000);
+        assert!(!world.client_speaks(&all[0]));
+        if is_activated {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        } else {
+            world.restart(0, Disk::Kept);
+        }
+        world.wait(1_100);
+        assert_eq!(world.server_speaks(&all[0]), !is_activated);
+        assert!(world.connect(vm, SERVER, TCP).is_some());
+    }
+}
+
+#[test]
+fn an_unrecorded_host_gets_more_nat_ports() {
+    let (mut world, vm, _) = prepared();
+    resume(&mut world, vm, 1);
+    assert!((0..200).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+}
+
+#[test]
+fn a_new_host_that_missed_a_rotation_keeps_off_the_resting_range() {
+    let (mut world, vm, all) = prepared();
+    world.cut(1, true);
+    world.restart(0, Disk::Empty);
+    world.wait(500);
+    assert_eq!(world.cloud.ranges(vm)[0].state, RangeState::Resting);
+    resume(&mut world, vm, 1);
+    let fresh = world.connect(vm, SERVER, TCP).unwrap();
+    assert_ne!(fresh.response.to.ip(), all[0].response.to.ip());
+}
+
+#[test]
+fn a_new_host_that_reboots_before_the_guest_comes_costs_nothing() {
+    let (mut world, vm, all) = prepared();
+    world.restart(1, Disk::Blank);
+    world.wait(10);
+    resume(&mut world, vm, 1);
+    assert_intact(&mut world, vm, &all);
+}
+
+#[test]
+fn a_new_host_that_forgets_that_it_ran_the_vm_does_not_trust_the_old_hosts_flows() {
+    let (mut world, vm, all) = prepared();
+    resume(&mut world, vm, 1);
+    world.restart(1, Disk::Blank);
+    world.wait(1_500);
+    resume(&mut world, vm, 1);
+    world.wait(500);
+    assert!(world.is_dead(&all[0]) && world.connect(vm, SERVER, TCP).is_some());
+}
+
+#[test]
+fn an_old_host_that_forgets_that_it_stopped_is_stopped_again() {
+    let (mut world, vm, all) = prepared();
+    resume(&mut world, vm, 1);
+    world.restart(0, Disk::Blank);
+    world.wait(1_000);
+    assert_eq!(deliverers(&mut world, &all), [1; 4]);
+}
