@@ -25,6 +25,9 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "write: answer replayed",
         "audit: packets of old connections",
         "audit: new connections",
+        "audit: unrecorded move",
+        "migration: stray frame on the new host",
+        "migration: guest back on the old host",
     ] {
         assert!(tally.get(case) >= 10, "too few runs reach `{case}`:\n{tally}");
     }

@@ -8,8 +8,9 @@ use rand::{Rng, rngs::SmallRng};
 use serde_json::{Value, json};
 
 use super::{
-    History, TOGGLED_PORT,
+    History, MigrationStep, TOGGLED_PORT,
     founding::{Project, id_in, request},
+    migration,
 };
 use crate::{
     nodes::{Io, Message},
@@ -23,8 +24,14 @@ pub enum Errand {
     Delete,
     /// By `binding:host_id` alone.
     Move,
-    Prepare,
+    /// Begins a live migration, of this VM or of any.
+    Prepare(Option<ObjectRef>),
     Activate(ObjectRef),
+    RollBack(ObjectRef),
+    /// By `binding:host_id`, in the middle of a live migration.
+    Rebind(ObjectRef),
+    /// No request, but a step that the hypervisors take.
+    Hypervisor(ObjectRef, MigrationStep),
     /// This many moves of one VM, faster than their handoffs.
     Bounce(Option<ObjectRef>, u32),
     ToggleRule,
@@ -41,7 +48,7 @@ pub enum Errand {
 const KINDS: &[&[Errand]] = &[
     &[Errand::Boot, Errand::Boot, Errand::Delete],
     &[Errand::Move],
-    &[Errand::Prepare],
+    &[Errand::Prepare(None)],
     &[Errand::Bounce(None, 4)],
     &[Errand::ToggleRule, Errand::ToggleFriendship],
     &[Errand::ClaimFloatingIp, Errand::ClaimFloatingIp, Errand::ReleaseFloatingIp],
@@ -94,7 +101,15 @@ impl Clients {
         if let Errand::Retry(number) = errand {
             return (!self.calls[number].is_settled).then(|| self.attempt(number, io));
         }
-        let project = io.random.random_range(0..self.projects.len());
+        let project = match errand {
+            Errand::Prepare(Some(vm))
+            | Errand::Activate(vm)
+            | Errand::RollBack(vm)
+            | Errand::Rebind(vm) => {
+                self.projects.iter().position(|it| TenantId::of_project(&it.name) == vm.tenant)?
+            }
+            _ => io.random.random_range(0..self.projects.len()),
+        };
         let (method, path, mut body) = self.compose(errand, project, history, &mut io.random)?;
         let number = self.calls.len();
         let creates = method == "POST" && !path.contains('/');
@@ -162,15 +177,14 @@ impl Clients {
             }
             Errand::Delete => ("DELETE", port_path(vm?), Value::Null),
             Errand::Move => edit(vm?, json!({"binding:host_id": host})),
-            Errand::Prepare => {
-                self.follow_ups.push((random.millis(5..1_500), Errand::Activate(vm?)));
-                ("POST", port_path(vm?) + "/bindings", json!({"binding": {"host": host}}))
+            Errand::Rebind(vm) => edit(vm, json!({"binding:host_id": host})),
+            Errand::Prepare(chosen) => {
+                let vm = chosen.or(vm)?;
+                self.follow_ups.extend(migration::script(vm, random));
+                ("POST", port_path(vm) + "/bindings", json!({"binding": {"host": host}}))
             }
-            Errand::Activate(vm) => {
-                let prepared = history.port(vm)?.prepared?.host;
-                let host = Fleet::name(Fleet::agent_at(prepared.tunnel));
-                ("PUT", format!("{}/bindings/{host}/activate", port_path(vm)), Value::Null)
-            }
+            Errand::Activate(vm) => ("PUT", prepared_path(vm, history)? + "/activate", Value::Null),
+            Errand::RollBack(vm) => ("DELETE", prepared_path(vm, history)?, Value::Null),
             Errand::Bounce(chosen, left) => {
                 let (vm, longest) = (chosen.or(vm)?, random.among([2, 60, 700]));
                 let next = left.checked_sub(1).map(|left| Errand::Bounce(Some(vm), left));
@@ -215,11 +229,16 @@ impl Clients {
                 let body = json!({"router": {"external_gateway_info": gateway}});
                 ("PUT", format!("routers/{}", project.router), body)
             }
-            Errand::Retry(_) => return None,
+            Errand::Retry(_) | Errand::Hypervisor(..) => return None,
         })
     }
 }
 
 fn port_path(port: ObjectRef) -> String {
     format!("ports/{}", port.uuid())
+}
+
+fn prepared_path(vm: ObjectRef, history: &History) -> Option<String> {
+    let host = Fleet::name(Fleet::agent_at(history.port(vm)?.prepared?.host.tunnel));
+    Some(format!("{}/bindings/{host}", port_path(vm)))
 }

@@ -6,11 +6,14 @@ use std::{
 };
 
 use meshgate_datapath::timeouts;
-use meshgate_model::{ObjectRef, Port, TenantId, Version};
+use meshgate_model::{Binding, ObjectRef, Port, TenantId, Version};
 use meshgate_sync::timing::Now;
 use rand::Rng;
 
-use super::{CLOSED_PORT, FRIENDS_PORT, History, OPEN_PORT, Packet, Protocol, Step, TOGGLED_PORT};
+use super::{
+    CLOSED_PORT, FRIENDS_PORT, History, MigrationStep, OPEN_PORT, Packet, Protocol, Step,
+    TOGGLED_PORT, migration,
+};
 use crate::{
     nodes::{Io, Message},
     scenario::{Dice, Fleet, Node, ms},
@@ -96,16 +99,36 @@ pub struct Sent {
 struct Vm {
     host: usize,
     generation: u64,
+    /// The prepared binding that it runs under, which the store has yet to activate.
+    migrated_to: Option<Binding>,
+    /// The host that it left in that migration, while that still has its paused copy.
+    paused_on: Option<usize>,
     /// It runs on a moment after the store has moved it, so its old host meets stragglers.
     lingers: Option<(usize, Now)>,
     hosts_ever: BTreeSet<usize>,
+    /// The hosts that a move was ever prepared to, whether or not it went there.
+    hosts_prepared: BTreeSet<usize>,
     /// When it last stopped. A restore may bring its port back, but not its connections.
     stopped_at: Now,
     is_running: bool,
+    /// Its port was unbound, which says that the VM is gone. It never runs again.
+    is_destroyed: bool,
     /// The version that last moved it.
     moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     harmed_at: Version,
+}
+
+impl Vm {
+    fn leave(&mut self, version: Version, io: &mut Io) {
+        let longest = io.random.among([1, 30]);
+        self.moved_at = version;
+        self.lingers = Some((self.place(io.now), io.now + io.random.millis(0..longest)));
+    }
+
+    fn place(&self, now: Now) -> usize {
+        self.lingers.filter(|&(_, until)| now < until).map_or(self.host, |(host, _)| host)
+    }
 }
 
 pub struct Guests {
@@ -129,22 +152,101 @@ impl Guests {
             (vm.is_running, vm.stopped_at) = (false, io.now);
         }
         for (id, port) in state.ports() {
-            let Some(binding) = port.binding else { continue };
+            self.destroy_if_unbound(ObjectRef { tenant, id }, port, history);
+            if self.vms.get(&ObjectRef { tenant, id }).is_some_and(|vm| vm.is_destroyed) {
+                continue;
+            }
+            let Some(recorded) = port.binding else { continue };
+            let known = self.vms.get(&ObjectRef { tenant, id }).filter(|vm| vm.is_running);
+            let migrated_to = known.and_then(|vm| vm.migrated_to);
+            let migrated_to = migrated_to.filter(|to| pending(port, state.version) == Some(*to));
+            let binding = migrated_to.unwrap_or(recorded);
             let host = Fleet::agent_at(binding.host.tunnel);
             let vm = self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm {
                 host,
                 generation: binding.generation,
                 ..Vm::default()
             });
-            if std::mem::replace(&mut vm.generation, binding.generation) != binding.generation {
-                vm.moved_at = state.version;
-                let longest = io.random.among([1, 30]);
-                vm.lingers = Some((vm.host, io.now + io.random.millis(0..longest)));
+            let has_ended = vm.migrated_to != migrated_to;
+            if std::mem::replace(&mut vm.generation, binding.generation) != binding.generation
+                || has_ended
+            {
+                vm.leave(state.version, io);
             }
-            (vm.host, vm.is_running) = (host, true);
+            (vm.host, vm.migrated_to, vm.is_running) = (host, migrated_to, true);
             // Moves that share a change show only among the earlier bindings.
             let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
-            vm.hosts_ever.extend(earlier.chain([&binding]).map(|b| Fleet::agent_at(b.host.tunnel)));
+            for binding in earlier.chain([&binding]) {
+                let mut abandoned = port.detail.iter().flat_map(|detail| &detail.abandoned);
+                let is_abandoned = abandoned.any(|&it| it == binding.generation);
+                let hosts = if is_abandoned { &mut vm.hosts_prepared } else { &mut vm.hosts_ever };
+                hosts.insert(Fleet::agent_at(binding.host.tunnel));
+            }
+            vm.hosts_prepared.extend(port.prepared.map(|to| Fleet::agent_at(to.host.tunnel)));
+        }
+    }
+
+    /// A rollback that loses a race with an activation deletes the active binding. Another request
+    /// in the same change may bind the port again, and then only its history shows the gap.
+    fn destroy_if_unbound(&mut self, id: ObjectRef, port: &Port, history: &History) {
+        let [.., before, now] = history.since(id.tenant, Version::ZERO) else { return };
+        let was = before.port(id.id).and_then(|port| port.binding);
+        let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
+        let is_kept = was.is_none_or(|was| port.binding.iter().chain(earlier).any(|b| *b == was));
+        let is_restore = before.version.epoch() != now.version.epoch();
+        let is_gone = port.binding.is_none() || !is_kept && !is_restore;
+        let Some(vm) = self.vms.get_mut(&id).filter(|_| is_gone) else { return };
+        (vm.is_running, vm.is_destroyed) = (false, true);
+        for connection in &mut self.connections {
+            let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+            connection.is_closed |= ends.contains(&Some(id));
+        }
+    }
+
+    /// Returns `None` if the VM's migration has not reached, or is past, this step.
+    pub fn migrate(
+        &mut self,
+        id: ObjectRef,
+        step: MigrationStep,
+        history: &History,
+        io: &mut Io,
+    ) -> Option<()> {
+        let (port, version) = (history.port(id)?, history.latest(id.tenant)?.version);
+        let (vm, to) = (self.vms.get_mut(&id).filter(|vm| vm.is_running)?, pending(port, version)?);
+        let host = Fleet::agent_at(to.host.tunnel);
+        match (step, vm.migrated_to) {
+            (MigrationStep::Noise, None) | (MigrationStep::Announce, Some(_)) => {
+                io.send(Node::Agent(host), Message::FromVm(id, migration::frame(step, port.mac)));
+            }
+            (MigrationStep::Resume, None) => {
+                vm.leave(version, io);
+                vm.paused_on = Some(vm.host);
+                (vm.host, vm.generation, vm.migrated_to) = (host, to.generation, Some(to));
+                vm.hosts_ever.insert(host);
+            }
+            (MigrationStep::FallBack, Some(_)) => {
+                vm.lingers = Some((vm.paused_on?, io.now + io.random.millis(0..2_500)));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// How many VMs run where the store has only prepared them.
+    pub fn unrecorded_moves(&self) -> usize {
+        self.vms.values().filter(|vm| vm.is_running && vm.migrated_to.is_some()).count()
+    }
+
+    /// A host without its witness cannot know whether a move that was prepared to it took place.
+    /// And as it has rebooted, no guest that migrated away can fall back to it.
+    pub fn suspect_prepared_moves(&mut self, host: usize) {
+        for vm in self.vms.values_mut() {
+            if vm.hosts_prepared.contains(&host) {
+                vm.hosts_ever.insert(host);
+            }
+            if vm.paused_on.take_if(|old| *old == host).is_some() {
+                vm.lingers.take_if(|(old, _)| *old == host);
+            }
         }
     }
 
@@ -153,8 +255,7 @@ impl Guests {
     }
 
     pub fn host_of(&self, vm: ObjectRef, now: Now) -> Option<usize> {
-        let vm = self.vms.get(&vm).filter(|vm| vm.is_running)?;
-        Some(vm.lingers.filter(|&(_, until)| now < until).map_or(vm.host, |(host, _)| host))
+        self.vms.get(&vm).filter(|vm| vm.is_running).map(|vm| vm.place(now))
     }
 
     pub fn has_run_on(&self, vm: Party, host: usize) -> bool {
@@ -247,7 +348,8 @@ impl Guests {
         let Some((state, port)) = history.latest(vm.tenant).zip(history.port(vm)) else {
             return Vec::new();
         };
-        let others = state.ports().filter(|(id, port)| *id != vm.id && port.binding.is_some());
+        let runs = |id| self.vms.get(&ObjectRef { id, ..vm }).is_some_and(|vm| vm.is_running);
+        let others = state.ports().filter(|(id, _)| *id != vm.id && runs(*id));
         let private = others.take(2).filter_map(|(_, port)| address_of(port));
         let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));
         let floating = port.detail.iter().flat_map(|detail| &detail.floating);
@@ -346,6 +448,11 @@ impl Guests {
         io.send(Node::Agent(agent), message);
         Some(mark)
     }
+}
+
+/// After a restore a VM runs where the store has it bound, until a new request moves it.
+fn pending(port: &Port, version: Version) -> Option<Binding> {
+    port.prepared.filter(|to| Version(to.generation).epoch() == version.epoch())
 }
 
 /// What ARP would have told the VM: a neighbour's MAC follows from its address.

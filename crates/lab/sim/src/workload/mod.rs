@@ -4,12 +4,14 @@ mod changes;
 mod founding;
 mod guests;
 mod history;
+mod migration;
 mod packet;
 
 pub use changes::{Clients, Errand};
 pub use founding::found;
 pub use guests::{Callee, Connection, Guests, Party, Sent, Side, is_public};
 pub use history::{History, State};
+pub use migration::MigrationStep;
 pub use packet::{Packet, Protocol, Step};
 
 /// Every tenant lets anyone call this port, by TCP or UDP.

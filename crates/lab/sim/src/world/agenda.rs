@@ -6,7 +6,7 @@ use super::{World, network::Envelope};
 use crate::{
     checks::{Verdict, audit::Audit, deadline, require, status},
     scenario::{AUDIT_TIME, Damage, Dice, Fault, Node, STORM_BEGINS},
-    workload::{Errand, Guests, Side},
+    workload::{Errand, Guests, MigrationStep, Side},
 };
 
 /// The longest gap between two acts of guests, in the storm and while it heals.
@@ -83,7 +83,13 @@ impl World {
                 let order = &self.checks.order;
                 deadline::check((tenant, version), now, &self.scenario, &self.history, order)?;
             }
-            Event::Settled => self.checks.settled = self.checks.revision,
+            Event::Settled => {
+                self.checks.settled = self.checks.revision;
+                // A guest whose new host was down when it came is not noticed until it speaks.
+                for vm in self.guests.vms() {
+                    self.errand(Errand::Hypervisor(vm, MigrationStep::Announce));
+                }
+            }
             Event::AuditBegins => self.begin_audit()?,
             Event::AuditTurns => {
                 self.checks.audit.speak(
@@ -136,11 +142,12 @@ impl World {
             && damage != Damage::None
         {
             self.machines.damage(agent, damage, &mut self.io);
-            self.guests.forget(agent, &self.history);
             if damage == Damage::NoWitness {
+                self.guests.suspect_prepared_moves(agent);
                 self.checks.amnesiacs.insert(agent);
                 self.checks.order.lose_witness(agent);
             }
+            self.guests.forget(agent, &self.history);
         }
         self.machines.start(node, &mut self.io);
         self.collect(node)
@@ -156,6 +163,14 @@ impl World {
     }
 
     fn errand(&mut self, errand: Errand) {
+        if let Errand::Hypervisor(vm, step) = errand {
+            let is_taken = self.guests.migrate(vm, step, &self.history, &mut self.io).is_some();
+            if is_taken {
+                self.trace(|| format!("MIGRATION {}/{} {step:?}", vm.tenant, vm.id.0));
+                self.tally.count(step.name());
+            }
+            return;
+        }
         self.clients.run(errand, &self.history, &mut self.io);
         for (delay, errand) in std::mem::take(&mut self.clients.follow_ups) {
             if self.io.now + delay < self.scenario.storm_ends {
@@ -197,6 +212,8 @@ impl World {
                 status::check_none_is_left_out(api, active, &vms, &self.history)?;
             }
         }
+        (0..self.guests.unrecorded_moves())
+            .for_each(|_| self.tally.count("audit: unrecorded move"));
         // After real loss of state, UDP to the outside may be dropped for its idle time.
         let held = self.held_by_vms();
         let may_bar_datagrams = |guests: &Guests, vm| {

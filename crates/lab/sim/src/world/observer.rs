@@ -92,6 +92,7 @@ impl World {
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
                 if checks.amnesiacs.remove(&agent) {
+                    self.guests.suspect_prepared_moves(agent);
                     self.guests.forget(agent, &self.history);
                 }
             }
