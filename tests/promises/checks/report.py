@@ -28,15 +28,23 @@ def _describe(h):
     print(f"slowest apply while connected: {convergence.slowest(h):.3f} s")
 
 
+def _forge(check, history):
+    """None if the record has nothing to falsify, so that the check could not have failed."""
+    try:
+        return check.forge(history)
+    except StopIteration:
+        return None
+
+
 def _run(check, history):
     results = list(check.judge(history))
     wrong = [evidence for evidence in results if evidence]
     if wrong:
         verdict = f"BROKEN {len(wrong):,} of"
-    elif not results:
+    elif not results or (forged := _forge(check, history)) is None:
         verdict = "UNTESTED"
     else:
-        verdict = "ok" if any(check.judge(check.forge(history))) else "BLIND TO FORGERY"
+        verdict = "ok" if any(check.judge(forged)) else "BLIND TO FORGERY"
     name = check.judge.__name__.replace("_", " ")
     print(f"{check.promise:>4}  {verdict} {len(results):>9,}  {name}")
     for evidence in wrong[:EVIDENCE_SHOWN]:

@@ -19,6 +19,7 @@ from .wires import Wires
 
 WARM_UP = 2
 LAST_APPLIES = 3
+SHORTEST_RUN = 25  # Even a run of one episode must see rules come and go.
 FORK = multiprocessing.get_context("fork")
 
 
@@ -74,12 +75,15 @@ def _play(world, recorder, names):
     loads = [FORK.Process(target=load, args=(world,), daemon=True) for load in LOADS]
     for load in loads:
         load.start()
+    earliest_end = time.time() + SHORTEST_RUN
     time.sleep(WARM_UP)
     for name in names:
         print(f"{time.strftime('%T')} {name}")
         EPISODES[name](nemesis)
         if not nemesis.heal(name):
             break
+    while time.time() < earliest_end:
+        nemesis.heal(names[-1])
     world.stop.set()
     for load in loads:
         load.join()
