@@ -19,6 +19,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 **The control plane**
 
 - [keeper](keeper.md): keeping an old disk from voting.
+- [dead-member](dead-member.md): letting a store member reboot while another is dead.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
 - [public-addresses](public-addresses.md): when an address or a range may have a new owner.

@@ -12,7 +12,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use members::Members;
-use meshgate_model::{Change, Head, Id, Outcome, Record, Revision, TenantId, Transaction, Version};
+use meshgate_model::{
+    Change, Head, Id, Outcome, Record, Refusal, Revision, TenantId, Transaction, Version,
+};
 use meshgate_store::{Feed, Store};
 use rustix::process::Signal;
 use tokio::task::JoinSet;
@@ -61,9 +63,13 @@ fn change(tenant: &str, version: u64, records: u64) -> Transaction {
 }
 
 async fn save(store: &Store, transaction: Transaction) -> Revision {
-    match store.commit(&transaction).await {
-        Outcome::Saved(revision) => revision,
-        outcome => panic!("{outcome:?}"),
+    loop {
+        match store.commit(&transaction).await {
+            Outcome::Saved(revision) => return revision,
+            // The first write after a quiet second is refused if it meets an election.
+            Outcome::Refused(Refusal::NoMajority) => {}
+            outcome => panic!("{outcome:?}"),
+        }
     }
 }
 
@@ -175,6 +181,21 @@ async fn replacement(members: &mut Members) {
     let began = Instant::now();
     members.start_all().await;
     println!("all return without witnesses: {:.2?}", began.elapsed());
+
+    (0..2).for_each(|member| members.clear_log(member));
+    members.kill(2);
+    let mut times = Vec::new();
+    members.says(0, "m2 is unreachable").await;
+    members.says(1, "m2 is unreachable").await;
+    for member in [0, 1].repeat(5) {
+        members.kill(member);
+        members.lose_witness(member);
+        let began = Instant::now();
+        members.start(member);
+        members.serving(&[0, 1]).await;
+        times.push(began.elapsed());
+    }
+    summarize("one member is dead, and another reboots", times);
 }
 
 fn summarize(what: &str, mut times: Vec<Duration>) {

@@ -6,4 +6,5 @@ mod backup;
 mod disks;
 mod members;
 mod outages;
+mod reboots;
 mod writer;

@@ -5,9 +5,10 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::config::Config;
-use super::decision::{Decision, Disk, Situation, Stage, Wait, decide};
+use super::decision::{Decision, Situation, Stage, Wait, decide};
 use super::peers::gather;
 use super::process::Launch;
+use super::quorum::outvoted;
 use super::rejoin::{find_majority, rejoin};
 use super::state::{Keeper, Vouch};
 
@@ -31,10 +32,10 @@ pub(super) async fn admit(keeper: &Keeper, failing: bool) -> Launch {
         let vouched = *keeper.vouched.borrow();
         let reports = gather(keeper).await;
         let majority = find_majority(keeper, &reports).await;
-        all_reported_at = reports
-            .iter()
-            .all(|report| report.is_some_and(|report| report.stage != Stage::Led))
-            .then(|| all_reported_at.unwrap_or_else(Instant::now));
+        let complete = reports.iter().all(Option::is_some) || outvoted(keeper.config.me, &reports);
+        let leaderless = reports.iter().flatten().all(|report| report.stage != Stage::Led);
+        all_reported_at =
+            (complete && leaderless).then(|| all_reported_at.unwrap_or_else(Instant::now));
         let situation = Situation {
             me: keeper.config.me,
             reports,
@@ -80,10 +81,7 @@ fn explain(config: &Config, wait: &Wait, situation: &Situation) -> String {
         let credentials = config.args.credentials.display();
         format!("meshgate vouch --member {} --credentials {credentials}", members[member].address)
     };
-    let last = |member: usize| match situation.reports[member]?.disk {
-        Disk::Voter(log) => Some(log.last),
-        _ => None,
-    };
+    let last = |member: usize| situation.reports[member]?.disk.log_end();
     let override_hint = match last(config.me) {
         Some(_) => format!("; if you know that this disk is current, run `{}`", vouch(config.me)),
         None => String::new(),

@@ -3,24 +3,39 @@
 //! ```text
 //! etcd/      etcd's own data
 //! learner    there for as long as this member certainly has no vote
+//! quorum     which members were out of touch; see `quorum`
 //! seal       rewritten at each start; see the witness
 //! lock       held by the keeper and by its etcd
 //! ```
 
 use std::fs::{self, DirBuilder, File};
-use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::decision::Disk;
+use super::quorum::LastQuorum;
 use super::wal::Wal;
 
+const WAL_DIR: &str = "etcd/member/wal";
 /// How long the etcd of a keeper that was just killed may take to die.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A file's inode number and change time. They survive a reboot, and no copying tool can set them.
+pub(super) type Stamp = (u64, i64, i64);
+
+/// The file `quorum`. It names the files that it was written beside.
+#[derive(Serialize, Deserialize)]
+struct SavedQuorum {
+    seal: Stamp,
+    wal_inode: u64,
+    record: LastQuorum,
+}
 
 pub(super) struct DataDir {
     root: PathBuf,
@@ -55,6 +70,45 @@ impl DataDir {
         self.root.join("seal")
     }
 
+    pub fn seal_stamp(&self) -> io::Result<Stamp> {
+        let seal = fs::metadata(self.seal())?;
+        Ok((seal.ino(), seal.ctime(), seal.ctime_nsec()))
+    }
+
+    /// Gives the seal a new stamp, so that copies made before now no longer match it.
+    pub fn reseal(&self) -> io::Result<()> {
+        let record = self.last_quorum();
+        File::create(self.seal())?.sync_all()?;
+        record.map_or(Ok(()), |record| self.save_last_quorum(record))
+    }
+
+    /// `None` if there is no record, or if this folder is a copy of the one that it was saved in.
+    pub fn last_quorum(&self) -> Option<LastQuorum> {
+        let saved: SavedQuorum =
+            serde_json::from_slice(&fs::read(self.root.join("quorum")).ok()?).ok()?;
+        (saved.seal == self.seal_stamp().ok()? && saved.wal_inode == self.wal_inode().ok()?)
+            .then_some(saved.record)
+    }
+
+    /// If this fails, no record is left: an outdated one could let a member start too early.
+    pub fn save_last_quorum(&self, record: LastQuorum) -> io::Result<()> {
+        let (path, draft) = (self.root.join("quorum"), self.root.join("quorum.draft"));
+        let save = || {
+            let saved =
+                SavedQuorum { seal: self.seal_stamp()?, wal_inode: self.wal_inode()?, record };
+            let mut file = File::create(&draft)?;
+            file.write_all(&serde_json::to_vec(&saved)?)?;
+            file.sync_all()?;
+            fs::rename(&draft, &path)
+        };
+        let saved = save().inspect_err(|_| drop(fs::remove_file(&path)));
+        saved.and(File::open(&self.root)?.sync_all())
+    }
+
+    fn wal_inode(&self) -> io::Result<u64> {
+        Ok(fs::metadata(self.root.join(WAL_DIR))?.ino())
+    }
+
     pub fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::statvfs(&self.root)?;
         Ok(space.f_bavail * space.f_frsize)
@@ -86,15 +140,20 @@ impl DataDir {
         File::open(&self.root)?.sync_all()
     }
 
+    fn forget_log(&mut self) -> io::Result<()> {
+        self.reread();
+        ignore_missing(fs::remove_file(self.root.join("quorum")))
+    }
+
     /// Deletes etcd's data, of which a majority has a better copy.
     pub fn wipe(&mut self) -> io::Result<()> {
-        self.reread();
+        self.forget_log()?;
         ignore_missing(fs::remove_dir_all(self.etcd_dir()))
     }
 
     /// Moves etcd's data out of the way, as it may be the only copy of something.
     pub fn set_aside(&mut self) -> io::Result<()> {
-        self.reread();
+        self.forget_log()?;
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
         let aside = self.root.join(format!("etcd.set-aside-{now}"));
         ignore_missing(fs::rename(self.etcd_dir(), &aside).map(|()| {
@@ -107,7 +166,7 @@ impl DataDir {
 }
 
 fn wal_in(root: &Path) -> Wal {
-    Wal::new(root.join("etcd/member/wal"))
+    Wal::new(root.join(WAL_DIR))
 }
 
 pub(super) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {

@@ -8,6 +8,8 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
+use super::quorum::{LastQuorum, outvoted};
+
 /// An entry of the Raft log. The order is the one that elections use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Position {
@@ -32,6 +34,16 @@ pub(super) enum Disk {
     Voter(Log),
 }
 
+impl Disk {
+    /// Where a voter's log ends.
+    pub fn log_end(self) -> Option<Position> {
+        match self {
+            Self::Voter(log) => Some(log.last),
+            Self::Empty | Self::Damaged | Self::Learner => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stage {
     Waiting,
@@ -48,7 +60,12 @@ pub(super) enum Stage {
 pub(super) struct Report {
     pub disk: Disk,
     pub stage: Stage,
+    /// `None` if the disk is a copy, or has no such record.
+    pub last_quorum: Option<LastQuorum>,
 }
+
+/// Stands in for the report of a member that no saved write depends on.
+const OUTVOTED: Report = Report { disk: Disk::Learner, stage: Stage::Waiting, last_quorum: None };
 
 /// What the keeper of a member whose disk is not proved current knows.
 #[derive(Clone, Debug)]
@@ -94,7 +111,8 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     if situation.vouched && own.is_some_and(|own| matches!(own.disk, Disk::Voter(_))) {
         return Decision::Start;
     }
-    let Some(reports) = reports.iter().copied().collect::<Option<Vec<_>>>() else {
+    let stand_in = outvoted(*me, reports).then_some(OUTVOTED);
+    let Some(reports) = reports.iter().map(|it| it.or(stand_in)).collect::<Option<Vec<_>>>() else {
         let silent = (0..reports.len()).filter(|&member| reports[member].is_none());
         return Decision::Wait(Wait::Reports(silent.collect()));
     };
@@ -112,7 +130,7 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     }
 }
 
-fn majority(members: usize) -> usize {
+pub(super) fn majority(members: usize) -> usize {
     members / 2 + 1
 }
 

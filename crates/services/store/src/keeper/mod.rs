@@ -2,7 +2,7 @@
 //!
 //! A disk that the [`witness`] proves current starts at once. Any other waits in [`admission`]
 //! until [`decision`] lets it start or has it [`rejoin`]. While etcd runs, [`monitor`] and
-//! [`upkeep`] look after it.
+//! [`upkeep`] look after it, and [`quorum`] notes which members are out of touch.
 
 mod admission;
 mod config;
@@ -12,6 +12,7 @@ mod metrics;
 mod monitor;
 mod peers;
 mod process;
+mod quorum;
 mod rejoin;
 mod state;
 mod upkeep;
@@ -134,6 +135,7 @@ impl Supervisor {
             () = alone => None,
             never = keep_testifying(keeper, &mut self.witness) => match never {},
             never = monitor::monitor(keeper) => match never {},
+            never = quorum::track(keeper) => match never {},
             never = upkeep::upkeep(keeper) => match never {},
         };
         self.stop().await;

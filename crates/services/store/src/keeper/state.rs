@@ -52,7 +52,8 @@ impl Keeper {
     /// The log is read now: others must not take a running member for less advanced than it is.
     pub fn report(&self) -> Report {
         let stage = *self.stage.lock();
-        Report { stage, disk: self.data.lock().inspect() }
+        let mut data = self.data.lock();
+        Report { stage, disk: data.inspect(), last_quorum: data.last_quorum() }
     }
 
     pub fn set_stage(&self, stage: Stage) {
@@ -60,7 +61,7 @@ impl Keeper {
     }
 
     pub fn vouch(&self, vouch: Vouch) -> Result<(), String> {
-        let Report { stage, disk } = self.report();
+        let Report { stage, disk, .. } = self.report();
         match (stage, disk, vouch) {
             (Stage::Led, ..) => Err("it is running under a leader and needs no vouching".into()),
             (Stage::Started, _, Vouch::Current) => {

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::data::{DataDir, ignore_missing};
+use super::data::{DataDir, Stamp, ignore_missing};
 use super::wal::Mark;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
@@ -24,7 +24,7 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 struct Evidence {
     boot_id: String,
-    seal: (u64, i64, i64),
+    seal: Stamp,
     segment_inode: u64,
     mark: Mark,
 }
@@ -61,7 +61,7 @@ impl Witness {
     /// Sets this run's files apart from any copy made earlier. Call it before starting etcd.
     pub fn reseal(&mut self, data: &DataDir) -> io::Result<()> {
         self.forget()?;
-        fs::write(data.seal(), [])
+        data.reseal()
     }
 
     /// Notes how far the log has come. Call it only for a disk that was allowed to start.
@@ -87,10 +87,9 @@ impl Witness {
     }
 
     fn evidence(&self, data: &DataDir, mark: &Mark) -> io::Result<Evidence> {
-        let seal = fs::metadata(data.seal())?;
         Ok(Evidence {
             boot_id: self.boot_id.clone(),
-            seal: (seal.ino(), seal.ctime(), seal.ctime_nsec()),
+            seal: data.seal_stamp()?,
             segment_inode: fs::metadata(data.wal.path(mark))?.ino(),
             mark: mark.clone(),
         })

@@ -6,8 +6,12 @@ fn log(index: u64) -> Disk {
     Disk::Voter(Log { cluster_id: 1, term: 2, last: Position { term: 2, index } })
 }
 
+fn report(disk: Disk, stage: Stage) -> Report {
+    Report { disk, stage, last_quorum: None }
+}
+
 fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
-    disks.iter().map(|&disk| Some(Report { disk, stage: Stage::Waiting })).collect()
+    disks.iter().map(|&disk| Some(report(disk, Stage::Waiting))).collect()
 }
 
 fn situation(me: usize, reports: &[Option<Report>]) -> Situation {
@@ -65,7 +69,7 @@ fn another_clusters_disk_counts_for_nothing() {
 #[test]
 fn nobody_in_doubt_starts_under_a_leader() {
     let mut reports = waiting(&[log(7); 3]);
-    reports[2] = Some(Report { disk: log(7), stage: Stage::Led });
+    reports[2] = Some(report(log(7), Stage::Led));
     assert_eq!(decide(&situation(0, &reports)), LATER);
 }
 
@@ -76,7 +80,7 @@ fn no_majority_with_a_doubted_member_lacks_the_best_log() {
     let stages = [Stage::Waiting, Stage::Started, Stage::Failing];
     let kinds: Vec<_> = disks
         .iter()
-        .flat_map(|&disk| stages.map(|stage| Report { disk, stage }))
+        .flat_map(|&disk| stages.map(|stage| report(disk, stage)))
         .filter(|report| report.disk != EMPTY || report.stage == Stage::Waiting)
         .collect();
     for members in [3, 5] {
