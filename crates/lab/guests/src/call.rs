@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use meshgate_workload::{PUBLIC_RANGE, Protocol, VmIx};
+use serde::{Deserialize, Serialize};
 
 /// Microseconds since the warm-up began. Standing connections open before that, so it is signed.
 pub(crate) type Time = i64;
@@ -16,7 +17,7 @@ pub(crate) const TRANSMISSIONS: [Time; 6] = [0, 200_000, 600_000, 1_400_000, 3_0
 pub(crate) const GIVE_UP: Time = 10 * SECOND;
 
 /// A VM or an outside server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Party {
     Vm(VmIx),
     Server(u32),
@@ -48,7 +49,7 @@ impl Party {
 }
 
 /// Who calls whom, and how: all that decides whether a connection is allowed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub caller: Party,
     pub callee: Party,

@@ -22,7 +22,7 @@ const LINK_ETHERNET: u32 = 1;
 /// One marked frame in one tunnel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Crossing {
-    mark: [u32; 3],
+    mark: [u32; 4],
     from: HostIx,
     to: Option<HostIx>,
 }
@@ -78,7 +78,7 @@ impl Crossings {
             findings.add(|| {
                 let name = |agent: Option<_>| agent.map_or("?".into(), |it| plan.host_name(it));
                 let hops = trip.iter().map(|it| name(Some(it.from)) + " > " + &name(it.to));
-                let [from, to, serial] = trip[0].mark;
+                let [from, to, serial, _] = trip[0].mark;
                 let (from, to) = (Party::from_bits(from), Party::from_bits(to));
                 let hops = hops.collect::<Vec<_>>().join(", ");
                 format!("frame {serial} from {from:?} to {to:?} crossed {hops}")
@@ -91,7 +91,7 @@ impl Crossings {
 /// A VM's frame for a floating IP makes two trips: out to a gateway, and in from there.
 fn is_loop(crossings: &[Crossing], plan: &Plan) -> bool {
     let is_gateway = |agent| agent >= plan.spec.fleet.hosts;
-    let ([from, to, _], out) =
+    let ([from, to, ..], out) =
         (crossings[0].mark, crossings.iter().position(|it| it.to.is_some_and(is_gateway)));
     match (Party::from_bits(from), Party::from_bits(to), out) {
         (Party::Vm(_), Party::Vm(_), Some(out)) => {
@@ -174,7 +174,7 @@ mod tests {
     fn a_call_to_a_floating_ip_may_turn_at_a_gateway_once() {
         let plan = plan("", &[]);
         let is_loop = |sender: Party, hops: &[(HostIx, HostIx)]| {
-            let mark = [sender.to_bits(), Party::Vm(1).to_bits(), 0];
+            let mark = [sender.to_bits(), Party::Vm(1).to_bits(), 0, 0];
             let trip = hops.iter().map(|&(from, to)| Crossing { mark, from, to: Some(to) });
             is_loop(&trip.collect::<Vec<_>>(), &plan)
         };

@@ -30,7 +30,7 @@ mod world;
 
 pub use crossings::Crossings;
 pub use notice::{Notice, Step};
-pub use player::{Config, Error, Player, Progress, lead_time};
+pub use player::{Config, Error, Player, Post, Progress, lead_time};
 pub use seating::{PlayerIx, Seating};
 pub use tally::{
     Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Tally, Violation,

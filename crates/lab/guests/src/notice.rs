@@ -7,7 +7,8 @@ use uuid::Uuid;
 /// One fact. Notices about one change must come in order. Repeating the latest is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
-    /// The port of a VM that boots. Only its home player needs it, before [`Step::Saved`].
+    /// The port of a VM that boots. Only its [players](crate::Seating::players_of_vm) need it,
+    /// before [`Step::Saved`].
     Port {
         /// The VM.
         vm: VmIx,
@@ -23,6 +24,14 @@ pub enum Notice {
         step: Step,
         /// When, on the conductor's clock.
         at: Micros,
+    },
+    /// What travels with a VM that moves to another thread or machine. One player
+    /// [posts](crate::Post) it for another.
+    Migration {
+        /// The thread that it is for, numbered across the whole run.
+        shard: u32,
+        /// Only players can read it.
+        state: Vec<u8>,
     },
     /// A fault is about to be inflicted.
     FaultBegan {
@@ -48,16 +57,17 @@ pub enum Notice {
     },
 }
 
-/// What happened to a change. For a move, these are about its activation.
+/// What happened to a change.
 ///
 /// A call whose outcome is unknown needs no notice: the change stays [`Sent`](Self::Sent).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    /// The call is leaving: the first, or a retry after a refusal. A moving VM pauses.
+    /// The call is leaving: the first, or a retry after a refusal. For a move it is told ahead of
+    /// time, once the new binding is prepared, and says when the VM is to resume on its new host.
     Sent,
-    /// It was acknowledged. A moving VM resumes on its new host, and a booting one starts.
+    /// It was acknowledged. A booting VM starts. For a move, this is the activation.
     Saved,
-    /// It was refused. A moving VM resumes on its old host.
+    /// It was refused. A move never is, since the VM has already gone.
     Refused,
     /// A booted VM's port has turned active, so it opens a connection.
     Active,

@@ -1,6 +1,6 @@
 //! Who plays which guest. Every machine works this out alike.
 
-use std::{net::Ipv4Addr, ops::Range};
+use std::{collections::BTreeSet, net::Ipv4Addr, ops::Range};
 
 use meshgate_workload::{ChangeIx, End, HostIx, Plan, VmIx};
 
@@ -17,7 +17,8 @@ const MAX_OUTSIDE_SHARDS: u32 = 64;
 const OUTSIDE_BASE: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 const OUTSIDE_PREFIX: u8 = 16;
 
-/// The home of every guest. A VM is played for life by the shard of its first host.
+/// Who plays each guest. A VM is played by the shard of the host that it runs on. Its *home* is the
+/// shard of its first host.
 #[derive(Clone, Debug)]
 pub struct Seating {
     shard_of_host: Vec<ShardIx>,
@@ -53,25 +54,25 @@ impl Seating {
         wanted.clamp(1, (cores as u32 / 2).max(1))
     }
 
-    /// The player that needs this VM's port id.
-    pub fn player_of_vm(&self, plan: &Plan, vm: VmIx) -> PlayerIx {
-        self.player_of(plan, Party::Vm(vm))
+    /// The players that may come to play this VM, and so need its port id.
+    pub fn players_of_vm(&self, plan: &Plan, vm: VmIx) -> BTreeSet<PlayerIx> {
+        plan.hosts_of(vm).map(|host| self.player_of(self.shard_of_host(host))).collect()
     }
 
     /// The players that must hear of this change at once: those of its VM and of its probes.
-    pub fn players_of(&self, plan: &Plan, change: ChangeIx) -> Vec<PlayerIx> {
+    pub fn players_of(&self, plan: &Plan, change: ChangeIx) -> BTreeSet<PlayerIx> {
         let planned = plan.change(change);
         let probers = planned.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]);
         let parties = probers.map(|end| self.party_at(end, change));
-        let parties = parties.chain(planned.action.vm().map(Party::Vm));
-        let mut players: Vec<_> = parties.map(|party| self.player_of(plan, party)).collect();
-        players.sort_unstable();
-        players.dedup();
-        players
+        let players = |party| match party {
+            Party::Vm(vm) => self.players_of_vm(plan, vm),
+            Party::Server(_) => BTreeSet::from([self.player_of(self.home(plan, party))]),
+        };
+        parties.chain(planned.action.vm().map(Party::Vm)).flat_map(players).collect()
     }
 
-    fn player_of(&self, plan: &Plan, party: Party) -> PlayerIx {
-        self.player_of_shard[self.home(plan, party) as usize]
+    pub(crate) fn player_of(&self, shard: ShardIx) -> PlayerIx {
+        self.player_of_shard[shard as usize]
     }
 
     /// Who stands at this end of one of a change's probes.

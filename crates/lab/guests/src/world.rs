@@ -10,7 +10,8 @@ use meshgate_workload::{Action, ChangeIx, FloatingIx, Path, Plan, TenantIx, VmIx
 
 use crate::{
     Seating,
-    call::{Call, Party, Time},
+    call::{Call, MILLISECOND, Party, Time},
+    packet::Mark,
     seating::ShardIx,
 };
 
@@ -115,9 +116,24 @@ impl World {
         self.seating.home(&self.plan, party)
     }
 
-    /// Numbers a VM's placements, so that an answer can say which one it came from.
+    /// Numbers a VM's placements, so that a frame can say which one it came from.
     pub fn placement(&self, vm: VmIx, moved_by: ChangeIx) -> u8 {
         self.plan.vm(vm).changes.partition_point(|&change| change <= moved_by) as u8
+    }
+
+    /// The shard that sent a frame. The mark has room only for the low bits of the sender's
+    /// placement, but no VM moves before it is due to.
+    pub fn sender_of(&self, mark: &Mark) -> ShardIx {
+        let (plan, sender) = (&self.plan, mark.sender());
+        let history = sender.vm().map_or(&[][..], |vm| &plan.vm(vm).changes);
+        let due =
+            history.partition_point(|&it| plan.change(it).at as Time <= mark.sent + MILLISECOND);
+        let behind = usize::from((due as u8).wrapping_sub(mark.placement));
+        let latest = due.checked_sub(behind + 1).map(|nth| plan.change(history[nth]).action);
+        match latest {
+            Some(Action::Move { to, .. }) => self.seating.shard_of_host(to),
+            _ => self.home(sender),
+        }
     }
 
     /// The call that one of a change's probes makes.

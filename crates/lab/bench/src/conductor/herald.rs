@@ -1,9 +1,9 @@
 //! Tells the players what happened: at once where a guest waits for it, in batches elsewhere.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use meshgate_guests::{Notice, PlayerIx, Seating, Step};
-use meshgate_workload::{ChangeIx, Plan, VmIx};
+use meshgate_workload::{ChangeIx, Micros, Plan, VmIx};
 use parking_lot::Mutex;
 
 use crate::{
@@ -21,7 +21,7 @@ pub(super) struct Herald {
     clock: Clock,
     /// The next batch: each notice with the players that already have it. Times are read under
     /// this lock, so that a batch is complete up to the time that it states.
-    waiting: Mutex<Vec<(Notice, Vec<PlayerIx>)>>,
+    waiting: Mutex<Vec<(Notice, BTreeSet<PlayerIx>)>>,
 }
 
 impl Herald {
@@ -52,14 +52,12 @@ impl Herald {
 }
 
 impl Audience for Herald {
-    fn step(&self, change: ChangeIx, step: Step) {
+    fn step(&self, change: ChangeIx, step: Step, not_before: Micros) {
         let mut involved = self.seating.players_of(&self.plan, change);
         // Telling machine 0 costs nothing.
-        if !involved.contains(&0) {
-            involved.push(0);
-        }
+        involved.insert(0);
         let mut waiting = self.waiting.lock();
-        let notice = Notice::Change { change, step, at: self.clock.now() };
+        let notice = Notice::Change { change, step, at: self.clock.now().max(not_before) };
         for &player in &involved {
             self.hub.tell(player as usize, Down::Notices(vec![notice.clone()]));
         }
@@ -67,7 +65,8 @@ impl Audience for Herald {
     }
 
     fn port(&self, vm: VmIx, notice: Notice) {
-        let player = self.seating.player_of_vm(&self.plan, vm);
-        self.hub.tell(player as usize, Down::Notices(vec![notice]));
+        for player in self.seating.players_of_vm(&self.plan, vm) {
+            self.hub.tell(player as usize, Down::Notices(vec![notice.clone()]));
+        }
     }
 }

@@ -72,7 +72,7 @@ pub(crate) async fn conduct(
         Stage { site, hub, cluster, tenancy: &tenancy, herald: &herald, board: &board, clock };
     let (outages, costs) = tokio::select! {
         played = stage.play() => played,
-        error = progress::follow(&mut reports, &board) => return Err(error),
+        error = progress::follow(&mut reports, hub, &board) => return Err(error),
         never = herald.keep_up() => match never {},
         never = progress::show(&stage) => match never {},
     };
@@ -111,8 +111,9 @@ impl Steps {
 fn tell_ports(site: &Site, hub: &Hub, tenancy: &Tenancy, seating: &Seating, threads: &[u32]) {
     let mut ports = vec![Vec::new(); site.machines()];
     for vm in 0..site.plan.spec.tenants.vms {
-        let player = seating.player_of_vm(&site.plan, vm);
-        ports[player as usize].extend(tenancy.port(vm).map(|port| (vm, port)));
+        for player in seating.players_of_vm(&site.plan, vm) {
+            ports[player as usize].extend(tenancy.port(vm).map(|port| (vm, port)));
+        }
     }
     for (machine, ports) in ports.into_iter().enumerate() {
         hub.tell(machine, Down::Loaded { threads: threads.to_vec(), ports });

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use super::Stage;
 use crate::{
     clock::seconds,
-    link::{Pulse, Reports, Up},
+    link::{Down, Hub, Pulse, Reports, Up},
     site::Site,
     tenancy::Fate,
 };
@@ -58,8 +58,12 @@ impl Board {
     }
 }
 
-/// Keeps the board current, until a machine fails.
-pub(super) async fn follow(reports: &mut Reports, board: &watch::Sender<Board>) -> anyhow::Error {
+/// Keeps the board current, and passes on what one machine has for another, until a machine fails.
+pub(super) async fn follow(
+    reports: &mut Reports,
+    hub: &Hub,
+    board: &watch::Sender<Board>,
+) -> anyhow::Error {
     loop {
         match reports.next().await {
             Ok((machine, Up::Pulse(pulse))) => {
@@ -73,6 +77,9 @@ pub(super) async fn follow(reports: &mut Reports, board: &watch::Sender<Board>) 
                         .into_iter()
                         .for_each(|times| times.push(at))
                 });
+            }
+            Ok((_, Up::Forward { machine, notice })) => {
+                hub.tell(machine, Down::Notices(vec![notice]))
             }
             Ok(_) => {}
             Err(error) => return error,

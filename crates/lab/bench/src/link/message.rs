@@ -23,6 +23,8 @@ pub(crate) enum Up {
     Pulse(Pulse),
     /// It has undone its part of a fault.
     FaultOver { fault: u32, at: Micros },
+    /// One of its guests has something for another machine's.
+    Forward { machine: usize, notice: Notice },
     /// What it found.
     Result(Box<MachineResult>),
     /// It cannot go on.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use meshgate_guests::Player;
+use meshgate_guests::{Player, Post};
 use tokio::{
     io::BufReader,
     net::TcpStream,
@@ -52,7 +52,7 @@ impl Inbox {
 pub(crate) struct Spoke {
     pub(super) inbox: Arc<Inbox>,
     steps: Mutex<mpsc::UnboundedReceiver<Down>>,
-    send: Box<dyn Fn(Up) + Send + Sync>,
+    send: Arc<dyn Fn(Up) + Send + Sync>,
     /// Known without asking on machine 0.
     epoch: Option<Instant>,
 }
@@ -70,7 +70,7 @@ impl Spoke {
         let (steps, queue) = mpsc::unbounded_channel();
         let (sightings, failure) = Default::default();
         let inbox = Arc::new(Inbox { player: OnceLock::new(), sightings, failure, steps });
-        Self { inbox, steps: Mutex::new(queue), send: Box::new(send), epoch }
+        Self { inbox, steps: Mutex::new(queue), send: Arc::new(send), epoch }
     }
 
     pub(super) fn beside_hub(reports: mpsc::UnboundedSender<(usize, Up)>, epoch: Instant) -> Self {
@@ -112,6 +112,12 @@ impl Spoke {
 
     pub fn say(&self, message: Up) {
         (self.send)(message);
+    }
+
+    /// How this machine's guests reach those of others: by way of the conductor.
+    pub fn post(&self) -> Post {
+        let send = self.send.clone();
+        Arc::new(move |player, notice| send(Up::Forward { machine: player as usize, notice }))
     }
 
     /// From now on notices go straight to `player`.

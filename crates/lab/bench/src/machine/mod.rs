@@ -110,7 +110,8 @@ async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<
             .collect(),
         ports,
     };
-    let player = Arc::new(spawn_blocking(|| Player::start(config)).await??);
+    let post = spoke.post();
+    let player = Arc::new(spawn_blocking(move || Player::start(config, &post)).await??);
     spoke.seat(player.clone());
     Ok(player)
 }

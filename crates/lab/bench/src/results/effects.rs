@@ -65,7 +65,12 @@ impl<'a> EffectTimes<'a> {
         let (logged, weights): (HashMap<_, _>, _) = (logged.collect(), weights(plan));
         let sample = |probed: Effect| {
             let (index, change) = (probed.change, plan.change(probed.change));
-            let since = journal.timed_from.get(&index).copied().unwrap_or(change.at);
+            let since = tally
+                .resumed
+                .get(&index)
+                .or(journal.timed_from.get(&index))
+                .copied()
+                .unwrap_or(change.at);
             let ms = |at: Micros| millis(at.saturating_sub(since)).min(NEVER_MS);
             let by_probes = probed.at.unwrap_or(Micros::MAX);
             let is_fleet_wide = change.action.kind().is_some_and(ChangeKind::needs_every_host);

@@ -340,6 +340,7 @@ impl Run<'_> {
             self.plan.changes.iter().filter(|it| matches!(it.action, Action::RemoveRule { .. }));
         let unswept = deletions.filter(|change| change.cold.sweep.is_empty());
         generator.insert("deleted_rules_not_swept".into(), unswept.count() as u64);
+        generator.insert("resume_lag_max_ms".into(), sum.tally.resume_lag.max_ms() as u64);
         generator.insert("changes_skipped".into(), journal.skipped);
         generator.insert("tunnel_packets_captured".into(), sum.crossings.len() as u64);
         Details {

@@ -8,7 +8,9 @@ use std::{
 
 use meshgate_client::{Outcome, Request};
 use meshgate_guests::{Notice, Step};
-use meshgate_workload::{Action, Change, ChangeIx, HostIx, Micros, PREPARE_LEAD, SECOND, VmIx};
+use meshgate_workload::{
+    Action, Change, ChangeIx, HostIx, Micros, MoveTiming, PREPARE_LEAD, SECOND, VmIx,
+};
 use serde_json::{Value, json};
 use tokio::{sync::SetOnce, task::JoinSet};
 
@@ -26,9 +28,9 @@ const STATUS_PAUSE: Duration = Duration::from_millis(30);
 
 /// Hears what becomes of changes.
 pub(crate) trait Audience: Send + Sync + 'static {
-    /// A step of a change happens now.
-    fn step(&self, change: ChangeIx, step: Step);
-    /// A [`Notice::Port`], for this VM's player.
+    /// A step of a change happens now, or at `not_before` if that is later.
+    fn step(&self, change: ChangeIx, step: Step, not_before: Micros);
+    /// A [`Notice::Port`], for this VM's players.
     fn port(&self, vm: VmIx, notice: Notice);
 }
 
@@ -136,7 +138,8 @@ impl Turn<'_> {
         })
     }
 
-    /// Nova's calls: prepare a binding, activate it, delete the one that is left over.
+    /// Nova's calls: prepare a binding, let the VM resume on its new host, activate the binding
+    /// a little later, and delete the old one.
     async fn migrate(&self, vm: VmIx, to: HostIx) {
         let (tenancy, tenant, new) =
             (self.tenancy, self.change.tenant, self.tenancy.plan.host_name(to));
@@ -151,19 +154,25 @@ impl Turn<'_> {
         }
         let request = Request::put(format!("{bindings}/{new}/activate"), &json!({}));
         let sets = vec![(Thing::Port(vm), Some(new.clone()))];
-        self.clock.until_exactly(self.change.at).await;
-        let moved =
-            self.commit(Write { tenant, request, sets, needed_by: self.needed_by(vm, to) }).await;
-        if moved || Instant::now() < tenancy.deadline() {
-            let tidy = Request::delete(format!("{bindings}/{}", if moved { old } else { new }));
-            let errand = Errand { gives_up: false, ..self.errand() };
+        let MoveTiming { downtime, activate_after } = tenancy.plan.move_timing(self.index);
+        // If the preparation was slow, the guests still need time to hear of it, and to stop.
+        let resume_at = self.change.at.max(self.clock.now() + downtime + downtime / 2);
+        self.audience.step(self.index, Step::Sent, resume_at);
+        self.clock.until(resume_at + activate_after).await;
+        // The VM has gone, so there is no way back.
+        let errand = Errand { gives_up: false, ..self.errand() };
+        let activate =
+            Write { needed_by: self.needed_by(vm, to), ..Write::new(tenant, request, sets) };
+        if tenancy.write(activate, errand).await.is_ok() {
+            self.audience.step(self.index, Step::Saved, 0);
+            let tidy = Request::delete(format!("{bindings}/{old}"));
             let _ = tenancy.write(Write::new(tenant, tidy, Vec::new()), errand).await;
         }
     }
 
     /// Makes the write that the guests must hear of. Returns whether it was saved.
     async fn commit(&self, write: Write) -> bool {
-        let witness = |step| self.audience.step(self.index, step);
+        let witness = |step| self.audience.step(self.index, step, 0);
         let errand = Errand { witness: Some(&witness), ..self.errand() };
         if self.tenancy.write(write, errand).await.is_err() {
             return false;
@@ -187,7 +196,7 @@ impl Turn<'_> {
             if let Outcome::Saved(reply) = tenancy.servers.attempt(vm as usize, &status).await
                 && reply.json::<Value>().is_ok_and(|body| body["port"]["status"] == "ACTIVE")
             {
-                return self.audience.step(self.index, Step::Active);
+                return self.audience.step(self.index, Step::Active, 0);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshgate_workload::{Action, ChangeIx, Harm, HostIx, VmIx};
+use meshgate_workload::{Action, ChangeIx, Harm, HostIx, PREPARE_LEAD, Victims, VmIx};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
@@ -13,10 +13,9 @@ use crate::{
 
 #[derive(Clone, Default)]
 pub(crate) struct Outcome {
-    /// When the call left, unless it was refused.
+    /// When the call left, unless it was refused. For a move, when the VM resumes.
     pub sent: Option<Time>,
     pub saved: Option<Time>,
-    refusals: Vec<Span>,
 }
 
 pub(super) struct Outage {
@@ -58,7 +57,7 @@ impl Facts {
     /// Returns whether it was news.
     pub fn learn(&mut self, notice: &Notice) -> bool {
         match *notice {
-            Notice::Port { .. } => true,
+            Notice::Port { .. } | Notice::Migration { .. } => true,
             Notice::Change { change, step, at } => self
                 .outcomes
                 .get_mut(change as usize)
@@ -103,7 +102,7 @@ impl Facts {
         outage.map_or(&[], |outage| &outage.agents)
     }
 
-    pub(super) fn moves(&self, vm: VmIx) -> impl Iterator<Item = (ChangeIx, HostIx)> {
+    pub fn moves(&self, vm: VmIx) -> impl Iterator<Item = (ChangeIx, HostIx)> {
         let plan = &self.world.plan;
         plan.vm(vm).changes.iter().filter_map(|&change| match plan.change(change).action {
             Action::Move { to, .. } => Some((change, to)),
@@ -134,12 +133,25 @@ impl Facts {
         self.outages.iter().any(|outage| outage.span.meets(span) && outage.hits(&hosts))
     }
 
-    /// When an end of the call was paused for a move, whether or not that was refused.
+    /// Whether the VM had left its first host by then.
+    pub fn has_moved(&self, vm: VmIx, by: Time) -> bool {
+        self.moves(vm).any(|(change, _)| self.was_sent(change, by))
+    }
+
+    /// When an end of the call was stopped for a move. A move needs the control plane and both
+    /// hosts' agents; if a fault hit one of those, the VM counts as stopped until the activation.
     pub(super) fn pauses(&self, call: &Call) -> impl Iterator<Item = Span> {
-        call.vms().flat_map(|vm| self.moves(vm)).flat_map(|(change, _)| {
-            let Outcome { sent, saved, refusals } = self.outcome(change);
-            let last = sent.map(|sent| Span::new(sent, saved.unwrap_or(NEVER)));
-            refusals.iter().copied().chain(last)
+        let moves = call.vms().flat_map(|vm| self.moves(vm).map(move |(change, _)| (vm, change)));
+        moves.filter_map(|(vm, change)| {
+            let (plan, &Outcome { sent, saved }) = (&self.world.plan, self.outcome(change));
+            let (resumed, activated) = (sent?, saved.unwrap_or(NEVER));
+            let whole = Span::new(resumed - PREPARE_LEAD as Time, activated);
+            let is_disturbed = self.outages.iter().any(|outage| {
+                let on_control = matches!(plan.faults[outage.index()].victims, Victims::Control(_));
+                outage.span.meets(whole) && (on_control || outage.hits(&self.hosts_of(vm, whole)))
+            });
+            let stopped = resumed - plan.move_timing(change).downtime as Time;
+            Some(Span::new(stopped, if is_disturbed { activated } else { resumed }))
         })
     }
 
@@ -173,10 +185,7 @@ impl Outcome {
         match (step, self.sent, self.saved) {
             (Step::Sent, None, _) => self.sent = Some(at),
             (Step::Saved, sent, None) => (self.sent, self.saved) = (sent.or(Some(at)), Some(at)),
-            (Step::Refused, Some(sent), None) => {
-                self.refusals.push(Span::new(sent, at));
-                self.sent = None;
-            }
+            (Step::Refused, Some(_), None) => self.sent = None,
             (Step::Active, _, Some(_)) => {}
             _ => return false,
         }

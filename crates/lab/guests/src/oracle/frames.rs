@@ -97,6 +97,16 @@ impl Oracle {
         });
     }
 
+    /// A moving VM got this frame on the host that it has left, where another shard played it.
+    pub fn delivered_elsewhere(&mut self, mark: &Mark) {
+        if self.is_ours(mark) && !self.is_first_delivery(mark) {
+            self.tally.violate(Violation::Duplicated, || {
+                let vm = self.facts.describe_party(mark.addressee(), Span::at(mark.sent));
+                format!("a frame reached {vm} on both hosts of its move: {mark:?}")
+            });
+        }
+    }
+
     fn defer(&mut self, sighting: Sighting) {
         self.cases.push_back((sighting.at, Case::Sighting(Box::new(sighting))));
     }
@@ -142,7 +152,7 @@ impl Oracle {
 
     fn is_first_delivery(&mut self, mark: &Mark) -> bool {
         if self.world.home(mark.addressee()) == self.shard {
-            self.delivered[self.world.home(mark.sender()) as usize].insert(mark.serial)
+            self.delivered[self.world.sender_of(mark) as usize].insert(mark.serial)
         } else {
             self.strays.insert(mark.identity())
         }

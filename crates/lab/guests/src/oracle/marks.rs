@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use foldhash::HashSet;
+
 /// How far behind the newest a serial is still remembered: 2^24, or minutes of full load.
 const MAX_WORDS: usize = 1 << 18;
 
@@ -26,6 +28,28 @@ impl Serials {
         let is_new = self.words[index] & bit == 0;
         self.words[index] |= bit;
         is_new
+    }
+}
+
+/// The latest marks whose serials are not dense, because they were counted for another shard:
+/// those for VMs that have moved here, and misdelivered ones.
+#[derive(Default)]
+pub(super) struct Identities {
+    newer: HashSet<[u32; 4]>,
+    older: HashSet<[u32; 4]>,
+}
+
+impl Identities {
+    /// At least this many are remembered: 5 s of frames for a thread that is fully loaded.
+    const REMEMBERED: usize = 200_000;
+
+    /// Returns whether it is new.
+    pub fn insert(&mut self, identity: [u32; 4]) -> bool {
+        if self.newer.len() >= Self::REMEMBERED {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        !self.older.contains(&identity) && self.newer.insert(identity)
     }
 }
 

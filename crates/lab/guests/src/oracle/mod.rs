@@ -15,10 +15,13 @@ use std::{collections::VecDeque, sync::Arc};
 
 pub(crate) use connections::{Attempt, Check, Wait};
 pub(crate) use facts::Facts;
-use foldhash::HashSet;
 pub(crate) use lawful::APPLY_LIMIT;
 
-use self::{frames::Sighting, marks::Serials, translations::Translations};
+use self::{
+    frames::Sighting,
+    marks::{Identities, Serials},
+    translations::Translations,
+};
 use crate::{
     Notice, Tally,
     call::{NEVER, Time},
@@ -45,8 +48,8 @@ pub(crate) struct Oracle {
     cases: VecDeque<(Time, Case)>,
     /// By the sender's shard.
     delivered: Vec<Serials>,
-    /// Marks that were meant for another shard, whose serials are not in `delivered`.
-    strays: HashSet<[u32; 3]>,
+    /// Marks for guests whose home is another shard, whose serials are not in `delivered`.
+    strays: Identities,
     translations: Translations,
 }
 
@@ -59,7 +62,7 @@ impl Oracle {
             shard,
             cases: VecDeque::new(),
             delivered: vec![Serials::default(); world.seating.shards() as usize],
-            strays: HashSet::default(),
+            strays: Identities::default(),
             translations: Translations::new(interval),
             world,
         }

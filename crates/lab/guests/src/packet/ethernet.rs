@@ -6,10 +6,12 @@ pub(crate) type Mac = [u8; 6];
 
 const IPV4: [u8; 2] = [0x08, 0x00];
 const ARP: [u8; 2] = [0x08, 0x06];
+const RARP: [u8; 2] = [0x80, 0x35];
 /// Ethernet and IPv4 with their lengths, and the high byte of the operation.
 const ARP_PREAMBLE: [u8; 7] = [0, 1, 0x08, 0, 6, 4, 0];
 const ARP_REQUEST: u8 = 1;
 const ARP_REPLY: u8 = 2;
+const RARP_REQUEST: u8 = 3;
 
 /// What a guest makes of a frame.
 pub(crate) enum Frame<'a> {
@@ -43,4 +45,14 @@ pub(crate) fn write_arp_request(out: &mut Vec<u8>, mac: Mac, address: Ipv4Addr, 
     let parts: [&[u8]; _] =
         [&everyone, &mac, &ARP, &ARP_PREAMBLE, &[ARP_REQUEST], &mac, &address, &unknown, &wanted];
     parts.iter().for_each(|part| out.extend_from_slice(part));
+}
+
+/// What QEMU sends for a guest that has just been migrated: a broadcast RARP request, padded to
+/// Ethernet's 60 bytes.
+pub(crate) fn write_announcement(out: &mut Vec<u8>, mac: Mac) {
+    let (everyone, unknown, padding) = ([0xff; 6], [0; 4], [0; 18]);
+    let parts: [&[u8]; _] =
+        [&everyone, &mac, &RARP, &ARP_PREAMBLE, &[RARP_REQUEST], &mac, &unknown, &mac, &unknown];
+    parts.iter().for_each(|part| out.extend_from_slice(part));
+    out.extend_from_slice(&padding);
 }

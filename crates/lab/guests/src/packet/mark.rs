@@ -3,6 +3,7 @@
 //! It is an experimental TCP option (RFC 6994), so a SYN has room for it and NAT leaves it alone.
 //! In UDP and in an ICMP echo the same bytes start the payload.
 
+use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
 
 use crate::call::{Party, Time};
@@ -14,7 +15,7 @@ const MAGIC: [u8; 4] = [253, MARK_BYTES as u8, b'M', b'g'];
 const TICK: Time = 100;
 
 /// A frame's place in its conversation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Turn {
     Syn,
     SynAck,
@@ -44,7 +45,7 @@ impl Turn {
 }
 
 /// What the callee must know about a conversation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// One exchange, which the callee closes.
     Short,
@@ -63,7 +64,7 @@ impl Purpose {
         [Self::Short, Self::Standing, Self::Quiet, Self::Probe, Self::Flood, Self::Hostile];
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub caller: Party,
     pub callee: Party,
@@ -76,7 +77,7 @@ pub(crate) struct Mark {
     pub seen_port: u16,
     /// Names the exchange, to whoever began it. Answers repeat it.
     pub ticket: u32,
-    /// Counts frames from the sender's shard to the addressee's.
+    /// Counts frames from the sender's shard to the addressee's home.
     pub serial: u32,
     pub sent: Time,
     /// Which segment of its message this is.
@@ -85,7 +86,7 @@ pub(crate) struct Mark {
     pub purpose: Purpose,
     /// The sender knows that the call is allowed, so its arrival needs no second look.
     pub vouched: bool,
-    /// In an answer: how many of its planned changes the VM had behind it when it was asked.
+    /// How many of its planned changes the sending VM had behind it at its last move.
     pub placement: u8,
 }
 
@@ -99,8 +100,8 @@ impl Mark {
     }
 
     /// No two frames of a run have the same.
-    pub fn identity(&self) -> [u32; 3] {
-        [self.sender().to_bits(), self.addressee().to_bits(), self.serial]
+    pub fn identity(&self) -> [u32; 4] {
+        [self.sender().to_bits(), self.addressee().to_bits(), self.serial, self.placement.into()]
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {

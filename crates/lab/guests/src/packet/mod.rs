@@ -82,7 +82,7 @@ impl Segment {
             Protocol::Icmp => (ICMP, 2),
         };
         // Agents sample their captures by this number, so it must not follow any pattern.
-        let [sender, _, serial] = self.mark.identity();
+        let [sender, _, serial, _] = self.mark.identity();
         let [high, low, ..] = (sender << 12 ^ serial).wrapping_mul(0x9e37_79b9).to_be_bytes();
         out.extend_from_slice(&[0x45, 0, 0, 0, high, low, 0x40, 0, FIRST_TTL, number, 0, 0]);
         out.extend_from_slice(&self.source.ip().octets());

@@ -53,6 +53,9 @@ pub struct Config {
     pub ports: Vec<(VmIx, Uuid)>,
 }
 
+/// Takes a notice to the [`Player::notify`] of the given player, reliably and in order. It must not block.
+pub type Post = Arc<dyn Fn(PlayerIx, Notice) + Send + Sync>;
+
 /// Why a player could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -97,7 +100,7 @@ pub struct Player {
 
 impl Player {
     /// Returns once the hosts have confirmed all of this player's VMs.
-    pub fn start(config: Config) -> Result<Self, Error> {
+    pub fn start(config: Config, post: &Post) -> Result<Self, Error> {
         let Config { plan, seating, player, listen, agents, ring_sockets, ports } = config;
         let shards = seating.shards_of(player);
         if listen.len() != shards.len() || agents.len() != plan.agents() as usize {
@@ -122,6 +125,7 @@ impl Player {
                 },
                 mailbox: Arc::new(Mailbox::new().map_err(failed)?),
                 measured: Span::new(world.warm_at, world.end_at),
+                post: post.clone(),
                 last_frame: 0,
             };
             ports.iter().for_each(|&(vm, port)| worker.shard.plug(vm, port));

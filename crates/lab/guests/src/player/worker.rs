@@ -14,7 +14,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use super::{Progress, transport::Transport};
+use super::{Post, Progress, transport::Transport};
 use crate::{
     Notice, Tally,
     call::{MILLISECOND, SECOND, Span, Time},
@@ -27,7 +27,7 @@ const PROGRESS_EVERY: Time = 100 * MILLISECOND;
 const ATTACH_ROUND: Duration = Duration::from_millis(20);
 const ATTACH_PATIENCE: Duration = Duration::from_secs(30);
 /// How many batches are read before a notice is obeyed. A host's frames that were sent before a
-/// move was acknowledged must reach the VM before it leaves.
+/// deletion was acknowledged must reach the VM before it stops.
 const BATCHES_BEFORE_MAIL: usize = 256;
 
 pub(super) enum Command {
@@ -77,6 +77,7 @@ pub(super) struct Worker {
     pub shard: Shard,
     pub transport: Transport,
     pub mailbox: Arc<Mailbox>,
+    pub post: Post,
     /// When the thread's CPU time counts.
     pub measured: Span,
     /// When a datagram last came.
@@ -136,6 +137,7 @@ impl Worker {
             }
             self.shard.advance(now);
             self.transport.send(&mut self.shard.out);
+            self.shard.post.drain(..).for_each(|(player, notice)| (self.post)(player, notice));
             for (edge, cpu) in [self.measured.from, self.measured.until].into_iter().zip(&mut cpu) {
                 if now >= edge {
                     cpu.get_or_insert_with(thread_cpu_us);

@@ -4,7 +4,11 @@ use std::collections::BTreeSet;
 
 use meshgate_workload::{Harm, HostIx, VmIx, spec::Disk};
 
-use super::{Shard, guest::State, timers::Timer};
+use super::{
+    Shard,
+    guest::{State, Tag},
+    timers::Timer,
+};
 use crate::call::Time;
 
 /// The most that are sent in one round, so that a whole fleet's do not overrun a socket.
@@ -26,7 +30,8 @@ impl Attachments {
 impl Shard {
     pub(super) fn attach(&mut self, vm: VmIx, host: HostIx) {
         let guest = &self.guests[vm];
-        if guest.state == State::Off {
+        // A VM whose boot was refused has no port.
+        if guest.state == State::Off || guest.tag == Tag::default() {
             return;
         }
         self.attachments.unconfirmed.insert((vm, host));
@@ -62,7 +67,8 @@ impl Shard {
             return;
         }
         let victims = self.oracle.facts.victims(fault);
-        let placed = self.guests.iter().map(|(vm, guest)| (vm, guest.host));
+        let placed = self.guests.iter().filter(|(_, guest)| guest.state != State::Away);
+        let placed = placed.map(|(vm, guest)| (vm, guest.host));
         let hit: Vec<_> = placed.filter(|(_, host)| victims.binary_search(host).is_ok()).collect();
         hit.into_iter().for_each(|(vm, host)| self.attach(vm, host));
     }

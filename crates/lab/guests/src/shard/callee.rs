@@ -33,7 +33,8 @@ impl Shard {
         match asked.mark.turn {
             Turn::Syn => {
                 // A repeated SYN must get the same number.
-                answer.sequence = asked.sequence.wrapping_mul(0x9e37_79b9) ^ asked.mark.ticket;
+                answer.sequence =
+                    asked.sequence.wrapping_mul(0x9e37_79b9) ^ u32::from(asked.mark.caller_port);
                 answer.acknowledged = asked.sequence.wrapping_add(1);
                 self.send_as(answer, Turn::SynAck, SYN | ACK);
             }

@@ -26,7 +26,8 @@ use crate::{
 const PROBE_PATIENCE: Time = 2 * SECOND;
 
 impl Shard {
-    /// A connection that has a port but has sent nothing. `None` if the caller has no port left.
+    /// A connection that has a port but has sent nothing. `None` if the caller has no port left,
+    /// or does not run here.
     pub(super) fn dial(
         &mut self,
         call: Call,
@@ -34,6 +35,9 @@ impl Shard {
         purpose: Purpose,
         scheduled: Time,
     ) -> Option<Connection> {
+        if self.guests.is_moving(call.caller) {
+            return None;
+        }
         let port = self.connections.free_port(&call);
         self.oracle.tally.work.out_of_ports += u64::from(port.is_none());
         let local = SocketAddrV4::new(self.world.address(call.caller), port?);

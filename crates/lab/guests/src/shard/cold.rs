@@ -3,10 +3,11 @@
 
 use foldhash::HashMap;
 use meshgate_workload::{ChangeIx, End, Micros, Path};
+use serde::{Deserialize, Serialize};
 
 use super::{Shard, connection::Role, timers::Timer};
 use crate::{
-    call::{Call, MILLISECOND, Party, SECOND, Span, Time},
+    call::{Call, MILLISECOND, SECOND, Span, Time},
     oracle::APPLY_LIMIT,
     packet::Purpose,
 };
@@ -17,7 +18,7 @@ const PATIENCE: Time = 2 * SECOND;
 const SWEEP_TIME: Time = 500 * MILLISECOND;
 
 /// One of a change's cold probes, by its place in the plan's list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum ColdId {
     Timed(ChangeIx, u32),
     Sweep(ChangeIx, u32),
@@ -67,7 +68,7 @@ impl Shard {
     }
 
     fn schedule_cold(&mut self, id: ColdId, path: &Path, due: Time) {
-        if matches!(path.from, End::Vm(vm) if self.is_home(Party::Vm(vm))) {
+        if matches!(path.from, End::Vm(vm) if self.guests.get(vm).is_some()) {
             self.cold.scheduled += 1;
             self.timers.set(due, Timer::Cold(id));
         }

@@ -8,6 +8,7 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use meshgate_workload::Protocol;
+use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, probes::ProberId};
 use crate::{
@@ -59,7 +60,7 @@ impl Message {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Role {
     /// One of the offered rate. It may be held open.
     Offered,
@@ -80,6 +81,7 @@ pub(super) enum Role {
     Witness(ProberId),
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Connection {
     pub call: Call,
     pub role: Role,
@@ -196,9 +198,11 @@ impl Connection {
 #[derive(Default)]
 pub(super) struct Connections {
     slots: Vec<Connection>,
+    /// Who has each slot that is in use.
+    owners: Vec<Option<Party>>,
     free: VecDeque<Slot>,
     bound: HashSet<(Party, u16, SocketAddrV4)>,
-    next_ports: HashMap<Party, u16>,
+    pub next_ports: HashMap<Party, u16>,
 }
 
 impl Connections {
@@ -219,6 +223,8 @@ impl Connections {
         if connection.role != Role::Push {
             self.bound.insert((connection.owner(), connection.caller_port, connection.remote));
         }
+        self.owners.resize(self.owners.len().max(slot as usize + 1), None);
+        self.owners[slot as usize] = Some(connection.owner());
         connection.ticket = self.slots.get(slot as usize).map_or(slot, |old| old.ticket);
         match self.slots.get_mut(slot as usize) {
             Some(old) => *old = connection,
@@ -234,7 +240,16 @@ impl Connections {
         if connection.role != Role::Push {
             self.bound.remove(&(connection.owner(), connection.caller_port, connection.remote));
         }
+        self.owners[slot as usize] = None;
         self.free.push_back(slot);
+    }
+
+    /// Removes all of a guest's connections, and returns them with their former slots.
+    pub fn take_all(&mut self, owner: Party) -> Vec<(Slot, Connection)> {
+        let slots = (0..).zip(&self.owners).filter(|(_, it)| **it == Some(owner));
+        let taken: Vec<_> = slots.map(|(slot, _)| (slot, self[slot].clone())).collect();
+        taken.iter().for_each(|&(slot, _)| self.remove(slot));
+        taken
     }
 
     /// The connection that waits for an answer with this mark.

@@ -9,6 +9,7 @@ use foldhash::HashMap;
 use meshgate_workload::{HostIx, Network, VmIx};
 use uuid::Uuid;
 
+use super::migration::Journey;
 use crate::{
     call::Party,
     packet::{Segment, ethernet::Mac},
@@ -27,14 +28,10 @@ pub(super) enum State {
     /// Not booted yet, or deleted.
     Off,
     Running,
+    /// It has come from another host, and has yet to resume.
     Paused,
-}
-
-/// What waits for a paused VM to resume.
-pub(super) enum Queued {
-    /// With the host that delivered it.
-    In(Segment, HostIx),
-    Out(Segment),
+    /// Another shard plays it, or it is on its way to one.
+    Away,
 }
 
 pub(super) struct Guest {
@@ -47,27 +44,24 @@ pub(super) struct Guest {
     /// See [`World::placement`].
     pub placement: u8,
     pub state: State,
-    pub queue: Vec<Queued>,
+    /// Frames that its new host delivered before it resumed.
+    pub queue: Vec<Segment>,
+    /// Its own stream of connections, once it has moved.
+    pub stream: Option<u32>,
+    /// From when one of its moves is near.
+    pub journey: Option<Box<Journey>>,
 }
 
 impl Guest {
-    pub fn pause(&mut self) {
-        if self.state == State::Running {
-            self.state = State::Paused;
+    pub fn stop(&mut self) {
+        if self.state != State::Away {
+            (self.state, self.queue) = (State::Off, Vec::new());
         }
     }
 
-    pub fn arrive(&mut self, host: HostIx, placement: u8) {
-        (self.host, self.placement) = (host, placement);
-    }
-
-    pub fn stop(&mut self) {
-        (self.state, self.queue) = (State::Off, Vec::new());
-    }
-
-    pub fn enqueue(&mut self, queued: Queued) {
+    pub fn enqueue(&mut self, segment: Segment) {
         if self.queue.len() < MAX_QUEUED {
-            self.queue.push(queued);
+            self.queue.push(segment);
         }
     }
 
@@ -76,7 +70,7 @@ impl Guest {
     }
 }
 
-/// Indexed by VM, which must be one of the shard's.
+/// Every VM that is ever to run on one of the shard's hosts. Indexed by VM, which must be such a one.
 pub(super) struct Guests {
     all: Vec<Guest>,
     places: HashMap<VmIx, u32>,
@@ -85,7 +79,8 @@ pub(super) struct Guests {
 
 impl Guests {
     pub fn new(world: &World, shard: ShardIx) -> Self {
-        let own = (0..).zip(&world.plan.vms).filter(|&(vm, _)| world.home(Party::Vm(vm)) == shard);
+        let is_own = |host| world.seating.shard_of_host(host) == shard;
+        let own = (0..).zip(&world.plan.vms).filter(|&(vm, _)| world.plan.hosts_of(vm).any(is_own));
         let guests = own.map(|(index, vm)| {
             let guest = Guest {
                 tag: Tag::default(),
@@ -95,7 +90,9 @@ impl Guests {
                 router_mac: None,
                 host: vm.host,
                 placement: 0,
-                state: State::Off,
+                state: if is_own(vm.host) { State::Off } else { State::Away },
+                stream: None,
+                journey: None,
                 queue: Vec::new(),
             };
             (index, guest)
@@ -112,9 +109,15 @@ impl Guests {
         self.places.keys().map(|&vm| (vm, &self[vm]))
     }
 
+    pub fn get(&self, vm: VmIx) -> Option<&Guest> {
+        self.places.get(&vm).map(|&place| &self.all[place as usize])
+    }
+
     pub fn name(&mut self, vm: VmIx, port: Uuid) {
-        self[vm].tag = port.into_bytes();
-        self.by_tag.insert(port.into_bytes(), vm);
+        if self.places.contains_key(&vm) {
+            self[vm].tag = port.into_bytes();
+            self.by_tag.insert(port.into_bytes(), vm);
+        }
     }
 
     pub fn tagged(&self, tag: &Tag) -> Option<VmIx> {
@@ -123,7 +126,14 @@ impl Guests {
 
     /// An outside server always runs.
     pub fn state(&self, party: Party) -> State {
-        party.vm().map_or(State::Running, |vm| self[vm].state)
+        party
+            .vm()
+            .map_or(State::Running, |vm| self.get(vm).map_or(State::Away, |guest| guest.state))
+    }
+
+    /// Whether it runs on another shard, or is between two hosts.
+    pub fn is_moving(&self, party: Party) -> bool {
+        matches!(self.state(party), State::Paused | State::Away)
     }
 }
 

@@ -1,13 +1,10 @@
 //! Between segments and datagrams: which agent a packet goes to, and which guest one is for.
 
-use std::{mem, net::Ipv4Addr, ops::Range};
+use std::{net::Ipv4Addr, ops::Range};
 
 use meshgate_workload::{HostIx, Protocol, VmIx};
 
-use super::{
-    Shard,
-    guest::{Queued, State},
-};
+use super::{Shard, guest::State};
 use crate::{
     call::{Party, Time},
     packet::{
@@ -81,14 +78,16 @@ impl Shard {
             None => return self.oracle.tally.work.frames_damaged += 1,
         };
         let Some(segment) = self.oracle.inspect(packet, Party::Vm(vm), self.now) else { return };
-        let (guest, work) = (&mut self.guests[vm], &mut self.oracle.tally.work);
+        let guest = &mut self.guests[vm];
         let placement = guest.placement;
         match guest.state {
             _ if to != guest.mac => self.oracle.wrong_mac("a frame", to, Party::Vm(vm), self.now),
             State::Off => {}
-            State::Paused => guest.enqueue(Queued::In(segment, host)),
-            State::Running if host != guest.host => work.frames_stranded += 1,
-            State::Running => self.deliver(&segment, placement),
+            State::Running if host == guest.host => {
+                guest.journey.iter_mut().for_each(|journey| journey.note(segment.mark));
+                self.deliver(&segment, placement);
+            }
+            _ => self.receive_in_transit(vm, host, segment),
         }
     }
 
@@ -102,31 +101,13 @@ impl Shard {
         self.neighbours.learn((vm, address), mac).into_iter().for_each(|held| self.send(held));
     }
 
-    fn deliver(&mut self, segment: &Segment, placement: u8) {
+    pub(super) fn deliver(&mut self, segment: &Segment, placement: u8) {
         match segment.mark.turn {
             Turn::Syn | Turn::Request | Turn::MoreReply | Turn::Fin | Turn::Reset | Turn::Push => {
                 self.answer(segment, placement);
             }
             Turn::SynAck | Turn::MoreRequest | Turn::Reply | Turn::LastAck | Turn::PushAck => {
                 self.on_answer(segment, placement);
-            }
-        }
-    }
-
-    pub(super) fn resume(&mut self, vm: VmIx) {
-        let guest = &mut self.guests[vm];
-        if guest.state != State::Paused {
-            return;
-        }
-        guest.state = State::Running;
-        let (host, placement) = (guest.host, guest.placement);
-        for queued in mem::take(&mut guest.queue) {
-            match queued {
-                // What the old host delivered says nothing about the way to the new one.
-                Queued::In(segment, from) => {
-                    self.deliver(&segment, placement.wrapping_sub((from != host).into()));
-                }
-                Queued::Out(segment) => self.send(segment),
             }
         }
     }
@@ -142,10 +123,8 @@ impl Shard {
             self.stamp(&mut segment, gateway);
             return self.out.push(gateway, |out| segment.write(out));
         };
-        let guest = &mut self.guests[vm];
-        match guest.state {
-            State::Off => {}
-            State::Paused => guest.enqueue(Queued::Out(segment)),
+        match self.guests[vm].state {
+            State::Off | State::Paused | State::Away => {}
             State::Running => match self.next_mac(vm, *segment.destination.ip()) {
                 Ok(to) => self.transmit(vm, to, segment, None),
                 Err(hop) => self.ask(vm, hop, segment),
@@ -197,6 +176,7 @@ impl Shard {
     }
 
     fn transmit(&mut self, vm: VmIx, to: Mac, mut segment: Segment, forgery: Option<Forgery>) {
+        segment.mark.placement = self.guests[vm].placement;
         self.stamp(&mut segment, self.guests[vm].host);
         let guest = &self.guests[vm];
         let from = if forgery == Some(Forgery::SourceMac) { FORGED_MAC } else { guest.mac };

@@ -4,7 +4,8 @@
 //! ```text
 //! offers, probes, cold    start connections
 //! caller, callee          the two ends of a conversation
-//! link                    ARP, pauses, and which agent gets a packet
+//! link                    ARP, and which agent gets a packet
+//! migration               a VM stops here, and resumes where its new host is played
 //! ```
 
 mod attach;
@@ -15,6 +16,7 @@ mod connection;
 mod gateways;
 mod guest;
 mod link;
+mod migration;
 mod neighbours;
 mod offers;
 mod probes;
@@ -39,9 +41,10 @@ use self::{
 };
 pub(crate) use self::{link::Datagrams, offers::lead};
 use crate::{
-    Notice, Progress, Step, Tally,
+    Notice, PlayerIx, Progress, Step, Tally,
     call::{NEVER, Party, Time},
     oracle::Oracle,
+    packet::Mark,
     seating::ShardIx,
     traffic::{Origin, Random, Traffic},
     world::World,
@@ -53,6 +56,8 @@ const BATCH_TIMERS: usize = 32;
 pub(crate) struct Shard {
     /// What is to be sent.
     pub out: Datagrams,
+    /// What is to be passed to other shards, each with its player.
+    pub post: Vec<(PlayerIx, Notice)>,
     world: Arc<World>,
     index: ShardIx,
     now: Time,
@@ -67,6 +72,8 @@ pub(crate) struct Shard {
     offers: Offers,
     probers: BTreeMap<ProberId, Prober>,
     cold: ColdProbes,
+    /// Frames for VMs that have left, by the shard that they left for.
+    stranded: BTreeMap<ShardIx, Vec<Mark>>,
     /// The next frame's serial, by the addressee's shard.
     serials: Vec<u32>,
     /// Connections so far, by agent.
@@ -80,6 +87,7 @@ impl Shard {
         let guests = Guests::new(&world, index);
         Self {
             out: Datagrams::default(),
+            post: Vec::new(),
             index,
             now: -NEVER,
             oracle: Oracle::new(world.clone(), index),
@@ -94,6 +102,7 @@ impl Shard {
             offers: Offers::new(traffic),
             probers: BTreeMap::new(),
             cold: ColdProbes::default(),
+            stranded: BTreeMap::new(),
             serials: vec![0; world.seating.shards() as usize],
             carried: vec![0; world.plan.agents() as usize],
             world,
@@ -102,8 +111,8 @@ impl Shard {
 
     /// Starts a VM that exists from the beginning, if it is this shard's.
     pub fn plug(&mut self, vm: u32, port: Uuid) {
+        self.guests.name(vm, port);
         if self.is_home(Party::Vm(vm)) {
-            self.guests.name(vm, port);
             self.start_vm(vm);
         }
     }
@@ -123,36 +132,36 @@ impl Shard {
             return;
         }
         match *notice {
-            Notice::Port { vm, port } if self.is_home(Party::Vm(vm)) => self.guests.name(vm, port),
+            Notice::Port { vm, port } => self.guests.name(vm, port),
+            Notice::Migration { shard, ref state } if shard == self.index => {
+                self.receive_parcel(state)
+            }
             Notice::Change { change, step, at } => {
                 self.change_guest(change, step);
-                self.change_probers(change, step);
+                match (self.world.plan.change(change).action, step) {
+                    (Action::Move { .. }, Step::Sent) => {
+                        self.timers.set(at as Time, Timer::Moved(change))
+                    }
+                    _ => self.change_probers(change, step),
+                }
                 if step == Step::Saved {
                     self.schedule_sweep(change, at as Time);
                 }
             }
             Notice::FaultBegan { fault, .. } => self.expect_restarts(fault),
             Notice::FaultEnded { fault, .. } => self.reattach(fault),
-            Notice::Port { .. } | Notice::Complete { .. } => {}
+            Notice::Migration { .. } | Notice::Complete { .. } => {}
         }
     }
 
     fn change_guest(&mut self, change: ChangeIx, step: Step) {
         let action = self.world.plan.change(change).action;
-        let Some(vm) = action.vm().filter(|&vm| self.is_home(Party::Vm(vm))) else { return };
-        match (action, step) {
-            (Action::Boot { .. }, Step::Saved) => self.start_vm(vm),
-            (Action::Boot { .. }, Step::Active) => self.offer_first(vm),
-            (Action::Delete { .. }, Step::Saved) => self.guests[vm].stop(),
-            (Action::Move { to, .. }, Step::Sent) => {
-                self.guests[vm].pause();
-                self.attach(vm, to);
-            }
-            (Action::Move { to, .. }, Step::Saved) => {
-                self.guests[vm].arrive(to, self.world.placement(vm, change));
-                self.resume(vm);
-            }
-            (Action::Move { .. }, Step::Refused) => self.resume(vm),
+        let Some(vm) = action.vm().filter(|&vm| self.guests.get(vm).is_some()) else { return };
+        match (action, step, self.guests[vm].state) {
+            (Action::Boot { .. }, Step::Saved, State::Off) => self.start_vm(vm),
+            (Action::Boot { .. }, Step::Active, State::Running) => self.offer_first(vm),
+            (Action::Delete { .. }, Step::Saved, _) => self.guests[vm].stop(),
+            (Action::Move { .. }, Step::Sent, _) => self.expect_move(change),
             _ => {}
         }
     }
@@ -160,6 +169,8 @@ impl Shard {
     fn start_vm(&mut self, vm: u32) {
         self.guests[vm].state = State::Running;
         self.attach(vm, self.guests[vm].host);
+        // It may be due to move at once.
+        self.depart(vm);
     }
 
     /// Does some of what is due.
@@ -173,6 +184,10 @@ impl Shard {
                 Timer::Standing(stream) => self.open_standing(stream, due),
                 Timer::Flood { flood, vm } => self.flood(flood, vm, due),
                 Timer::Move(change) => self.prepare_move(change),
+                Timer::Depart(vm) => self.depart(vm),
+                Timer::Resume(vm) => self.resume(vm),
+                Timer::Announce(vm, nth) => self.announce(vm, nth),
+                Timer::Moved(change) => self.change_probers(change, Step::Sent),
                 Timer::Probe(prober) => self.probe(prober, due),
                 Timer::Check(prober) => self.check(prober),
                 Timer::Cold(probe) => self.on_cold_timer(probe),
@@ -186,6 +201,7 @@ impl Shard {
     fn upkeep(&mut self) {
         self.gateways.probe(&mut self.out, self.now);
         self.repeat_attaches();
+        self.forward_stranded();
         self.neighbours.forget_unanswered(self.now);
         self.timers.set(self.now + gateways::PROBE_EVERY, Timer::Upkeep);
     }

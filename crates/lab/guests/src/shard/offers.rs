@@ -58,18 +58,32 @@ impl Shard {
             for _ in 0..traffic.standing_count(origin) {
                 self.timers.set(random.random_range(opening.clone()), Timer::Standing(index));
             }
-            self.offers.streams.push((traffic.stream(origin), random));
-            self.offers.running += 1;
-            self.schedule_arrival(index);
+            self.start_stream((traffic.stream(origin), random));
         }
         for (index, flood) in (0..).zip(&world.plan.floods).filter(|(_, it)| it.packets_per_s > 0.0)
         {
             for &vm in &flood.vms {
-                if self.is_home(Party::Vm(vm)) {
+                if self.guests.get(vm).is_some() {
                     self.timers.set(flood.at as Time, Timer::Flood { flood: index, vm });
                 }
             }
         }
+    }
+
+    fn start_stream(&mut self, stream: (Stream, Random)) -> u32 {
+        let index = self.offers.streams.len() as u32;
+        self.offers.streams.push(stream);
+        self.offers.running += 1;
+        self.schedule_arrival(index);
+        index
+    }
+
+    /// A VM that has moved here opens its connections from here. Returns its stream.
+    pub(super) fn resume_offers(&mut self, vm: VmIx, resumed: Time) -> u32 {
+        let stream = self.offers.traffic.stream_after_move(vm, self.guests[vm].placement, resumed);
+        let index = self.start_stream(stream);
+        self.guests[vm].stream = Some(index);
+        index
     }
 
     fn schedule_arrival(&mut self, index: u32) {
@@ -81,7 +95,12 @@ impl Shard {
     }
 
     pub(super) fn offer(&mut self, index: u32, due: Time) {
-        let Offers { traffic, streams, .. } = &mut self.offers;
+        let Offers { traffic, streams, running } = &mut self.offers;
+        if let Origin::Vm(vm) = streams[index as usize].0.origin
+            && self.guests[vm].stream != Some(index)
+        {
+            return *running -= 1;
+        }
         if let Some(offer) = traffic.offer(&mut streams[index as usize].0, due, &self.oracle.facts)
         {
             self.start(offer, due);
@@ -98,6 +117,10 @@ impl Shard {
     }
 
     fn start(&mut self, offer: Offer, due: Time) {
+        let (Offer::Allowed(call, _) | Offer::Denied(call) | Offer::Hostile(call, _)) = offer;
+        if self.guests.is_moving(call.caller) {
+            return;
+        }
         self.oracle.offered(due, self.now);
         let connection = match offer {
             Offer::Allowed(call, purpose) => self.dial(call, Role::Offered, purpose, due),

@@ -3,6 +3,7 @@
 use std::mem;
 
 use meshgate_workload::{Action, ChangeIx, End, Micros, PREPARE_LEAD, Path};
+use serde::{Deserialize, Serialize};
 
 use super::{
     Shard,
@@ -24,20 +25,21 @@ const RUN: usize = 5;
 /// How long the last check waits for its answers.
 const CHECK_PATIENCE: Time = SECOND;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct ProberId {
     change: ChangeIx,
     probe: u8,
     reversed: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Attempt {
     sent: Time,
     answered: Option<Time>,
     control_answered: Option<Time>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(super) struct Prober {
     action: Action,
     call: Call,
@@ -88,21 +90,40 @@ impl Prober {
 impl Shard {
     pub(super) fn schedule_moves(&mut self) {
         for (index, change) in (0..).zip(&self.world.plan.changes) {
-            let Action::Move { vm, .. } = change.action else { continue };
-            if self.is_home(Party::Vm(vm)) || self.own_probes(index).next().is_some() {
+            if matches!(change.action, Action::Move { .. }) {
                 self.timers.set(change.at as Time - PREPARE_LEAD as Time, Timer::Move(index));
             }
         }
     }
 
     pub(super) fn prepare_move(&mut self, change: ChangeIx) {
-        if let Action::Move { vm, to } = self.world.plan.change(change).action
-            && self.is_home(Party::Vm(vm))
-        {
-            self.attach(vm, to);
-        }
+        self.prepare_guest(change);
         for id in self.seat_probers(change) {
             self.open_witness(id);
+        }
+    }
+
+    /// Removes the probers that a VM plays, so that they can move with it.
+    pub(super) fn take_probers(&mut self, caller: Party) -> Vec<(ProberId, Prober)> {
+        self.probers.extract_if(.., |_, prober| prober.call.caller == caller).collect()
+    }
+
+    /// Takes over a prober whose VM has moved here. `slot_of` finds its connection's new slot.
+    pub(super) fn adopt_prober(
+        &mut self,
+        id: ProberId,
+        mut prober: Prober,
+        slot_of: impl Fn(Slot) -> Option<Slot>,
+    ) {
+        prober.witness = prober.witness.and_then(slot_of);
+        let facts = &self.oracle.facts;
+        let missed = [
+            (Step::Sent, prober.started.is_none() && facts.was_sent(id.change, self.now)),
+            (Step::Saved, !prober.awaits_check && facts.outcome(id.change).saved.is_some()),
+        ];
+        self.probers.insert(id, prober);
+        for (step, _) in missed.into_iter().filter(|&(_, missed)| missed) {
+            self.change_prober(id, step);
         }
     }
 
@@ -116,7 +137,10 @@ impl Shard {
             std::iter::once((id, path))
                 .chain(back.map(|it| (ProberId { reversed: true, ..id }, it)))
         });
-        all.filter(move |(_, path)| self.is_home(self.world.seating.party_at(path.from, change)))
+        all.filter(move |(_, path)| match self.world.seating.party_at(path.from, change) {
+            vm @ Party::Vm(_) => !self.guests.is_moving(vm),
+            server => self.is_home(server),
+        })
     }
 
     /// This shard's probers of a change, made if need be.
@@ -149,25 +173,27 @@ impl Shard {
             Step::Sent => self.seat_probers(change),
             _ => self.own_probes(change).map(|(id, _)| id).collect(),
         };
-        let outcome = self.oracle.facts.outcome(change).clone();
-        for id in ids {
-            let Some(prober) = self.probers.get_mut(&id) else { continue };
-            prober.started = outcome.sent;
-            match (step, outcome.saved) {
-                (Step::Sent, _) => self.probe_now(id),
-                (Step::Saved, Some(saved)) => {
-                    prober.awaits_check = true;
-                    // A VM that has just started or resumed would otherwise idle until its turn.
-                    if prober.action.vm() == prober.call.caller.vm() {
-                        self.probe_now(id);
-                    }
-                    self.timers.set(saved + APPLY_LIMIT + MILLISECOND, Timer::Check(id));
+        ids.into_iter().for_each(|id| self.change_prober(id, step));
+    }
+
+    fn change_prober(&mut self, id: ProberId, step: Step) {
+        let outcome = self.oracle.facts.outcome(id.change).clone();
+        let Some(prober) = self.probers.get_mut(&id) else { return };
+        prober.started = outcome.sent;
+        match (step, outcome.saved) {
+            (Step::Sent, _) => self.probe_now(id),
+            (Step::Saved, Some(saved)) => {
+                prober.awaits_check = true;
+                // A VM that has just started or resumed would otherwise idle until its turn.
+                if prober.action.vm() == prober.call.caller.vm() {
+                    self.probe_now(id);
                 }
-                (Step::Refused, _) => {
-                    prober.refused += mem::take(&mut prober.attempts).len() as u32;
-                }
-                _ => {}
+                self.timers.set(saved + APPLY_LIMIT + MILLISECOND, Timer::Check(id));
             }
+            (Step::Refused, _) => {
+                prober.refused += mem::take(&mut prober.attempts).len() as u32;
+            }
+            _ => {}
         }
     }
 

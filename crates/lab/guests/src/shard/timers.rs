@@ -3,11 +3,12 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use meshgate_workload::{ChangeIx, VmIx};
+use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, connection::Slot, probes::ProberId};
 use crate::call::{NEVER, Time};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Timer {
     Connection(Slot),
     /// This stream's next connection.
@@ -20,6 +21,14 @@ pub(super) enum Timer {
     },
     /// A move is near.
     Move(ChangeIx),
+    /// A moving VM stops on its old host.
+    Depart(VmIx),
+    /// It runs again on its new one.
+    Resume(VmIx),
+    /// It tells the network so, for the nth time.
+    Announce(VmIx, u8),
+    /// The probers of a move start.
+    Moved(ChangeIx),
     Probe(ProberId),
     Check(ProberId),
     Cold(ColdId),
@@ -34,6 +43,16 @@ pub(super) struct Timers(BinaryHeap<Reverse<(Time, Timer)>>);
 impl Timers {
     pub fn set(&mut self, due: Time, timer: Timer) {
         self.0.push(Reverse((due, timer)));
+    }
+
+    /// Removes and returns the timers that are wanted. This looks at every one.
+    pub fn take(&mut self, is_wanted: impl Fn(Timer) -> bool) -> Vec<(Time, Timer)> {
+        let mut taken = Vec::new();
+        self.0.retain(|&Reverse(entry)| {
+            taken.extend(Some(entry).filter(|_| is_wanted(entry.1)));
+            !is_wanted(entry.1)
+        });
+        taken
     }
 
     pub fn next_due(&self) -> Time {

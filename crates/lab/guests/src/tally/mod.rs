@@ -34,6 +34,10 @@ pub struct Tally {
     pub lag: Histogram,
     /// One for each prober of each change that was sent. See [`Tally::effects`].
     pub probes: Vec<ProbeResult>,
+    /// For each move, when its VM resumed on the new host.
+    pub resumed: BTreeMap<ChangeIx, Micros>,
+    /// How long after they were due to, moved VMs resumed.
+    pub resume_lag: Histogram,
     /// For each change, when the last cold probe left that still met the old config.
     pub stale_until: BTreeMap<ChangeIx, Micros>,
     /// Kinds that never occurred are absent.
@@ -219,6 +223,8 @@ impl Tally {
         }
         self.lag.merge(&other.lag);
         self.probes.extend(other.probes);
+        self.resumed.extend(other.resumed);
+        self.resume_lag.merge(&other.resume_lag);
         for (change, theirs) in other.stale_until {
             let mine = self.stale_until.entry(change).or_default();
             *mine = theirs.max(*mine);

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use meshgate_workload::{Action, Change, HostIx, Plan, Spec, Victims};
+use meshgate_workload::{Action, Change, HostIx, PREPARE_LEAD, Plan, Spec, Victims};
 use uuid::Uuid;
 
 use crate::{
@@ -52,11 +52,15 @@ pub struct Trip {
     pub to: Party,
     /// 0 if it is to be dropped.
     pub copies: u8,
+    /// A host that delivers it to its VM as well.
+    pub also_on: Option<HostIx>,
     /// By how much its TTL falls.
     pub routers: u8,
     /// What happens to its bytes: a VM's frame, or a server's packet.
     pub spoil: fn(&mut [u8]),
 }
+
+type OnFrame<'a> = Box<dyn FnMut(Time, HostIx, &[u8]) + 'a>;
 
 pub struct Fabric<'a> {
     pub world: Arc<World>,
@@ -64,6 +68,8 @@ pub struct Fabric<'a> {
     pub apply_time: Box<dyn Fn(&Change) -> Time + 'a>,
     /// The tenant whose MAC answers a tenant's ARP request.
     pub arp_tenant: fn(u32) -> u32,
+    /// Hears each RARP frame, with its time and host.
+    pub on_announcement: OnFrame<'a>,
     tamper: Box<dyn FnMut(&mut Trip) + 'a>,
     shards: Vec<Shard>,
     applied: Facts,
@@ -85,6 +91,7 @@ impl<'a> Fabric<'a> {
         Self {
             apply_time: Box::new(|_| APPLY_TIME),
             arp_tenant: |tenant| tenant,
+            on_announcement: Box::new(|_, _, _| {}),
             tamper: Box::new(tamper),
             shards: (0..threads).map(|it| Shard::new(world.clone(), traffic.clone(), it)).collect(),
             applied: Facts::new(world.clone()),
@@ -121,13 +128,19 @@ impl<'a> Fabric<'a> {
         for (index, change) in (0..).zip(&self.world.plan.changes) {
             let (due, saved) = (change.at as Time, change.at as Time + SAVE_TIME);
             let step = |step, at| Notice::Change { change: index, step, at: at as u64 };
+            if matches!(change.action, Action::Move { .. }) {
+                let activated = saved + self.world.plan.move_timing(index).activate_after as Time;
+                add(due - PREPARE_LEAD as Time, step(Step::Sent, due), false);
+                add(due, step(Step::Saved, due), true);
+                add(activated, step(Step::Saved, activated), false);
+                continue;
+            }
             add(due, step(Step::Sent, due), false);
             if let Action::Boot { vm } = change.action {
                 add(saved, Notice::Port { vm, port: port(vm) }, false);
             }
             add(saved, step(Step::Saved, saved), false);
-            let is_move = matches!(change.action, Action::Move { .. });
-            let applied = if is_move { saved } else { due + (self.apply_time)(change) };
+            let applied = due + (self.apply_time)(change);
             add(applied, step(Step::Saved, applied), true);
         }
         for (fault, planned) in (0..).zip(&self.world.plan.faults) {
@@ -161,13 +174,18 @@ impl<'a> Fabric<'a> {
                 shard.advance(now);
             }
             shard.out.drain(|agent, bytes| sent.push((index, agent, bytes.to_vec())));
+            let post = shard.post.drain(..).map(|(_, notice)| (notice, false));
+            self.script.entry(now + HOP).or_default().extend(post);
         }
         sent.into_iter().for_each(|(shard, agent, bytes)| self.take(shard, agent, bytes, now));
     }
 
     fn take(&mut self, shard: u32, agent: HostIx, mut bytes: Vec<u8>, now: Time) {
         let is_host = agent < self.world.plan.spec.fleet.hosts;
-        if is_host && bytes.get(28..30) == Some(&[8, 6]) {
+        assert!(!is_host || shard == self.world.seating.shard_of_host(agent), "played from afar");
+        if is_host && bytes.get(28..30) == Some(&[0x80, 0x35]) {
+            return (self.on_announcement)(now, agent, &bytes[16..]);
+        } else if is_host && bytes.get(28..30) == Some(&[8, 6]) {
             let wanted: [u8; 4] = bytes[54..58].try_into().unwrap();
             let asker = u128::from_be_bytes(*bytes.first_chunk().unwrap()) as u32 - 1;
             let tenant = (self.arp_tenant)(self.world.plan.vm(asker).tenant);
@@ -220,15 +238,20 @@ impl<'a> Fabric<'a> {
         };
         let copies = u8::from(purpose != Purpose::Hostile && self.applied.will_allow(&call));
         let to = segment.mark.addressee();
-        let mut trip = Trip { now, segment, to, copies, routers, spoil: |_| {} };
+        let mut trip = Trip { now, segment, to, copies, also_on: None, routers, spoil: |_| {} };
         (self.tamper)(&mut trip);
-        (0..trip.copies).for_each(|_| self.deliver(&trip));
+        (0..trip.copies).for_each(|_| self.deliver(&trip, None));
+        trip.also_on.into_iter().for_each(|host| self.deliver(&trip, Some(host)));
     }
 
-    fn deliver(&mut self, &Trip { now, segment, to, routers, spoil, .. }: &Trip) {
+    fn deliver(
+        &mut self,
+        &Trip { now, segment, to, routers, spoil, .. }: &Trip,
+        on: Option<HostIx>,
+    ) {
         let (mut agent, mut bytes) = (self.world.plan.spec.fleet.hosts, Vec::new());
         if let Party::Vm(vm) = to {
-            agent = *self.applied.hosts_of(vm, Span::at(now)).last().unwrap();
+            agent = on.unwrap_or(*self.applied.hosts_of(vm, Span::at(now)).last().unwrap());
             bytes.extend(port(vm).as_bytes());
             let (plan, vm) = (&self.world.plan, self.world.plan.vm(vm));
             ethernet::write_header(&mut bytes, plan.mac(vm.tenant, vm.address), [2; 6]);
@@ -237,6 +260,8 @@ impl<'a> Fabric<'a> {
         segment.write(&mut bytes);
         lower_ttl(&mut bytes[start..], routers);
         spoil(&mut bytes[start.saturating_sub(14)..]);
-        self.in_flight.push_back((self.world.home(to), agent, bytes));
+        let shard =
+            to.vm().map_or(self.world.home(to), |_| self.world.seating.shard_of_host(agent));
+        self.in_flight.push_back((shard, agent, bytes));
     }
 }

@@ -4,6 +4,7 @@
 mod cold;
 mod fabric;
 mod firewall;
+mod moves;
 mod traffic;
 mod violations;
 

@@ -60,7 +60,7 @@ fn a_sound_cluster_passes_and_every_kind_of_change_is_timed() {
         let change = plan.change(effect.change);
         let took = effect.at.map(|at| (at - change.at) as Time);
         let least =
-            if matches!(change.action, Action::Move { .. }) { 2000 } else { APPLY_TIME - 1000 };
+            if matches!(change.action, Action::Move { .. }) { 1000 } else { APPLY_TIME - 1000 };
         let is_right = took.is_some_and(|it| (least..APPLY_TIME + 6 * MILLISECOND).contains(&it));
         assert!(is_right, "{}", effect.describe(&plan));
         *kinds.entry(change.action.kind()).or_default() += 1;

@@ -104,10 +104,12 @@ impl Draw<'_> {
         let roster = &self.traffic.roster;
         match origin {
             Origin::Server(server) => Some(Party::Server(server)),
+            Origin::Vm(vm) => self.exists(vm).then_some(Party::Vm(vm)),
             Origin::Host(host) => {
                 let at =
                     self.weights.sources.draw(&roster.hosts[host as usize], &mut self.random)?;
-                Some(roster.by_host[at]).filter(|&vm| self.exists(vm)).map(Party::Vm)
+                let vm = roster.by_host[at];
+                (self.exists(vm) && !self.facts.has_moved(vm, self.at)).then_some(Party::Vm(vm))
             }
         }
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 pub(crate) use calls::Offer;
 use foldhash::HashSet;
 pub(crate) use forbidden::Forgery;
-use meshgate_workload::{Action, HostIx, Plan, TenantIx, spec::Arrivals};
+use meshgate_workload::{Action, HostIx, Plan, TenantIx, VmIx, spec::Arrivals};
 use rand::{Rng, SeedableRng};
 
 use self::weights::{Roster, Weights};
@@ -30,8 +30,10 @@ const BOOT_TIME: Time = SECOND;
 /// Where a stream's connections start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
-    /// The VMs whose first host this is.
+    /// The VMs whose first host this is, until they move.
     Host(HostIx),
+    /// A VM that has moved.
+    Vm(VmIx),
     Server(u32),
 }
 
@@ -118,11 +120,24 @@ impl Traffic {
         Stream { origin, random: self.random_for(origin, 0), phase: 0, clock: 0.0 }
     }
 
+    /// The connections of a VM from when it resumes after its `nth` change, and the generator of
+    /// its standing ones.
+    pub fn stream_after_move(&self, vm: VmIx, nth: u8, resumed: Time) -> (Stream, Random) {
+        let (origin, purpose) = (Origin::Vm(vm), 2 * u16::from(nth));
+        let phase = self.phases.partition_point(|phase| phase.span.until <= resumed);
+        let random = self.random_for(origin, purpose);
+        (
+            Stream { origin, random, phase, clock: resumed as f64 },
+            self.random_for(origin, purpose + 1),
+        )
+    }
+
     /// A generator that only the seed, the origin and `purpose` decide.
     pub fn random_for(&self, origin: Origin, purpose: u16) -> Random {
         let origin = match origin {
             Origin::Host(host) => u64::from(host) << 1,
             Origin::Server(server) => u64::from(server) << 1 | 1,
+            Origin::Vm(vm) => u64::from(vm) | 1 << 40,
         };
         let seed = self.world.plan.spec.seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         Random::seed_from_u64(seed ^ (origin << 16 | u64::from(purpose)))
@@ -149,6 +164,9 @@ impl Traffic {
         let inbound = self.inbound_share() + self.forbidden_from_outside().iter().sum::<f64>();
         match origin {
             Origin::Server(_) => inbound / f64::from(self.world.seating.servers()),
+            Origin::Vm(vm) => {
+                (1.0 - inbound) * self.weights[phase.weights].source[vm as usize] / phase.living
+            }
             Origin::Host(host) => {
                 let vms = &self.roster.hosts[host as usize];
                 (1.0 - inbound) * self.weights[phase.weights].sources.weight(vms) / phase.living
@@ -178,6 +196,7 @@ impl Traffic {
         let between =
             |total: f64, from: f64, to: f64| (total * to).round() - (total * from).round();
         let count = match origin {
+            Origin::Vm(_) => 0.0,
             Origin::Server(server) => {
                 let (server, servers) = (f64::from(server), self.world.seating.servers() as f64);
                 between(inbound, server / servers, (server + 1.0) / servers)

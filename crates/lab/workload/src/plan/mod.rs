@@ -100,6 +100,33 @@ impl Plan {
         [0x52, high, low, b, c, d]
     }
 
+    /// QEMU stops a guest for some tens of milliseconds, and Nova calls `activate` 200 to 500 ms
+    /// after it has resumed. Both are shortened for a VM that moves again too soon for that.
+    pub fn move_timing(&self, change: ChangeIx) -> MoveTiming {
+        const DOWNTIME: Micros = 50_000;
+        let Change { at, action, .. } = *self.change(change);
+        let history = action.vm().map_or(&[][..], |vm| &self.vm(vm).changes);
+        let (earlier, later) = history.split_at(history.partition_point(|&other| other < change));
+        let gap = |other: Option<&ChangeIx>| {
+            other.map_or(Micros::MAX, |&other| self.change(other).at.abs_diff(at))
+        };
+        let usual = 200_000 + u64::from(change.wrapping_mul(0x9e37_79b9)) % 300_000;
+        MoveTiming {
+            downtime: DOWNTIME.min(gap(earlier.last()) / 5),
+            activate_after: usual.min(gap(later.get(1)) / 3),
+        }
+    }
+
+    /// Every host that a VM is ever to run on, its first one first.
+    pub fn hosts_of(&self, vm: VmIx) -> impl Iterator<Item = HostIx> {
+        let moves =
+            self.vm(vm).changes.iter().filter_map(|&change| match self.change(change).action {
+                Action::Move { to, .. } => Some(to),
+                _ => None,
+            });
+        std::iter::once(self.vm(vm).host).chain(moves)
+    }
+
     /// How many hosts and gateways there are.
     pub fn agents(&self) -> u32 {
         self.spec.fleet.hosts + self.spec.fleet.gateways

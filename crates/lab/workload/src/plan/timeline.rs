@@ -1,17 +1,27 @@
 //! Changes, their probes, and faults.
 
+use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
 
 use super::{ChangeIx, FloatingIx, HostIx, Micros, Protocol, SECOND, TenantIx, VmIx};
 use crate::spec::{Disk, Target};
 
-/// How long before its activation a move's new binding is prepared: the copy of the VM's memory.
+/// How long before a moving VM resumes its new binding is prepared: the copy of the VM's memory.
 pub const PREPARE_LEAD: Micros = SECOND / 2;
+
+/// The times around the moment when a moving VM resumes on its new host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MoveTiming {
+    /// How long before that it stops on its old host.
+    pub downtime: Micros,
+    /// How long after that its new binding is activated.
+    pub activate_after: Micros,
+}
 
 /// One thing that a tenant or the operator does through the API.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
-    /// When it is due. For a move, when its activation is.
+    /// When it is due. For a move, when the VM is to resume on its new host.
     pub at: Micros,
     /// Whose objects it changes.
     pub tenant: TenantIx,
@@ -41,7 +51,7 @@ pub struct ColdProbes {
 }
 
 /// What a change does. A `rule` indexes the tenant's rules, and a `route` its routes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields are indices, named for what they index")]
 pub enum Action {
     /// A port is made, bound to the VM's first host. Probes lead to the VM, and are to be opened

@@ -1,0 +1,275 @@
+//! Live migration, as a guest lives it. The VM stops on its old host, its connections travel to
+//! the shard that plays its new host, and it resumes there and announces itself as QEMU does.
+//! Frames that the old host delivers after the VM has stopped are lost, as they are in real life.
+
+use std::{collections::VecDeque, mem, net::Ipv4Addr};
+
+use meshgate_workload::{Action, ChangeIx, End, HostIx, Micros, VmIx};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Shard,
+    connection::{Connection, Role, Slot},
+    guest::State,
+    probes::{Prober, ProberId},
+    timers::Timer,
+};
+use crate::{
+    Notice,
+    call::{MILLISECOND, NEVER, Party, Time},
+    packet::{
+        Mark, Segment,
+        ethernet::{self, Mac},
+    },
+    seating::ShardIx,
+};
+
+/// QEMU's pauses between its five announcements, in milliseconds.
+const ANNOUNCE_GAPS: [Time; 4] = [50, 150, 250, 350];
+/// How many of a VM's last frames are checked for a second delivery on its new host.
+const MAX_RECENT: usize = 8192;
+
+/// What a shard knows about the moves of one VM.
+#[derive(Default)]
+pub(super) struct Journey {
+    /// The move that brought it here.
+    moved_by: Option<ChangeIx>,
+    /// The host of this shard's that it is to move to.
+    destination: Option<HostIx>,
+    /// The shard that it left for.
+    left_for: Option<ShardIx>,
+    /// Its latest frames, while it is about to leave.
+    recent: Option<VecDeque<Mark>>,
+    /// Between its arrival and its resuming.
+    arrived: Option<Snapshot>,
+}
+
+impl Journey {
+    /// Notes a frame that was delivered.
+    pub fn note(&mut self, mark: Mark) {
+        if let Some(recent) = &mut self.recent {
+            recent.drain(..usize::from(recent.len() == MAX_RECENT));
+            recent.push_back(mark);
+        }
+    }
+}
+
+/// A stopped VM's memory.
+#[derive(Serialize, Deserialize)]
+struct Snapshot {
+    vm: VmIx,
+    change: ChangeIx,
+    host: HostIx,
+    resume_at: Time,
+    next_port: Option<u16>,
+    router_mac: Option<Mac>,
+    neighbours: Vec<(Ipv4Addr, Mac)>,
+    connections: Vec<(Slot, Connection)>,
+    probers: Vec<(ProberId, Prober)>,
+    probers_timers: Vec<(Time, Timer)>,
+}
+
+/// What one shard sends another.
+#[derive(Serialize, Deserialize)]
+struct Parcel {
+    snapshot: Option<Snapshot>,
+    /// Frames that the VM's old host delivered, which its new host must not deliver again.
+    delivered: Vec<Mark>,
+}
+
+impl Shard {
+    /// The new host gets a device for the VM, as it does before the memory is copied.
+    pub(super) fn prepare_guest(&mut self, change: ChangeIx) {
+        let Action::Move { vm, to } = self.world.plan.change(change).action else { return };
+        if self.guests.get(vm).is_none() {
+            return;
+        }
+        let journey = self.guests[vm].journey.get_or_insert_default();
+        journey.recent.get_or_insert_default();
+        if self.world.seating.shard_of_host(to) == self.index {
+            journey.destination = Some(to);
+            self.attach(vm, to);
+        }
+    }
+
+    /// The conductor has said when the VM is to resume.
+    pub(super) fn expect_move(&mut self, change: ChangeIx) {
+        self.prepare_guest(change);
+        if let Some((vm, at)) =
+            self.world.plan.change(change).action.vm().zip(self.stops_at(change))
+        {
+            self.timers.set(at, Timer::Depart(vm));
+        }
+    }
+
+    fn stops_at(&self, change: ChangeIx) -> Option<Time> {
+        let resume_at = self.oracle.facts.outcome(change).sent?;
+        Some(resume_at - self.world.plan.move_timing(change).downtime as Time)
+    }
+
+    /// The next move that the conductor has announced: when the VM stops, and where it goes.
+    fn next_move(&self, vm: VmIx) -> Option<(Time, ChangeIx, HostIx)> {
+        let made = self.guests[vm].journey.as_ref()?.moved_by;
+        let mut later = self.oracle.facts.moves(vm).filter(|&(change, _)| Some(change) > made);
+        later.find_map(|(change, to)| Some((self.stops_at(change)?, change, to)))
+    }
+
+    pub(super) fn depart(&mut self, vm: VmIx) {
+        let due = self.next_move(vm).filter(|&(at, ..)| at <= self.now);
+        let Some((_, change, host)) = due.filter(|_| self.guests[vm].state == State::Running)
+        else {
+            return;
+        };
+        let (snapshot, shard) =
+            (self.snapshot(vm, change, host), self.world.seating.shard_of_host(host));
+        let guest = &mut self.guests[vm];
+        (guest.state, guest.stream) = (State::Away, None);
+        if shard == self.index {
+            return self.arrive(snapshot);
+        }
+        let journey = guest.journey.get_or_insert_default();
+        (journey.left_for, journey.destination) = (Some(shard), None);
+        let delivered = journey.recent.take().unwrap_or_default().into();
+        self.send_parcel(shard, &Parcel { snapshot: Some(snapshot), delivered });
+    }
+
+    fn snapshot(&mut self, vm: VmIx, change: ChangeIx, host: HostIx) -> Snapshot {
+        let mut connections = self.connections.take_all(Party::Vm(vm));
+        connections.retain(|(_, connection)| !matches!(connection.role, Role::Cold(_)));
+        let probers = self.take_probers(Party::Vm(vm));
+        let is_theirs = |timer| matches!(timer, Timer::Probe(id) | Timer::Check(id) if probers.iter().any(|it| it.0 == id));
+        // Most VMs play no prober, and looking through the timers takes a while.
+        let probers_timers =
+            if probers.is_empty() { Vec::new() } else { self.timers.take(is_theirs) };
+        let plan = &self.world.plan;
+        let callers = plan.change(change).probes.iter().filter_map(|probe| match probe.path.from {
+            End::Vm(caller) => Some(plan.vm(caller).address),
+            End::Outside(_) => None,
+        });
+        let peers =
+            connections.iter().map(|(_, connection)| *connection.remote.ip()).chain(callers);
+        Snapshot {
+            vm,
+            change,
+            host,
+            resume_at: self.oracle.facts.outcome(change).sent.unwrap_or(self.now),
+            next_port: self.connections.next_ports.remove(&Party::Vm(vm)),
+            router_mac: self.guests[vm].router_mac,
+            neighbours: peers
+                .filter_map(|peer| Some((peer, self.neighbours.get((vm, peer))?)))
+                .collect(),
+            connections,
+            probers,
+            probers_timers,
+        }
+    }
+
+    fn send_parcel(&mut self, shard: ShardIx, parcel: &Parcel) {
+        // Writing these types to a vector has no way to fail.
+        let state = postcard::to_extend(parcel, Vec::new()).unwrap_or_default();
+        self.post.push((self.world.seating.player_of(shard), Notice::Migration { shard, state }));
+    }
+
+    pub(super) fn receive_parcel(&mut self, bytes: &[u8]) {
+        let Ok(Parcel { snapshot, delivered }) = postcard::from_bytes(bytes) else { return };
+        delivered.iter().for_each(|mark| self.oracle.delivered_elsewhere(mark));
+        snapshot.into_iter().for_each(|snapshot| self.arrive(snapshot));
+    }
+
+    fn arrive(&mut self, snapshot: Snapshot) {
+        let (vm, change) = (snapshot.vm, snapshot.change);
+        self.timers.set(snapshot.resume_at, Timer::Resume(vm));
+        let guest = &mut self.guests[vm];
+        (guest.state, guest.host) = (State::Paused, snapshot.host);
+        (guest.placement, guest.router_mac) =
+            (self.world.placement(vm, change), snapshot.router_mac);
+        let journey = guest.journey.get_or_insert_default();
+        (journey.moved_by, journey.arrived) = (Some(change), Some(snapshot));
+    }
+
+    pub(super) fn resume(&mut self, vm: VmIx) {
+        let guest = &mut self.guests[vm];
+        let arrived = guest.journey.as_mut().and_then(|journey| journey.arrived.take());
+        let Some(snapshot) = arrived.filter(|_| guest.state == State::Paused) else { return };
+        let (plan, facts) = (&self.world.plan, &self.oracle.facts);
+        let is_deleted = plan.vm(vm).changes.last().is_some_and(|&last| {
+            matches!(plan.change(last).action, Action::Delete { .. })
+                && facts.outcome(last).saved.is_some()
+        });
+        if is_deleted {
+            return guest.stop();
+        }
+        guest.state = State::Running;
+        let (queue, placement) = (mem::take(&mut guest.queue), guest.placement);
+        self.oracle.tally.resumed.insert(snapshot.change, self.now.max(0) as Micros);
+        self.oracle.tally.resume_lag.record((self.now - snapshot.resume_at).max(0) as u64);
+        self.announce(vm, 0);
+        self.restore(snapshot);
+        queue.iter().for_each(|segment| self.deliver(segment, placement));
+        match self.next_move(vm) {
+            Some((at, ..)) => self.timers.set(at, Timer::Depart(vm)),
+            None => self.guests[vm].journey.iter_mut().for_each(|journey| journey.recent = None),
+        }
+    }
+
+    fn restore(&mut self, snapshot: Snapshot) {
+        let vm = snapshot.vm;
+        self.connections.next_ports.extend(snapshot.next_port.map(|port| (Party::Vm(vm), port)));
+        for (address, mac) in snapshot.neighbours {
+            self.neighbours.learn((vm, address), mac);
+        }
+        let (stream, mut slots) = (self.resume_offers(vm, snapshot.resume_at), Vec::new());
+        for (old_slot, mut connection) in snapshot.connections {
+            if let Role::Standing(its_stream) = &mut connection.role {
+                *its_stream = stream;
+            }
+            let due = connection.due;
+            connection.armed = NEVER;
+            if let Some(slot) = self.connections.insert(connection) {
+                self.wake_at(slot, due);
+                slots.push((old_slot, slot));
+            }
+        }
+        snapshot.probers_timers.into_iter().for_each(|(due, timer)| self.timers.set(due, timer));
+        for (id, prober) in snapshot.probers {
+            self.adopt_prober(id, prober, |old| slots.iter().find(|it| it.0 == old).map(|it| it.1));
+        }
+    }
+
+    pub(super) fn announce(&mut self, vm: VmIx, nth: u8) {
+        let guest = &self.guests[vm];
+        if guest.state != State::Running {
+            return;
+        }
+        self.oracle.tally.work.frames_sent += 1;
+        self.out.push(guest.host, |out| {
+            out.extend_from_slice(&guest.tag);
+            ethernet::write_announcement(out, guest.mac);
+        });
+        if let Some(gap) = ANNOUNCE_GAPS.get(usize::from(nth)) {
+            self.timers.set(self.now + gap * MILLISECOND, Timer::Announce(vm, nth + 1));
+        }
+    }
+
+    /// A frame from a host on which the VM does not run. On its next host the frame waits in the
+    /// device's queue.
+    pub(super) fn receive_in_transit(&mut self, vm: VmIx, host: HostIx, segment: Segment) {
+        let guest = &mut self.guests[vm];
+        let journey = guest.journey.get_or_insert_default();
+        match (guest.state, journey.left_for) {
+            (State::Paused, _) if host == guest.host => return guest.enqueue(segment),
+            (State::Away, _) if Some(host) == journey.destination => return guest.enqueue(segment),
+            (State::Away, Some(shard)) => {
+                self.stranded.entry(shard).or_default().push(segment.mark)
+            }
+            _ => journey.note(segment.mark),
+        }
+        self.oracle.tally.work.frames_stranded += 1;
+    }
+
+    pub(super) fn forward_stranded(&mut self) {
+        for (shard, delivered) in mem::take(&mut self.stranded) {
+            self.send_parcel(shard, &Parcel { snapshot: None, delivered });
+        }
+    }
+}
