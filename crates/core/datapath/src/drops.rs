@@ -45,6 +45,8 @@ reasons! {
     AdminDown = "admin_down",
     /// Its source address is not the port's.
     Spoofed = "spoofed",
+    /// It came from the outside with a source that is inside: in a public pool, or the tenant's own.
+    InsideSource = "inside_source",
     /// No bound port has its destination address.
     NoSuchAddress = "no_such_address",
     /// A router has no route for it.

@@ -47,6 +47,9 @@ pub struct Subnet {
     pub dns: Vec<IpAddr>,
     /// Further routes that DHCP announces.
     pub host_routes: Vec<Route>,
+    /// On an external network, the first and last address of each allocation pool. Gateways are
+    /// sent such a subnet, and take no packet from the outside with a source in one of those.
+    pub public_pools: Option<Vec<(IpAddr, IpAddr)>>,
 }
 
 /// A router. Its interfaces are the ports that name it in [`Port::router`].

@@ -4,6 +4,7 @@ mod activity;
 mod fleet;
 mod interfaces;
 mod ports;
+mod prefixes;
 mod routing;
 mod rules;
 mod tenant;

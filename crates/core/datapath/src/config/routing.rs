@@ -15,6 +15,9 @@ const MAX_HOPS: u8 = 32;
 
 const ANY_LENGTH: u64 = u64::MAX;
 
+/// A route shorter than a /8 is a default route, or half of one, and not a part of the tenant.
+const INSIDE_LENGTHS: u64 = u64::MAX << 8;
+
 #[derive(Debug)]
 pub(super) struct Router {
     up: bool,
@@ -176,6 +179,12 @@ impl Tenant {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
     }
 
+    /// Whether a router sends packets for `address` to one of the tenant's networks.
+    pub fn routes_inside(&self, id: Id, address: Ipv4Addr) -> bool {
+        let router = self.routers.get(&id);
+        router.is_some_and(|router| self.route(id, router, address, INSIDE_LENGTHS).is_some())
+    }
+
     /// The first router uses only routes whose length is among `lengths`.
     fn walk_by(
         &self,
@@ -249,7 +258,7 @@ fn arrive<'a>(trip: Trip<'a>, port: Neighbour<'a>) -> Result<Trip<'a>, Stop> {
 }
 
 /// The set bits, from the top.
-fn longest_first(mut lengths: u64) -> impl Iterator<Item = u8> {
+pub(super) fn longest_first(mut lengths: u64) -> impl Iterator<Item = u8> {
     std::iter::from_fn(move || {
         let length = lengths.checked_ilog2()?;
         lengths ^= 1 << length;

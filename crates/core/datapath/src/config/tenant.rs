@@ -7,8 +7,8 @@ use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
 use meshgate_wire::stream::Frame;
 
 use super::{
-    Hosts, Interface, activity::Activity, interfaces::Interfaces, ports::Ports, routing::Router,
-    rules::Rules, v4, v4_net,
+    Hosts, Interface, activity::Activity, interfaces::Interfaces, ports::Ports, prefixes::Prefixes,
+    routing::Router, rules::Rules, v4, v4_net,
 };
 use crate::table::Table;
 
@@ -25,6 +25,8 @@ pub struct Tenant {
     pub(super) routers: Table<Id, Router>,
     networks: Table<Id, Network>,
     subnets: Table<Id, CompactSubnet>,
+    /// The ranges of its subnets, but for those on external networks.
+    pub private_ranges: Prefixes,
 }
 
 /// Most subnets are no more than a range and a gateway.
@@ -33,6 +35,7 @@ struct CompactSubnet {
     cidr: Ipv4Net,
     gateway: Option<Ipv4Addr>,
     dhcp: bool,
+    is_private: bool,
     whole: Option<Box<Subnet>>,
 }
 
@@ -56,6 +59,7 @@ impl Tenant {
             routers: Table::default(),
             networks: Table::default(),
             subnets: Table::default(),
+            private_ranges: Prefixes::default(),
         }
     }
 
@@ -157,8 +161,13 @@ impl Tenant {
                 let Some(cidr) = v4_net(subnet.cidr) else { return };
                 let (gateway, dhcp) = (subnet.gateway.and_then(v4), subnet.dhcp);
                 let is_plain = subnet.dns.is_empty() && subnet.host_routes.is_empty();
+                let is_private = subnet.public_pools.is_none();
+                self.forget_range(id);
+                if is_private {
+                    self.private_ranges.insert(cidr);
+                }
                 let whole = (!is_plain).then(|| Box::new(subnet));
-                self.subnets.insert(id, CompactSubnet { cidr, gateway, dhcp, whole });
+                self.subnets.insert(id, CompactSubnet { cidr, gateway, dhcp, is_private, whole });
             }
             Object::Port(_) | Object::Secret(_) | Object::Host(_) => {}
         }
@@ -172,6 +181,13 @@ impl Tenant {
         self.rules.remove(id);
         self.routers.remove(&id);
         self.networks.remove(&id);
+        self.forget_range(id);
         self.subnets.remove(&id);
+    }
+
+    fn forget_range(&mut self, subnet: Id) {
+        if let Some(old) = self.subnets.get(&subnet).filter(|old| old.is_private) {
+            self.private_ranges.remove(old.cidr);
+        }
     }
 }

@@ -11,7 +11,10 @@ use meshgate_model::{
 };
 use meshgate_wire::stream::{Frame, FrameKind};
 
-use super::claims::{Claim, Claims};
+use super::{
+    claims::{Claim, Claims},
+    pools::Pools,
+};
 use crate::DropReason;
 
 pub(super) struct Config {
@@ -19,6 +22,7 @@ pub(super) struct Config {
     id: Option<HostId>,
     tenants: BTreeMap<TenantId, Tenant>,
     pub claims: Claims,
+    pub pools: Pools,
     /// This one too.
     pub gateways: BTreeMap<HostId, SocketAddr>,
     protected: Vec<IpNet>,
@@ -45,8 +49,8 @@ pub(super) struct PublicPort {
 
 impl Config {
     pub fn new(name: String, protected: Vec<IpNet>) -> Self {
-        let (tenants, claims, gateways, underlay) = Default::default();
-        Self { name, id: None, tenants, claims, gateways, protected, underlay }
+        let (tenants, claims, pools, gateways, underlay) = Default::default();
+        Self { name, id: None, tenants, claims, pools, gateways, protected, underlay }
     }
 
     pub fn apply(&mut self, frame: &Frame<'_>) {
@@ -56,6 +60,7 @@ impl Config {
             for (id, port) in std::mem::take(&mut tenant).ports {
                 self.release(object_ref(id), &port);
             }
+            self.pools.remove_tenant(frame.tenant);
             if frame.tenant == TenantId::FLEET {
                 self.id = None;
                 self.gateways.clear();
@@ -73,6 +78,7 @@ impl Config {
 
     fn write(&mut self, tenant: &mut Tenant, at: ObjectRef, object: Option<Object>) {
         let old = tenant.ports.remove(&at.id).inspect(|port| self.release(at, port));
+        self.pools.remove(at);
         if at.tenant == TenantId::FLEET {
             self.id = self.id.filter(|&id| id != at.id.into());
             self.gateways.remove(&at.id.into());
@@ -81,6 +87,9 @@ impl Config {
             Some(Object::Secret(secret)) if at.id == Id::SECRET => tenant.secret = Some(secret),
             None if at.id == Id::SECRET => tenant.secret = None,
             Some(Object::Host(host)) if at.tenant == TenantId::FLEET => self.enrol(at.id, &host),
+            Some(Object::Subnet(subnet)) => {
+                self.pools.set(at, subnet.public_pools.unwrap_or_default())
+            }
             Some(Object::Port(port)) => {
                 let mut new = self.claim(at, &port);
                 new.pending = port.pending_move(tenant.version);
@@ -154,6 +163,20 @@ impl Config {
 
     pub fn port(&self, port: ObjectRef) -> Option<&PublicPort> {
         self.tenants.get(&port.tenant)?.ports.get(&port.id)
+    }
+
+    /// Whether an address is one of this cloud's public ones: in a pool, or outside the pools and
+    /// given to a port by an admin.
+    pub fn is_public(&self, address: Ipv4Addr) -> bool {
+        self.pools.contains(address) || self.claims.first_on(address).is_some()
+    }
+
+    /// Refuses a source that no machine of the outside can have.
+    pub fn check_outside_source(&self, source: Ipv4Addr) -> Result<(), DropReason> {
+        if self.is_protected(source) {
+            return Err(DropReason::Protected);
+        }
+        if self.is_public(source) { Err(DropReason::InsideSource) } else { Ok(()) }
     }
 
     /// Whether an address is the fleet's own, or is no single machine of the outside.

@@ -66,7 +66,7 @@ impl Gateway {
         self.config.follow_move(port, source.generation);
         self.config.learn(port, Binding { host, generation: source.generation }, version);
 
-        if self.config.claims.first_on(packet.destination()).is_some() {
+        if self.config.is_public(packet.destination()) {
             self.stats.turned_round += 1;
             return self.deliver(packet, now, sink);
         }
@@ -110,8 +110,8 @@ impl Gateway {
         let packet = parse(packet)?;
         // A router on the way out may well report from a private address.
         let is_error = matches!(packet.transport(), Transport::IcmpError { .. });
-        if !is_error && self.config.is_protected(packet.source()) {
-            return Err(DropReason::Protected);
+        if !is_error {
+            self.config.check_outside_source(packet.source())?;
         }
         self.deliver(packet, now, sink)?;
         self.stats.inbound += 1;

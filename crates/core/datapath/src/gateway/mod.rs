@@ -8,6 +8,7 @@ mod config;
 mod forward;
 mod fragments;
 mod hold;
+mod pools;
 mod standby;
 #[cfg(test)]
 mod tests;

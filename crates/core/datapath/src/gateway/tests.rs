@@ -270,6 +270,28 @@ fn nothing_passes_to_or_from_the_underlay() {
 }
 
 #[test]
+fn the_outside_cannot_use_a_public_address_and_nothing_for_one_goes_out() {
+    let mut bench = Bench::new();
+    let pool = |first: u8, last: u8| ([198, 18, 0, first].into(), [198, 18, 0, last].into());
+    let subnet = |pools| {
+        Some(Object::Subnet(meshgate_model::Subnet { public_pools: Some(pools), ..<_>::default() }))
+    };
+    let (first, second) = (ObjectRef { id: Id(30), ..LOW }, ObjectRef { id: Id(31), ..LOW });
+    bench.write(first, 1, subnet(vec![pool(10, 30), pool(40, 50)]));
+    bench.write(second, 1, subnet(vec![pool(15, 20)]));
+    // The first two are in no pool, but ports have them.
+    for (last, is_ours) in [(1, true), (2, true), (9, false), (10, true), (30, true), (31, false)] {
+        let end = format!("198.18.0.{last}:9");
+        let expected = if is_ours { Err(DropReason::InsideSource) } else { reaches(FLOATING, 1) };
+        assert_eq!(bench.inbound(&udp(&end, "198.18.0.2:1")), expected, "{end}");
+        let sent = bench.outbound(FLOATING, &udp("198.18.0.2:1", &end));
+        assert_eq!(sent == Ok(vec![Output::Outside]), !is_ours, "{end}");
+    }
+    bench.write(first, 2, None);
+    assert_eq!(bench.inbound(&udp("198.18.0.10:9", "198.18.0.2:1")), reaches(FLOATING, 1));
+}
+
+#[test]
 fn an_icmp_error_follows_the_packet_that_it_quotes() {
     let mut bench = Bench::new();
     let (shared, server) = ([198, 18, 0, 1], [203, 0, 113, 1]);

@@ -28,16 +28,13 @@ impl Gateway {
         self.serving_as()?;
         let flow = tuple(query).ok_or(DropReason::Unsupported)?;
         match query.entry {
-            TraceEntry::Outside if self.config.is_protected(flow.source) => {
-                return Err(DropReason::Protected);
-            }
-            TraceEntry::Outside => {}
+            TraceEntry::Outside => self.config.check_outside_source(flow.source)?,
             TraceEntry::Tunnel { source: Some(port), destination: None } => {
                 let port = ObjectRef::from_uuid(port).ok_or(DropReason::UnknownSource)?;
                 trace.version = Some(self.config.secret(port.tenant)?.1);
                 let claim = self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))?;
                 trace.steps.push(step("source", claim, port));
-                if self.config.claims.first_on(flow.destination).is_none() {
+                if !self.config.is_public(flow.destination) {
                     let protected = self.config.is_protected(flow.destination);
                     return if protected {
                         Err(DropReason::Protected)

@@ -182,6 +182,10 @@ impl Story {
         let plan = decision.map_err(|refusal| refusal.reason).inspect_err(|reason| {
             if matches!(reason, DropReason::EgressDenied | DropReason::IngressDenied) {
                 self.add(stage, "no rule of the port's groups allows it".to_owned(), Some(view.id));
+            } else if *reason == DropReason::InsideSource {
+                let detail =
+                    "it came from the outside, but its source is in this tenant's networks";
+                self.add(stage, detail.to_owned(), None);
             }
         })?;
         let flow = plan.admission.flow();

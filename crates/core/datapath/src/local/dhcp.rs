@@ -272,6 +272,7 @@ mod tests {
             dhcp: true,
             dns: vec![[9; 4].into()],
             host_routes: vec![route],
+            public_pools: None,
         };
         let lease =
             Lease { address: [10, 0, 0, 5].into(), subnet: &subnet, mtu: 1370, options: own };

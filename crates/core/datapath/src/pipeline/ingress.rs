@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use meshgate_model::Id;
 use meshgate_wire::{
-    packet::{Ipv4, Transport, protocol},
+    packet::{Ipv4, Transport, Tuple, protocol},
     tunnel::End,
 };
 
@@ -87,7 +87,9 @@ impl<'a> View<'a> {
             let is_mine = self.router_with(seen.tuple.source).is_some();
             return Err(if is_mine { DropReason::NoFlow } else { DropReason::NotOwner }.into());
         };
-        let flow = Flow { nat: Some(nat), ..self.propose(&Sighting { tuple, ..*seen })? };
+        let opening = Sighting { tuple, ..*seen };
+        self.check_outside_source(seen.tuple.source, &opening)?;
+        let flow = Flow { nat: Some(nat), ..self.propose(&opening)? };
         // The VM could not tell this connection from another that it has on the same tuple.
         let is_taken = self.flows.find(self.owner, tuple, self.now).is_some_and(|other| {
             let other = other.flow;
@@ -95,6 +97,22 @@ impl<'a> View<'a> {
             is_live && other.state() != State::Closed && other.nat != flow.nat
         });
         if is_taken { Err(DropReason::TupleTaken.into()) } else { Ok(Admission::New(flow)) }
+    }
+
+    /// The reverse path check, for a packet that would open a connection to `public`. A connection
+    /// that exists needs none, so ICMP errors pass from any source, and a new route cuts nothing.
+    fn check_outside_source(&self, public: Ipv4Addr, opening: &Sighting) -> Result<(), DropReason> {
+        let caller = opening.tuple.destination;
+        // A subnet that the router does not reach may be a real part of a private outside too. Its
+        // addresses get in only where everyone does, so posing as one gains nothing.
+        let needs_its_address = || {
+            let tuple = Tuple { destination: Ipv4Addr::UNSPECIFIED, ..opening.tuple };
+            self.propose(&Sighting { tuple, ..*opening }).is_err()
+        };
+        let is_inside = opening.can_open()
+            && (self.router_with(public).is_some_and(|id| self.tenant.routes_inside(id, caller))
+                || self.tenant.private_ranges.contains(caller) && needs_its_address());
+        if is_inside { Err(DropReason::InsideSource) } else { Ok(()) }
     }
 
     fn way_in(

@@ -118,6 +118,37 @@ fn a_call_to_a_public_address_turns_round_at_a_gateway() {
 }
 
 #[test]
+fn the_outside_cannot_pose_as_a_part_of_the_tenant() {
+    use meshgate_model::{Object, Remote, Rule};
+    let mut world = World::new();
+    let (server, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| {
+        cloud.float(server, FLOATING);
+        cloud.add_network(0, 9, 1400);
+        cloud.route(ROUTER, "172.16.0.0/12", "10.0.0.6");
+        cloud.route(ROUTER, "128.0.0.0/1", "10.0.0.6");
+    });
+    // A source; whether it gets in where everyone may, and where only 10.0.0.0/8 may.
+    let cases = [
+        ("10.0.0.6", [false, false]),
+        ("10.0.2.9", [false, false]),
+        ("172.16.0.9", [false, false]),
+        ("10.0.9.9", [true, false]),
+        ("10.1.0.9", [true, true]),
+        ("203.0.113.7", [true, false]),
+    ];
+    for (nth, allowed) in ["0.0.0.0/0", "10.0.0.0/8"].into_iter().enumerate() {
+        let rule = Rule { group: GROUP, remote: Remote::Cidr(net(allowed)), ..Rule::default() };
+        world.edit(|cloud| cloud.put(0, Cloud::INGRESS, Object::Rule(rule)));
+        for (source, passes) in cases {
+            let mut packet = world.packet(Party::Outside, "198.19.0.1:80", Kind::Udp);
+            packet.from.set_ip(ip(source));
+            assert_eq!(world.send(Party::Outside, &packet).is_some(), passes[nth], "{source}");
+        }
+    }
+}
+
+#[test]
 fn errors_and_fragments_are_translated_both_ways() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");

@@ -54,7 +54,9 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
     fields.optional("shared", |shared| {
         shared.fixed(false, "Meshgate never lets two projects share a network; use floating IPs")
     })?;
-    if fields.optional("router:external", Field::boolean)? == Some(!network.external) {
+    let changes_role =
+        fields.optional("router:external", Field::boolean)? == Some(!network.external);
+    if changes_role {
         call.caller.require_admin("Setting router:external")?;
         require_unused(edit, id)?;
         network.external = !network.external;
@@ -63,6 +65,11 @@ fn save(edit: &mut Edit<'_>, id: Id, mut network: Network, call: Call<'_>) -> Re
         return Err(Error::invalid("admin_state_up", "An external network cannot be taken down"));
     }
     edit.put(id, network);
+    if changes_role {
+        for subnet in edit.ids(Key::Names(id, Kind::Subnet)).collect::<Vec<_>>() {
+            subnets::save(edit, subnet, edit.copy(subnet)?);
+        }
+    }
     Ok(())
 }
 

@@ -86,7 +86,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
         subnet.pools = default_pools(cidr, subnet.object.gateway);
     }
     check_pools(&subnet)?;
-    edit.put(id, subnet);
+    save(edit, id, subnet);
     Ok(())
 }
 
@@ -101,8 +101,16 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
         let message = format!("Current gateway ip {address} already in use by a router's port.");
         return Err(Error::conflict("GatewayIpInUse", message));
     }
-    edit.put(id, subnet);
+    save(edit, id, subnet);
     Ok(())
+}
+
+/// Puts a subnet, with a copy of its pools for the gateways if its network is external.
+pub fn save(edit: &mut Edit<'_>, id: Id, mut subnet: Subnet) {
+    let is_external = edit.get(subnet.object.network).is_some_and(|n: &Network| n.external);
+    let pools = subnet.pools.iter().map(|pool| (pool.start.into(), pool.end.into()));
+    subnet.object.public_pools = is_external.then(|| pools.collect());
+    edit.put(id, subnet);
 }
 
 fn check_cidr(cidr: Ipv4Net) -> Result<()> {

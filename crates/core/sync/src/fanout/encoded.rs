@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{HostId, HostRole, Id, Object, Port};
+use meshgate_model::{HostId, HostRole, Id, Object, Port, Subnet};
 use meshgate_wire::stream::{Entries, put_entry};
 use smallvec::SmallVec;
 
@@ -45,7 +45,10 @@ impl Encoded {
                 encoded.detailed = Some(whole);
             }
             other => {
-                encoded.public = matches!(other, Object::Secret(_));
+                encoded.public = matches!(
+                    other,
+                    Object::Secret(_) | Object::Subnet(Subnet { public_pools: Some(_), .. })
+                );
                 encoded.common = whole;
             }
         }

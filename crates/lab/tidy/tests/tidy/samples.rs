@@ -65,6 +65,7 @@ pub fn objects() -> Vec<Object> {
             dhcp: true,
             dns: vec![ip(4)],
             host_routes: routes.clone(),
+            public_pools: Some(vec![([10, 0, 0, 5].into(), [10, 0, 0, 6].into())]),
         }),
         Object::Router(Router { up: true, external: false, snat: true, routes }),
         rule(Direction::Ingress, Remote::Cidr(ip(4).into())),
