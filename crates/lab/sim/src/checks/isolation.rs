@@ -103,6 +103,8 @@ impl Isolation {
         };
         require!(is_lawful, "leak", "{sender:?} called {called} and reached {party:?}: {packet:?}");
         let source = *packet.from.ip();
+        let is_forged = sender.is_none() && (source.is_private() || is_public(source));
+        require!(!is_forged, "spoof", "the outside posed as {source} to {party:?}: {packet:?}");
         let is_own =
             sender.is_none_or(|vm| !is_public(source) || self.has_had(source, vm.tenant, sent.at));
         require!(is_own, "leak", "{sender:?} spoke from another's address: {packet:?}");

@@ -141,6 +141,7 @@ impl Order {
                 }
                 true
             }
+            Object::Subnet(subnet) if subnet.public_pools.is_some() => true,
             _ => tenant == TenantId::FLEET || !self.fleet.is_gateway(agent),
         };
         held == is_whole.then_some(stored)

@@ -299,6 +299,11 @@ impl Guests {
                     self.open((vm, server, Protocol::Tcp), history, &held, io);
                 }
             }
+            (1..5, _) => {
+                let (_, to, protocol) = self.any_call(history, io);
+                let forged = io.random.among([[10, 0, 0, 11], [10, 0, 1, 99], [198, 18, 0, 4]]);
+                self.open_from(forged.into(), (None, to, protocol), history, held, io);
+            }
             (100..130, Some(c)) if c.protocol == Protocol::Tcp && c.is_established => {
                 self.connections[index].is_closed = true;
                 self.send(index, Side::Client, Step::Close, history, io);
@@ -360,17 +365,28 @@ impl Guests {
 
     pub fn open(
         &mut self,
+        call: (Party, SocketAddrV4, Protocol),
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        io: &mut Io,
+    ) -> Option<usize> {
+        let address = call.0.map_or(Some(OUTSIDE_CLIENT), |vm| address_of(history.port(vm)?))?;
+        self.open_from(address, call, history, held, io)
+    }
+
+    fn open_from(
+        &mut self,
+        address: Ipv4Addr,
         (client, to, protocol): (Party, SocketAddrV4, Protocol),
         history: &History,
         held: impl Fn(ObjectRef) -> Version,
         io: &mut Io,
     ) -> Option<usize> {
         let index = self.connections.len();
-        let address = client.map_or(Some(OUTSIDE_CLIENT), |vm| address_of(history.port(vm)?));
         self.connections.push(Connection {
             protocol,
             client,
-            from: SocketAddrV4::new(address.filter(|a| a != to.ip())?, 20_000 + index as u16),
+            from: SocketAddrV4::new(Some(address).filter(|a| a != to.ip())?, 20_000 + index as u16),
             to,
             callee: None,
             since: [client.map_or(Version::ZERO, held), Version::ZERO],
