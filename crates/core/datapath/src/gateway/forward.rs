@@ -2,16 +2,16 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{Binding, HostRef, Mac, ObjectRef};
+use meshgate_model::{Binding, HostRef, Mac, ObjectRef, TenantId};
 use meshgate_wire::{
-    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, Transport, Tuple},
+    packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, TcpFlags, Transport, Tuple, icmp},
     stream::{Want, Wanted},
     tunnel::{End, Header, MAX_PAYLOAD_BYTES},
 };
 
 use super::{
     Gateway, GatewaySink,
-    claims::{Claim, Endpoint, Tenure},
+    claims::{Claim, Claims, Endpoint, Tenure},
     fragments::Datagram,
 };
 use crate::DropReason;
@@ -132,7 +132,9 @@ impl Gateway {
         if end.address != packet.destination() {
             return Err(DropReason::Spoofed);
         }
-        let (claim, owner) = self.config.claims.owner(end).ok_or(DropReason::NoSuchAddress)?;
+        let Some((claim, owner)) = self.config.claims.owner(end) else {
+            return self.hold_reply(end, packet, now);
+        };
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.tenure != Tenure::Floating {
             let datagram = Datagram::of(packet);
@@ -143,6 +145,40 @@ impl Gateway {
             }
         }
         Ok(())
+    }
+
+    /// A VM uses a new NAT range as soon as one gateway has it, and the reply may come to another.
+    fn hold_reply(
+        &mut self,
+        end: Endpoint,
+        packet: Ipv4<&[u8]>,
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        let is_reply = match packet.transport() {
+            Transport::Tcp(tcp) => tcp.flags.has(TcpFlags::SYN) && tcp.flags.has(TcpFlags::ACK),
+            Transport::Icmp { kind, .. } => kind == icmp::ECHO_REPLY,
+            Transport::Udp => packet.fragment().is_none(),
+            _ => false,
+        };
+        let shared = self.config.claims.first_on(end.address);
+        let shared = shared.filter(|(claim, _)| is_reply && claim.tenure == Tenure::Range);
+        let (_, neighbour) = shared.ok_or(DropReason::NoSuchAddress)?;
+        let held = self.early_replies.push(neighbour.tenant, end, packet.bytes(), now);
+        held.map(|_| self.stats.held += 1).map_err(|_| DropReason::NoSuchAddress)
+    }
+
+    /// Delivers the replies that were waiting for the ranges which `tenant` now has.
+    pub(super) fn release_replies(&mut self, tenant: TenantId, sink: &mut impl GatewaySink) {
+        let owner_of = |claims: &Claims, end| {
+            let is_range = |claim: &Claim| claim.tenure == Tenure::Range;
+            claims.owner(end).filter(|(claim, owner)| is_range(claim) && owner.tenant == tenant)
+        };
+        let has_owner = |&end: &Endpoint| owner_of(&self.config.claims, end).is_some();
+        for (end, packet) in self.early_replies.take(tenant, has_owner) {
+            let owner = owner_of(&self.config.claims, end).ok_or(DropReason::NoSuchAddress);
+            let result = owner.and_then(|(_, owner)| self.send(owner, &packet, sink));
+            self.count(result);
+        }
     }
 
     fn deliver_later_fragment(

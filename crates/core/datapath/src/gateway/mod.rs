@@ -25,7 +25,10 @@ use meshgate_wire::{
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
-use self::{config::Config, forward::Outbound, fragments::Fragments, hold::Hold, standby::Standby};
+use self::{
+    claims::Endpoint, config::Config, forward::Outbound, fragments::Fragments, hold::Hold,
+    standby::Standby,
+};
 use crate::{DropCounts, DropReason, handoff::Message};
 
 /// Takes a gateway's outputs. No call may block.
@@ -71,6 +74,8 @@ pub struct Gateway {
     peers: Peers,
     /// Packets from hosts that had a grant before this gateway did.
     early: Hold<TenantId, Outbound>,
+    /// Replies to packets that left by a gateway which had their NAT range before this one did.
+    early_replies: Hold<TenantId, Endpoint>,
     fragments: Fragments,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
@@ -86,6 +91,7 @@ impl Gateway {
             standby: Standby::default(),
             peers,
             early: Hold::default(),
+            early_replies: Hold::default(),
             fragments: Fragments::new(settings.seed),
             frame: Vec::new(),
             stats: Stats::default(),
@@ -102,6 +108,7 @@ impl Gateway {
             let result = packet.and_then(|packet| self.outbound(trip, packet, now, sink));
             self.count(result);
         }
+        self.release_replies(frame.tenant, sink);
     }
 
     /// Says whether the config is proven to hold every release that this gateway has confirmed.
@@ -168,6 +175,9 @@ impl Gateway {
         for _ in 0..self.early.expire(now) {
             self.stats.drops.count(DropReason::NotOwner);
         }
+        for _ in 0..self.early_replies.expire(now) {
+            self.stats.drops.count(DropReason::NoSuchAddress);
+        }
         for _ in 0..self.fragments.early.expire(now) {
             self.stats.drops.count(DropReason::OrphanFragment);
         }
@@ -175,10 +185,15 @@ impl Gateway {
 
     /// When to call [`on_timer`](Self::on_timer). `None` while nothing waits.
     pub fn next_deadline(&self) -> Option<Duration> {
-        [self.early.deadline(), self.fragments.early.deadline(), self.standby.probe_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.early.deadline(),
+            self.early_replies.deadline(),
+            self.fragments.early.deadline(),
+            self.standby.probe_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// The tenants held, in order of id.

@@ -221,7 +221,12 @@ fn a_public_port_leads_to_its_one_owner_both_ways() {
     ];
     for (end, owner) in owners {
         let expected = owner.map_or(Err(DropReason::NoSuchAddress), |owner| reaches(owner, 1));
-        assert_eq!(bench.inbound(&udp(SERVER, end)), expected, "{end}");
+        let mut outcome = bench.inbound(&udp(SERVER, end));
+        if outcome == Ok(vec![]) {
+            let later = bench.gateway.next_deadline().unwrap();
+            outcome = bench.outcome(|gateway, outputs| gateway.on_timer(later, outputs));
+        }
+        assert_eq!(outcome, expected, "{end}");
         for sender in [LOW, HIGH, FLOATING, udp_owner, tcp_owner] {
             let expected = (owner == Some(sender)).then(|| vec![Output::Outside]);
             assert_eq!(
@@ -330,6 +335,18 @@ fn a_packet_that_is_ahead_waits_for_its_grant_but_not_for_long() {
     bench.outbound(LOW, &udp("198.18.0.1:3000", SERVER)).unwrap();
     bench.now = bench.gateway.next_deadline().unwrap();
     assert_eq!(bench.write(LOW, 4, port(1, range(3000))), []);
+}
+
+#[test]
+fn a_reply_that_is_ahead_of_its_range_waits_for_it_but_not_for_long() {
+    let mut bench = Bench::new();
+    assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.1:2000")), Ok(vec![]));
+    assert_eq!(bench.write(FLOATING, 2, port(1, floating())), []);
+    assert_eq!(Ok(bench.write(LOW, 2, port(1, range(2000)))), reaches(LOW, 1));
+
+    assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.1:3000")), Ok(vec![]));
+    bench.now = bench.gateway.next_deadline().unwrap();
+    assert_eq!(bench.write(LOW, 3, port(1, range(3000))), []);
 }
 
 #[test]
