@@ -12,10 +12,12 @@
 //! packet     bytes, and the mark in each frame
 //! ```
 //!
-//! Nothing here is shared with the datapath or the wire formats that it judges.
+//! Nothing here is shared with the datapath or the wire formats that it judges, except the
+//! documented idle timeouts.
 
 mod call;
 mod crossings;
+mod expiring;
 mod notice;
 mod oracle;
 mod packet;

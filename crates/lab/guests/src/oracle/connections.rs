@@ -79,7 +79,12 @@ impl Oracle {
 
     pub(super) fn judge_attempt(&mut self, attempt: &Attempt) {
         let &Attempt { ref call, caller_port, span, retried, failed, .. } = attempt;
-        let excuse = self.facts.excuse(call, span);
+        // A host that lost the translation of an earlier datagram on this tuple must drop this one.
+        let earlier =
+            self.tuples.first_use(call, caller_port, span.until).filter(|&at| at < span.from);
+        let is_lost =
+            earlier.is_some_and(|at| self.facts.lost_disk(call, Span::new(at, span.from)));
+        let excuse = self.facts.excuse(call, span).or(is_lost.then_some(Excuse::HostFault));
         if attempt.offered {
             self.score(attempt, excuse);
         }

@@ -10,6 +10,7 @@ mod frames;
 mod lawful;
 mod marks;
 mod translations;
+mod tuples;
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -21,10 +22,11 @@ use self::{
     frames::Sighting,
     marks::{Identities, Serials},
     translations::Translations,
+    tuples::UsedTuples,
 };
 use crate::{
     Notice, Tally,
-    call::{NEVER, Time},
+    call::{Call, NEVER, Time},
     seating::ShardIx,
     world::World,
 };
@@ -51,6 +53,7 @@ pub(crate) struct Oracle {
     /// Marks for guests whose home is another shard, whose serials are not in `delivered`.
     strays: Identities,
     translations: Translations,
+    tuples: UsedTuples,
 }
 
 impl Oracle {
@@ -64,6 +67,7 @@ impl Oracle {
             delivered: vec![Serials::default(); world.seating.shards() as usize],
             strays: Identities::default(),
             translations: Translations::new(interval),
+            tuples: UsedTuples::new(&world.plan),
             world,
         }
     }
@@ -71,6 +75,16 @@ impl Oracle {
     /// Returns whether it was news.
     pub fn learn(&mut self, notice: &Notice) -> bool {
         self.facts.learn(notice)
+    }
+
+    /// A caller has chosen its port.
+    pub fn dialled(&mut self, call: &Call, port: u16, now: Time) {
+        self.tuples.note(call, port, now);
+    }
+
+    /// Frees some of what has expired.
+    pub fn sweep_some(&mut self, now: Time) {
+        self.tuples.sweep_some(now);
     }
 
     /// Judges some of the cases whose facts are in.

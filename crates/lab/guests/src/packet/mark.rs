@@ -31,16 +31,39 @@ pub(crate) enum Turn {
     /// The callee of a quiet connection speaks first.
     Push,
     PushAck,
+    /// A server in TIME_WAIT answers a SYN with the last ACK of the old connection.
+    OldAck,
 }
 
 impl Turn {
-    const ALL: [Self; 11] = {
+    const ALL: [Self; 12] = {
         use Turn::*;
-        [Syn, SynAck, Request, MoreRequest, Reply, MoreReply, Fin, LastAck, Reset, Push, PushAck]
+        [
+            Syn,
+            SynAck,
+            Request,
+            MoreRequest,
+            Reply,
+            MoreReply,
+            Fin,
+            LastAck,
+            Reset,
+            Push,
+            PushAck,
+            OldAck,
+        ]
     };
 
     pub fn is_callers(self) -> bool {
-        !matches!(self, Self::SynAck | Self::MoreRequest | Self::Reply | Self::LastAck | Self::Push)
+        !matches!(
+            self,
+            Self::SynAck
+                | Self::MoreRequest
+                | Self::Reply
+                | Self::LastAck
+                | Self::Push
+                | Self::OldAck
+        )
     }
 }
 

@@ -1,5 +1,5 @@
 //! The end that answers. Its sequence numbers follow from those that it is sent, so it keeps
-//! nothing for a connection, and sends an answer again when it is asked again.
+//! nothing for an open connection, and sends an answer again when it is asked again.
 
 use std::net::SocketAddrV4;
 
@@ -9,6 +9,7 @@ use rand::Rng;
 use super::{
     Shard,
     connection::{Connection, Message, Role, WINDOW},
+    time_wait::{SynVerdict, TimeWait},
 };
 use crate::{
     call::{Call, Party, SECOND, Time},
@@ -24,29 +25,45 @@ pub(super) struct Callees {
     requests: HashMap<(Party, u32, u16), u32>,
     /// Quiet connections that already have their time to speak.
     quiet: HashSet<(Party, u16, SocketAddrV4)>,
+    pub time_wait: TimeWait,
 }
 
 impl Shard {
     pub(super) fn answer(&mut self, asked: &Segment, placement: u8) {
         let mut answer = mirror(asked, placement);
         let [request, _] = Message::pair(&self.world, asked.mark.purpose);
+        let (time_wait, is_server) =
+            (&mut self.callees.time_wait, asked.mark.callee.vm().is_none());
         match asked.mark.turn {
-            Turn::Syn => {
-                // A repeated SYN must get the same number.
-                answer.sequence =
-                    asked.sequence.wrapping_mul(0x9e37_79b9) ^ u32::from(asked.mark.caller_port);
-                answer.acknowledged = asked.sequence.wrapping_add(1);
-                self.send_as(answer, Turn::SynAck, SYN | ACK);
-            }
+            Turn::Syn if is_server => match time_wait.on_syn(asked, self.now) {
+                SynVerdict::Accept => self.accept(asked, answer),
+                SynVerdict::Ack { sequence, acknowledged } => {
+                    self.oracle.tally.work.time_wait_collisions += 1;
+                    self.send_as(Segment { sequence, acknowledged, ..answer }, Turn::OldAck, ACK);
+                }
+                SynVerdict::Drop => {}
+            },
+            Turn::Syn => self.accept(asked, answer),
+            Turn::Reset if is_server => time_wait.on_reset(asked, self.now),
             Turn::Request => self.on_request(asked, answer, request),
             Turn::MoreReply => self.send_reply(answer, asked.mark.part),
             Turn::Fin => {
+                if is_server {
+                    time_wait.on_fin(asked, self.now);
+                }
                 answer.acknowledged = asked.sequence.wrapping_add(1);
                 self.send_as(answer, Turn::LastAck, ACK);
             }
             Turn::Push => self.send_as(answer, Turn::PushAck, ACK),
             _ => {}
         }
+    }
+
+    fn accept(&mut self, syn: &Segment, mut answer: Segment) {
+        // A repeated SYN must get the same number.
+        answer.sequence = syn.sequence.wrapping_mul(0x9e37_79b9) ^ u32::from(syn.mark.caller_port);
+        answer.acknowledged = syn.sequence.wrapping_add(1);
+        self.send_as(answer, Turn::SynAck, SYN | ACK);
     }
 
     fn send_as(&mut self, mut segment: Segment, turn: Turn, flags: u8) {

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     call::{Call, GIVE_UP, NEVER, SECOND, Span, TRANSMISSIONS, Time},
     oracle::{Attempt, Wait},
-    packet::{Purpose, Segment, Turn},
+    packet::{Purpose, RST, Segment, Turn},
 };
 
 /// How long a single probe waits for its answer.
@@ -38,9 +38,10 @@ impl Shard {
         if self.guests.is_moving(call.caller) {
             return None;
         }
-        let port = self.connections.free_port(&call);
+        let port = self.connections.free_port(&call, &mut self.random);
         self.oracle.tally.work.out_of_ports += u64::from(port.is_none());
         let local = SocketAddrV4::new(self.world.address(call.caller), port?);
+        self.oracle.dialled(&call, local.port(), scheduled);
         Some(Connection::new(call, role, purpose, local, scheduled))
     }
 
@@ -179,6 +180,9 @@ impl Shard {
         if answer.source != connection.remote {
             return self.oracle.wrong_peer(answer, self.now);
         }
+        if mark.turn == Turn::OldAck {
+            return self.on_old_ack(slot, answer);
+        }
         if connection.call.is_snat() {
             connection.seen.get_or_insert(SocketAddrV4::new(mark.address, mark.seen_port));
         }
@@ -211,6 +215,21 @@ impl Shard {
                 self.connections.remove(slot);
             }
             _ => {}
+        }
+    }
+
+    /// As Linux does in SYN_SENT: it resets the old connection, and sends its SYN again without
+    /// waiting for the timer, unless that has fired before. Linux waits two ticks in between.
+    fn on_old_ack(&mut self, slot: Slot, ack: &Segment) {
+        let connection = &mut self.connections[slot];
+        if connection.turn != Some(Turn::Syn) {
+            return;
+        }
+        let reset = connection.segment(Turn::Reset, 0, Message(0));
+        let is_first = connection.retried.replace(Turn::Syn).is_none();
+        self.send(Segment { sequence: ack.acknowledged, flags: RST, ..reset });
+        if is_first {
+            self.transmit_turn(slot);
         }
     }
 

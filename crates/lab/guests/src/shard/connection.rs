@@ -2,18 +2,21 @@
 
 use std::{
     collections::VecDeque,
+    hash::BuildHasher,
     net::SocketAddrV4,
     ops::{Index, IndexMut, Range, RangeInclusive},
 };
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashSet, fast::FixedState};
 use meshgate_workload::Protocol;
+use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, probes::ProberId};
 use crate::{
     call::{Call, NEVER, Party, Time},
     packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
+    traffic::Random,
     world::World,
 };
 
@@ -128,8 +131,7 @@ impl Connection {
             seen: None,
             gateway: None,
             vouched: false,
-            // RFC 793's clock.
-            sent: (at / 4) as u32,
+            sent: first_sequence(&call, local.port(), at),
             received: 0,
             turn: None,
             window: 0,
@@ -195,6 +197,12 @@ impl Connection {
     }
 }
 
+/// As Linux chooses it (RFC 6528): a hash of the tuple, plus a clock that ticks every 64 ns.
+fn first_sequence(call: &Call, port: u16, at: Time) -> u32 {
+    let hash = FixedState::default().hash_one((call.caller, port, call.dialled));
+    (hash as u32).wrapping_add((at * 1000 / 64) as u32)
+}
+
 #[derive(Default)]
 pub(super) struct Connections {
     slots: Vec<Connection>,
@@ -202,18 +210,14 @@ pub(super) struct Connections {
     owners: Vec<Option<Party>>,
     free: VecDeque<Slot>,
     bound: HashSet<(Party, u16, SocketAddrV4)>,
-    pub next_ports: HashMap<Party, u16>,
 }
 
 impl Connections {
-    /// The caller's next port that it does not already use for this destination.
-    pub fn free_port(&mut self, call: &Call) -> Option<u16> {
-        let next = self.next_ports.entry(call.caller).or_insert(*LOCAL_PORTS.start());
-        LOCAL_PORTS.into_iter().find_map(|_| {
-            let port = *next;
-            *next = port.checked_add(1).unwrap_or(*LOCAL_PORTS.start());
-            (!self.bound.contains(&(call.caller, port, call.dialled))).then_some(port)
-        })
+    /// A random port that the caller does not already use for this destination.
+    pub fn free_port(&self, call: &Call, random: &mut Random) -> Option<u16> {
+        let first = random.random_range(LOCAL_PORTS);
+        let mut ports = (first..=*LOCAL_PORTS.end()).chain(*LOCAL_PORTS.start()..first);
+        ports.find(|&port| !self.bound.contains(&(call.caller, port, call.dialled)))
     }
 
     /// `None` if the tickets have run out.

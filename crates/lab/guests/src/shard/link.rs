@@ -106,7 +106,12 @@ impl Shard {
             Turn::Syn | Turn::Request | Turn::MoreReply | Turn::Fin | Turn::Reset | Turn::Push => {
                 self.answer(segment, placement);
             }
-            Turn::SynAck | Turn::MoreRequest | Turn::Reply | Turn::LastAck | Turn::PushAck => {
+            Turn::SynAck
+            | Turn::MoreRequest
+            | Turn::Reply
+            | Turn::LastAck
+            | Turn::PushAck
+            | Turn::OldAck => {
                 self.on_answer(segment, placement);
             }
         }

@@ -61,7 +61,6 @@ struct Snapshot {
     change: ChangeIx,
     host: HostIx,
     resume_at: Time,
-    next_port: Option<u16>,
     router_mac: Option<Mac>,
     neighbours: Vec<(Ipv4Addr, Mac)>,
     connections: Vec<(Slot, Connection)>,
@@ -153,7 +152,6 @@ impl Shard {
             change,
             host,
             resume_at: self.oracle.facts.outcome(change).sent.unwrap_or(self.now),
-            next_port: self.connections.next_ports.remove(&Party::Vm(vm)),
             router_mac: self.guests[vm].router_mac,
             neighbours: peers
                 .filter_map(|peer| Some((peer, self.neighbours.get((vm, peer))?)))
@@ -214,7 +212,6 @@ impl Shard {
 
     fn restore(&mut self, snapshot: Snapshot) {
         let vm = snapshot.vm;
-        self.connections.next_ports.extend(snapshot.next_port.map(|port| (Party::Vm(vm), port)));
         for (address, mac) in snapshot.neighbours {
             self.neighbours.learn((vm, address), mac);
         }

@@ -20,6 +20,7 @@ mod migration;
 mod neighbours;
 mod offers;
 mod probes;
+mod time_wait;
 mod timers;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -203,6 +204,8 @@ impl Shard {
         self.repeat_attaches();
         self.forward_stranded();
         self.neighbours.forget_unanswered(self.now);
+        self.callees.time_wait.sweep_some(self.now);
+        self.oracle.sweep_some(self.now);
         self.timers.set(self.now + gateways::PROBE_EVERY, Timer::Upkeep);
     }
 

@@ -112,6 +112,8 @@ pub struct Work {
     pub standing_opened: u64,
     /// Connections that could not start, since their caller had no port left for that callee.
     pub out_of_ports: u64,
+    /// SYNs that an outside server refused, because it had their tuple in TIME_WAIT.
+    pub time_wait_collisions: u64,
     /// Frames that arrived damaged, and others that no guest could read.
     pub frames_damaged: u64,
     /// Frames that a host delivered to a VM which had already left it. They are lost.
@@ -133,6 +135,7 @@ impl Work {
         self.sweep_probes_sent += other.sweep_probes_sent;
         self.standing_opened += other.standing_opened;
         self.out_of_ports += other.out_of_ports;
+        self.time_wait_collisions += other.time_wait_collisions;
         self.frames_damaged += other.frames_damaged;
         self.frames_stranded += other.frames_stranded;
         self.socket_drops += other.socket_drops;

@@ -1,12 +1,15 @@
 //! What is offered, and what a sound cluster scores.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::SocketAddrV4,
+};
 
 use meshgate_workload::{Action, Protocol};
 
 use super::fabric::{APPLY_TIME, Fabric, Trip, plan};
 use crate::{
-    Excuse, Tally,
+    Excuse, Tally, Violation,
     call::{MILLISECOND, SECOND, Time},
     packet::{ACK, FIN, Purpose, RST, SYN, Turn},
 };
@@ -119,6 +122,7 @@ fn sequence_numbers_leave_no_gap_and_acknowledge_only_what_was_sent() {
         "traffic.standing_quiet_share=0.5",
     ];
     let (mut ends, mut frames, mut closed) = (HashMap::new(), 0, 0);
+    let mut tickets = HashMap::new();
     let follow = |trip: &mut Trip| {
         let (segment, mark) = (trip.segment, trip.segment.mark);
         frames += 1;
@@ -128,8 +132,12 @@ fn sequence_numbers_leave_no_gap_and_acknowledge_only_what_was_sent() {
         if segment.protocol != Protocol::Tcp || mark.purpose == Purpose::Hostile {
             return;
         }
-        let side = |is_callers| (mark.caller, mark.caller_port, is_callers);
+        let side = |is_callers| (mark.caller, mark.callee, mark.caller_port, is_callers);
         let (own, other) = (side(mark.turn.is_callers()), side(!mark.turn.is_callers()));
+        // Ports are random, so a later connection may have the tuple of an earlier one.
+        if mark.turn == Turn::Syn && tickets.insert(own, mark.ticket) != Some(mark.ticket) {
+            ends.retain(|side, _| ![own, other].contains(side));
+        }
         let length = u32::from(segment.bytes) + u32::from(segment.flags & (SYN | FIN) != 0);
         let end = ends.entry(own).or_insert(segment.sequence);
         assert!(end.wrapping_sub(segment.sequence) as i32 >= 0, "a gap before {segment:?}");
@@ -145,4 +153,31 @@ fn sequence_numbers_leave_no_gap_and_acknowledge_only_what_was_sent() {
     let tally = Fabric::new(plan("", &sets), 2, follow).run();
     assert_eq!(tally.violations, BTreeMap::new());
     assert!(closed > 150 && tally.retried.count > 20, "{closed}, {:?}", tally.retried);
+}
+
+/// A NAT that has one public port for each VM, and so reuses it at once.
+fn reuse_ports(drops_old_acks: bool) -> Tally {
+    let sets = [
+        "traffic.connections_per_s=100",
+        "traffic.standing_connections=0",
+        "traffic.udp_share=0",
+        "traffic.source_zipf=0",
+    ];
+    let squeeze = |trip: &mut Trip| {
+        let mark = trip.segment.mark;
+        if mark.callee.vm().is_none() && mark.turn.is_callers() && mark.purpose == Purpose::Short {
+            trip.segment.source =
+                SocketAddrV4::new([198, 18, 9, 9].into(), 1 + mark.caller.to_bits() as u16);
+        }
+        trip.copies &= u8::from(!(drops_old_acks && mark.turn == Turn::OldAck));
+    };
+    Fabric::new(plan("", &sets), 2, squeeze).run()
+}
+
+#[test]
+fn a_server_in_time_wait_costs_a_retry_if_its_ack_gets_through_and_the_connection_if_not() {
+    let tally = reuse_ports(false);
+    assert_eq!(tally.violations, BTreeMap::new());
+    assert!(tally.work.time_wait_collisions > 3 && tally.retried.count > 3, "{:?}", tally.work);
+    assert!(reuse_ports(true).violations.contains_key(&Violation::WronglyDropped));
 }

@@ -1,0 +1,51 @@
+//! Which tuples callers have used lately. Source ports are random, so tuples come up again, and a
+//! host cannot tell a new UDP exchange from an earlier one on the same tuple.
+
+use std::net::SocketAddrV4;
+
+use meshgate_datapath::timeouts;
+use meshgate_workload::{Harm, Plan, Protocol, spec::Disk};
+
+use crate::{
+    call::{Call, MILLISECOND, Party, Time},
+    expiring::Expiring,
+};
+
+/// The longest that a host keeps a flow that is not an established TCP connection, and some more.
+const REMEMBERED: Time = timeouts::UDP_STREAM as Time * MILLISECOND * 9 / 8;
+
+/// It holds only the few tuples that a verdict can depend on.
+pub(super) struct UsedTuples {
+    /// When each was first used, in a row of uses that were less than [`REMEMBERED`] apart.
+    first_uses: Expiring<(Party, u16, SocketAddrV4, Protocol), Time>,
+    loses_disks: bool,
+}
+
+impl UsedTuples {
+    pub fn new(plan: &Plan) -> Self {
+        let loses_disk = |harm| matches!(harm, Harm::Kill(disk) if disk != Disk::Kept);
+        Self {
+            first_uses: Expiring::default(),
+            loses_disks: plan.faults.iter().any(|it| loses_disk(it.harm)),
+        }
+    }
+
+    pub fn note(&mut self, call: &Call, port: u16, now: Time) {
+        if self.loses_disks && call.protocol != Protocol::Tcp && call.needs_gateway() {
+            let first = self.first_use(call, port, now).unwrap_or(now);
+            self.first_uses.insert(
+                (call.caller, port, call.dialled, call.protocol),
+                first,
+                now + REMEMBERED,
+            );
+        }
+    }
+
+    pub fn first_use(&mut self, call: &Call, port: u16, now: Time) -> Option<Time> {
+        self.first_uses.get(&(call.caller, port, call.dialled, call.protocol), now).copied()
+    }
+
+    pub fn sweep_some(&mut self, now: Time) {
+        self.first_uses.sweep_some(now);
+    }
+}
