@@ -14,6 +14,7 @@ mod devices;
 mod faults;
 mod guest;
 mod namespace;
+mod recovery;
 mod spoofing;
 mod tenant;
 mod traffic;

@@ -81,6 +81,8 @@ reasons! {
     TupleTaken = "tuple_taken",
     /// The port does not own the public address or port.
     NotOwner = "not_owner",
+    /// It would open a connection from a host that its VM has left since.
+    StaleBinding = "stale_binding",
     /// A gateway will not carry it to or from the underlay, the control plane or a special address.
     Protected = "protected",
     /// The gateway is not enrolled, or cannot prove its config current.

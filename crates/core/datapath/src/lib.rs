@@ -11,6 +11,7 @@ mod host;
 mod io;
 pub mod local;
 mod pipeline;
+mod recovery;
 mod table;
 pub mod timeouts;
 

@@ -48,9 +48,9 @@ fn every_bit_and_the_length_are_covered() {
 
 #[test]
 fn the_bytes_change_only_with_the_format() {
-    let expected = "1440655802030400ff4d801301000155\
+    let expected = "1440655802030400ff4d801302000155\
         0000000001020304000000000000000200000000000000030000000000000004\
         0000000000000005000000000000000600000000000000070000000000000008\
-        304766e8c7a5276e";
-    assert_eq!((TUNNEL_FORMAT, hex::encode(&datagram()[..88]).as_str()), (1, expected));
+        671c2b3fe9a2901a";
+    assert_eq!((TUNNEL_FORMAT, hex::encode(&datagram()[..88]).as_str()), (2, expected));
 }

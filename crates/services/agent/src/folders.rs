@@ -24,6 +24,7 @@ const PEER_SLOTS: usize = 16_384;
 pub struct Folders {
     data: PathBuf,
     witness: PathBuf,
+    has_rebooted: bool,
     _locks: [File; 2],
 }
 
@@ -36,7 +37,14 @@ impl Folders {
             "--witness-dir is inside --dir, so it cannot expose an old copy; put it under /run"
         );
         let _locks = [lock(&data, "--dir")?, lock(&witness, "--witness-dir")?];
-        Ok(Self { data, witness, _locks })
+        let has_rebooted = note_boot(&data, &witness)?;
+        Ok(Self { data, witness, has_rebooted, _locks })
+    }
+
+    /// Whether this is the first agent to use these folders since the machine booted. Not so if they
+    /// are only empty: that can happen while the VMs run on.
+    pub fn has_rebooted(&self) -> bool {
+        self.has_rebooted
     }
 
     /// A file in the witness folder.
@@ -82,6 +90,17 @@ impl Folders {
 /// Differs after each boot of the machine.
 pub fn boot_id() -> anyhow::Result<Vec<u8>> {
     fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))
+}
+
+/// Writes this boot's id in both folders. Returns whether they show an earlier boot and not this one.
+fn note_boot(data: &Path, witness: &Path) -> anyhow::Result<bool> {
+    let (boot, notes) = (boot_id()?, [data, witness].map(|folder| folder.join("last.boot")));
+    let noted = || notes.iter().filter_map(|note| fs::read(note).ok());
+    let has_rebooted = noted().any(|id| id.len() == boot.len()) && noted().all(|id| id != boot);
+    for note in &notes {
+        fs::write(note, &boot).with_context(|| cannot_write(note))?;
+    }
+    Ok(has_rebooted)
 }
 
 fn make(folder: &Path, flag: &str) -> anyhow::Result<PathBuf> {

@@ -7,6 +7,7 @@ use std::{
 
 use meshgate_model::{Direction, Id, Version};
 use meshgate_wire::packet::{Tcp, TcpFlags, Transport, Tuple, protocol};
+use serde::{Deserialize, Serialize};
 
 use super::{Millis, Owner, Progress, Side, State, witness::Shadow};
 use crate::{config::Service, timeouts};
@@ -64,20 +65,19 @@ pub struct Nat {
     pub public: SocketAddrV4,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NatKind {
     Source = 1,
     Floating = 2,
     Forward = 3,
-    /// It may have had a translation on a host that has not answered, so it gets no other.
-    Unknown = 4,
+
     /// It had a translation that was lost, so it gets no other.
     Lost = 5,
 }
 
 impl Nat {
-    pub const UNKNOWN: Self =
-        Self { kind: NatKind::Unknown, public: SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0) };
+    const LOST: Self =
+        Self { kind: NatKind::Lost, public: SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0) };
 
     /// What the outside sees of a packet that the VM sends.
     pub fn apply(self, tuple: Tuple) -> Tuple {
@@ -92,10 +92,17 @@ impl Flow {
     /// What is left of a flow when only its shadow is.
     pub(super) fn lost([addresses, rest]: Shadow) -> Self {
         let flow = Self::unpack([addresses, rest & !0xffff_00ff, 0, rest & 0xffff_0000, 0, 0, 0]);
-        let nat = Some(Nat { kind: NatKind::Lost, ..Nat::UNKNOWN });
+        let nat = Some(Nat::LOST);
         let mut progress = Progress::ANSWERED;
         progress.set_stream(rest & SHADOW_STREAM != 0);
         Self { nat, changed: Self::NOT_YET, seen: Self::NOT_YET, progress, ..flow }
+    }
+
+    /// The progress of a flow of datagrams that is taken up again, with that idle timeout.
+    pub fn resumed_progress(idle_limit: Millis) -> Progress {
+        let mut progress = Progress::ANSWERED;
+        progress.set_stream(idle_limit >= timeouts::UDP_STREAM);
+        progress
     }
 
     /// Its first two words, with the owner in place of the public port.
@@ -109,7 +116,12 @@ impl Flow {
 
     /// Whether it is there only to keep its tuple from being translated.
     pub fn is_block(&self) -> bool {
-        matches!(self.nat_kind(), Some(NatKind::Unknown | NatKind::Lost))
+        self.nat_kind() == Some(NatKind::Lost)
+    }
+
+    /// Whether it has a translation, and no SYN by which to tell it from a new connection.
+    pub fn is_translated_datagram(&self) -> bool {
+        self.tuple.protocol != protocol::TCP && self.public_tuple().is_some()
     }
 
     pub fn state(&self) -> State {
@@ -214,13 +226,16 @@ impl Flow {
     /// Of two flows that share a tuple, the greater one stays. That is the later one, unless it was
     /// opened by a host that was behind.
     pub fn precedence(&self, other: &Self) -> Ordering {
-        let rank =
-            |flow: &Self| (!flow.is_block(), flow.nat_kind() == Some(NatKind::Lost), flow.changed);
+        let rank = |flow: &Self| (!flow.is_block(), flow.changed);
         let standing = if self.peer != other.peer && self.nat.or(other.nat).is_none() {
             // The address has changed hands.
             self.judged.cmp(&other.judged)
+        } else if self.is_translated_datagram() && other.is_translated_datagram() {
+            // Gateways let no host that is behind open one, so that host's has never been used.
+            let answered = other.retranslates(self).cmp(&self.retranslates(other));
+            self.judged.cmp(&other.judged).then(answered)
         } else {
-            other.retranslates(self).cmp(&self.retranslates(other))
+            Ordering::Equal
         };
         standing.then(rank(self).cmp(&rank(other)))
     }
@@ -230,7 +245,6 @@ impl Flow {
     fn retranslates(&self, first: &Self) -> bool {
         let publics = self.public_tuple().zip(first.public_tuple());
         self.tuple == first.tuple
-            && self.tuple.protocol != protocol::TCP
             && publics.is_some_and(|(own, other)| own != other)
             && (self.opener, self.state()) == (Side::Vm, State::HalfOpen)
             && first.state() == State::Established
@@ -239,7 +253,7 @@ impl Flow {
 
     pub fn pack(&self) -> Packed {
         let Tuple { protocol, source, source_port, destination, destination_port } = self.tuple;
-        let public = self.nat.unwrap_or(Nat::UNKNOWN).public;
+        let public = self.nat.unwrap_or(Nat::LOST).public;
         let flags = self.nat.map_or(0, |nat| nat.kind as u64) << 1 | self.opener as u64;
         let quiet_s = (self.seen.saturating_sub(self.changed) / 1000).min(0xfff);
         let ports = u64::from(source_port) << 32
@@ -262,7 +276,7 @@ impl Flow {
             1 => Some(NatKind::Source),
             2 => Some(NatKind::Floating),
             3 => Some(NatKind::Forward),
-            4 => Some(NatKind::Unknown),
+
             _ => Some(NatKind::Lost),
         };
         let address = SocketAddrV4::new(((public >> 32) as u32).into(), (ports >> 16) as u16);

@@ -51,6 +51,7 @@ pub struct Found {
 #[derive(Clone, Copy, Debug, Default)]
 struct Usage {
     flows: u32,
+    blocks: u32,
     /// By opener.
     half_open: [u32; 2],
     /// Where the search for a half-open flow to replace goes on, by opener.
@@ -221,10 +222,25 @@ impl FlowTable {
         });
     }
 
-    pub fn remove_all(&mut self, owner: Owner) {
-        if self.usage.get(owner.index()).is_some_and(|usage| usage.flows > 0) {
-            self.remove_where(|flow| flow.owner == owner);
+    /// Forgets a port's lost tuples, once it is known that none of them is in use.
+    pub fn remove_blocks(&mut self, owner: Owner) {
+        if self.usage.get(owner.index()).is_some_and(|usage| usage.blocks > 0) {
+            self.remove_where(|flow| flow.owner == owner && flow.is_block());
         }
+    }
+
+    pub fn remove_all(&mut self, owner: Owner) {
+        self.retain(owner, |_| false);
+    }
+
+    /// Removes a port's other flows. Returns whether any is left.
+    pub fn retain(&mut self, owner: Owner, is_kept: impl Fn(&Flow) -> bool) -> bool {
+        let has_flows =
+            |table: &Self| table.usage.get(owner.index()).is_some_and(|it| it.flows > 0);
+        if has_flows(self) {
+            self.remove_where(|flow| flow.owner == owner && !is_kept(flow));
+        }
+        has_flows(self)
     }
 
     pub fn remove_where(&mut self, unwanted: impl Fn(&Flow) -> bool) {
@@ -343,6 +359,7 @@ impl FlowTable {
         }
         let usage = &mut self.usage[flow.owner.index()];
         usage.flows = usage.flows.saturating_add_signed(change);
+        usage.blocks = usage.blocks.saturating_add_signed(change * i32::from(flow.is_block()));
         if flow.state() == State::HalfOpen {
             let half_open = &mut usage.half_open[flow.opener as usize];
             *half_open = half_open.saturating_add_signed(change);

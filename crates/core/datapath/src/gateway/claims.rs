@@ -5,7 +5,7 @@ use std::{
     net::{IpAddr, Ipv4Addr},
 };
 
-use meshgate_model::{Id, ObjectRef, PortDetail, TenantId};
+use meshgate_model::{Id, ObjectRef, PortDetail, RangeState, TenantId};
 use meshgate_wire::packet::{Tuple, protocol};
 
 const FIRST_OWNER: ObjectRef = ObjectRef { tenant: TenantId(0), id: Id(0) };
@@ -29,6 +29,8 @@ pub(super) struct Claim {
     pub tenure: Tenure,
     pub first: u16,
     pub last: u16,
+    /// It is a range that its port keeps for after a loss of state.
+    pub is_spare: bool,
 }
 
 /// The public end of a packet.
@@ -52,13 +54,16 @@ impl Endpoint {
 impl Claim {
     /// All that a port has.
     pub fn all(detail: &PortDetail) -> impl Iterator<Item = Self> + '_ {
-        let claim = |address, tenure, (first, last)| Self { address, tenure, first, last };
+        let claim =
+            |address, tenure, (first, last)| Self { address, tenure, first, last, is_spare: false };
         let floating =
             detail.floating.iter().map(move |f| claim(f.public, Tenure::Floating, (0, u16::MAX)));
         let forwards = (detail.forwards.iter())
             .map(move |f| claim(f.via.public, Tenure::Forward(f.protocol), f.public_ports));
-        let ranges =
-            detail.ranges.iter().map(move |r| claim(r.address, Tenure::Range, (r.first, r.last)));
+        let ranges = detail.ranges.iter().map(move |r| Self {
+            is_spare: r.state == RangeState::Spare,
+            ..claim(r.address, Tenure::Range, (r.first, r.last))
+        });
         floating.chain(forwards).chain(ranges)
     }
 
@@ -95,8 +100,13 @@ impl Claims {
     /// The claim that covers `end`, and whose it is.
     pub fn owner(&self, end: Endpoint) -> Option<(Claim, ObjectRef)> {
         let below = |tenure| {
-            let probe =
-                Claim { address: end.address.into(), tenure, first: end.port, last: u16::MAX };
+            let probe = Claim {
+                address: end.address.into(),
+                tenure,
+                first: end.port,
+                last: u16::MAX,
+                is_spare: true,
+            };
             self.0.range(..=(probe, LAST_OWNER)).next_back().copied()
         };
         // An address usually has one kind of claim, and then the first search finds it.
@@ -107,7 +117,13 @@ impl Claims {
 
     /// One of the claims on an address: the floating IP, if it is one.
     pub fn first_on(&self, address: Ipv4Addr) -> Option<(Claim, ObjectRef)> {
-        let probe = Claim { address: address.into(), tenure: Tenure::Floating, first: 0, last: 0 };
+        let probe = Claim {
+            address: address.into(),
+            tenure: Tenure::Floating,
+            first: 0,
+            last: 0,
+            is_spare: false,
+        };
         let &found = self.0.range((probe, FIRST_OWNER)..).next()?;
         (found.0.address == address).then_some(found)
     }

@@ -9,13 +9,18 @@ use ipnet::IpNet;
 use meshgate_model::{
     Binding, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret, TenantId, Version,
 };
-use meshgate_wire::stream::{Frame, FrameKind};
+use meshgate_wire::{
+    stream::{Frame, FrameKind},
+    tunnel::Header,
+};
 
 use super::{
     claims::{Claim, Claims},
+    nat_record::Grants,
     pools::Pools,
+    stay::Stay,
 };
-use crate::DropReason;
+use crate::{DropReason, flows::Millis};
 
 pub(super) struct Config {
     name: String,
@@ -45,6 +50,8 @@ pub(super) struct PublicPort {
     /// The version of the host that showed `binding` before the config did, or zero.
     learned_at: Version,
     pub claims: Box<[Claim]>,
+    pub grants: Grants,
+    pub stay: Stay,
 }
 
 impl Config {
@@ -53,7 +60,7 @@ impl Config {
         Self { name, id: None, tenants, claims, pools, gateways, protected, underlay }
     }
 
-    pub fn apply(&mut self, frame: &Frame<'_>) {
+    pub fn apply(&mut self, frame: &Frame<'_>, now: Millis) {
         let mut tenant = self.tenants.remove(&frame.tenant).unwrap_or_default();
         let object_ref = |id| ObjectRef { tenant: frame.tenant, id };
         if !matches!(frame.kind, FrameKind::Delta(_)) {
@@ -71,12 +78,12 @@ impl Config {
         }
         tenant.version = frame.version;
         for entry in frame.entries() {
-            self.write(&mut tenant, object_ref(entry.id), entry.object());
+            self.write(&mut tenant, object_ref(entry.id), entry.object(), now);
         }
         self.tenants.insert(frame.tenant, tenant);
     }
 
-    fn write(&mut self, tenant: &mut Tenant, at: ObjectRef, object: Option<Object>) {
+    fn write(&mut self, tenant: &mut Tenant, at: ObjectRef, object: Option<Object>, now: Millis) {
         let old = tenant.ports.remove(&at.id).inspect(|port| self.release(at, port));
         self.pools.remove(at);
         if at.tenant == TenantId::FLEET {
@@ -92,6 +99,7 @@ impl Config {
             }
             Some(Object::Port(port)) => {
                 let mut new = self.claim(at, &port);
+                new.stay = Stay::of(&port, old.as_ref().map(|old| old.stay), now);
                 new.pending = port.pending_move(tenant.version);
                 let has_moved = |old: &PublicPort| {
                     old.binding.zip(new.pending).is_some_and(|(a, b)| a.generation == b.generation)
@@ -122,7 +130,15 @@ impl Config {
         claims.iter().for_each(|&claim| self.claims.insert(claim, owner));
         self.underlay.extend(port.binding.iter().chain(&port.prepared).map(|b| b.host.tunnel.ip()));
         let (pending, learned_at) = (None, Version::ZERO);
-        PublicPort { up: port.up, binding: port.binding, pending, learned_at, claims }
+        PublicPort {
+            up: port.up,
+            binding: port.binding,
+            pending,
+            learned_at,
+            claims,
+            grants: Grants::of(port),
+            stay: Stay::default(),
+        }
     }
 
     fn release(&mut self, owner: ObjectRef, port: &PublicPort) {
@@ -149,6 +165,22 @@ impl Config {
         {
             port.binding = port.pending;
         }
+    }
+
+    /// Whether the binding that sent a packet has been replaced, and not just now.
+    pub fn has_replaced(&self, port: ObjectRef, header: &Header, now: Millis) -> bool {
+        let Some(tenant) = self.tenants.get(&port.tenant) else { return false };
+        tenant.ports.get(&port.id).is_some_and(|port| {
+            port.stay.excludes(header.source.generation, now)
+                // A restore that this gateway has yet to hear of can bring a binding back.
+                && header.version.epoch() <= tenant.version.epoch()
+        })
+    }
+
+    /// The highest id of a NAT range, for each tenant.
+    pub fn last_ids(&self) -> BTreeMap<TenantId, Id> {
+        let last = |tenant: &Tenant| tenant.ports.values().map(|port| port.grants.last).max();
+        self.tenants.iter().map(|(&id, tenant)| (id, last(tenant).unwrap_or_default())).collect()
     }
 
     pub fn id(&self) -> Option<HostId> {

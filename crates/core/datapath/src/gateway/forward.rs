@@ -51,7 +51,8 @@ impl Gateway {
     ) -> Result<(), DropReason> {
         let Header { tenant, source, sender, version, .. } = trip.header;
         let port = ObjectRef { tenant, id: source.port };
-        if let Err(reason) = self.check_sender(port, packet) {
+        let claim = self.check_sender(port, packet);
+        if let Err(reason) = claim {
             // The grant may be on its way here.
             if self.config.secret(tenant)?.1 >= version {
                 return Err(reason);
@@ -62,6 +63,7 @@ impl Gateway {
             self.stats.held += 1;
             return Ok(());
         }
+        self.track(&trip.header, claim?, packet, now)?;
         let host = HostRef { id: sender, tunnel: trip.from };
         self.config.follow_move(port, source.generation);
         self.config.learn(port, Binding { host, generation: source.generation }, version);
@@ -78,16 +80,16 @@ impl Gateway {
         Ok(())
     }
 
-    fn check_sender(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Result<(), DropReason> {
+    fn check_sender(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Result<Claim, DropReason> {
         if packet.transport() == Transport::LaterFragment {
             // It has no port, but a public address is only ever shared within one tenant.
-            return self.claim_of(port, |claim| claim.address == packet.source()).map(drop);
+            return self.claim_of(port, |claim| claim.address == packet.source());
         }
         let flow = flow_of(packet);
         if (flow.source, flow.destination) != (packet.source(), packet.destination()) {
             return Err(DropReason::Spoofed);
         }
-        self.claim_of(port, |claim| claim.covers(Endpoint::source(flow))).map(drop)
+        self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))
     }
 
     /// The claim that entitles a port to something.

@@ -1,15 +1,19 @@
 //! The gateway role: where the fleet meets the outside.
 //!
-//! A gateway translates nothing and remembers no connection. It maps a public address and port to
+//! A gateway translates nothing, and needs no connection state. It maps a public address and port to
 //! a VM on the way in, and checks the same map on the way out. So any gateway takes any packet.
+//! It also keeps a record of translated UDP and ICMP flows, for hosts that lose their own.
 
 mod claims;
 mod config;
 mod forward;
 mod fragments;
 mod hold;
+mod nat_record;
 mod pools;
+mod recovery;
 mod standby;
+mod stay;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -17,7 +21,7 @@ mod trace;
 use std::{net::SocketAddr, time::Duration};
 
 use ipnet::IpNet;
-use meshgate_model::{HostId, ObjectRef, TenantId, Version};
+use meshgate_model::{HostId, TenantId, Version};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
@@ -27,9 +31,9 @@ use meshgate_wire::{
 
 use self::{
     claims::Endpoint, config::Config, forward::Outbound, fragments::Fragments, hold::Hold,
-    standby::Standby,
+    nat_record::NatRecord, standby::Standby,
 };
-use crate::{DropCounts, DropReason, handoff::Message};
+use crate::{DropCounts, DropReason};
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
@@ -77,6 +81,9 @@ pub struct Gateway {
     /// Replies to packets that left by a gateway which had their NAT range before this one did.
     early_replies: Hold<TenantId, Endpoint>,
     fragments: Fragments,
+    record: NatRecord,
+    /// When it was given its first frame. No earlier process was running by then.
+    started_at: Option<u64>,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
     stats: Stats,
@@ -93,6 +100,8 @@ impl Gateway {
             early: Hold::default(),
             early_replies: Hold::default(),
             fragments: Fragments::new(settings.seed),
+            record: NatRecord::new(settings.seed),
+            started_at: None,
             frame: Vec::new(),
             stats: Stats::default(),
         }
@@ -100,7 +109,7 @@ impl Gateway {
 
     /// Applies one tenant's step, which must build on the version held.
     pub fn apply(&mut self, frame: &Frame<'_>, now: Duration, sink: &mut impl GatewaySink) {
-        self.config.apply(frame);
+        self.configure(frame, now);
         self.expire(now);
         let caught_up = |trip: &Outbound| trip.header.version <= frame.version;
         for (trip, packet) in self.early.take(frame.tenant, caught_up) {
@@ -146,14 +155,7 @@ impl Gateway {
                     self.standby.hear(&header, now);
                     Ok(())
                 }
-                Kind::State => match Message::decode(payload) {
-                    Some(Message::Moved { generation }) => {
-                        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
-                        self.config.follow_move(port, generation);
-                        Ok(())
-                    }
-                    _ => Err(DropReason::Unsupported),
-                },
+                Kind::State => self.hear(&header, from, payload, now, sink),
             }
         });
         self.count(result);
@@ -211,9 +213,11 @@ impl Gateway {
             ("turned_round", turned_round),
             ("probes_answered", probes_answered),
             ("held", held),
+            ("nat_record_overflows", self.record.overflows),
         ];
         let levels = [
             ("known_ports", self.config.port_count()),
+            ("nat_record_flows", self.record.len()),
             ("public_claims", self.config.claims.len()),
             ("tenants", self.versions().count()),
         ];

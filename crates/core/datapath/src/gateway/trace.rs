@@ -65,7 +65,7 @@ fn tuple(query: &TraceQuery) -> Option<Tuple> {
 }
 
 fn step(stage: &str, claim: Claim, port: ObjectRef) -> TraceStep {
-    let Claim { address, tenure, first, last } = claim;
+    let Claim { address, tenure, first, last, .. } = claim;
     let detail = match tenure {
         Tenure::Floating => format!("{address} is the port's floating IP"),
         Tenure::Forward(_) => format!("{address}:{first}-{last} is forwarded to the port"),

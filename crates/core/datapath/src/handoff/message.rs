@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     flows::{Cover, Custody, Doubt, Flow, Millis, Owner},
+    recovery::{Query, Report, Translation},
     table::Slot,
 };
 
@@ -34,6 +35,11 @@ pub enum Message {
     Moved {
         generation: u64,
     },
+    /// From a host that has lost state, to a gateway.
+    Query(Query),
+    Report(Report),
+    /// To a gateway: packets from the outside alone are keeping this flow alive.
+    Renew(Translation),
 }
 
 /// Asks a host for the flows of one of a port's bindings.
@@ -175,6 +181,8 @@ mod tests {
             Some(Holding { settled: true, covers, translated: false, doubt, never_stopped: true });
         let runs = vec![(8, Run::Unchanged(9)), (17, Run::Changed(record))];
         let slots = vec![1..2, 3..4];
+        let datagrams = Flow { tuple: Tuple { protocol: 17, ..flow.tuple }, ..flow };
+        let translation = Translation::of(&datagrams).unwrap();
         let messages = [
             Message::Pull(Pull {
                 asker,
@@ -190,10 +198,22 @@ mod tests {
             Message::Straggler(vec![8]),
             Message::Behind,
             Message::Moved { generation: 9 },
+            Message::Query(Query { generation: 1, round: 2, after: Some(translation.key) }),
+            Message::Report(Report {
+                round: 3,
+                after: None,
+                translations: vec![translation],
+                is_last: true,
+                pause: false,
+                incomplete_for: 4,
+                unused_spare: Some(Id(5)),
+                gateways: 6,
+            }),
+            Message::Renew(translation),
         ];
         let bytes = messages.map(|message| message.encode()).concat();
         let digest =
             bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
-        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "b6b00786e68a5f84"));
+        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "e979842cbfd87cf9"));
     }
 }

@@ -105,6 +105,8 @@ impl Source {
     /// may come in either order. Together they would describe no table that it ever had.
     pub fn starts_over(&mut self, chunk: &Chunk, now: Millis) -> bool {
         let began = self.round.as_ref().and_then(|round| round.began);
+        // A flow may now be in another slot, and forgetting the old one would take it out of the table.
+        self.is_in_table &= began.or(self.copied).is_none_or(|mark| mark.era == chunk.mark.era);
         let is_mixed = began.is_some_and(|began| began.era != chunk.mark.era);
         if is_mixed {
             (self.round, self.copied, self.pull_at) = (None, None, now);

@@ -31,7 +31,7 @@ pub enum Wait {
     News,
     /// Its port's activation and flows. A handoff waits 500 ms for a silent host.
     Handoff,
-    /// A gateway's answer to a probe. A timer ends that wait, which may follow one of the others.
+    /// A gateway's answer to a probe or a query. That wait may follow one of the others.
     Gateway,
 }
 

@@ -37,6 +37,7 @@ impl Host {
             ("handoffs_completed", stats.handoffs_completed),
             ("handoffs_overdue", stats.handoffs_overdue),
             ("moves_started_by_guests", stats.moves_started_by_guests),
+            ("flows_recovered", stats.flows_recovered),
             ("flows_opened", self.flows.opened),
             ("flow_tables_refused", self.flows.losses),
         ];

@@ -51,8 +51,9 @@ impl Host {
         match self.ports.get(owner).map(|port| port.phase) {
             Some(Phase::Active) => {
                 self.start_doubts(owner);
+                let has_recovered = self.tend_recovery(owner, sink);
                 self.tend_ranges(owner, sink);
-                if !was_active {
+                if !was_active || has_recovered {
                     self.retry_port(id, sink);
                 }
             }
@@ -167,6 +168,7 @@ impl Host {
     fn stand_by(&mut self, owner: Owner, me: Option<HostRef>) {
         let (seed, now) = (self.next_serial(), self.now);
         let Some(port) = self.ports.get_mut(owner) else { return };
+        port.recovery = None;
         if !matches!(port.phase, Phase::Away(1..)) {
             port.phase = Phase::Away(now);
         }

@@ -13,6 +13,7 @@ mod ports;
 mod ranges;
 mod receive;
 mod record;
+mod recovery;
 mod send;
 mod switchover;
 mod trace;

@@ -11,7 +11,7 @@ use meshgate_wire::{
 use super::{Host, hold::Entry, ports::Phase};
 use crate::{
     DropReason, Sink,
-    flows::{Cover, Custody, Flow, Millis, NatKind, Owner, Rotation},
+    flows::{Cover, Custody, Flow, Millis, Owner, Rotation, Side},
     handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull, Switchover},
 };
 
@@ -89,6 +89,12 @@ impl Host {
                 self.process(Entry::Vm { port: id, relayed: true }, &mut frame, now, sink);
             }
             (Message::Moved { generation }, _) => self.hear_of_move(id, generation, sink),
+            (Message::Report(report), Some((owner, port))) => {
+                if let Some(recovery) = &mut port.recovery {
+                    recovery.receive(header.sender, report, now);
+                }
+                self.tend(owner, sink);
+            }
             (Message::Behind, _) if is_behind => {
                 self.outlet.want(header.tenant, Wanted::Version(header.version), now, sink);
             }
@@ -215,18 +221,16 @@ impl Host {
             arrival.fills_table() || arrival.holdings().any(|(from, _)| Some(from.host.id) == me);
         if is_first && !is_wanted {
             self.amend(owner, |old| old.holds = 0);
-            self.flows.remove_all(owner);
+            // If the VM has yet to answer such a flow, no gateway could report it.
+            let is_kept = |flow: &Flow| flow.is_translated_datagram() && flow.opener == Side::Peer;
+            custody.translated |= self.flows.retain(owner, is_kept);
         }
         self.amend(owner, |old| old.translated |= custody.translated);
         self.flows.reserve(arrival.flows().count());
         if arrival.flows().filter(|flow| self.loses_translation(flow)).count() > 0 {
             custody.lose_imports();
         }
-        let was_overdue = !is_first || arrival.holdings().any(|(_, holding)| !holding.settled);
-        if was_overdue && !custody.doubt.is_blind {
-            let is_block = |flow: &Flow| flow.nat_kind() == Some(NatKind::Unknown);
-            self.flows.remove_where(|flow| flow.owner == owner && is_block(flow));
-        }
+
         self.amend(owner, |old| *old = custody);
     }
 
@@ -248,6 +252,10 @@ fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusi
     if let Conclusion::Complete(last) = conclusion {
         // The doubts of hosts that were only waiting are over, but a spare in use is spent.
         doubt = last.doubt;
+        if !is_first && doubt.is_blind {
+            // It knows no more than this host, whose wait or recovery already covers those flows.
+            (doubt.since, doubt.is_blind) = (own.doubt.since, own.doubt.is_blind);
+        }
         if holdings.iter().any(|h| !h.settled && h.doubt.rotation == Rotation::UsingSpare) {
             doubt.rotation = Rotation::UsingSpare;
         }

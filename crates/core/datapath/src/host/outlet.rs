@@ -33,6 +33,7 @@ pub struct Stats {
     pub handoffs_completed: u64,
     pub handoffs_overdue: u64,
     pub moves_started_by_guests: u64,
+    pub flows_recovered: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,6 +11,7 @@ use crate::{
     flows::{Custody, FlowTable, Millis, Owner},
     handoff::{Announcer, Arrival, Switchover},
     pipeline::{Pool, View},
+    recovery::Recovery,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +34,10 @@ pub struct LocalPort {
     pub demand: Demand,
     pub arrival: Option<Box<Arrival>>,
     pub announcer: Announcer,
+    /// Only while it is active, after a loss of state.
+    pub recovery: Option<Box<Recovery>>,
+    /// The generation that it already had here when this process first met it, or zero.
+    pub found_at: u64,
     /// See [`Mark::era`](crate::handoff::Mark::era).
     pub era: u64,
     /// Its flows are safe on a later host.
@@ -50,6 +55,8 @@ impl LocalPort {
             demand: Demand::new(seed as u32),
             arrival: None,
             announcer: Announcer::default(),
+            recovery: None,
+            found_at: custody.holds,
             era: seed,
             handed_over: false,
             present: false,
@@ -72,7 +79,8 @@ impl LocalPort {
 
     pub fn pool(&self) -> Pool {
         let leaving = [self.custody.retiring, self.demand.draining];
-        Pool { doubt: self.custody.doubt, leaving, turn: self.demand.turn }
+        let knows_datagrams = self.recovery.as_ref().is_some_and(|it| it.knows_datagrams());
+        Pool { doubt: self.custody.doubt, knows_datagrams, leaving, turn: self.demand.turn }
     }
 }
 

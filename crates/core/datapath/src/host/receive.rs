@@ -143,7 +143,11 @@ impl Host {
                 return Err(self.turn_away(owner, header, packet.view(), refusal, sink));
             }
         };
-        self.record(passage, &packet.view(), sink)?;
+        if let Some(flow) = self.record(passage, &packet.view(), sink)?
+            && passage.outlasts_record(self.now)
+        {
+            self.renew_record(id, &flow, sink);
+        }
         let is_first = is_first_fragment(&packet.view());
         rewrite.translate(&mut packet, Side::Peer);
         let length = ETHERNET_BYTES + packet.bytes().len();

@@ -2,14 +2,14 @@
 
 use meshgate_model::{Id, TenantId, Version};
 use meshgate_wire::{
-    packet::{Fragment, Ipv4},
+    packet::{Fragment, Ipv4, protocol},
     stream::Wanted,
 };
 
 use super::Host;
 use crate::{
     DropReason, Sink,
-    flows::{Flow, Found, NatKind, Owner, Side},
+    flows::{Flow, Found, Millis, NatKind, Owner, Side},
     pipeline::Admission,
 };
 
@@ -30,6 +30,15 @@ pub struct Passage {
 impl Passage {
     pub fn is_new(&self) -> bool {
         matches!(self.admission, Admission::New(_))
+    }
+
+    /// Whether a packet from the outside keeps its flow for longer than a gateway's record would.
+    pub fn outlasts_record(&self, now: Millis) -> bool {
+        match self.admission {
+            Admission::New(flow) => flow.nat_kind() == Some(NatKind::Forward),
+            Admission::Known(Found { flow, .. }) => flow.is_due(flow.progress, now),
+            _ => false,
+        }
     }
 }
 
@@ -91,12 +100,17 @@ impl Host {
         self.flows.open_flow(flow, self.now)
     }
 
-    /// A refused flow stays while its VM keeps trying, so that it gets no second translation.
+    /// A refused flow stays for a while, so that it gets no second translation. Dropped datagrams do
+    /// not renew it, or a steady sender would never be heard again.
     pub(super) fn cut(&mut self, found: Found, side: Side) {
         let (mut flow, mut progress) = (found.flow, found.flow.progress);
-        if side == Side::Vm || !progress.is_cut() {
+        let is_tcp = flow.tuple.protocol == protocol::TCP;
+        if is_tcp && side == Side::Vm || !progress.is_cut() {
             progress.set_cut(true);
-            flow.see(progress, self.now);
+            if is_tcp {
+                flow.see(progress, self.now);
+            }
+            flow.progress = progress;
             self.flows.update(found, &flow);
         }
     }

@@ -18,10 +18,11 @@ use super::{
 use crate::{
     DropReason, Sink,
     config::Destination,
-    flows::{Millis, Owner, Side},
+    flows::{Flow, Found, Millis, Owner, Side},
     handoff::{Message, Record},
     local::dhcp,
     pipeline::{Admission, Refusal, Remedy, Rewrite},
+    recovery::{Sign, private_source},
 };
 
 /// The port that a frame came from.
@@ -51,9 +52,13 @@ impl Host {
         sink: &mut dyn Sink,
     ) -> Result<(), Halt> {
         let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
-        if !relayed && link.ether_type == EtherType::RARP {
+        let is_announcement = !relayed && link.ether_type == EtherType::RARP;
+        if is_announcement {
             self.follow_guest(id, link, sink);
-            return Ok(());
+            // A port that ends up without its flows must still learn that its guest was resumed.
+            if self.ports.find(id).is_none_or(|(_, port)| matches!(port.phase, Phase::Away(_))) {
+                return Ok(());
+            }
         }
         // The VM may be here before its binding or its flows are.
         let early = Halt::wait(DropReason::NotHere, Wait::Handoff, id);
@@ -69,10 +74,16 @@ impl Host {
             }
             Phase::Away(_) | Phase::Arriving => return Err(early),
         };
+        if local.recovery.as_ref().is_some_and(|recovery| recovery.awaits_guest())
+            && let Some(sign) = Sign::of(link, frame)
+        {
+            self.observe_guest(owner, sign);
+        }
         let sender = Sender { id, owner, successor };
         match link.ether_type {
             EtherType::IPV4 => self.send_ipv4(sender, link, frame, sink),
             EtherType::ARP => self.answer_arp(sender, link, &frame[ETHERNET_BYTES..], sink),
+            _ if is_announcement => Ok(()),
             _ => Err(DropReason::Unsupported.into()),
         }
     }
@@ -151,7 +162,7 @@ impl Host {
         let plan = view.egress(link, packet)?;
         let (to, destination) = match plan.trip.destination {
             Destination::Router => return Ok(None),
-            Destination::Outside { .. } => (None, End::OUTSIDE),
+            Destination::Outside { .. } => (None, outside_for(plan.admission, packet, self.now)),
             Destination::Port(port) => {
                 let Binding { host, generation } =
                     port.binding(&self.hosts).ok_or(DropReason::NoSuchAddress)?;
@@ -190,11 +201,13 @@ impl Host {
             Remedy::Grow => self.note_demand(sender.owner, packet.tuple(), true, sink),
             Remedy::Cut(found) => self.cut(found, Side::Vm),
             Remedy::Forget(found) => self.flows.remove(found),
-            Remedy::Block(flow) => _ = self.open_flow(&flow),
+            Remedy::Recover if self.wait_for_recovery(sender.owner) => {
+                return Halt::wait(reason, Wait::Gateway, sender.id);
+            }
             Remedy::Report(from, error) => {
                 _ = self.report_to_vm(sender.id, link, from, error, packet, sink)
             }
-            Remedy::None => {}
+            Remedy::Recover | Remedy::None => {}
         }
         match reason {
             DropReason::NoSuchAddress | DropReason::NatExhausted | DropReason::OrphanFragment => {
@@ -239,9 +252,22 @@ fn is_for_successor(decision: &Result<Option<Departure>, Refusal>, now: Millis) 
         Ok(Some(Departure {
             passage: Passage { admission: Admission::New(flow), .. }, ..
         })) => flow.nat.is_some(),
-        Err(refusal) => matches!(refusal.remedy, Remedy::Grow | Remedy::Block(_)),
+        Err(refusal) => matches!(refusal.remedy, Remedy::Grow | Remedy::Recover),
         Ok(_) => false,
     }
+}
+
+/// The destination of a packet for a gateway, with what that needs for its record of the flow.
+fn outside_for(admission: Admission, packet: &Ipv4<&[u8]>, now: Millis) -> End {
+    let source = match admission {
+        Admission::New(flow) => private_source(&flow),
+        Admission::Known(Found { flow, .. }) if flow.tuple.protocol != protocol::TCP => {
+            let progress = flow.progress_after(Side::Vm, packet.transport(), now);
+            private_source(&Flow { progress, ..flow })
+        }
+        _ => None,
+    };
+    source.map_or(End::OUTSIDE, End::outside_from)
 }
 
 fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {

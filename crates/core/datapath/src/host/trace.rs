@@ -200,7 +200,7 @@ impl Story {
             let kind = match nat.kind {
                 NatKind::Floating => "floating IP",
                 NatKind::Forward => "port forwarding",
-                NatKind::Source | NatKind::Unknown | NatKind::Lost => "source NAT",
+                NatKind::Source | NatKind::Lost => "source NAT",
             };
             let Tuple { source, source_port, .. } = flow.tuple;
             self.add(

@@ -87,6 +87,11 @@ impl<'a> Request<'a> {
             .then_some(Self { fixed, options })
     }
 
+    /// Whether the client is looking for a server, as it does when it has no lease.
+    pub fn is_discover(&self) -> bool {
+        self.option(option::MESSAGE_TYPE) == Some(&[message::DISCOVER])
+    }
+
     /// Appends the frame that answers it. Returns `false` for a message that gets no answer.
     pub fn reply(&self, out: &mut Vec<u8>, server_mac: Mac, lease: &Lease<'_>) -> bool {
         let Some(kind) = self.answer(lease) else { return false };

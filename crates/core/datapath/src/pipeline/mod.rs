@@ -21,7 +21,7 @@ pub use tracking::Admission;
 use crate::{
     DropReason,
     config::{Tenant, Trip},
-    flows::{Flow, FlowTable, Found, Millis, Owner},
+    flows::{FlowTable, Found, Millis, Owner},
     local::IcmpError,
 };
 
@@ -63,8 +63,8 @@ pub enum Remedy {
     Cut(Found),
     /// Remove this flow, which is not the one that its VM takes it for.
     Forget(Found),
-    /// Record this flow, which blocks its tuple.
-    Block(Flow),
+    /// The gateways may know its translation, or that it has none.
+    Recover,
     /// Tell the sender, from this address.
     Report(Ipv4Addr, IcmpError),
 }

@@ -23,6 +23,8 @@ const PROBE_STEP: u64 = 1_000_000_007;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
     pub doubt: Doubt,
+    /// Whatever else was lost, the table has every live translation that is not TCP.
+    pub knows_datagrams: bool,
     /// Ranges on their way back to the router.
     pub leaving: [Option<Id>; 2],
     /// Counts connections. It spreads them, so that a port rests as long as it can between two.
@@ -38,6 +40,14 @@ impl Pool {
             Rotation::UsingSpare => range.id == self.doubt.spare,
             Rotation::NeedsSpare => false,
         })
+    }
+
+    /// Ranges that may carry forgotten TCP connections can still be safe for other protocols.
+    fn for_protocol(mut self, protocol: u8) -> Self {
+        if self.knows_datagrams && protocol != protocol::TCP {
+            self.doubt.rotation = Rotation::Done;
+        }
+        self
     }
 
     pub fn size(range: &NatRange) -> u32 {
@@ -65,8 +75,7 @@ impl View<'_> {
             return Err(DropReason::NoPublicAddress.into());
         }
         if tuple.protocol != protocol::TCP && self.pool.doubt.bars_datagrams(self.now) {
-            let remedy = Remedy::Block(Flow { nat: Some(Nat::UNKNOWN), ..flow });
-            return Err(Refusal { reason: DropReason::Unconfirmed, remedy });
+            return Err(Refusal { reason: DropReason::Unconfirmed, remedy: Remedy::Recover });
         }
         let nat = match (floating.and_then(|floating| v4(floating.public)), transport) {
             (Some(address), _) => Nat {
@@ -112,7 +121,7 @@ impl View<'_> {
                 let mut forwards = self.forwards();
                 forwards.find(|&f| maps(&f.via) && port(f) == Some(private.source_port))?.via.router
             }
-            NatKind::Unknown | NatKind::Lost => return None,
+            NatKind::Lost => return None,
         };
         let snat = self.tenant.outside_of(router)?;
         (snat || nat.kind != NatKind::Source).then_some(router)
@@ -128,7 +137,11 @@ impl View<'_> {
 
     /// A port serves many destinations, so it need be free only towards this one.
     fn free_port(&self, tuple: Tuple, router: Id) -> Option<Nat> {
-        let ranges = self.pool.ranges(self.port).filter(|range| range.router == router);
+        let ranges = self
+            .pool
+            .for_protocol(tuple.protocol)
+            .ranges(self.port)
+            .filter(|range| range.router == router);
         let total: u64 = ranges.clone().map(|range| u64::from(Pool::size(range))).sum();
         let start = u64::from(self.pool.turn) * TURN_STEP;
         (0..total.min(MAX_PROBES)).find_map(|probe| {

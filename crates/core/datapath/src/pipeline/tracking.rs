@@ -117,7 +117,9 @@ impl View<'_> {
                 let remedy = Remedy::Forget(found);
                 return Err(Refusal { reason: DropReason::Unconfirmed, remedy });
             }
-            _ if flow.is_block() => Err(DropReason::Unconfirmed),
+            _ if flow.is_block() || self.is_unproven(&flow, seen) => {
+                return Err(Refusal { reason: DropReason::Unconfirmed, remedy: Remedy::Recover });
+            }
             Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
             _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
             _ => Ok(()),
@@ -174,6 +176,15 @@ impl View<'_> {
             && !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST)
             && flow.nat_kind() == Some(NatKind::Source)
             && self.is_current(flow)
+    }
+
+    /// This host may have opened the flow while it was behind. Then gateways have refused all its
+    /// packets, and the peer may know the connection by a translation that another host made.
+    fn is_unproven(&self, flow: &Flow, seen: &Sighting) -> bool {
+        self.pool.doubt.bars_datagrams(self.now)
+            && flow.is_translated_datagram()
+            && seen.side == Side::Vm
+            && !flow.progress.has_answered(Side::Peer)
     }
 
     fn is_stray(&self, flow: &Flow, seen: &Sighting) -> bool {

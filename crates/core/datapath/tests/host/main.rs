@@ -9,6 +9,7 @@ mod hostile;
 mod inspection;
 mod moves;
 mod nat;
+mod recovery;
 mod restarts;
 mod stale;
 mod switchover;

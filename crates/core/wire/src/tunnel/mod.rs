@@ -10,6 +10,8 @@
 //! 88  an Ethernet frame, a state message or a probe
 //! ```
 //!
+//! The outside has no generation, so on the way to a gateway that word carries a [`PrivateSource`].
+//!
 //! The tag is keyed by the tenant's [`Secret`], so only its hosts and the gateways can speak for
 //! it. The receiver's id is covered but not sent: a packet is worthless at any other host, even
 //! one that has taken over the address. [`Peers`] refuses a second copy.
@@ -17,13 +19,15 @@
 mod peers;
 mod tag;
 
+use std::net::SocketAddrV4;
+
 use meshgate_model::{HostId, Id, Secret, TenantId, Version};
 pub use peers::Peers;
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 
 /// Raise it when the header or the tag changes.
-pub const TUNNEL_FORMAT: u8 = 1;
+pub const TUNNEL_FORMAT: u8 = 2;
 
 /// The bytes before the payload.
 pub const HEADER_BYTES: usize = 88;
@@ -46,7 +50,7 @@ pub enum Kind {
     /// A tenant's Ethernet frame.
     #[default]
     Data,
-    /// Connection state, between the hosts of a moving VM.
+    /// Connection state, between the hosts of a moving VM, or between a host and a gateway.
     State,
     /// "Are you in service?", to a gateway, as [`TenantId::FLEET`].
     Probe,
@@ -79,6 +83,35 @@ impl End {
     /// The outside: the destination on the way to a gateway, and the source on the way from one.
     /// No port has this id, because it is the secret's.
     pub const OUTSIDE: Self = Self { port: Id::SECRET, generation: 0 };
+
+    /// The outside, as the destination of a packet that had this source before NAT.
+    pub fn outside_from(source: PrivateSource) -> Self {
+        let PrivateSource { address, is_inbound, idle_s } = source;
+        let flags = u16::from(is_inbound) << 15 | idle_s.clamp(1, 0x7fff);
+        let address = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
+        Self { generation: address << 16 | u64::from(flags), ..Self::OUTSIDE }
+    }
+
+    /// What [`outside_from`](Self::outside_from) was given, if that made it.
+    pub fn private_source(self) -> Option<PrivateSource> {
+        let word = self.generation;
+        (self.port == Self::OUTSIDE.port && word != 0).then(|| PrivateSource {
+            address: SocketAddrV4::new(((word >> 32) as u32).into(), (word >> 16) as u16),
+            is_inbound: word & 0x8000 != 0,
+            idle_s: word as u16 & 0x7fff,
+        })
+    }
+}
+
+/// What a gateway needs to record a translated flow that is not TCP, and cannot see in its packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PrivateSource {
+    /// The VM's own address and port.
+    pub address: SocketAddrV4,
+    /// The outside opened the flow.
+    pub is_inbound: bool,
+    /// The flow's idle timeout, in seconds.
+    pub idle_s: u16,
 }
 
 /// What the option says.

@@ -119,7 +119,10 @@ impl Role for HostShell {
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
-        self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
+        if let Some(taps) = &mut self.vms.taps {
+            taps.on_timer(now);
+            taps.unserved.drain(..).for_each(|port| self.host.note_new_device(port));
+        }
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }
 

@@ -31,7 +31,10 @@ impl Vms {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let socket = args.vm_listen.map(|at| VmSocket::open(at, args, folders, registry));
         Ok(Self {
-            taps: args.taps.map(|side| Taps::open(args, side, registry)).transpose()?,
+            taps: args
+                .taps
+                .map(|side| Taps::open(args, side, folders.has_rebooted(), registry))
+                .transpose()?,
             socket: socket.transpose()?,
             captures: Captures::default(),
             not_attached: 0,

@@ -99,11 +99,12 @@ impl Cloud {
     pub fn boot(&mut self, tenant: u64, host: usize, address: &str) -> ObjectRef {
         let mut port =
             Port { groups: [GROUP][..].into(), port_security: true, ..port_at(ip(address)) };
-        let ranges = [RangeState::Active, RangeState::Spare].map(|state| self.grant(64, state));
-        port.detail = Some(Box::new(PortDetail { ranges: ranges.into(), ..PortDetail::default() }));
+        port.detail = Some(Box::default());
         let vm =
             ObjectRef { tenant: TenantId(tenant + 1), id: self.add(tenant, Object::Port(port)) };
         self.bind(vm, host);
+        let ranges = [RangeState::Active, RangeState::Spare].map(|state| self.grant(64, state));
+        self.detail(vm).ranges = ranges.into();
         vm
     }
 

@@ -51,6 +51,17 @@ impl World {
         Self::with_table(1 << 20)
     }
 
+    /// A host that loses state gets no help from the gateways here.
+    pub fn without_recovery() -> Self {
+        let mut world = Self::new();
+        world.ignore_queries();
+        world
+    }
+
+    pub fn ignore_queries(&mut self) {
+        self.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = true);
+    }
+
     pub fn with_table(bytes: usize) -> Self {
         let mut world = Self {
             now: Duration::from_secs(1),

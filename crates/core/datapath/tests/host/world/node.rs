@@ -17,9 +17,10 @@ use meshgate_datapath::{
 };
 use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeAsk, TenantId, Version};
 use meshgate_wire::{
+    admin::Counters,
     packet::Ipv4,
     stream::{Frame, FrameKind, Want, put_entry},
-    tunnel::Peers,
+    tunnel::{Kind, Peers, Sealed},
 };
 
 use super::{Cloud, Party};
@@ -232,25 +233,50 @@ impl Node {
     }
 }
 
+/// The byte after the format in a state message that asks a gateway for its record.
+const QUERY: u8 = 7;
+
 pub struct GatewayNode {
     pub is_dead: bool,
     pub is_cut: bool,
+    /// It forwards, but no host can ask it for its record of translations.
+    pub ignores_queries: bool,
     pub outputs: Outputs,
+    index: usize,
+    lives: u64,
     gateway: Gateway,
     log: Log,
 }
 
 impl GatewayNode {
     pub fn new(index: usize) -> Self {
-        let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
-        let mut gateway = Gateway::new(settings, Peers::in_memory(16, 1));
+        let mut gateway = Self::start(index, 0);
         gateway.set_current(true);
-        let (outputs, log) = Default::default();
-        Self { is_dead: false, is_cut: false, outputs, gateway, log }
+        let (is_dead, is_cut, ignores_queries, outputs, log, lives) = Default::default();
+        Self { is_dead, is_cut, ignores_queries, outputs, index, lives, gateway, log }
+    }
+
+    /// With its config log.
+    pub fn restart(&mut self, now: Duration) {
+        self.lives += 1;
+        (self.gateway, self.is_dead) = (Self::start(self.index, self.lives), false);
+        self.log.from(0).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
+        self.gateway.set_current(true);
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.gateway.counters()
+    }
+
+    fn start(index: usize, lives: u64) -> Gateway {
+        let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
+        Gateway::new(settings, Peers::in_memory(16, lives << 32 | 1))
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {
-        if !self.is_dead {
+        let is_query = Sealed::parse(bytes)
+            .is_ok_and(|it| it.claimed().kind == Kind::State && it.payload()[1] == QUERY);
+        if !(self.is_dead || self.ignores_queries && is_query) {
             self.gateway.from_tunnel(from, bytes, now, &mut self.outputs);
         }
     }

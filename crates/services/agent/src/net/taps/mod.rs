@@ -45,13 +45,22 @@ pub struct Taps {
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
+    /// Ports whose device, if it comes, no earlier agent can have served. The owner takes them.
+    pub unserved: Vec<ObjectRef>,
+    /// No device is older than the machine's boot, and no agent has run since.
+    has_rebooted: bool,
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
 }
 
 impl Taps {
-    pub fn open(args: &Args, side: TapSide, registry: &Registry) -> anyhow::Result<Self> {
+    pub fn open(
+        args: &Args,
+        side: TapSide,
+        has_rebooted: bool,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
         Ok(Self {
@@ -65,6 +74,8 @@ impl Taps {
             has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
+            unserved: Vec::new(),
+            has_rebooted,
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
             writer: Writer::start().context("cannot start a thread")?,
@@ -122,11 +133,12 @@ impl Taps {
         // Names have 40 bits of a port's id. If two ports here share one, the later goes without.
         let taken: BTreeSet<_> = self.numbers.keys().map(|port| port.tap_name()).collect();
         let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
-        for (port, file) in
-            self.search.run(wanted.filter(|(name, _)| !taken.contains(name)).collect())
-        {
+        let mut wanted = wanted.filter(|(name, _)| !taken.contains(name)).collect();
+        for (port, file) in self.search.run(&mut wanted) {
+            self.unserved.extend(self.has_rebooted.then_some(port));
             self.attach(port, file);
         }
+        self.unserved.extend(wanted.into_values());
         let lasted = now.saturating_sub(self.searching_since);
         self.next_search = now + (lasted / RETRY_SHARE).clamp(MIN_RETRY, MAX_RETRY);
     }

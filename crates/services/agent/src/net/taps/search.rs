@@ -30,14 +30,14 @@ impl Search {
         Self { side, namespaces, last_problem: None }
     }
 
-    /// Attaches to as many of these as it can.
-    pub fn run(&mut self, mut wanted: Wanted) -> Found {
+    /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
+    pub fn run(&mut self, wanted: &mut Wanted) -> Found {
         let mut found = Vec::new();
-        self.here(&mut wanted, &mut found);
+        self.here(wanted, &mut found);
         if let Some(folder) = self.namespaces.clone().filter(|_| !wanted.is_empty()) {
             // A thread of its own, so that the agent's can never be left in a guest's namespace.
             thread::scope(|scope| {
-                let search = || self.elsewhere(&folder, &mut wanted, &mut found);
+                let search = || self.elsewhere(&folder, wanted, &mut found);
                 drop(thread::Builder::new().spawn_scoped(scope, search));
             });
         }

@@ -1,0 +1,291 @@
+//! UDP and pings through source NAT, after a host has lost or missed a guest's flows.
+//!
+//! Waiting out the lost flows takes three minutes, which is longer than these tests wait.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    io::{BufRead, BufReader},
+    net::{SocketAddr, UdpSocket},
+    process::{Child, Command, Stdio},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use meshgate_client::Request;
+use meshgate_sys::die_with_parent;
+use serde_json::json;
+
+use crate::{
+    cloud::{Cloud, SERVER},
+    eventually,
+    guest::Guest,
+    tenant::{Tenant, id},
+};
+
+const ECHO_PORT: u16 = 51_820;
+const GAP: Duration = Duration::from_millis(20);
+
+/// A server that answers each datagram with the address that it came from. It ends when dropped.
+struct Mirror(#[allow(dead_code, reason = "it keeps the thread alive")] Arc<UdpSocket>);
+
+impl Mirror {
+    fn start(cloud: &Cloud) -> Self {
+        let socket = cloud.internet.inside(|| UdpSocket::bind((SERVER, ECHO_PORT)).unwrap());
+        socket.set_read_timeout(Some(GAP)).unwrap();
+        let socket = Arc::new(socket);
+        let weak = Arc::downgrade(&socket);
+        thread::spawn(move || {
+            while let Some(socket) = weak.upgrade() {
+                if let Ok((_, from)) = socket.recv_from(&mut [0; 16]) {
+                    drop(socket.send_to(from.to_string().as_bytes(), from));
+                }
+            }
+        });
+        Self(socket)
+    }
+}
+
+/// One socket of a guest, and every public address that the server has reported for it.
+struct Sender {
+    socket: UdpSocket,
+    seen_as: BTreeSet<SocketAddr>,
+}
+
+impl Sender {
+    fn on_port(guest: &Guest, port: u16) -> Self {
+        let socket = guest.inside(|| UdpSocket::bind((guest.address(), port)).unwrap());
+        socket.set_read_timeout(Some(GAP)).unwrap();
+        Self { socket, seen_as: BTreeSet::new() }
+    }
+
+    /// Sends one datagram, and takes all the answers that have come.
+    fn is_answered(&mut self) -> bool {
+        drop(self.socket.send_to(b"?", (SERVER, ECHO_PORT)));
+        let (mut answer, mut is_answered) = ([0; 32], false);
+        while let Ok(length) = self.socket.recv(&mut answer) {
+            self.seen_as.insert(str::from_utf8(&answer[..length]).unwrap().parse().unwrap());
+            is_answered = true;
+        }
+        is_answered
+    }
+
+    #[track_caller]
+    fn is_heard_as_before(&mut self, after: &str) {
+        // Twice, because the first answer may have been waiting in the socket.
+        for _ in 0..2 {
+            eventually(&format!("UDP is answered after {after}"), || self.is_answered());
+        }
+        assert_eq!(self.seen_as.len(), 1, "after {after}: {:?}", self.seen_as);
+    }
+}
+
+/// One run of `ping`, with one identifier.
+struct Ping {
+    child: Child,
+    replies: Arc<AtomicUsize>,
+}
+
+impl Ping {
+    fn start(guest: &Guest) -> Self {
+        let mut command = Command::new("ip");
+        command.args(["netns", "exec", &guest.name, "ping", "-n", "-i", "0.05"]);
+        let command = command.arg(SERVER.to_string()).stdout(Stdio::piped());
+        let mut child = die_with_parent(command).spawn().unwrap();
+        let (output, replies) = (child.stdout.take().unwrap(), Arc::<AtomicUsize>::default());
+        let count = replies.clone();
+        thread::spawn(move || {
+            let lines = BufReader::new(output).lines().map_while(Result::ok);
+            lines
+                .filter(|line| line.contains("bytes from"))
+                .for_each(|_| _ = count.fetch_add(1, Relaxed));
+        });
+        Self { child, replies }
+    }
+
+    #[track_caller]
+    fn goes_on(&self, after: &str) {
+        let goal = self.replies.load(Relaxed) + 3;
+        eventually(&format!("ping is answered after {after}"), || {
+            self.replies.load(Relaxed) >= goal
+        });
+    }
+}
+
+impl Drop for Ping {
+    fn drop(&mut self) {
+        drop(self.child.kill().and_then(|()| self.child.wait()));
+    }
+}
+
+#[track_caller]
+fn opens_new_connections(cloud: &Cloud, guest: &Guest, after: &str) {
+    let began = Instant::now();
+    eventually(&format!("new UDP works after {after}"), || Sender::on_port(guest, 0).is_answered());
+    let udp = began.elapsed();
+    guest.call(SERVER, &cloud.internet);
+    println!("after {after}, new UDP took {udp:.0?}, and new TCP too {:.0?}", began.elapsed());
+}
+
+/// What a reboot does to an agent. Its guests are the test's business.
+fn kill_and_empty_run(cloud: &mut Cloud, agent: &str) {
+    cloud.kill(agent);
+    for file in fs::read_dir(cloud.process(agent)["witness_dir"].as_str().unwrap()).unwrap() {
+        fs::remove_file(file.unwrap().path()).unwrap();
+    }
+}
+
+fn bind(cloud: &Cloud, guest: &Guest, host: &str) {
+    let path = format!("/v2.0/ports/{}", id(&guest.port));
+    cloud.call(Request::put(path, &json!({"port": {"binding:host_id": host}})));
+}
+
+fn flag(cloud: &Cloud, process: &str, flag: &str) -> String {
+    let mut words = cloud.process(process)["command"].as_array().unwrap().iter();
+    words.find(|word| *word == flag).and(words.next()).unwrap().as_str().unwrap().to_owned()
+}
+
+fn store_tool(cloud: &Cloud, words: &[&str]) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+    command.args(words).arg(cloud.dir.path().join("backup"));
+    for name in ["--store", "--store-credentials"] {
+        command.arg(name).arg(flag(cloud, "api-0", name));
+    }
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_state() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let (mut senders, ping) = (Vec::new(), Ping::start(&guest));
+    let mut check = |cloud: &Cloud, after: &str| {
+        opens_new_connections(cloud, &guest, after);
+        senders.push(Sender::on_port(&guest, 500 + senders.len() as u16));
+        senders.iter_mut().for_each(|sender| sender.is_heard_as_before(after));
+        ping.goes_on(after);
+    };
+    check(&cloud, "the start");
+
+    kill_and_empty_run(&mut cloud, "host-0");
+    cloud.restart("host-0");
+    check(&cloud, "the host lost all its state");
+
+    cloud.kill("host-0");
+    bind(&cloud, &guest, "host-1");
+    check(&cloud, "a move from a silent host");
+
+    store_tool(&cloud, &["backup"]);
+    bind(&cloud, &guest, "host-2");
+    let has_guest = |host| cloud.counters(host).unwrap()["gauges"]["devices_attached"] == 1;
+    eventually("the guest has moved", || has_guest("host-2"));
+    check(&cloud, "a move");
+    store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+    eventually("the guest is back", || has_guest("host-1"));
+    check(&cloud, "a restore that erased the move");
+}
+
+#[test]
+fn a_guest_that_has_just_booted_waits_for_no_gateway() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let check = |cloud: &Cloud, guest: &Guest, after: &str| {
+        opens_new_connections(cloud, guest, after);
+        Sender::on_port(guest, 500).is_heard_as_before(after);
+        Ping::start(guest).goes_on(after);
+    };
+    let power_off = |guest: Guest| Guest::new(guest.port.clone());
+    let cut_power = |cloud: &mut Cloud, guest: Guest| {
+        ["host-0", "gateway-0", "gateway-1"]
+            .into_iter()
+            .for_each(|it| kill_and_empty_run(cloud, it));
+        ["gateway-0", "gateway-1"].into_iter().for_each(|gateway| cloud.restart(gateway));
+        power_off(guest)
+    };
+    let plug_without_dhcp = |guest: &Guest| {
+        let (device, mac, address) = (guest.device(), &guest.port["mac_address"], guest.address());
+        guest.run(&format!(
+            "ip tuntap add {device} mode tap
+             ip link set {device} address {mac} mtu 1370 up
+             ip address add {address}/24 dev {device}
+             ip route add default via 10.1.0.1"
+        ));
+    };
+    check(&cloud, &guest, "the start");
+
+    let guest = cut_power(&mut cloud, guest);
+    guest.run(&format!("ip tuntap add {} mode tap", guest.device()));
+    cloud.restart("host-0");
+    guest.configure(&guest.device());
+    check(&cloud, &guest, "a power cut, by DHCP");
+
+    let guest = cut_power(&mut cloud, guest);
+    plug_without_dhcp(&guest);
+    let data = cloud.process("host-0")["data_dir"].as_str().unwrap();
+    fs::write(format!("{data}/last.boot"), "00000000-0000-0000-0000-000000000000\n").unwrap();
+    cloud.restart("host-0");
+    check(&cloud, &guest, "a power cut, by the machine's boot id");
+
+    let guest = cut_power(&mut cloud, guest);
+    cloud.restart("host-0");
+    let misses_it =
+        || cloud.counters("host-0").is_some_and(|it| it["gauges"]["devices_missing"] == 1);
+    // Twice, so that it has searched in between.
+    (0..2).for_each(|_| eventually("the agent looks for the device", misses_it));
+    plug_without_dhcp(&guest);
+    check(&cloud, &guest, "a power cut, by a new device");
+
+    ["host-0", "gateway-1"].into_iter().for_each(|agent| cloud.kill(agent));
+    let guest = power_off(guest);
+    bind(&cloud, &guest, "host-1");
+    guest.plug_tap();
+    check(&cloud, &guest, "an evacuation with a gateway dead");
+}
+
+#[test]
+fn a_host_that_hears_only_gateways_gives_a_returning_guests_flow_no_second_translation() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let mut older = Sender::on_port(&guest, 500);
+    older.is_heard_as_before("the start");
+
+    // It is stopped only so that the other host can take the TAP, and comes back with all its state.
+    cloud.kill("host-0");
+    bind(&cloud, &guest, "host-1");
+    let mut newer = Sender::on_port(&guest, 501);
+    newer.is_heard_as_before("the move away");
+    let [own, other] = ["host-0", "host-1"]
+        .map(|host| flag(&cloud, host, "--tunnel").parse::<SocketAddr>().unwrap().port());
+    cloud.fleet.run(&format!(
+        "nft add table ip cut
+         nft add chain ip cut in '{{ type filter hook input priority 0; }}'
+         nft add rule ip cut in udp sport {{ {own}, {other} }} udp dport {{ {own}, {other} }} drop"
+    ));
+    bind(&cloud, &guest, "host-0");
+    let has_left = || cloud.counters("host-1").unwrap()["gauges"]["devices_attached"] == 0;
+    eventually("the guest has left", has_left);
+    let relays = flag(&cloud, "host-0", "--relays");
+    cloud.restart_with("host-0", |word| if word == relays { "127.0.0.1:9" } else { word });
+
+    let sent = || cloud.counters("host-0").unwrap_or_default()["counters"]["tunnel_sent"].as_u64();
+    eventually("the stale host has sent the flow's packets on", || {
+        newer.is_answered();
+        sent() > Some(10)
+    });
+    assert_eq!(newer.seen_as.len(), 1, "a second translation: {:?}", newer.seen_as);
+
+    cloud.fleet.run("nft delete table ip cut");
+    cloud.kill("host-0");
+    cloud.restart("host-0");
+    for mut sender in [older, newer] {
+        sender.is_heard_as_before("the host caught up");
+    }
+}

@@ -1,0 +1,439 @@
+//! The gateway's record of the translated flows that it has carried, other than TCP.
+//!
+//! It is soft state, kept only for a host that has lost its own: see [`crate::recovery`]. A packet
+//! from a port's current host is forwarded whether or not it can be recorded. What matters is that
+//! the record knows when it is incomplete, and says so.
+
+use std::{collections::BTreeMap, net::SocketAddrV4, ops::Bound};
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use meshgate_model::{
+    Epoch, Id, MAX_PREVIOUS_BINDINGS, ObjectRef, Port, RangeState, TenantId, Version,
+};
+use meshgate_wire::tunnel::Header;
+
+use crate::{
+    flows::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis, NatKind},
+    recovery::{FlowKey, Query, Report, Translation},
+};
+
+/// The most flows in the whole record, at about 70 bytes each. A tenant may hold no more than
+/// are still free, so each of n busy tenants gets 1/(n+1) and some room is always left.
+const MAX_FLOWS: usize = 2 << 20;
+
+/// The most flows of one port. Those of a floating IP may take only half.
+const MAX_FLOWS_PER_PORT: usize = 65_536;
+
+/// Keeps a report, with its headers, within a 1,500-byte underlay.
+const FLOWS_PER_PAGE: usize = 28;
+const PAGES_PER_QUERY: usize = 16;
+
+/// Every port is swept once in this time, a few at each step, while flows are being recorded.
+const SWEEP_ROUND: Millis = 8_000;
+const SWEEP_STEP: Millis = 20;
+
+/// The replay window refuses a packet that was overtaken by more than this many.
+const MAX_OVERTAKEN: u64 = 64;
+
+pub(super) struct NatRecord {
+    ports: HashMap<ObjectRef, PortRecord, FixedState>,
+    /// How many flows each tenant has. A port counts as one more.
+    shares: HashMap<TenantId, usize, FixedState>,
+    total: usize,
+    capacity: usize,
+    start: Option<Start>,
+    /// When a restore was last seen. It can turn a range that has been used into a spare again.
+    restored_at: Millis,
+    /// The ports that this round has yet to sweep, and when to go on.
+    unswept: Vec<ObjectRef>,
+    sweep_at: Millis,
+    round_at: Millis,
+    /// How many packets found no room.
+    pub overflows: u64,
+}
+
+/// The moment before which flows may have passed without being recorded.
+struct Start {
+    at: Millis,
+    /// Each tenant's newest range at that time. Ids only rise, so a higher one was granted later.
+    last_ids: BTreeMap<TenantId, Id>,
+}
+
+/// The ranges of a port that show how much of its life the record has seen.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Grants {
+    /// One that was granted no later than the port's first binding, before which it sent nothing.
+    first: Option<Id>,
+    pub spare: Option<Id>,
+    pub last: Id,
+}
+
+impl Grants {
+    pub fn of(port: &Port) -> Self {
+        let Some(detail) = &port.detail else { return Self::default() };
+        let ids = || detail.ranges.iter().map(|range| range.id);
+        let spares = detail.ranges.iter().filter(|range| range.state == RangeState::Spare);
+        let first_binding = detail.previous.last().or(port.binding.as_ref());
+        let first_binding = first_binding.filter(|_| detail.previous.len() < MAX_PREVIOUS_BINDINGS);
+        // Generations and ids come from one counter, and a binding's ranges are the next to draw.
+        let is_first =
+            |id: &Id| first_binding.is_some_and(|it| id.0.saturating_sub(1) <= it.generation);
+        Self {
+            first: ids().min().filter(is_first),
+            spare: spares.map(|range| range.id).max(),
+            last: ids().max().unwrap_or_default(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct PortRecord {
+    flows: BTreeMap<FlowKey, Entry>,
+    /// A flow that found no room may be alive until then.
+    incomplete_until: Millis,
+    fence: Option<Fence>,
+    /// The newest range that has carried a packet while it was the spare.
+    used_spare: Id,
+    touched: Millis,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    public: SocketAddrV4,
+    kind: NatKind,
+    is_inbound: bool,
+    idle_s: u16,
+    /// How long it is kept.
+    kept_s: u16,
+    version: Version,
+    seen: Millis,
+}
+
+impl Entry {
+    fn idle_limit(&self) -> Millis {
+        Millis::from(self.idle_s) * 1000
+    }
+
+    fn is_expired(&self, now: Millis) -> bool {
+        now > self.expiry()
+    }
+
+    fn expiry(&self) -> Millis {
+        self.seen + Millis::from(self.kept_s) * 1000
+    }
+
+    fn translation(&self, key: FlowKey, now: Millis) -> Translation {
+        let Self { public, kind, is_inbound, idle_s, version, seen, .. } = *self;
+        Translation {
+            key,
+            public,
+            kind,
+            is_inbound,
+            version,
+            idle_s,
+            age: now.saturating_sub(seen),
+        }
+    }
+}
+
+/// As on a host, a timer may run a sixteenth longer.
+fn lifetime(idle_limit: Millis) -> Millis {
+    idle_limit + idle_limit / 16
+}
+
+/// The last query about a port. Whatever was sent before it must not add to the answer.
+#[derive(Clone, Copy)]
+struct Fence {
+    /// A restore can take a port back to a lower generation.
+    binding: (Epoch, u64),
+    sequence: u64,
+}
+
+impl NatRecord {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            ports: HashMap::with_hasher(FixedState::with_seed(seed)),
+            shares: HashMap::with_hasher(FixedState::with_seed(seed)),
+            total: 0,
+            capacity: MAX_FLOWS,
+            start: None,
+            restored_at: 0,
+            unswept: Vec::new(),
+            sweep_at: 0,
+            round_at: 0,
+            overflows: 0,
+        }
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.start.is_some()
+    }
+
+    /// Flows may have passed unrecorded until now: through this gateway's last process, or through
+    /// a gateway that has just been retired, and that hosts will no longer ask.
+    pub fn start(&mut self, last_ids: BTreeMap<TenantId, Id>, now: Millis) {
+        self.start = Some(Start { at: now, last_ids });
+    }
+
+    pub fn note_restore(&mut self, now: Millis) {
+        self.restored_at = now;
+    }
+
+    pub fn len(&self) -> usize {
+        self.total - self.ports.len()
+    }
+
+    /// Whether a packet was sent by an earlier binding than the last that asked about its port, or
+    /// was overtaken by that query.
+    pub fn is_fenced(&self, port: ObjectRef, header: &Header) -> bool {
+        self.ports.get(&port).and_then(|record| record.fence).is_some_and(|fence| {
+            let binding = (header.version.epoch(), header.source.generation);
+            let is_overtaken =
+                (1..=MAX_OVERTAKEN).contains(&fence.sequence.wrapping_sub(header.sequence));
+            binding < fence.binding || binding == fence.binding && is_overtaken
+        })
+    }
+
+    /// Whether this flow is alive, with this translation.
+    pub fn has(&self, port: ObjectRef, flow: &Translation, now: Millis) -> bool {
+        let entry = self.ports.get(&port).and_then(|record| record.flows.get(&flow.key));
+        entry.is_some_and(|it| it.public == flow.public && now < it.seen + it.idle_limit())
+    }
+
+    pub fn record(&mut self, port: ObjectRef, flow: &Translation, now: Millis) {
+        let Translation { key, public, kind, is_inbound, version, idle_s, .. } = *flow;
+        let kept_s = lifetime(flow.longest_idle_limit().min(DATAGRAM_IDLE)).div_ceil(1000) as u16;
+        let entry = Entry { public, kind, is_inbound, idle_s, kept_s, version, seen: now };
+        if let Some(known) = self.ports.get_mut(&port).and_then(|it| it.flows.get_mut(&key)) {
+            *known = entry;
+            return;
+        }
+        // A floating IP gives a flow the same translation again, so the record can do without it.
+        let is_needed = kind != NatKind::Floating;
+        let (scale, has_share) = (if is_needed { 1 } else { 2 }, self.share_of(port.tenant));
+        let has_room = has_share * scale < self.capacity.saturating_sub(self.total);
+        let record = self.port(port, now);
+        if has_room && record.flows.len() * scale < MAX_FLOWS_PER_PORT {
+            record.flows.insert(key, entry);
+            self.count(port.tenant, 1);
+        } else if is_needed {
+            record.incomplete_until = record.incomplete_until.max(entry.expiry());
+            self.overflows += 1;
+        }
+    }
+
+    pub fn note_spare_used(&mut self, port: ObjectRef, spare: Id, now: Millis) {
+        let record = self.port(port, now);
+        record.used_spare = record.used_spare.max(spare);
+    }
+
+    /// Fences the port, and returns the pages that answer a query. `grants` and `gateways` are from
+    /// this gateway's config.
+    pub fn answer(
+        &mut self,
+        (header, query): (&Header, &Query),
+        grants: Grants,
+        gateways: u64,
+        now: Millis,
+    ) -> Vec<Report> {
+        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        let Some(start) = &self.start else { return Vec::new() };
+        let last_id = start.last_ids.get(&port.tenant).copied();
+        // A restore can bring back a range that had been given up before the record began.
+        let is_new = |id: Id| Some(id) > last_id && Version(id.0).epoch() >= header.version.epoch();
+        let is_whole = last_id.is_none() || grants.first.is_some_and(is_new);
+        let unrecorded_until = if is_whole { 0 } else { start.at + lifetime(DATAGRAM_IDLE) };
+        let is_watched = now > start.at.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
+        let spare = grants.spare.filter(|&spare| is_watched || is_new(spare));
+
+        let binding = (header.version.epoch(), query.generation);
+        let record = self.port(port, now);
+        if record.fence.is_some_and(|fence| fence.binding > binding) {
+            // The asker has been overtaken, and would only open flows that are refused here.
+            return Vec::new();
+        }
+        record.fence = Some(Fence { binding, sequence: header.sequence });
+
+        let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);
+        let flows = record.flows.range((from, Bound::Unbounded));
+        let live = flows.filter(|(_, entry)| !entry.is_expired(now));
+        let mut rest = live.map(|(&key, entry)| entry.translation(key, now)).peekable();
+        let mut pages: Vec<Report> = Vec::new();
+        while pages.last().is_none_or(|page| !page.pause) {
+            let last = pages.last().and_then(|page| page.translations.last());
+            let after = last.map(|flow| flow.key).or(query.after);
+            let translations = rest.by_ref().take(FLOWS_PER_PAGE).collect();
+            let is_last = rest.peek().is_none();
+            pages.push(Report {
+                round: query.round,
+                after,
+                translations,
+                is_last,
+                pause: is_last || pages.len() + 1 == PAGES_PER_QUERY,
+                incomplete_for: unrecorded_until.max(record.incomplete_until).saturating_sub(now),
+                unused_spare: spare.filter(|&spare| spare > record.used_spare),
+                gateways,
+            });
+        }
+        pages
+    }
+
+    /// Whether the tenant's share allows a record of this port. Only a query can name any port.
+    pub fn has_room_for(&self, port: ObjectRef) -> bool {
+        self.ports.contains_key(&port)
+            || self.share_of(port.tenant) < self.capacity.saturating_sub(self.total)
+    }
+
+    /// Takes one step of the sweep, if one is due. A port's fence is kept while it `exists`, since
+    /// a host can be cut off for any length of time.
+    pub fn sweep(&mut self, exists: impl Fn(ObjectRef) -> bool, now: Millis) {
+        if now < self.sweep_at {
+            return;
+        }
+        let steps = ((now - self.sweep_at) / SWEEP_STEP + 1) as usize;
+        self.sweep_at = now + SWEEP_STEP;
+        if self.unswept.is_empty() && now >= self.round_at {
+            self.unswept.extend(self.ports.keys());
+            self.unswept.sort_unstable();
+            self.round_at = now + SWEEP_ROUND;
+        }
+        let per_step = self.ports.len().div_ceil((SWEEP_ROUND / SWEEP_STEP) as usize);
+        for _ in 0..per_step * steps.min(8) {
+            let Some(port) = self.unswept.pop() else { return };
+            let Some(record) = self.ports.get_mut(&port) else { continue };
+            let before = record.flows.len();
+            record.flows.retain(|_, entry| !entry.is_expired(now));
+            let mut freed = before - record.flows.len();
+            let is_idle = record.flows.is_empty() && now > record.touched + lifetime(DATAGRAM_IDLE);
+            let is_marked = record.fence.is_some() || record.used_spare != Id::default();
+            if is_idle && !(is_marked && exists(port)) {
+                self.ports.remove(&port);
+                freed += 1;
+            }
+            self.count(port.tenant, -(freed as isize));
+        }
+    }
+
+    fn port(&mut self, port: ObjectRef, now: Millis) -> &mut PortRecord {
+        if !self.ports.contains_key(&port) {
+            self.count(port.tenant, 1);
+        }
+        let record = self.ports.entry(port).or_default();
+        record.touched = now;
+        record
+    }
+
+    fn share_of(&self, tenant: TenantId) -> usize {
+        self.shares.get(&tenant).copied().unwrap_or(0)
+    }
+
+    fn count(&mut self, tenant: TenantId, change: isize) {
+        self.total = self.total.saturating_add_signed(change);
+        let share = self.shares.entry(tenant).or_default();
+        *share = share.saturating_add_signed(change);
+        if *share == 0 {
+            self.shares.remove(&tenant);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_wire::tunnel::End;
+
+    use super::*;
+
+    fn port(tenant: u64) -> ObjectRef {
+        ObjectRef { tenant: TenantId(tenant), id: Id(1) }
+    }
+
+    fn record_of(capacity: usize) -> NatRecord {
+        let mut record = NatRecord { capacity, ..NatRecord::new(1) };
+        record.start(BTreeMap::new(), 0);
+        record
+    }
+
+    fn fill(record: &mut NatRecord, tenant: u64, kind: NatKind, count: u32) {
+        for n in 0..count {
+            let (private, remote) =
+                (SocketAddrV4::new([10; 4].into(), kind as u16), SocketAddrV4::new(n.into(), 53));
+            let key = FlowKey { private, remote, protocol: 17 };
+            let (is_inbound, version, age) = Default::default();
+            let flow =
+                Translation { key, public: private, kind, is_inbound, version, idle_s: 30, age };
+            record.record(port(tenant), &flow, 0);
+        }
+    }
+
+    fn query(record: &mut NatRecord, tenant: u64, sequence: u64, now: Millis) -> Vec<Report> {
+        let destination = End { port: Id(1), generation: 0 };
+        let header =
+            Header { tenant: TenantId(tenant), destination, sequence, ..Header::default() };
+        let query = Query { generation: 5, round: 0, after: None };
+        record.answer((&header, &query), Grants::default(), 0, now)
+    }
+
+    #[test]
+    fn a_tenant_that_floods_it_spoils_only_its_own_record_and_only_while_those_flows_may_live() {
+        let mut record = record_of(1_000);
+        fill(&mut record, 1, NatKind::Source, 5_000);
+        fill(&mut record, 2, NatKind::Source, 200);
+        assert_eq!(record.len(), 499 + 200);
+        let mut gap = |tenant, now| query(&mut record, tenant, 0, now)[0].incomplete_for;
+        assert_eq!([gap(1, 0), gap(2, 0), gap(1, 32_000)], [32_000, 0, 0]);
+    }
+
+    #[test]
+    fn a_busy_floating_ip_leaves_room_for_source_nat_and_no_gap() {
+        let mut record = record_of(MAX_FLOWS);
+        fill(&mut record, 1, NatKind::Floating, 100_000);
+        fill(&mut record, 1, NatKind::Source, MAX_FLOWS_PER_PORT as u32 / 2);
+        assert_eq!((record.len(), record.overflows), (MAX_FLOWS_PER_PORT, 0));
+    }
+
+    #[test]
+    fn a_query_fences_earlier_bindings_and_the_packets_that_it_overtook() {
+        let mut record = record_of(10);
+        query(&mut record, 1, 100, 0);
+        for (epoch, generation, sequence, is_fenced) in [
+            (0, 4, 200, true),
+            (0, 5, 99, true),
+            (0, 5, 101, false),
+            (0, 6, 99, false),
+            (1, 4, 99, false),
+        ] {
+            let (source, version) =
+                (End { port: Id(1), generation }, Version::new(Epoch(epoch), 0));
+            let header = Header { source, version, sequence, ..Header::default() };
+            assert_eq!(record.is_fenced(port(1), &header), is_fenced, "{header:?}");
+        }
+    }
+
+    #[test]
+    fn the_largest_page_fits_the_underlay() {
+        let (end, max) = (SocketAddrV4::new([255; 4].into(), u16::MAX), u64::MAX);
+        let key = FlowKey { private: end, remote: end, protocol: 255 };
+        let entry = Entry {
+            public: end,
+            kind: NatKind::Forward,
+            is_inbound: true,
+            idle_s: u16::MAX,
+            kept_s: 0,
+            version: Version(max),
+            seen: 0,
+        };
+        let report = Report {
+            round: max,
+            after: Some(key),
+            translations: vec![entry.translation(key, 2 * DATAGRAM_IDLE); FLOWS_PER_PAGE],
+            is_last: true,
+            pause: true,
+            incomplete_for: max,
+            unused_spare: Some(Id(max)),
+            gateways: max,
+        };
+        let bytes = crate::handoff::Message::Report(report).encode().len();
+        assert!(bytes + meshgate_wire::tunnel::OVERHEAD_BYTES <= 1_500, "{bytes}");
+    }
+}

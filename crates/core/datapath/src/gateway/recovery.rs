@@ -1,0 +1,145 @@
+//! How packets and state messages reach the [record](super::nat_record) of translations.
+
+use std::{net::SocketAddr, time::Duration};
+
+use meshgate_model::{ObjectRef, TenantId};
+use meshgate_wire::{
+    packet::{Ipv4, Transport},
+    stream::Frame,
+    tunnel::{End, Header, Kind},
+};
+
+use super::{
+    Gateway, GatewaySink,
+    claims::{Claim, Endpoint, Tenure},
+};
+use crate::{
+    DropReason,
+    flows::{Millis, NatKind},
+    handoff::Message,
+    recovery::{Translation, digest_of},
+};
+
+pub(super) fn millis(now: Duration) -> Millis {
+    now.as_millis() as Millis
+}
+
+impl Gateway {
+    /// Records a packet that `claim` entitles its sender to send, or refuses it.
+    ///
+    /// A host that has missed its VM's move away and back takes the flows that began elsewhere for
+    /// new ones. So a binding that has been replaced may go on with its flows, but open none.
+    pub(super) fn track(
+        &mut self,
+        header: &Header,
+        claim: Claim,
+        packet: Ipv4<&[u8]>,
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        let port = ObjectRef { tenant: header.tenant, id: header.source.port };
+        let flow = header.destination.private_source().map(|source| {
+            Translation::seen(source, packet.tuple(), kind_of(claim), header.version)
+        });
+        let is_syn = matches!(packet.transport(), Transport::Tcp(tcp) if tcp.flags.is_opening());
+        let now = millis(now);
+        self.start_record();
+        if (flow.is_some() || is_syn && claim.tenure == Tenure::Range)
+            && (self.config.has_replaced(port, header, now) || self.record.is_fenced(port, header))
+            && !flow.is_some_and(|flow| self.record.has(port, &flow, now))
+        {
+            return Err(DropReason::StaleBinding);
+        }
+        if claim.is_spare
+            && let Some(spare) = self.config.port(port).and_then(|port| port.grants.spare)
+        {
+            self.record.note_spare_used(port, spare, now);
+        }
+        if let Some(flow) = flow {
+            self.record.record(port, &flow, now);
+        }
+        self.record.sweep(|port| self.config.port(port).is_some(), now);
+        Ok(())
+    }
+
+    /// Applies a frame to the config, and tells the record what that means for it.
+    pub(super) fn configure(&mut self, frame: &Frame<'_>, now: Duration) {
+        let now = millis(now);
+        self.started_at.get_or_insert(now);
+        self.start_record();
+        let before = self.config.secret(frame.tenant).map(|(_, version)| version.epoch());
+        let is_fleet = frame.tenant == TenantId::FLEET;
+        let gateways = if is_fleet { self.config.gateways.clone() } else { Default::default() };
+        self.config.apply(frame, now);
+        if before.is_ok_and(|epoch| epoch < frame.version.epoch()) {
+            self.record.note_restore(now);
+        }
+        let is_retired = |id| !self.config.gateways.contains_key(id);
+        if self.record.has_started() && gateways.keys().any(is_retired) {
+            self.record.start(self.config.last_ids(), now);
+        }
+    }
+
+    /// The first config that is current has every port that an earlier process can have served.
+    fn start_record(&mut self) {
+        if let Some(at) = self.started_at.filter(|_| self.current && !self.record.has_started()) {
+            self.record.start(self.config.last_ids(), at);
+        }
+    }
+
+    /// A state message from a host.
+    pub(super) fn hear(
+        &mut self,
+        header: &Header,
+        from: SocketAddr,
+        payload: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let (port, now) =
+            (ObjectRef { tenant: header.tenant, id: header.destination.port }, millis(now));
+        self.record.sweep(|port| self.config.port(port).is_some(), now);
+        self.start_record();
+        match Message::decode(payload).ok_or(DropReason::MalformedTunnel)? {
+            Message::Moved { generation } => self.config.follow_move(port, generation),
+            Message::Renew(flow) => {
+                let (address, protocol) = (*flow.public.ip(), flow.key.protocol);
+                let end = Endpoint { address, protocol, port: flow.public.port() };
+                let kind = kind_of(self.claim_of(port, |claim| claim.covers(end))?);
+                self.record.record(port, &Translation { kind, ..flow }, now);
+            }
+            Message::Query(query) => {
+                let known = self.config.port(port);
+                if known.is_none() && !self.record.has_room_for(port) {
+                    return Err(DropReason::TableFull);
+                }
+                let grants = known.map(|port| port.grants).unwrap_or_default();
+                let gateways = digest_of(self.config.gateways.keys());
+                let (secret, version) = self.config.secret(port.tenant)?;
+                let sender = self.id().ok_or(DropReason::OutOfService)?;
+                for report in self.record.answer((header, &query), grants, gateways, now) {
+                    let reply = Header {
+                        kind: Kind::State,
+                        tenant: port.tenant,
+                        destination: End { port: port.id, generation: 0 },
+                        sender,
+                        version,
+                        sequence: self.peers.next_sequence(header.sender),
+                        ..Header::default()
+                    };
+                    let payload = Message::Report(report).encode();
+                    sink.tunnel(from, &reply.seal(&secret, header.sender, &payload), &payload);
+                }
+            }
+            _ => return Err(DropReason::Unsupported),
+        }
+        Ok(())
+    }
+}
+
+fn kind_of(claim: Claim) -> NatKind {
+    match claim.tenure {
+        Tenure::Floating => NatKind::Floating,
+        Tenure::Forward(_) => NatKind::Forward,
+        Tenure::Range => NatKind::Source,
+    }
+}

@@ -1,0 +1,51 @@
+//! Which of a port's bindings may still open connections, as far as the config shows.
+
+use meshgate_model::Port;
+
+use crate::flows::Millis;
+
+/// How long after a move the old host may still open connections, for what the VM sent before it
+/// left. The new host waits longer than this before it goes on without the old one's flows.
+const MOVE_GRACE: Millis = 400;
+
+/// A VM's time on its present host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Stay {
+    /// The generation that began it. A move that was rolled back does not end a stay, because the
+    /// other host could only run the VM with this one's knowledge.
+    first: u64,
+    /// The generation that it has now.
+    last: u64,
+    /// The generation that began the stay before, and until when it is still accepted.
+    grace: (u64, Millis),
+}
+
+impl Stay {
+    /// `known` is what the config said until now.
+    pub fn of(port: &Port, known: Option<Self>, now: Millis) -> Self {
+        let Some((binding, detail)) = port.binding.zip(port.detail.as_deref()) else {
+            return Self::default();
+        };
+        let (mut first, mut earlier) = (binding.generation, &detail.previous[..]);
+        while let [away, here, rest @ ..] = earlier
+            && here.host.id == binding.host.id
+            && detail.abandoned.contains(&away.generation)
+        {
+            (first, earlier) = (here.generation, rest);
+        }
+        let is_next =
+            |known: Self| earlier.first().is_some_and(|last| last.generation == known.last);
+        let grace = match known {
+            Some(known) if known.first == first => known.grace,
+            // A gateway that has missed moves cannot tell how long ago they were.
+            Some(known) if is_next(known) => (known.first, now + MOVE_GRACE),
+            _ => (0, 0),
+        };
+        Self { first, last: binding.generation, grace }
+    }
+
+    pub fn excludes(&self, generation: u64, now: Millis) -> bool {
+        let (earlier, until) = self.grace;
+        generation < if now < until { earlier } else { self.first }
+    }
+}

@@ -1,0 +1,146 @@
+//! The state messages between a host and a gateway. The tunnel header names the port.
+
+use std::net::SocketAddrV4;
+
+use meshgate_model::{HostId, Id, Version};
+use meshgate_wire::{
+    packet::{Tuple, icmp, protocol},
+    tunnel::{End, PrivateSource},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::flows::{Flow, Millis, Nat, NatKind, Owner, Side};
+use crate::timeouts;
+
+/// Asks a gateway for its record of a port. From then on the gateway lets no earlier binding of
+/// that port open a connection, so the answer stays true.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    /// Of the asker's binding.
+    pub generation: u64,
+    /// Repeated in the answer, so that the answer to an earlier query is not taken for it.
+    pub round: u64,
+    /// The last flow that the asker already has.
+    pub after: Option<FlowKey>,
+}
+
+/// One page of a gateway's record of a port.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub round: u64,
+    /// The flow before the first on this page.
+    pub after: Option<FlowKey>,
+    /// In the order of their keys.
+    pub translations: Vec<Translation>,
+    /// The record ends with this page.
+    pub is_last: bool,
+    /// No more pages follow without another query.
+    pub pause: bool,
+    /// For how much longer a flow that is missing from the record may be alive.
+    pub incomplete_for: Millis,
+    /// The port's spare range, if this gateway is sure that it carries no connection on it.
+    pub unused_spare: Option<Id>,
+    /// [`digest_of`] the gateways that this one knows. The asker must not have overlooked any.
+    pub gateways: u64,
+}
+
+/// A flow as its VM sends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FlowKey {
+    pub private: SocketAddrV4,
+    pub remote: SocketAddrV4,
+    pub protocol: u8,
+}
+
+/// A translated flow that is not TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Translation {
+    pub key: FlowKey,
+    pub public: SocketAddrV4,
+    pub kind: NatKind,
+    /// The outside opened it.
+    pub is_inbound: bool,
+    /// The version of the tenant that allowed its last packet.
+    pub version: Version,
+    /// Its idle timeout at the time of that packet.
+    pub idle_s: u16,
+    /// The time since its last packet.
+    pub age: Millis,
+}
+
+impl Translation {
+    /// As a gateway learns it from a packet that has been translated to `public`.
+    pub fn seen(source: PrivateSource, public: Tuple, kind: NatKind, version: Version) -> Self {
+        Self {
+            key: FlowKey {
+                private: source.address,
+                remote: SocketAddrV4::new(public.destination, public.destination_port),
+                protocol: public.protocol,
+            },
+            public: SocketAddrV4::new(public.source, public.source_port),
+            kind,
+            is_inbound: source.is_inbound,
+            version,
+            idle_s: source.idle_s,
+            age: 0,
+        }
+    }
+
+    /// Of a flow that has just had a packet. `None` for TCP, and for a flow that is not translated.
+    pub fn of(flow: &Flow) -> Option<Self> {
+        Some(Self::seen(private_source(flow)?, flow.public_tuple()?, flow.nat_kind()?, flow.judged))
+    }
+
+    /// Until it is this old, its host cannot have let it expire and given the tuple another.
+    pub fn idle_limit(&self) -> Millis {
+        Millis::from(self.idle_s) * 1000
+    }
+
+    /// The timeout that it has if it was answered. A gateway need not be told of that answer.
+    pub fn longest_idle_limit(&self) -> Millis {
+        let FlowKey { private, remote, protocol } = self.key;
+        let service = if self.is_inbound { private.port() } else { remote.port() };
+        let is_short = protocol == protocol::ICMP
+            || protocol == protocol::UDP && timeouts::SHORT_UDP_PORTS.contains(&service);
+        if is_short { self.idle_limit() } else { timeouts::UDP_STREAM }
+    }
+
+    /// The flow to resume. It is judged again on its next packet, if the config has changed since.
+    pub fn flow(&self, owner: Owner, now: Millis) -> Flow {
+        let FlowKey { private, remote, protocol } = self.key;
+        let (changed, is_ping) = (now.saturating_sub(self.age), protocol == protocol::ICMP);
+        Flow {
+            owner,
+            tuple: Tuple {
+                protocol,
+                source: *private.ip(),
+                source_port: private.port(),
+                destination: *remote.ip(),
+                destination_port: remote.port(),
+            },
+            peer: End::OUTSIDE.port,
+            opener: if self.is_inbound { Side::Peer } else { Side::Vm },
+            opening: if is_ping { u16::from_be_bytes([icmp::ECHO_REQUEST, 0]) } else { 0 },
+            nat: Some(Nat { kind: self.kind, public: self.public }),
+            judged: self.version,
+            changed,
+            seen: changed,
+            progress: Flow::resumed_progress(self.longest_idle_limit()),
+        }
+    }
+}
+
+/// What a flow's packets tell their gateway. `None` for TCP, and for a flow that is not translated.
+pub fn private_source(flow: &Flow) -> Option<PrivateSource> {
+    let Tuple { protocol, source, source_port, .. } = flow.tuple;
+    (protocol != protocol::TCP && flow.nat.is_some()).then(|| PrivateSource {
+        address: SocketAddrV4::new(source, source_port),
+        is_inbound: flow.opener == Side::Peer,
+        idle_s: flow.progress.idle_limit(protocol).div_ceil(1000) as u16,
+    })
+}
+
+/// Tells one set of gateways from another. They must come in order.
+pub fn digest_of<'a>(gateways: impl Iterator<Item = &'a HostId>) -> u64 {
+    gateways.fold(0, |digest, id| (digest ^ id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}

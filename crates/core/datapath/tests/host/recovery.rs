@@ -1,0 +1,366 @@
+//! A host has lost or missed a VM's flows, and asks the gateways. The VM starts on host 0.
+
+use meshgate_datapath::timeouts::{TCP_ESTABLISHED, UDP_SHORT, UDP_STREAM};
+use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
+
+use crate::world::*;
+
+const RESOLVER: &str = "203.0.113.9:53";
+
+/// A timer may run a sixteenth longer.
+const LONGEST_WAIT: u64 = UDP_STREAM * 17 / 16 + 1_000;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Loss {
+    Table,
+    Reboot,
+    SilentHost,
+    /// Of the store, to before a move.
+    Restore,
+}
+const LOSSES: [Loss; 4] = [Loss::Table, Loss::Reboot, Loss::SilentHost, Loss::Restore];
+
+/// Runs `before` on a new VM, and then makes its host lose what came of that.
+fn lose<T>(loss: Loss, before: impl FnOnce(&mut World, ObjectRef) -> T) -> (World, ObjectRef, T) {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let backup = world.cloud.read(vm).clone();
+    if loss == Loss::Restore {
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(2_000);
+    }
+    let result = before(&mut world, vm);
+    match loss {
+        Loss::Table => world.restart(0, Disk::Empty),
+        Loss::Reboot => world.restart(0, Disk::Blank),
+        Loss::SilentHost => {
+            world.hosts[0].kill();
+            world.edit(|cloud| cloud.bind(vm, 1));
+            world.wait(500);
+        }
+        Loss::Restore => world.edit(|cloud| {
+            let floating = std::mem::take(&mut cloud.detail(vm).floating);
+            *cloud.port(vm) = backup;
+            cloud.detail(vm).floating = floating;
+            cloud.runs_on.insert(vm, 0);
+            cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
+        }),
+    }
+    (world, vm, result)
+}
+
+fn restart_gateways(world: &mut World) {
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart(world.now));
+}
+
+fn send_discover(world: &mut World, vm: ObjectRef) {
+    let (from, to) = ("0.0.0.0:68".parse().unwrap(), "255.255.255.255:67".parse().unwrap());
+    let data = [&[1, 1, 6][..], &[0; 233], &[99, 130, 83, 99, 53, 1, 1, 255]].concat();
+    world.inject(vm, &Packet { data, ..Packet::new(from, to, Kind::Udp) }.bytes());
+    world.settle();
+    assert_eq!(world.arrived.drain(..).count(), 1, "no offer came");
+}
+
+#[test]
+fn flows_resume_with_their_translations_and_new_ones_work_without_the_store() {
+    for loss in LOSSES {
+        let (mut world, vm, (streams, ping, seen)) = lose(loss, |world, vm| {
+            let ping = world.packet(vm, "203.0.113.9:0", Kind::Ping);
+            let seen = world.send(vm, &ping).unwrap().1;
+            // Enough for several queries, and to take every other port towards the server.
+            let mut streams = Vec::from_iter((0..30).map(|_| world.connect(vm, SERVER, UDP)));
+            streams.extend(
+                (0..1_000).map(|n| world.connect(vm, &format!("203.0.113.9:{}", 2000 + n), UDP)),
+            );
+            world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+            world.store_down = true;
+            (streams, ping, seen)
+        });
+        assert!(streams.iter().flatten().all(|stream| world.works(stream)), "{loss:?}");
+        assert_eq!(world.send(vm, &ping).unwrap().1, seen);
+        for _ in 0..30 {
+            let fresh = world.connect(vm, SERVER, UDP).unwrap();
+            assert!(streams[..30].iter().flatten().all(|old| old.response != fresh.response));
+        }
+        assert!(world.connect(vm, SERVER, TCP).is_some(), "{loss:?}");
+    }
+}
+
+#[test]
+fn resumed_flows_are_judged_again_and_follow_a_prepared_move() {
+    let (mut world, vm, stream) = lose(Loss::Reboot, |world, vm| {
+        world.edit(|cloud| cloud.prepare(vm, 1));
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.wait(5_000);
+        world.ignore_queries();
+        stream
+    });
+    world.wait(3_000);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(3_000);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert!(world.works(&stream));
+    world.edit(|cloud| cloud.delete(Cloud::EGRESS));
+    assert!(world.is_dead(&stream));
+}
+
+#[test]
+fn flows_that_only_the_outside_keeps_alive_are_resumed() {
+    for to in [SERVER, RESOLVER] {
+        let (mut world, _, stream) = lose(Loss::Reboot, |world, vm| {
+            let stream = world.connect(vm, to, UDP).unwrap();
+            for silence in [3_000, 170_000, 170_000, 170_000] {
+                world.wait(silence);
+                assert!(world.server_speaks(&stream));
+            }
+            world.wait(170_000);
+            stream
+        });
+        assert!(world.works(&stream));
+    }
+}
+
+#[test]
+fn flows_of_a_floating_ip_are_resumed_with_their_verdicts() {
+    let (mut world, _, flows) = lose(Loss::Reboot, |world, vm| {
+        let older = world.connect(vm, SERVER, UDP).unwrap();
+        world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+        let inbound = world.connect(Party::Outside, "198.19.0.1:53", UDP).unwrap();
+        [older, inbound]
+    });
+    assert!(flows.iter().all(|flow| world.works(flow)));
+    world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+    assert!(world.works(&flows[0]) && world.is_dead(&flows[1]));
+}
+
+/// Makes the gateways' record incomplete in each way that it can be.
+const GAPS: [fn(&mut World); 3] = [
+    restart_gateways,
+    |world| world.gateways[1].is_dead = true,
+    |world| {
+        world.gateways[1].is_dead = true;
+        let retired = Id(HOSTS as u64 + 2);
+        world.edit(|cloud| {
+            cloud.tenants.get_mut(&TenantId::FLEET).unwrap().1.remove(&retired);
+            cloud.tenants.get_mut(&TenantId::FLEET).unwrap().0.0 += 1;
+        });
+    },
+];
+
+/// Opens a stream through the second gateway.
+fn stream_by_second_gateway(world: &mut World, vm: ObjectRef) -> Connection {
+    world.gateways[0].is_dead = true;
+    world.connect(vm, RESOLVER, UDP);
+    world.wait(200);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.gateways[0].is_dead = false;
+    stream
+}
+
+#[test]
+fn with_a_gap_in_the_record_a_running_guest_waits_one_idle_time_however_often_it_tries() {
+    for (loss, gap) in LOSSES.into_iter().flat_map(|loss| GAPS.map(|gap| (loss, gap))) {
+        let (mut world, vm, stream) = lose(loss, |world, vm| {
+            let stream = stream_by_second_gateway(world, vm);
+            gap(world);
+            stream
+        });
+        for _ in 0..UDP_STREAM / 5_000 {
+            assert!(world.is_dead(&stream), "{loss:?}");
+            // It has been heard, so this does not make it a new guest.
+            send_discover(&mut world, vm);
+            world.wait(5_000);
+            assert_eq!(world.arrival(), None);
+        }
+        world.wait(LONGEST_WAIT - UDP_STREAM);
+        world.send(vm, &stream.request);
+        world.wait(500);
+        assert!(world.send(vm, &stream.request).is_some(), "{loss:?}");
+    }
+}
+
+#[test]
+fn the_gateways_that_answer_still_give_back_their_flows() {
+    let (mut world, vm, stream) = lose(Loss::Reboot, |world, vm| {
+        let stream = stream_by_second_gateway(world, vm);
+        world.gateways[0].is_dead = true;
+        stream
+    });
+    world.wait(200);
+    assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_none());
+}
+
+#[test]
+fn a_flow_that_may_have_been_made_anew_through_a_silent_gateway_is_not_resumed() {
+    let (mut world, vm, query) = lose(Loss::Reboot, |world, vm| {
+        stream_by_second_gateway(world, vm);
+        let query = world.packet(vm, SERVER, Kind::Udp);
+        world.send(vm, &query).unwrap();
+        world.wait(2 * UDP_SHORT);
+        world.gateways[0].is_dead = true;
+        query
+    });
+    world.wait(200);
+    world.send(vm, &query);
+    world.wait(500);
+    assert_eq!(world.arrival(), None);
+    assert_eq!(world.count("flows_recovered"), 1);
+}
+
+#[test]
+fn a_guest_that_has_just_booted_needs_neither_the_record_nor_the_store() {
+    for (loss, gap) in
+        [Loss::Reboot, Loss::SilentHost].into_iter().flat_map(|l| GAPS.map(|g| (l, g)))
+    {
+        for has_dhcp in [true, false] {
+            let (mut world, vm, _) = lose(loss, |world, vm| {
+                stream_by_second_gateway(world, vm);
+                gap(world);
+                world.store_down = true;
+            });
+            if has_dhcp {
+                send_discover(&mut world, vm);
+            } else {
+                let host = world.hosts[world.cloud.runs_on[&vm]].host.as_mut().unwrap();
+                host.note_new_device(vm);
+            }
+            world.connect(vm, RESOLVER, UDP);
+            world.wait(400);
+            // A live migration makes a new device too.
+            let is_new = has_dhcp || loss == Loss::Reboot;
+            for protocol in [UDP, TCP] {
+                assert_eq!(world.connect(vm, SERVER, protocol).is_some(), is_new, "{loss:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_wait_does_not_begin_again_when_a_dead_host_comes_back_empty() {
+    let (mut world, vm, ()) = lose(Loss::SilentHost, |world, _| restart_gateways(world));
+    send_discover(&mut world, vm);
+    world.wait(10_000);
+    world.restart(0, Disk::Blank);
+    world.wait(2_000);
+    assert_eq!(world.count("handoffs_completed"), 1);
+    assert!(world.connect(vm, RESOLVER, UDP).is_some());
+}
+
+#[test]
+fn a_spare_that_may_carry_connections_is_not_used_again() {
+    for (has_used_it, has_restarted, wait, is_free) in [
+        (false, false, 0, true),
+        (true, false, 0, false),
+        (false, true, 0, false),
+        (false, true, TCP_ESTABLISHED * 9 / 8, true),
+    ] {
+        let (mut world, vm, ()) = lose(Loss::Reboot, |world, vm| {
+            world.store_down = true;
+            world.connect(vm, SERVER, TCP).unwrap();
+            if has_used_it {
+                world.restart(0, Disk::Empty);
+                world.connect(vm, SERVER, TCP).unwrap();
+            }
+            if has_restarted {
+                restart_gateways(world);
+                world.connect(vm, RESOLVER, UDP);
+            }
+            world.wait(wait);
+        });
+        assert_eq!(world.connect(vm, SERVER, TCP).is_some(), is_free);
+    }
+}
+
+#[test]
+fn a_port_made_after_the_gateways_started_is_wholly_on_their_record() {
+    let mut world = World::new();
+    let old = world.vm(0, "10.0.0.5");
+    restart_gateways(&mut world);
+    let new = world.vm(0, "10.0.0.6");
+    world.restart(0, Disk::Blank);
+    assert_eq!([old, new].map(|vm| world.connect(vm, SERVER, UDP).is_some()), [false, true]);
+}
+
+#[test]
+fn a_host_that_missed_a_move_away_and_back_gives_no_flow_a_second_translation() {
+    // The gateways know of the moves from config, or only from the other host's query.
+    for (are_cut, is_answered) in [(false, true), (true, true), (true, false)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let older = world.connect(vm, SERVER, UDP).unwrap();
+        world.cut(0, true);
+        world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = are_cut);
+        world.store_down = are_cut;
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(600);
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        let seen = world.send(vm, &request).unwrap().1;
+        assert!(!is_answered || world.send(Party::Outside, &seen.reply(Kind::Udp)).is_some());
+        if !are_cut {
+            restart_gateways(&mut world);
+        }
+
+        world.edit(|cloud| cloud.bind(vm, 0));
+        world.wait(1_000);
+        assert_eq!(world.send(vm, &request), None);
+        assert_eq!(world.client_speaks(&older), are_cut);
+
+        world.network = Box::new(|_| (1, false));
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+        world.cut(0, false);
+        world.wait(1_000);
+        assert_eq!(world.send(vm, &request).unwrap().1, seen);
+        assert!(world.works(&older));
+    }
+}
+
+#[test]
+fn what_a_host_opened_while_it_was_behind_is_not_used_while_the_other_host_is_silent() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(600);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    assert!(!world.client_speaks(&stream));
+    restart_gateways(&mut world);
+    world.cut(0, false);
+    world.wait(1_000);
+    assert!(!world.client_speaks(&stream));
+}
+
+#[test]
+fn a_steady_sender_is_heard_again_after_config_has_cut_its_flow() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.float(vm, "198.19.0.2"));
+    for _ in 0..UDP_STREAM / 5_000 {
+        assert!(world.is_dead(&stream));
+        world.wait(5_000);
+    }
+    world.wait(LONGEST_WAIT - UDP_STREAM);
+    assert!(world.send(vm, &stream.request).is_some());
+}
+
+#[test]
+fn a_gateway_forgets_flows_that_are_over() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let held = |world: &World| -> u64 {
+        world.gateways.iter().map(|it| it.counters().gauges["nat_record_flows"]).sum()
+    };
+    for (to, protocol) in [(SERVER, UDP), (RESOLVER, UDP), (SERVER, TCP)] {
+        world.connect(vm, to, protocol).unwrap();
+    }
+    assert_eq!((held(&world), world.count("state_messages_sent")), (2, 0));
+    for left in [1, 0] {
+        world.wait(UDP_STREAM * 2 / 3);
+        world.connect(vm, SERVER, TCP).unwrap();
+        assert_eq!(held(&world), left);
+    }
+}
