@@ -156,6 +156,7 @@ fn either_agent_may_be_killed_at_any_step() {
 #[test]
 fn a_silent_old_host_costs_500_ms_and_what_was_not_copied() {
     let (mut world, vm, mut all) = talking();
+    world.ignore_queries();
     world.edit(|cloud| cloud.prepare(vm, 1));
     let uncopied = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
     world.hosts[0].pause();
@@ -168,7 +169,8 @@ fn a_silent_old_host_costs_500_ms_and_what_was_not_copied() {
 
     assert!(all.iter().all(|connection| world.works(connection)));
     assert!(uncopied.iter().all(|connection| world.is_dead(connection)));
-    assert!(world.drops(DropReason::Unconfirmed) > 0);
+    world.wait(1_000);
+    assert!(world.arrival().is_none() && world.drops(DropReason::Unconfirmed) > 0);
     let meanwhile = world.connect(vm, SERVER, TCP).unwrap();
     assert!(
         world.cloud.ranges(vm)[..2]
@@ -189,14 +191,19 @@ fn a_silent_old_host_costs_500_ms_and_what_was_not_copied() {
 #[test]
 fn without_the_old_host_every_datagram_tuple_is_in_doubt_for_one_idle_time() {
     let (mut world, vm, all) = talking();
+    world.ignore_queries();
     world.hosts[0].kill();
     world.edit(|cloud| cloud.bind(vm, 1));
     world.wait(600);
     assert!(world.connect(vm, SERVER, UDP).is_none() && world.connect(vm, SERVER, TCP).is_some());
-    for _ in 0..20 {
+    for _ in 0..UDP_STREAM / 20_000 {
         assert!(world.is_dead(&all[1]));
         world.wait(20_000);
     }
+    // It has been trying all along, and that does not count.
+    world.wait(1_000);
+    assert!(world.send(vm, &all[1].request).is_some());
+    world.wait(220_000);
     assert!(world.connect(vm, SERVER, UDP).is_some());
     assert_eq!(world.count("handoffs_completed"), 1, "it still asks");
 }
@@ -204,7 +211,7 @@ fn without_the_old_host_every_datagram_tuple_is_in_doubt_for_one_idle_time() {
 #[test]
 fn datagrams_are_in_no_doubt_once_the_only_old_host_says_that_it_never_ran_the_vm() {
     for silence in [0, 5_000] {
-        let mut world = World::new();
+        let mut world = World::without_recovery();
         world.cut(0, true);
         if silence > 0 {
             world.hosts[0].pause();
@@ -225,7 +232,7 @@ fn datagrams_are_in_no_doubt_once_the_only_old_host_says_that_it_never_ran_the_v
 
 #[test]
 fn datagrams_are_in_no_doubt_either_if_the_vm_moved_on_before_its_first_host_answered() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     world.cut(0, true);
     world.hosts[0].pause();
     let vm = world.vm(0, "10.0.0.5");
@@ -243,6 +250,7 @@ fn datagrams_are_in_no_doubt_either_if_the_vm_moved_on_before_its_first_host_ans
 #[test]
 fn a_loss_on_the_old_host_is_a_loss_on_the_new() {
     let (mut world, vm, all) = talking();
+    world.ignore_queries();
     world.store_down = true;
     world.restart(0, Disk::Empty);
     let on_spare = world.connect(vm, SERVER, TCP).unwrap();

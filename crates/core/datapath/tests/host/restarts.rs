@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_datapath::{DropReason, timeouts::UDP_STREAM};
+use meshgate_datapath::{
+    DropReason,
+    timeouts::{ICMP, UDP_STREAM},
+};
 use meshgate_model::{Epoch, RangeState, Version};
 
 use crate::world::*;
@@ -30,7 +33,7 @@ fn every_connection_resumes_without_the_control_plane_however_long_it_was_down()
 #[test]
 fn an_empty_old_torn_or_foreign_table_drops_what_it_cannot_confirm() {
     for case in 0..4 {
-        let mut world = World::new();
+        let mut world = World::without_recovery();
         let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
         world.connect(other, SERVER, TCP).unwrap();
         let early = world.connect(vm, SERVER, TCP).unwrap();
@@ -68,8 +71,8 @@ fn an_empty_old_torn_or_foreign_table_drops_what_it_cannot_confirm() {
 }
 
 #[test]
-fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() {
-    let mut world = World::new();
+fn a_lost_datagram_flow_stays_dropped_for_its_idle_time_and_new_ones_work() {
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     let ping = world.packet(vm, "203.0.113.9:0", Kind::Ping);
@@ -81,22 +84,23 @@ fn a_lost_datagram_flow_stays_dropped_until_it_falls_silent_and_new_ones_work() 
     world.cut(0, false);
     assert!(world.connect(vm, SERVER, UDP).is_some());
     for round in 0..10 {
-        assert!(world.is_dead(&stream) && world.send(vm, &ping).is_none());
+        assert!(world.is_dead(&stream));
+        assert_eq!(world.send(vm, &ping).is_some(), round * 20_000 > ICMP * 17 / 16 + 1_000);
         match round {
-            3 => world.restart(0, Disk::Empty),
+            0 => world.restart(0, Disk::Empty),
             6 => world.edit(|cloud| cloud.bind(vm, 1)),
             _ => {}
         }
         world.wait(20_000);
     }
     assert!(world.drops(DropReason::Unconfirmed) > 0);
-    world.wait(UDP_STREAM * 17 / 16 - 19_000);
+    // It has been trying all along, and that does not count.
     assert!(world.send(vm, &stream.request).is_some());
 }
 
 #[test]
 fn an_old_copy_with_the_same_flows_expires_none_of_them() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     let old = world.hosts[0].copy_disk();
@@ -110,7 +114,7 @@ fn an_old_copy_with_the_same_flows_expires_none_of_them() {
 
 #[test]
 fn without_its_witness_a_host_confirms_nothing_about_the_ports_that_it_finds() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.cut(0, true);
@@ -171,7 +175,7 @@ fn hosts_follow_a_store_that_was_restored_to_before_a_move() {
 
 #[test]
 fn a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let backup = world.cloud.read(vm).clone();
     world.edit(|cloud| cloud.bind(vm, 1));
@@ -189,7 +193,7 @@ fn a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted() {
 #[test]
 fn a_restore_may_have_erased_a_move_that_the_old_host_never_heard_of() {
     for moves_again in [false, true] {
-        let mut world = World::new();
+        let mut world = World::without_recovery();
         let vm = world.vm(0, "10.0.0.5");
         let known = world.connect(vm, SERVER, UDP).unwrap();
         let backup = world.cloud.read(vm).clone();
@@ -249,7 +253,7 @@ fn a_port_that_was_granted_no_range_asks_before_it_needs_one() {
 
 #[test]
 fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     let backup = world.cloud.tenants[&vm.tenant].1.clone();
@@ -265,7 +269,7 @@ fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
 
 #[test]
 fn without_its_witness_a_host_does_not_deny_having_run_a_vm_that_has_left() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.edit(|cloud| cloud.bind(vm, 1));
     let stream = world.connect(vm, SERVER, UDP).unwrap();

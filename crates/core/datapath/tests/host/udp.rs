@@ -38,7 +38,7 @@ fn a_flow_of_datagrams_lasts_as_long_as_its_kind_needs() {
 
 #[test]
 fn a_lost_table_blocks_a_stream_for_longer_than_a_single_exchange() {
-    let mut world = World::new();
+    let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let [single, stream] = [(); 2].map(|()| world.connect(vm, RESOLVER, UDP).unwrap());
     world.wait(2_000);
