@@ -115,6 +115,17 @@ impl Claims {
             .find_map(|tenure| below(tenure).filter(|(claim, _)| claim.covers(end)))
     }
 
+    /// How many claims on its address come before this one, and how many there are. It reads them
+    /// all, and the API allows an address 1,024 forwards.
+    pub fn rank(&self, claim: Claim, owner: ObjectRef) -> (usize, usize) {
+        let probe = Claim { tenure: Tenure::Floating, first: 0, last: 0, ..claim };
+        let all = self.0.range((probe, FIRST_OWNER)..);
+        all.take_while(|(other, _)| other.address == claim.address)
+            .fold((0, 0), |(rank, total), other| {
+                (rank + usize::from(*other < (claim, owner)), total + 1)
+            })
+    }
+
     /// One of the claims on an address: the floating IP, if it is one.
     pub fn first_on(&self, address: Ipv4Addr) -> Option<(Claim, ObjectRef)> {
         let probe = Claim {

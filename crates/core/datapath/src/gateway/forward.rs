@@ -13,6 +13,7 @@ use super::{
     Gateway, GatewaySink,
     claims::{Claim, Claims, Endpoint, Tenure},
     fragments::Datagram,
+    identification::{self, Share},
 };
 use crate::DropReason;
 
@@ -68,6 +69,32 @@ impl Gateway {
         self.config.follow_move(port, source.generation);
         self.config.learn(port, Binding { host, generation: source.generation }, version);
 
+        let Some(share) = self.identifications_for(port, packet) else {
+            return self.send_on(packet, now, sink);
+        };
+        let mut buffer = std::mem::take(&mut self.renumbered);
+        let result = parse(share.renumber(packet, &mut buffer))
+            .and_then(|packet| self.send_on(packet, now, sink));
+        self.renumbered = buffer;
+        result
+    }
+
+    /// The numbers that a port's packet is confined to, if it could be mixed up with another port's.
+    fn identifications_for(&self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Option<Share> {
+        if !identification::is_needed(packet) {
+            return None;
+        }
+        let claim = self.claim_of(port, |claim| claim.address == packet.source()).ok()?;
+        Share::of(claim, port, &self.config.claims)
+    }
+
+    /// Sends a VM's packet to the outside, or back in if it is for a public address of this cloud.
+    fn send_on(
+        &mut self,
+        packet: Ipv4<&[u8]>,
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
         if self.config.is_public(packet.destination()) {
             self.stats.turned_round += 1;
             return self.deliver(packet, now, sink);

@@ -9,6 +9,7 @@ mod config;
 mod forward;
 mod fragments;
 mod hold;
+mod identification;
 mod nat_record;
 mod pools;
 mod recovery;
@@ -86,6 +87,8 @@ pub struct Gateway {
     started_at: Option<u64>,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
+    /// Room for a packet that gets another IP identification.
+    renumbered: Vec<u8>,
     stats: Stats,
 }
 
@@ -103,6 +106,7 @@ impl Gateway {
             record: NatRecord::new(settings.seed),
             started_at: None,
             frame: Vec::new(),
+            renumbered: Vec::new(),
             stats: Stats::default(),
         }
     }

@@ -22,6 +22,13 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
         adjust(packet, IP_CHECKSUM_AT, Sum::default().replace(old, be16(packet, 8)));
     }
 
+    /// Sets the number that the fragments of one datagram share.
+    pub fn set_identification(&mut self, identification: u16) {
+        let packet = self.bytes_mut();
+        adjust(packet, IP_CHECKSUM_AT, Sum::default().replace(be16(packet, 4), identification));
+        put16(packet, 4, identification);
+    }
+
     /// Gives it these addresses, and these ports where it has any. The protocol stays.
     pub fn set_tuple(&mut self, new: Tuple) {
         set_tuple(self.bytes_mut(), new);
