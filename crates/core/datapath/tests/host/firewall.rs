@@ -45,6 +45,29 @@ fn a_rule_lets_in_what_it_names_and_replies_need_none() {
 }
 
 #[test]
+fn a_port_range_takes_in_both_its_ends_and_no_more() {
+    for direction in [Direction::Ingress, Direction::Egress] {
+        for (number, protocol, other) in [(6, TCP, UDP), (17, UDP, TCP)] {
+            let (mut world, open, guarded) = guarded();
+            let (port_min, port_max, remote) = (Some(8000), Some(8010), Remote::default());
+            let rule =
+                Rule { group: WEB, direction, protocol: Some(number), port_min, port_max, remote };
+            world.edit(|cloud| cloud.add(0, Object::Rule(rule)));
+            let (client, server) = match direction {
+                Direction::Ingress => (open, "10.0.1.5"),
+                Direction::Egress => (guarded, "10.0.0.5"),
+            };
+            let mut connects = |port: u16, protocol| {
+                world.connect(client, &format!("{server}:{port}"), protocol).is_some()
+            };
+            let verdicts = [7999, 8000, 8005, 8010, 8011].map(|port| connects(port, protocol));
+            assert_eq!(verdicts, [false, true, true, true, false]);
+            assert!(!connects(8005, other));
+        }
+    }
+}
+
+#[test]
 fn only_a_syn_opens_a_tcp_flow() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
