@@ -27,6 +27,8 @@ reasons! {
     Malformed = "malformed",
     /// A datagram from another agent failed its checks.
     MalformedTunnel = "malformed_tunnel",
+    /// It would open a flow or change its state, but its TCP, UDP or ICMP checksum is wrong.
+    BadChecksum = "bad_checksum",
     /// Neither IPv4 nor ARP, or a protocol that cannot be translated.
     Unsupported = "unsupported",
     /// Broadcast or multicast. Nothing floods.

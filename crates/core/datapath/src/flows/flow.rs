@@ -9,7 +9,7 @@ use meshgate_model::{Direction, Id, Version};
 use meshgate_wire::packet::{Tcp, TcpFlags, Transport, Tuple, protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Millis, Owner, Progress, Side, State, witness::Shadow};
+use super::{Millis, Owner, Progress, Side, State, progress::flag, witness::Shadow};
 use crate::{config::Service, timeouts};
 
 /// A flow in the table and in a state message. Changing the layout changes both formats.
@@ -20,8 +20,8 @@ use crate::{config::Service, timeouts};
 /// 2  the peer's port id
 /// 3  public address, owner, opening
 /// 4  the version that judged it                                        change in place
-/// 5  when it changed (40 bits), seconds until it was last seen (12), progress (12)
-/// 6  where each FIN ends
+/// 5  when it changed (40 bits), seconds until it was last seen (9), progress (15)
+/// 6  TCP's sequence numbers
 /// ```
 ///
 /// Flag bit 7 is kept for IPv6, whose flows will put their addresses in a second record.
@@ -30,7 +30,14 @@ pub type Packed = [u64; 7];
 /// How many of the words never change.
 pub(super) const FIXED_WORDS: usize = 4;
 
+/// The word that changes with nearly every TCP segment. An old value does no harm.
+pub(super) const SEQUENCE_WORD: usize = 6;
+
 const TIME_BITS: u32 = 40;
+
+/// The most that `seen` can be after `changed`.
+const MAX_QUIET_S: u64 = (1 << (64 - TIME_BITS - flag::COUNT)) - 1;
+const _: () = assert!(timeouts::TCP_ESTABLISHED / 16 < MAX_QUIET_S * 1000);
 
 /// Set in a shadow's second word if its flow is a stream.
 const SHADOW_STREAM: u64 = 1 << 7;
@@ -159,6 +166,15 @@ impl Flow {
         self.progress.idle_limit(self.tuple.protocol)
     }
 
+    /// Whether a VM that can get no other NAT port may have this one's. It is then a DNS or NTP
+    /// exchange that its client has finished with, or has given up on.
+    pub fn may_yield_port(&self, now: Millis) -> bool {
+        let quiet =
+            if self.progress.is_stream() { timeouts::UDP_SHORT } else { timeouts::UDP_SHORTEST };
+        // `seen` is rounded down to the second.
+        self.is_short_service() && now >= self.seen + 1_000 + quiet
+    }
+
     /// The last instant of its life, unless a packet comes.
     pub fn expiry(&self) -> Millis {
         let limit = self.idle_limit();
@@ -173,12 +189,18 @@ impl Flow {
     pub fn progress_after(&self, side: Side, transport: Transport, now: Millis) -> Progress {
         let mut progress = self.progress;
         progress.set_cut(false);
-        progress.advance(side, transport);
+        // A late copy of the SYN that opened it does not ask for a new connection.
+        let is_copy = matches!(transport, Transport::Tcp(tcp)
+            if tcp.flags.is_opening() && self.blocks_to(tcp.sequence) == 0);
+        if !(is_copy && side == Side::Peer && self.opener == Side::Peer) {
+            progress.advance(side, self.opener, transport);
+        }
         if let Transport::Tcp(tcp) = transport
-            && side == self.opener
+            && (side, self.opener) == (Side::Vm, Side::Vm)
+            && !tcp.flags.has(TcpFlags::RST)
             && self.blocks_to(tcp.sequence) >= YOUNG_BLOCKS
         {
-            progress.outgrow();
+            progress.bits |= flag::MATURE;
         }
         if matches!(transport, Transport::Udp | Transport::Other) {
             progress.set_stream(if self.is_short_service() {
@@ -190,14 +212,34 @@ impl Flow {
         progress
     }
 
-    /// Whether the peer acknowledges what the VM never sent. Such a segment was held up on its way to
-    /// the last connection that had this NAT port. It can be told only while the flow is young.
+    /// Whether the peer's segment belongs to an earlier connection on the same public port, which
+    /// may have been another socket's or another VM's. That can be told only while the flow is young.
     pub fn is_stray(&self, tcp: Tcp) -> bool {
-        let is_checked = self.nat_kind() == Some(NatKind::Source) && self.progress.is_young();
-        // A segment that starts in the last young block may end in the next.
-        is_checked
-            && tcp.flags.has(TcpFlags::ACK)
-            && self.blocks_to(tcp.acknowledgement) > YOUNG_BLOCKS
+        let progress = self.progress;
+        if self.nat.is_none() || self.opener == Side::Peer {
+            return false;
+        }
+        if !tcp.flags.has(TcpFlags::ACK) {
+            return !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST);
+        }
+        if progress.has_answered(Side::Peer) {
+            // A segment that starts in the last young block may end in the next.
+            return self.nat_kind() == Some(NatKind::Source)
+                && !progress.has(flag::MATURE)
+                && self.blocks_to(tcp.acknowledgement) > YOUNG_BLOCKS;
+        }
+        if tcp.flags.has(TcpFlags::RST) {
+            return !progress.acknowledges_syn(tcp);
+        }
+        // A server in TIME_WAIT answers a SYN with a bare ACK of the old connection. The VM must
+        // get that: it sends a reset, which frees the port there, and repeats its SYN at once.
+        let is_bare = tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN);
+        !is_bare && !progress.completes_handshake(tcp, self.opener)
+    }
+
+    /// Whether its SYN should try another source NAT port, because the server will not free this one.
+    pub fn needs_another_port(&self) -> bool {
+        self.nat_kind() == Some(NatKind::Source) && self.progress.is_tuple_busy()
     }
 
     /// How many blocks of 64 KiB a sequence number is past the opener's first.
@@ -212,7 +254,7 @@ impl Flow {
 
     /// Notes a packet, which took its progress to `progress`.
     pub fn see(&mut self, progress: Progress, now: Millis) {
-        if self.is_due(progress, now) || progress.bits != self.progress.bits {
+        if self.is_due(progress, now) || progress.differs_in_state(self.progress) {
             self.changed = now;
         }
         (self.progress, self.seen) = (progress, now);
@@ -255,7 +297,7 @@ impl Flow {
         let Tuple { protocol, source, source_port, destination, destination_port } = self.tuple;
         let public = self.nat.unwrap_or(Nat::LOST).public;
         let flags = self.nat.map_or(0, |nat| nat.kind as u64) << 1 | self.opener as u64;
-        let quiet_s = (self.seen.saturating_sub(self.changed) / 1000).min(0xfff);
+        let quiet_s = (self.seen.saturating_sub(self.changed) / 1000).min(MAX_QUIET_S);
         let ports = u64::from(source_port) << 32
             | u64::from(destination_port) << 16
             | u64::from(public.port());
@@ -265,12 +307,14 @@ impl Flow {
             self.peer.0,
             halves(public.ip().to_bits(), u32::from(self.owner.0) << 16 | u32::from(self.opening)),
             self.judged.0,
-            self.changed << (64 - TIME_BITS) | quiet_s << 12 | u64::from(self.progress.bits),
-            halves(self.progress.ends[0], self.progress.ends[1]),
+            self.changed << (64 - TIME_BITS)
+                | quiet_s << flag::COUNT
+                | u64::from(self.progress.bits),
+            halves(self.progress.awaited, self.progress.expected),
         ]
     }
 
-    pub fn unpack([addresses, ports, peer, public, judged, time, ends]: Packed) -> Self {
+    pub fn unpack([addresses, ports, peer, public, judged, time, numbers]: Packed) -> Self {
         let kind = match ports >> 1 & 7 {
             0 => None,
             1 => Some(NatKind::Source),
@@ -296,10 +340,11 @@ impl Flow {
             nat: kind.map(|kind| Nat { kind, public: address }),
             judged: Version(judged),
             changed,
-            seen: changed + (time >> 12 & 0xfff) * 1000,
+            seen: changed + (time >> flag::COUNT & MAX_QUIET_S) * 1000,
             progress: Progress {
-                bits: (time & 0xfff) as u16,
-                ends: [(ends >> 32) as u32, ends as u32],
+                bits: (time % (1 << flag::COUNT)) as u16,
+                awaited: (numbers >> 32) as u32,
+                expected: numbers as u32,
             },
         }
     }

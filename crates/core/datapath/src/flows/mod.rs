@@ -6,9 +6,11 @@
 mod custody;
 mod flow;
 mod keys;
+mod mappings;
 mod progress;
 mod slots;
 mod table;
+mod tcp;
 mod witness;
 
 pub use custody::{Cover, Custody, Doubt, Doubted, Rotation};

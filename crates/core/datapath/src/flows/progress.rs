@@ -1,6 +1,6 @@
 //! How far a connection has got, which decides its quota and how long it may stay idle.
 
-use meshgate_wire::packet::{Tcp, TcpFlags, Transport, protocol};
+use meshgate_wire::packet::{Transport, protocol};
 
 use super::Millis;
 use crate::timeouts;
@@ -10,9 +10,6 @@ pub const DATAGRAM_IDLE: Millis = timeouts::UDP_STREAM;
 
 pub const ESTABLISHED_IDLE: Millis = timeouts::TCP_ESTABLISHED;
 
-/// A reset from the peer counts only if it is this near to what the VM last acknowledged.
-const RESET_WINDOW: u32 = 1 << 22;
-
 /// Who sent a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -20,31 +17,41 @@ pub enum Side {
     Peer,
 }
 
-impl Side {
-    fn other(self) -> Self {
-        if self == Self::Vm { Self::Peer } else { Self::Vm }
-    }
+/// The bits of [`Progress`]. A record has room for [`COUNT`](flag::COUNT), and all are taken.
+pub(super) mod flag {
+    pub const COUNT: u32 = 15;
 
-    fn bit(self, pair: u16) -> u16 {
-        pair << self as u16
-    }
+    /// That side has sent a datagram or, in TCP, has acknowledged the other's SYN.
+    pub const VM_ANSWERED: u16 = 1;
+    pub const PEER_ANSWERED: u16 = 1 << 1;
+    pub const VM_FIN: u16 = 1 << 2;
+    pub const PEER_FIN: u16 = 1 << 3;
+    pub const VM_FIN_ACKED: u16 = 1 << 4;
+    pub const PEER_FIN_ACKED: u16 = 1 << 5;
+    pub const RESET: u16 = 1 << 6;
+
+    /// The config refused its latest packet.
+    pub const CUT: u16 = 1 << 7;
+
+    /// A FIN came again after its acknowledgement, so that may be lost again.
+    pub const LOSSY: u16 = 1 << 8;
+
+    /// TCP has sent more than its first 128 KiB, or datagrams have earned the long timeout.
+    pub const MATURE: u16 = 1 << 9;
+
+    /// The peer has sent a SYN that did not open this flow.
+    pub const PEER_SYN: u16 = 1 << 10;
+
+    /// The peer has sent a FIN out of order, and the VM has yet to acknowledge it.
+    pub const PENDING_FIN: u16 = 1 << 11;
+
+    /// The VM has sent data during the handshake, as TCP Fast Open does.
+    pub const EARLY_DATA: u16 = 1 << 12;
+
+    /// During the handshake the VM has reset an earlier connection, and has then repeated its SYN.
+    pub const CHALLENGED: u16 = 1 << 13;
+    pub const RETRIED: u16 = 1 << 14;
 }
-
-// Each is two bits: the VM's, then the peer's.
-const SPOKE: u16 = 1;
-const FIN: u16 = 1 << 2;
-const FIN_ACKED: u16 = 1 << 4;
-const RESET: u16 = 1 << 6;
-
-const CUT: u16 = 1 << 8;
-
-/// A FIN came again after its acknowledgement, so that may be lost again.
-const LOSSY: u16 = 1 << 9;
-
-const GROWN: u16 = 1 << 10;
-
-/// A flow of datagrams has earned the long timeout.
-const STREAM: u16 = 1 << 11;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -60,120 +67,87 @@ pub enum State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub(super) bits: u16,
-    /// Where each side's FIN ends. Until the peer's FIN, its place has the VM's last acknowledgement.
-    pub(super) ends: [u32; 2],
+    /// The acknowledgement number that would move TCP on. During the handshake, and after the VM's
+    /// FIN, that is the end of what the VM has sent. Otherwise it is the end of a pending FIN. While
+    /// nothing is awaited it has the VM's last acknowledgement, which a reset may echo.
+    pub(super) awaited: u32,
+    /// The sequence number of the peer's next segment.
+    pub(super) expected: u32,
 }
 
 impl Progress {
-    pub(super) const ANSWERED: Self = Self { bits: SPOKE * 3, ends: [0; 2] };
+    pub(super) const ANSWERED: Self =
+        Self { bits: flag::VM_ANSWERED | flag::PEER_ANSWERED, awaited: 0, expected: 0 };
 
     pub fn state(self) -> State {
-        let both = |pair: u16| self.bits & (pair * 3) == pair * 3;
-        let either = |pair: u16| self.bits & (pair * 3) != 0;
+        let fins = flag::VM_FIN | flag::PEER_FIN;
         match () {
-            () if either(RESET) || both(FIN_ACKED) => State::Closed,
-            () if !both(SPOKE) => State::HalfOpen,
-            () if both(FIN) => State::Closing,
-            () if either(FIN) => State::HalfClosed,
+            () if self.has(flag::RESET) => State::Closed,
+            () if self.has(flag::VM_FIN_ACKED | flag::PEER_FIN_ACKED) => State::Closed,
+            () if !self.has(Self::ANSWERED.bits) => State::HalfOpen,
+            () if self.has(fins) => State::Closing,
+            () if self.bits & fins != 0 => State::HalfClosed,
             () => State::Established,
         }
     }
 
     pub fn idle_limit(self, protocol: u8) -> Millis {
-        match self.state() {
-            _ if protocol == protocol::ICMP => timeouts::ICMP,
+        match (protocol, self.state()) {
+            (protocol::TCP, State::Closed) if !self.has(flag::LOSSY) => timeouts::TCP_CLOSED,
+            (protocol::TCP, State::Established) if !self.is_cut() => timeouts::TCP_ESTABLISHED,
+            (protocol::TCP, State::HalfClosed) if !self.is_cut() => timeouts::TCP_HALF_CLOSED,
+            (protocol::TCP, _) => timeouts::TCP_TRANSITORY,
+            (protocol::ICMP, _) => timeouts::ICMP,
             _ if self.is_stream() => timeouts::UDP_STREAM,
-            _ if protocol != protocol::TCP => timeouts::UDP_SHORT,
-            State::Closed if self.bits & LOSSY == 0 => timeouts::TCP_CLOSED,
-            _ if self.is_cut() => timeouts::TCP_TRANSITORY,
-            State::HalfOpen | State::Closing | State::Closed => timeouts::TCP_TRANSITORY,
-            State::HalfClosed => timeouts::TCP_HALF_CLOSED,
-            State::Established => timeouts::TCP_ESTABLISHED,
+            _ => timeouts::UDP_SHORT,
         }
     }
 
     /// Whether the config refused its latest packet.
     pub fn is_cut(self) -> bool {
-        self.bits & CUT != 0
+        self.has(flag::CUT)
     }
 
     pub fn set_cut(&mut self, cut: bool) {
-        self.bits = if cut { self.bits | CUT } else { self.bits & !CUT };
+        self.bits = if cut { self.bits | flag::CUT } else { self.bits & !flag::CUT };
     }
 
+    /// For datagrams.
     pub fn is_stream(self) -> bool {
-        self.bits & STREAM != 0
+        self.has(flag::MATURE)
     }
 
     pub(super) fn set_stream(&mut self, is_stream: bool) {
-        self.bits |= if is_stream { STREAM } else { 0 };
-    }
-
-    pub(super) fn is_young(self) -> bool {
-        self.bits & GROWN == 0
-    }
-
-    pub(super) fn outgrow(&mut self) {
-        self.bits |= GROWN;
+        self.bits |= if is_stream { flag::MATURE } else { 0 };
     }
 
     pub fn has_answered(self, side: Side) -> bool {
-        self.bits & side.bit(SPOKE) != 0
+        self.has(answered(side))
     }
 
-    pub fn has_finished(self, side: Side) -> bool {
-        self.bits & side.bit(FIN) != 0
+    /// Whether they differ in more than sequence numbers.
+    pub fn differs_in_state(self, other: Self) -> bool {
+        self.bits != other.bits
     }
 
-    pub fn advance(&mut self, side: Side, transport: Transport) {
-        match transport {
-            Transport::Tcp(tcp) if tcp.flags.has(TcpFlags::RST) => self.reset(side, tcp),
-            Transport::Tcp(tcp) => self.segment(side, tcp),
-            _ => self.bits |= side.bit(SPOKE),
-        }
-    }
-
-    /// Adds what another host saw of the same connection.
-    pub fn merge(&mut self, other: Self) {
-        for side in [Side::Vm, Side::Peer] {
-            if !self.has_finished(side) {
-                self.ends[side as usize] = other.ends[side as usize];
-            }
-        }
-        self.bits |= other.bits;
-    }
-
-    fn reset(&mut self, side: Side, tcp: Tcp) {
-        let distance = tcp.sequence.wrapping_sub(self.ends[Side::Peer as usize]) as i32;
-        let is_near = distance.unsigned_abs() < RESET_WINDOW;
-        if side == Side::Vm || is_near || self.state() == State::HalfOpen {
-            self.bits |= side.bit(RESET);
+    /// Notes a packet that `side` sent, in a connection that `opener` began.
+    pub fn advance(&mut self, side: Side, opener: Side, transport: Transport) {
+        match (transport, side) {
+            (Transport::Tcp(tcp), Side::Vm) => self.vm_segment(tcp),
+            (Transport::Tcp(tcp), Side::Peer) => self.peer_segment(tcp, opener),
+            _ => self.bits |= answered(side),
         }
     }
 
-    fn segment(&mut self, side: Side, tcp: Tcp) {
-        let other = side.other();
-        if side == Side::Vm {
-            // The VM goes on, so it did not believe the reset.
-            self.bits &= !other.bit(RESET);
-        }
-        if tcp.flags.has(TcpFlags::ACK) {
-            self.bits |= side.bit(SPOKE);
-            let end = &mut self.ends[other as usize];
-            if self.bits & other.bit(FIN) == 0 {
-                if side == Side::Vm {
-                    *end = tcp.acknowledgement;
-                }
-            } else if tcp.acknowledgement.wrapping_sub(*end) as i32 >= 0 {
-                self.bits |= other.bit(FIN_ACKED);
-            }
-        }
-        if tcp.flags.has(TcpFlags::FIN) {
-            if self.bits & side.bit(FIN_ACKED) != 0 {
-                self.bits |= LOSSY;
-            }
-            self.bits |= side.bit(FIN);
-            self.ends[side as usize] = tcp.sequence.wrapping_add(u32::from(tcp.payload_len) + 1);
-        }
+    /// Whether all of `flags` are set.
+    pub(super) fn has(self, flags: u16) -> bool {
+        self.bits & flags == flags
+    }
+}
+
+fn answered(side: Side) -> u16 {
+    match side {
+        Side::Vm => flag::VM_ANSWERED,
+        Side::Peer => flag::PEER_ANSWERED,
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use super::{
     Flow, Packed,
-    flow::FIXED_WORDS,
+    flow::{FIXED_WORDS, SEQUENCE_WORD},
     witness::{Witness, load, store},
 };
 use crate::{Words, table::Slot};
@@ -79,8 +79,12 @@ impl Slots {
 
     /// Stores the words that may change.
     pub fn update(&self, slot: Slot, packed: &Packed, witness: &Witness) {
-        // Backwards, so that progress is stored after the sequence numbers that it relies on.
-        for index in (FIXED_WORDS..packed.len()).rev() {
+        // First, because progress relies on it.
+        let numbers = &self.record(slot)[1 + SEQUENCE_WORD];
+        if load(numbers) != packed[SEQUENCE_WORD] {
+            store(numbers, packed[SEQUENCE_WORD]);
+        }
+        for index in (FIXED_WORDS..SEQUENCE_WORD).rev() {
             let word = &self.record(slot)[1 + index];
             let (old, new) = (load(word), packed[index]);
             if old != new {
@@ -162,8 +166,9 @@ fn check(slot: Slot, packed: &Packed) -> u64 {
 
 /// A record's part in the digest. It covers the words that change in place, because an old copy
 /// may have the very same flows with older times, and they would then expire while in use.
+/// It leaves out the sequence numbers, so that following them costs a segment one store.
 fn share(slot: Slot, packed: &Packed) -> u64 {
-    let traces = (FIXED_WORDS..packed.len()).map(|index| trace(slot, index, packed[index]));
+    let traces = (FIXED_WORDS..SEQUENCE_WORD).map(|index| trace(slot, index, packed[index]));
     traces.fold(check(slot, packed), |share, trace| share ^ trace)
 }
 

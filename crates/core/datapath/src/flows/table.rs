@@ -9,6 +9,7 @@ use meshgate_wire::packet::{Tuple, protocol};
 use super::{
     Custody, Flow, Millis, NatKind, Owner, Side, State,
     keys::{Key, destination_key, key, private_key, public_key},
+    mappings::Mappings,
     slots::Slots,
     witness::Witness,
 };
@@ -66,6 +67,7 @@ pub struct FlowTable {
     usage: Vec<Usage>,
     /// How many source NAT ports each VM uses towards each destination.
     nat_usage: HashMap<Key, u32, FixedState>,
+    pub mappings: Mappings,
     hand: Slot,
     swept: Millis,
     /// When the last translated flow that is not TCP will have expired.
@@ -86,6 +88,7 @@ impl FlowTable {
             by_public: Index::seeded(seed),
             usage: Vec::new(),
             nat_usage: HashMap::with_hasher(FixedState::with_seed(seed)),
+            mappings: Mappings::new(seed),
             hand: 0,
             swept: 0,
             datagrams_until: 0,
@@ -331,6 +334,7 @@ impl FlowTable {
         if flow.nat_kind() == Some(NatKind::Source) {
             *self.nat_usage.entry(destination_key(flow.owner, flow.tuple)).or_default() += 1;
         }
+        self.mappings.add(&flow);
         self.count(&flow, 1);
     }
 
@@ -344,6 +348,7 @@ impl FlowTable {
             let entry = self.nat_usage.entry(destination_key(flow.owner, flow.tuple));
             entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
         }
+        self.mappings.remove(&flow);
         self.count(&flow, -1);
     }
 

@@ -96,7 +96,7 @@ proptest! {
                 model.insert(private, (public, now));
             } else if let Some(found) = table.find(owner, flow(private, 0, 0).tuple, now) {
                 let mut flow = Flow { changed: now, ..found.flow };
-                flow.progress.advance(Side::Peer, Transport::Udp);
+                flow.progress.advance(Side::Peer, Side::Vm, Transport::Udp);
                 table.update(found, &flow);
                 model.get_mut(&private).unwrap().1 = now;
             }

@@ -52,7 +52,7 @@ impl LocalPort {
             phase: Phase::Away(0),
             custody,
             config: None,
-            demand: Demand::new(seed as u32),
+            demand: Demand::new(seed),
             arrival: None,
             announcer: Announcer::default(),
             recovery: None,
@@ -78,9 +78,15 @@ impl LocalPort {
     }
 
     pub fn pool(&self) -> Pool {
-        let leaving = [self.custody.retiring, self.demand.draining];
+        let (Custody { doubt, retiring, .. }, demand) = (self.custody, &self.demand);
         let knows_datagrams = self.recovery.as_ref().is_some_and(|it| it.knows_datagrams());
-        Pool { doubt: self.custody.doubt, knows_datagrams, leaving, turn: self.demand.turn }
+        Pool {
+            doubt,
+            knows_datagrams,
+            retiring,
+            draining: demand.draining,
+            is_starved: demand.is_starved,
+        }
     }
 }
 
@@ -165,7 +171,8 @@ impl Host {
             return Err(DropReason::AdminDown);
         }
         let (flows, fragments) = (&self.flows, &self.fragments);
-        Ok(View { tenant, port, id, owner, pool: local.pool(), flows, fragments, now: self.now })
+        let (pool, port_order) = (local.pool(), &local.demand.order);
+        Ok(View { tenant, port, id, owner, pool, port_order, flows, fragments, now: self.now })
     }
 
     /// `None` until the config has both this host and the port.

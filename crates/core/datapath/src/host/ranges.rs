@@ -7,8 +7,8 @@ use super::{Host, ports::LocalPort};
 use crate::{
     Sink,
     config::Interface,
-    flows::{ESTABLISHED_IDLE, Millis, NatKind, Owner, Rotation},
-    pipeline::Pool,
+    flows::{ESTABLISHED_IDLE, Flow, Millis, NatKind, Owner, Rotation},
+    pipeline::{Pool, PortOrder},
 };
 
 /// The least that a port asks for.
@@ -18,18 +18,26 @@ const LEAST_GROWTH: u32 = 64;
 const FIRST_REPEAT: Millis = 100;
 const LAST_REPEAT: Millis = 2_000;
 
+/// When its repeats are this far apart a request has waited 700 ms, so the store may be down.
+const STARVED_GAP: Millis = FIRST_REPEAT * 8;
+
+/// A VM grows to this many ports so that each can rest between two TCP connections to one server.
+/// It grows further only for ports that are in use.
+const MAX_PORTS_FOR_REST: u32 = 4_096;
+
 /// How often a port that has grown looks for a range to give back.
 const REVIEW_GAP: Millis = 10_000;
 
 /// What a port knows of its own need for NAT ports. None of it matters after a restart.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Demand {
-    /// See [`Pool::turn`].
-    pub turn: u32,
-    /// A range that takes no new connections, in the hope that it empties.
+    pub order: PortOrder,
+    /// See [`Pool::draining`].
     pub draining: Option<Id>,
     /// The most ports in use towards one destination since the last review.
     peak: u32,
+    /// See [`Pool::is_starved`].
+    pub is_starved: bool,
     review_at: Option<Millis>,
     /// A connection that found ports short, and when to look at its destination again.
     shortage: Option<(Tuple, Millis)>,
@@ -38,8 +46,19 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn new(turn: u32) -> Self {
-        Self { turn, ..Self::default() }
+    pub fn new(seed: u64) -> Self {
+        let order = PortOrder::new(seed);
+        let (draining, review_at, shortage, asked) = (None, None, None, None);
+        Self { order, draining, peak: 0, is_starved: false, review_at, shortage, asked }
+    }
+}
+
+impl LocalPort {
+    /// A new flow has taken a source NAT port.
+    pub fn took_nat_port(&mut self, flow: &Flow, now: Millis) {
+        let pool = self.pool();
+        let position = || pool.position(self.config.as_ref()?, flow.nat?.public);
+        self.demand.order.took(flow.tuple, position, now);
     }
 }
 
@@ -65,9 +84,10 @@ impl Host {
         if self.flows.nat_ports_towards(owner, tuple) * 2 >= usable {
             self.flows.sweep_all(self.now);
         }
-        let used = self.flows.nat_ports_towards(owner, tuple);
         let demand = &mut port.demand;
-        (demand.turn, demand.peak) = (demand.turn.wrapping_add(1), demand.peak.max(used));
+        let resting = demand.order.recently_taken(tuple, self.now).min(MAX_PORTS_FOR_REST / 2 - 1);
+        let used = self.flows.nat_ports_towards(owner, tuple).max(resting);
+        demand.peak = demand.peak.max(used);
         let is_short = is_exhausted || used * 2 >= usable;
         // Any request makes good a missing spare, without which no rotation can end.
         let may_grow = port.custody.doubt.rotation == Rotation::Done
@@ -90,12 +110,17 @@ impl Host {
     /// A request can be lost, and the next connection should not be the one to find that out.
     fn follow_up_shortage(&mut self, owner: Owner, sink: &mut dyn Sink) {
         let Some(port) = self.ports.get_mut(owner) else { return };
-        let Some((tuple, again)) = port.demand.shortage else { return };
+        let Some((tuple, again)) = port.demand.shortage else {
+            return port.demand.is_starved = false;
+        };
         if self.now < again {
             return self.wake_ports_at(again);
         }
         port.demand.shortage = None;
         self.note_demand(owner, tuple, false, sink);
+        if let Some(port) = self.ports.get_mut(owner) {
+            port.demand.is_starved &= port.demand.shortage.is_some();
+        }
     }
 
     /// For an active port.
@@ -208,10 +233,13 @@ impl Host {
     /// Asks, unless the same was asked a moment ago. Returns when it may be asked again.
     fn ask(&mut self, owner: Owner, need: RangeNeed, sink: &mut dyn Sink) -> Millis {
         let Some(port) = self.ports.get_mut(owner) else { return Millis::MAX };
-        let gap = match port.demand.asked {
-            Some((asked, again, _)) if asked == need && self.now < again => return again,
-            Some((asked, _, gap)) if asked == need => (gap * 2).min(LAST_REPEAT),
-            _ => FIRST_REPEAT,
+        let earlier = port.demand.asked.filter(|&(asked, ..)| asked == need);
+        port.demand.is_starved |= !matches!(need, RangeNeed::Release { .. })
+            && earlier.is_some_and(|(.., gap)| gap >= STARVED_GAP);
+        let gap = match earlier {
+            Some((_, again, _)) if self.now < again => return again,
+            Some((.., gap)) => (gap * 2).min(LAST_REPEAT),
+            None => FIRST_REPEAT,
         };
         port.demand.asked = Some((need, self.now + gap, gap));
         let (port, generation) = (port.custody.port, port.custody.holds);

@@ -52,8 +52,12 @@ impl Host {
     ) -> Result<Option<Flow>, DropReason> {
         let changed = match passage.admission {
             Admission::New(flow) => {
+                check_checksum(passage.side, packet)?;
                 self.open_flow(&flow)?;
-                if flow.nat_kind() == Some(NatKind::Source) {
+                if flow.nat_kind() == Some(NatKind::Source)
+                    && let Some(port) = self.ports.get_mut(flow.owner)
+                {
+                    port.took_nat_port(&flow, self.now);
                     self.note_demand(flow.owner, flow.tuple, false, sink);
                 }
                 Some(flow)
@@ -62,6 +66,9 @@ impl Host {
                 let mut flow =
                     Flow { judged: found.flow.judged.max(passage.version), ..found.flow };
                 let progress = flow.progress_after(passage.side, packet.transport(), self.now);
+                if progress.differs_in_state(found.flow.progress) {
+                    check_checksum(passage.side, packet)?;
+                }
                 flow.see(progress, self.now);
                 self.flows.update(found, &flow);
                 let is_news = progress != found.flow.progress || flow.changed != found.flow.changed;
@@ -113,6 +120,15 @@ impl Host {
             flow.progress = progress;
             self.flows.update(found, &flow);
         }
+    }
+}
+
+/// The VM would drop a damaged packet without a word, so such a packet must not change a flow.
+fn check_checksum(side: Side, packet: &Ipv4<&[u8]>) -> Result<(), DropReason> {
+    if side == Side::Peer && packet.has_bad_checksum() {
+        Err(DropReason::BadChecksum)
+    } else {
+        Ok(())
     }
 }
 

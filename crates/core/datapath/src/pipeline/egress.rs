@@ -88,7 +88,8 @@ impl<'a> View<'a> {
         let flow = self.propose(seen)?;
         // A late copy of a SYN cannot be told from a quick reuse of its port. Either may keep its
         // translation, and the copy must.
-        let earlier = earlier.map(|found| found.flow).filter(|earlier| seen.repeats(earlier));
+        let keeps_port = |earlier: &Flow| seen.repeats(earlier) && !earlier.needs_another_port();
+        let earlier = earlier.map(|found| found.flow).filter(keeps_port);
         match destination {
             Destination::Outside { router, .. }
                 if earlier.is_some_and(|it| self.router_of(&it) == Some(router)) =>

@@ -6,6 +6,7 @@ mod egress;
 mod fragments;
 mod ingress;
 mod nat;
+mod port_order;
 mod rewrite;
 mod tracking;
 
@@ -15,6 +16,7 @@ pub use fragments::Fragments;
 use meshgate_model::{Id, Port};
 use meshgate_wire::packet::Ipv4;
 pub use nat::Pool;
+pub use port_order::PortOrder;
 pub use rewrite::Rewrite;
 pub use tracking::Admission;
 
@@ -33,6 +35,7 @@ pub struct View<'a> {
     pub id: Id,
     pub owner: Owner,
     pub pool: Pool,
+    pub port_order: &'a PortOrder,
     pub flows: &'a FlowTable,
     pub fragments: &'a Fragments,
     pub now: Millis,

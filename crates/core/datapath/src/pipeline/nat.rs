@@ -12,30 +12,26 @@ use crate::{
     flows::{Doubt, Flow, Nat, NatKind, Rotation},
 };
 
-/// How many ports a new connection tries. At nine tenths full, all fail once in 10^11 times.
-const MAX_PROBES: u64 = 256;
-
-/// Primes above any number of ports, so that stepping by either visits each port once.
-const TURN_STEP: u64 = 2_654_435_761;
-const PROBE_STEP: u64 = 1_000_000_007;
-
 /// The source NAT ports that a VM's new connections may take.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pool {
     pub doubt: Doubt,
     /// Whatever else was lost, the table has every live translation that is not TCP.
     pub knows_datagrams: bool,
-    /// Ranges on their way back to the router.
-    pub leaving: [Option<Id>; 2],
-    /// Counts connections. It spreads them, so that a port rests as long as it can between two.
-    pub turn: u32,
+    /// A range that is being given back to the router.
+    pub retiring: Option<Id>,
+    /// A range that takes no new sockets, in the hope that it empties.
+    pub draining: Option<Id>,
+    /// It is short of ports, and its requests for more get no answer.
+    pub is_starved: bool,
 }
 
 impl Pool {
     pub fn ranges(self, port: &Port) -> impl Iterator<Item = &NatRange> + Clone {
         let ranges = port.detail.iter().flat_map(|detail| &detail.ranges);
         ranges.filter(move |range| match self.doubt.rotation {
-            _ if self.leaving.contains(&Some(range.id)) || range.first > range.last => false,
+            _ if [self.retiring, self.draining].contains(&Some(range.id)) => false,
+            _ if range.first > range.last => false,
             Rotation::Done => range.state == RangeState::Active,
             Rotation::UsingSpare => range.id == self.doubt.spare,
             Rotation::NeedsSpare => false,
@@ -48,6 +44,14 @@ impl Pool {
             self.doubt.rotation = Rotation::Done;
         }
         self
+    }
+
+    /// Where a port comes among those on its router. It undoes [`nth_port`].
+    pub fn position(self, port: &Port, public: SocketAddrV4) -> Option<u32> {
+        let own = self.ranges(port).find(|range| Self::holds(range, public))?;
+        let before = self.ranges(port).take_while(|range| range.id != own.id);
+        let before: u32 = before.filter(|range| range.router == own.router).map(Self::size).sum();
+        Some(before + u32::from(public.port() - own.first))
     }
 
     pub fn size(range: &NatRange) -> u32 {
@@ -137,18 +141,30 @@ impl View<'_> {
 
     /// A port serves many destinations, so it need be free only towards this one.
     fn free_port(&self, tuple: Tuple, router: Id) -> Option<Nat> {
-        let ranges = self
-            .pool
-            .for_protocol(tuple.protocol)
-            .ranges(self.port)
-            .filter(|range| range.router == router);
-        let total: u64 = ranges.clone().map(|range| u64::from(Pool::size(range))).sum();
-        let start = u64::from(self.pool.turn) * TURN_STEP;
-        (0..total.min(MAX_PROBES)).find_map(|probe| {
-            let public = nth_port(ranges.clone(), ((start + probe * PROBE_STEP) % total) as u32)?;
-            let nat = Nat { kind: NatKind::Source, public };
-            self.flows.find_public(self.owner, nat.apply(tuple), self.now).is_none().then_some(nat)
-        })
+        let pool = self.pool.for_protocol(tuple.protocol);
+        let ranges = pool.ranges(self.port).filter(|range| range.router == router);
+        let total = ranges.clone().map(Pool::size).sum();
+        let positions = self.port_order.candidates(tuple, total);
+        let nat = |public| Nat { kind: NatKind::Source, public };
+        let candidates = positions.filter_map(|at| nth_port(ranges.clone(), at)).map(nat);
+        let user = |nat: Nat| self.flows.find_public(self.owner, nat.apply(tuple), self.now);
+
+        let mut preferred = self.mapped_port(tuple, router).map(nat).into_iter();
+        let is_free = |nat: &Nat| user(*nat).is_none();
+        let free = preferred.find(is_free).or_else(|| candidates.clone().find(is_free));
+        if free.is_some() || !self.pool.is_starved {
+            return free;
+        }
+        let users = candidates.filter_map(user).map(|found| found.flow);
+        users.filter(|flow| flow.may_yield_port(self.now)).min_by_key(|flow| flow.seen)?.nat
+    }
+
+    /// The port that the same UDP socket has towards other destinations, if it may still be used.
+    fn mapped_port(&self, tuple: Tuple, router: Id) -> Option<SocketAddrV4> {
+        let public = self.flows.mappings.get(self.owner, tuple)?;
+        let pool = Pool { draining: None, ..self.pool.for_protocol(tuple.protocol) };
+        let mut ranges = pool.ranges(self.port);
+        ranges.any(|range| range.router == router && Pool::holds(range, public)).then_some(public)
     }
 
     fn ranges(&self) -> impl Iterator<Item = &NatRange> {

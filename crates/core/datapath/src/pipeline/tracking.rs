@@ -80,8 +80,8 @@ impl Sighting<'_> {
             Transport::Tcp(tcp) if tcp.flags.is_opening() => {
                 let is_over = flow.state() == State::Closed || flow.progress.is_cut();
                 // Only the VM is believed when it says that its own connection is gone.
-                let vm_gave_up = self.side == Side::Vm && !self.repeats(flow);
-                is_over || vm_gave_up || flow.progress.has_finished(self.side)
+                let is_gone = || !self.repeats(flow) || flow.progress.vm_has_finished();
+                is_over || self.side == Side::Vm && (is_gone() || flow.needs_another_port())
             }
             Transport::Icmp { .. } if !flow.is_block() => {
                 self.side == flow.opener && self.opening() != flow.opening
@@ -126,9 +126,41 @@ impl View<'_> {
         };
         match verdict {
             Ok(()) if is_error => Ok(Admission::Related(flow)),
-            Ok(()) => Ok(Admission::Known(found)),
+            Ok(()) => Ok(self.follow_reopening(found, seen)?),
             Err(reason) => Err(Refusal { reason, remedy: Remedy::Cut(found) }),
         }
+    }
+
+    /// A peer's SYN may be forged, so it replaces a live flow only once the VM has answered it. The
+    /// rules must allow the new connection all the same.
+    fn follow_reopening(&self, found: Found, seen: &Sighting) -> Result<Admission, DropReason> {
+        let (old, known) = (found.flow, Admission::Known(found));
+        let tcp = match seen.transport {
+            Transport::Tcp(tcp) if tcp.flags.has(TcpFlags::SYN) => tcp,
+            _ => return Ok(known),
+        };
+        let is_news = match seen.side {
+            Side::Peer => tcp.flags.is_opening() && old.progress.has_answered(Side::Peer),
+            Side::Vm => tcp.flags.has(TcpFlags::ACK) && old.progress.peer_has_reopened(),
+        };
+        if !is_news {
+            return Ok(known);
+        }
+        if old.nat_kind() == Some(NatKind::Source) {
+            return Err(DropReason::NoFlow);
+        }
+        let mut new = Flow {
+            opener: Side::Peer,
+            opening: (tcp.acknowledgement.wrapping_sub(1) >> 16) as u16,
+            judged: self.tenant.version,
+            changed: self.now,
+            seen: self.now,
+            progress: Progress::default(),
+            ..old
+        };
+        self.judge(&new, seen.groups)?;
+        new.progress.advance(seen.side, Side::Peer, seen.transport);
+        Ok(if seen.side == Side::Vm { Admission::New(new) } else { known })
     }
 
     /// The flow that a packet opens, without its translation, if the rules allow it.
@@ -137,7 +169,7 @@ impl View<'_> {
             return Err(DropReason::NoFlow);
         }
         let mut progress = Progress::default();
-        progress.advance(seen.side, seen.transport);
+        progress.advance(seen.side, seen.side, seen.transport);
         let flow = Flow {
             owner: self.owner,
             tuple: seen.tuple,

@@ -13,5 +13,6 @@ mod recovery;
 mod restarts;
 mod stale;
 mod switchover;
+mod tcp;
 mod udp;
 mod world;

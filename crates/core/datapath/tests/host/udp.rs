@@ -1,6 +1,10 @@
 //! UDP and ICMP: how long their flows last, and which public ports they get.
 
+use std::{collections::BTreeMap, net::SocketAddrV4};
+
 use meshgate_datapath::timeouts;
+use meshgate_model::{Floating, Forward, ObjectRef};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::world::*;
 
@@ -47,4 +51,150 @@ fn a_lost_table_blocks_a_stream_for_longer_than_a_single_exchange() {
     world.wait(2 * timeouts::UDP_SHORT);
     assert!(world.send(vm, &single.request).is_some());
     assert!(!world.client_speaks(&stream));
+}
+
+/// The public end of one datagram from a socket.
+fn seen_from(world: &mut World, vm: ObjectRef, socket: u16, to: &str) -> Option<SocketAddrV4> {
+    let from = SocketAddrV4::new(world.cloud.address(vm), socket);
+    let (_, seen) = world.send(vm, &Packet::new(from, to.parse().unwrap(), Kind::Udp))?;
+    let (_, answer) = world.send(Party::Outside, &seen.reply(Kind::Udp)).unwrap();
+    assert_eq!(answer.to, from);
+    Some(seen.from)
+}
+
+#[test]
+fn a_socket_keeps_its_public_port_through_growth_a_restart_and_a_move() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let public = seen_from(&mut world, vm, 700, SERVER);
+    assert!((0..100).all(|_| world.connect(vm, SERVER, UDP).is_some()));
+    assert_eq!(seen_from(&mut world, vm, 700, "203.0.113.10:1"), public);
+    world.restart(0, Disk::Kept);
+    assert_eq!(seen_from(&mut world, vm, 700, "203.0.113.10:2"), public);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert_eq!(seen_from(&mut world, vm, 700, "203.0.113.11:1"), public);
+
+    let stranger = Packet::new("203.0.113.12:1".parse().unwrap(), public.unwrap(), Kind::Udp);
+    assert_eq!(world.send(Party::Outside, &stranger), None);
+}
+
+#[test]
+fn a_socket_takes_another_port_only_towards_a_destination_where_its_own_is_in_use() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let public = seen_from(&mut world, vm, 700, RESOLVER);
+    let rival = (1000..1064).find(|&socket| seen_from(&mut world, vm, socket, SERVER) == public);
+    let fallback = seen_from(&mut world, vm, 700, SERVER);
+    assert!(fallback.is_some() && fallback != public);
+    assert_eq!(seen_from(&mut world, vm, rival.unwrap(), SERVER), public);
+    assert_eq!(seen_from(&mut world, vm, 700, "203.0.113.10:1"), public);
+}
+
+/// A VM with the usual 512 ports, and no store to ask for more.
+fn outage() -> (World, ObjectRef) {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.detail(vm).ranges[0].last = 1024 + 511);
+    world.store_down = true;
+    (world, vm)
+}
+
+/// How many queries fail. Each comes from a random port, as on Linux, so some repeat a tuple.
+fn failed_queries(world: &mut World, vm: ObjectRef, per_second: u64, seconds: u64) -> usize {
+    let mut random = SmallRng::seed_from_u64(1);
+    let fails = |_: &u64| {
+        world.wait(1_000 / per_second);
+        world.capture.clear();
+        seen_from(world, vm, random.random_range(32_768..61_000), RESOLVER).is_none()
+    };
+    (0..per_second * seconds).filter(fails).count()
+}
+
+#[test]
+fn forty_dns_queries_a_second_run_through_an_hour_without_the_store() {
+    let (mut world, vm) = outage();
+    assert_eq!(failed_queries(&mut world, vm, 40, 3_600), 0);
+    assert_eq!(world.cloud.ranges(vm).len(), 2);
+}
+
+#[test]
+fn the_ceiling_without_the_store_is_about_seventy_queries_a_second() {
+    for (per_second, fails) in [(70, false), (100, true)] {
+        let (mut world, vm) = outage();
+        assert_eq!(failed_queries(&mut world, vm, per_second, 120) > 0, fails, "{per_second}");
+    }
+}
+
+#[test]
+fn only_a_finished_dns_exchange_gives_up_its_port_and_only_without_the_store() {
+    // Where they go, whether the store is down, whether they are streams, and how long they rest.
+    let cases = [
+        (RESOLVER, true, false, 6_000, true),
+        (RESOLVER, true, false, 4_900, false),
+        (RESOLVER, false, false, 20_000, false),
+        (RESOLVER, true, true, 29_000, false),
+        (SERVER, true, true, 170_000, false),
+    ];
+    for (to, store_down, are_streams, rest, yields) in cases {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.store_down = store_down;
+        let all: Vec<_> = (0..64).map(|_| world.connect(vm, to, UDP).unwrap()).collect();
+        if are_streams {
+            world.wait(2_000);
+            assert!(all.iter().all(|connection| world.works(connection)));
+        }
+        world.wait(rest);
+        assert_eq!(world.connect(vm, to, UDP).is_some(), yields || !store_down);
+        assert!(yields || all.iter().all(|connection| world.works(connection)));
+    }
+}
+
+#[test]
+fn fragments_of_two_vms_behind_one_address_never_share_an_identification() {
+    for (is_forwarded, to) in [(false, SERVER), (false, "198.19.0.9:80"), (true, SERVER)] {
+        let mut world = World::new();
+        let vms = [world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6")];
+        let hairpinned = world.edit(|cloud| cloud.boot(1, 2, "10.0.0.7"));
+        world.edit(|cloud| cloud.float(hairpinned, "198.19.0.9"));
+        let datagrams = [0, 1].map(|index| {
+            let (vm, port) = (vms[usize::from(index)], 2000 + 64 * index);
+            let (public, private) = (ip("198.19.0.1").into(), world.cloud.address(vm).into());
+            let packet = if is_forwarded {
+                let via = Floating { router: ROUTER, public, private };
+                let forward = Forward {
+                    via,
+                    protocol: 17,
+                    public_ports: (port, port),
+                    private_ports: (7, 7),
+                };
+                world.edit(|cloud| cloud.detail(vm).forwards.push(forward));
+                world.connect(Party::Outside, &format!("{public}:{port}"), UDP).unwrap().response
+            } else {
+                world.edit(|cloud| {
+                    let range = &mut cloud.detail(vm).ranges[0];
+                    (range.address, range.first, range.last) = (public, port, port + 63);
+                });
+                world.connect(vm, to, UDP).unwrap().request
+            };
+            Packet { data: vec![index as u8; 2000], may_split: true, ..packet }
+        });
+        // Both VMs use the same identification, and the pieces are mixed and out of order.
+        for piece in [2, 0, 1] {
+            for (&vm, datagram) in vms.iter().zip(&datagrams) {
+                world.inject(vm, &datagram.pieces(800)[piece]);
+                world.settle();
+            }
+        }
+        let mut queues = BTreeMap::<_, Vec<_>>::new();
+        for (party, _, bytes) in &world.arrived {
+            let packet = &bytes[if *party == Party::Outside { 0 } else { 14 }..];
+            queues.entry(&packet[4..6]).or_default().push(packet);
+        }
+        let mut joined: Vec<_> =
+            queues.into_values().map(|queue| Packet::parse(queue).data).collect();
+        joined.sort();
+        assert!(joined == datagrams.map(|datagram| datagram.data), "{is_forwarded} {to}");
+    }
 }

@@ -139,6 +139,24 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
         }
     }
 
+    /// Whether its TCP, UDP or ICMP checksum is wrong. That reads every byte. A fragment's cannot
+    /// be checked, and UDP may do without one.
+    pub fn has_bad_checksum(&self) -> bool {
+        let body = self.payload();
+        let pseudo =
+            |length| Sum::pseudo(self.source(), self.destination(), self.protocol(), length);
+        let sum = match self.transport {
+            _ if self.fragment().is_some() => return false,
+            Transport::Tcp(_) => pseudo(body.len() as u16).bytes(body),
+            Transport::Udp if be16(body, 6) != 0 => {
+                pseudo(be16(body, 4)).bytes(&body[..be16(body, 4).into()])
+            }
+            Transport::Icmp { .. } | Transport::IcmpError { .. } => Sum::of(body),
+            Transport::Udp | Transport::Other | Transport::LaterFragment => return false,
+        };
+        sum.checksum() != 0
+    }
+
     /// Which piece it is, unless it is whole.
     pub fn fragment(&self) -> Option<Fragment> {
         let (offset, more) = (fragment_offset(self.bytes()), more_fragments(self.bytes()));

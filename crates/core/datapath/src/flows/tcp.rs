@@ -1,0 +1,283 @@
+//! Which TCP segments change a flow's state.
+//!
+//! The VM is believed, since it can harm only its own connections. The peer's segments may be
+//! forged by someone who knows the addresses and ports, so one counts only if it has exactly the
+//! number that the connection is waiting for, or once the VM has acknowledged it.
+//!
+//! A segment that does not count is still delivered, and the VM's TCP judges it. So there is no
+//! window to get wrong, and numbers that are out of date after a move cost no packet. The VM's next
+//! acknowledgement corrects them.
+
+use meshgate_wire::packet::{Tcp, TcpFlags};
+
+use super::{Progress, Side, progress::flag::*};
+
+/// A number this little behind the latest is a retransmission, or lags behind data in flight. One
+/// that is further off shows that the flow's own number is out of date.
+const MAX_IN_FLIGHT: u32 = 1 << 26;
+
+/// More than a first congestion window, which is the most that is sent during a handshake.
+const MAX_EARLY_DATA: u32 = 1 << 20;
+
+const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
+
+impl Progress {
+    pub(super) fn vm_segment(&mut self, tcp: Tcp) {
+        let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
+        let in_handshake = !self.has(PEER_ANSWERED);
+        if tcp.flags.has(TcpFlags::RST) {
+            // RFC 9293, 3.5.1: the VM resets the connection that a wrong ACK came from, not its own.
+            let is_for_another =
+                in_handshake && !tcp.flags.has(TcpFlags::ACK) && tcp.sequence != self.awaited;
+            self.bits |= if is_for_another { CHALLENGED } else { RESET };
+            return;
+        }
+        // The VM goes on, so whatever the reset was, it did not end the connection.
+        self.bits &= !RESET;
+        if in_handshake {
+            let is_first = is_syn || !self.has(VM_ANSWERED);
+            self.awaited = if is_first { end } else { latest(self.awaited, end) };
+            self.bits |= if tcp.payload_len > 0 { EARLY_DATA } else { 0 };
+            self.bits |= if is_syn && self.has(CHALLENGED) { RETRIED } else { 0 };
+        }
+        if tcp.flags.has(TcpFlags::ACK) {
+            self.bits |= VM_ANSWERED;
+            self.vm_acknowledges(tcp.acknowledgement);
+        }
+        if tcp.flags.has(TcpFlags::FIN) {
+            self.bits |= if self.has(VM_FIN_ACKED) { LOSSY | VM_FIN } else { VM_FIN };
+            self.bits &= !PENDING_FIN;
+            self.awaited = end;
+        }
+    }
+
+    fn vm_acknowledges(&mut self, number: u32) {
+        if self.awaits_nothing() {
+            self.awaited = number;
+        }
+        if self.has(PEER_FIN) {
+            match number.wrapping_sub(self.expected) as i32 {
+                ..0 => return,
+                0 => return self.bits |= PEER_FIN_ACKED,
+                // Data follows the FIN, so that was forged.
+                1.. => self.bits &= !(PEER_FIN | PEER_FIN_ACKED),
+            }
+        }
+        self.expected =
+            if self.has(PEER_ANSWERED) { latest(self.expected, number) } else { number };
+        if self.has(PENDING_FIN) && number == self.awaited {
+            self.bits = self.bits & !PENDING_FIN | PEER_FIN | PEER_FIN_ACKED;
+            self.expected = number;
+        }
+    }
+
+    pub(super) fn peer_segment(&mut self, tcp: Tcp, opener: Side) {
+        if tcp.flags.has(TcpFlags::RST) {
+            self.bits |= if self.is_reset_by(tcp, opener) { RESET } else { 0 };
+        } else if tcp.flags.is_opening() {
+            if opener == Side::Vm || self.has(PEER_ANSWERED) {
+                self.bits |= PEER_SYN;
+            } else if !self.has(VM_ANSWERED) {
+                self.expected = end_of(tcp);
+            }
+        } else if self.has(PEER_ANSWERED) {
+            self.peer_goes_on(tcp);
+        } else if self.completes_handshake(tcp, opener) {
+            self.bits = self.bits & !(HANDSHAKE_ONLY | PEER_SYN) | PEER_ANSWERED;
+            if tcp.flags.has(TcpFlags::SYN) {
+                self.expected = end_of(tcp);
+            }
+            self.peer_goes_on(tcp);
+        }
+    }
+
+    fn peer_goes_on(&mut self, tcp: Tcp) {
+        if !tcp.flags.has(TcpFlags::ACK) || tcp.flags.has(TcpFlags::SYN) {
+            return;
+        }
+        if self.has(VM_FIN) && tcp.acknowledgement == self.awaited {
+            self.bits |= VM_FIN_ACKED;
+        }
+        let (is_fin, end) = (tcp.flags.has(TcpFlags::FIN), end_of(tcp));
+        if self.has(PEER_FIN) {
+            let is_repeat = is_fin && end == self.expected && self.has(PEER_FIN_ACKED);
+            self.bits |= if is_repeat { LOSSY } else { 0 };
+        } else if tcp.sequence == self.expected {
+            self.expected = end;
+            self.bits = if is_fin { self.bits & !PENDING_FIN | PEER_FIN } else { self.bits };
+        } else if is_fin && (self.has(PENDING_FIN) || self.awaits_nothing()) {
+            self.bits |= PENDING_FIN;
+            self.awaited = end;
+        }
+    }
+
+    /// Whether no SYN or FIN waits for its acknowledgement.
+    fn awaits_nothing(self) -> bool {
+        self.has(PEER_ANSWERED)
+            && !self.has(PENDING_FIN)
+            && self.has(VM_FIN) == self.has(VM_FIN_ACKED)
+    }
+
+    /// RFC 5961. The VM answers a near miss with a challenge ACK, and a real peer then gets it right.
+    fn is_reset_by(self, tcp: Tcp, opener: Side) -> bool {
+        if opener == Side::Vm && !self.has(PEER_ANSWERED) && !self.has(VM_ANSWERED) {
+            return self.acknowledges_syn(tcp);
+        }
+        // Some systems give a reset the number of the FIN that they sent before it.
+        tcp.sequence == self.expected
+            || self.awaits_nothing() && tcp.sequence == self.awaited
+            || self.has(PEER_FIN) && tcp.sequence == self.expected.wrapping_sub(1)
+    }
+
+    /// Whether the peer's segment shows that it has both sent a SYN and received the VM's.
+    pub(super) fn completes_handshake(self, tcp: Tcp, opener: Side) -> bool {
+        let has_both_syns = match opener {
+            Side::Vm => tcp.flags.has(TcpFlags::SYN) || self.has(PEER_SYN),
+            Side::Peer => self.has(VM_ANSWERED),
+        };
+        has_both_syns && self.acknowledges_syn(tcp)
+    }
+
+    pub(super) fn acknowledges_syn(self, tcp: Tcp) -> bool {
+        let slack = if self.has(EARLY_DATA) { MAX_EARLY_DATA } else { 0 };
+        tcp.flags.has(TcpFlags::ACK) && self.awaited.wrapping_sub(tcp.acknowledgement) <= slack
+    }
+
+    /// Whether the VM has sent its FIN.
+    pub fn vm_has_finished(self) -> bool {
+        self.has(VM_FIN)
+    }
+
+    /// Whether the peer has asked for a new connection in place of this one.
+    pub fn peer_has_reopened(self) -> bool {
+        self.has(PEER_ANSWERED | PEER_SYN)
+    }
+
+    /// Whether the peer still holds an earlier connection, though the VM has reset that and tried
+    /// again. A server that follows RFC 1337 ignores resets in TIME_WAIT.
+    pub fn is_tuple_busy(self) -> bool {
+        self.has(CHALLENGED | RETRIED) && !self.has(PEER_ANSWERED)
+    }
+
+    /// Adds what another host saw of the same connection. Each number comes from the copy that has
+    /// got further, or else from `other`.
+    pub fn merge(&mut self, other: Self) {
+        let is_ahead = |stages: [u16; 3]| {
+            stages.map(|stage| self.has(stage)) > stages.map(|stage| other.has(stage))
+        };
+        let sender = if is_ahead([VM_FIN, PEER_ANSWERED, VM_ANSWERED]) { *self } else { other };
+        let receiver = if is_ahead([PEER_FIN, PEER_ANSWERED, VM_ANSWERED]) { *self } else { other };
+        let bits = (self.bits | other.bits) & !PENDING_FIN | sender.bits & PENDING_FIN;
+        *self = Self { bits, awaited: sender.awaited, expected: receiver.expected };
+    }
+}
+
+/// The sequence number that follows a segment.
+fn end_of(tcp: Tcp) -> u32 {
+    let controls = [TcpFlags::SYN, TcpFlags::FIN].map(|flag| u32::from(tcp.flags.has(flag)));
+    tcp.sequence.wrapping_add(u32::from(tcp.payload_len) + controls[0] + controls[1])
+}
+
+fn latest(held: u32, seen: u32) -> u32 {
+    if held.wrapping_sub(seen) < MAX_IN_FLIGHT { held } else { seen }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_wire::packet::Transport;
+
+    use super::*;
+    use crate::flows::State::{self, *};
+
+    /// The VM counts from 100 and the peer from 500. Each segment is its direction (`>` is from
+    /// the VM), its flags, its sequence and acknowledgement numbers, and any length.
+    const OUT: &str = ">S 99 0, <SA 499 100, >A 100 500";
+    const IN: &str = "<S 499 0, >SA 99 500";
+
+    #[rustfmt::skip]
+    const CASES: &[(&str, &str, &str, State)] = &[
+        ("a handshake", IN, "<A 500 100", Established),
+        ("a guessed ACK", IN, "<A 500 101, >R 101 0, <A 500 99", HalfOpen),
+        ("an ACK before the SYN-ACK", "<S 499 0", "<A 500 0, >SA 99 500", HalfOpen),
+        ("a guessed SYN-ACK", ">S 99 0", "<SA 499 7, >A 100 500", HalfOpen),
+        ("an old connection's ACK", ">S 99 0", "<A 7 100, >A 100 7", HalfOpen),
+        ("TIME_WAIT at the server", ">S 99 0", "<A 7 9, >R 9 0", HalfOpen),
+        ("TIME_WAIT at the VM", "<S 499 0", ">A 7 9, <R 9 0", Closed),
+        ("a refused SYN", ">S 99 0", "<RA 0 100", Closed),
+        ("a guessed refusal", ">S 99 0", "<RA 0 101, <R 0 0", HalfOpen),
+        ("a refusal by the VM", "<S 499 0", ">RA 0 500", Closed),
+        ("a SYN scan", IN, "<R 500 0", Closed),
+        ("a simultaneous open", ">S 99 0", "<S 499 0, >SA 99 500, <SA 499 100", Established),
+        ("Fast Open, refused", ">S 99 0 50", "<SA 499 100, >A 100 500 50", Established),
+        ("Fast Open, answered early", IN, ">A 100 500 900, <A 500 100", Established),
+        ("a second SYN cookie", IN, ">SA 7 500, <A 500 100, >A 100 500 9, <A 500 109", Established),
+        ("a reset", OUT, "<R 500 0", Closed),
+        ("a reset after unacknowledged data", OUT, "<A 500 100 9, >A 100 505, <R 509 0", Closed),
+        ("guessed resets", OUT, "<R 501 0, <RA 499 100, <A 600 100 9, <R 609 0", Established),
+        ("a reset after data that the VM dropped", OUT, "<A 500 100 9, >A 100 500, <R 500 0", Closed),
+        ("a challenge ACK", OUT, "<R 509 0, >A 100 500, <R 500 0", Closed),
+        ("a reset that the VM ignores", OUT, "<R 500 0, >A 100 500", Established),
+        ("a reset after a FIN", OUT, "<FA 500 100, <R 500 0", Closed),
+        ("numbers from before a move", OUT, ">A 100 3000000000, <R 3000000000 0", Closed),
+        ("a close", OUT, "<FA 500 100, >FA 100 501, <A 501 101", Closed),
+        ("a simultaneous close", OUT, ">FA 100 500, <FA 500 100, >A 101 501, <A 501 101", Closed),
+        ("a guessed last ACK", OUT, "<FA 500 100, >FA 100 501, <A 501 102", Closing),
+        ("a guessed FIN", OUT, "<FA 501 100, >A 100 500, <FA 498 100, >A 100 500", Established),
+        ("a FIN that overtakes", OUT, "<FA 509 100, <A 500 100 9, >A 100 510", HalfClosed),
+        ("the same, after the VM's", OUT, ">FA 100 500, <FA 509 101, >A 101 510", Closed),
+        ("a lucky FIN", OUT, "<FA 509 100, >A 100 510, >A 100 520", Established),
+        ("a guessed FIN, SYN and reset", OUT, "<FA 9 9, <S 7 0, <R 8 0, <R 10 0", Established),
+    ];
+
+    fn segment(text: &str) -> (Side, Tcp) {
+        let words: Vec<_> = text.split(' ').collect();
+        let number = |at: usize| words.get(at).map_or(0, |word| word.parse::<u32>().unwrap());
+        let letters = [('F', 1), ('S', 2), ('R', 4), ('A', 16)].into_iter();
+        let flags = letters.filter(|(letter, _)| words[0].contains(*letter)).map(|(_, bit)| bit);
+        let tcp = Tcp {
+            flags: TcpFlags(flags.sum()),
+            sequence: number(1),
+            acknowledgement: number(2),
+            header_len: 20,
+            payload_len: number(3) as u16,
+        };
+        (if text.starts_with('>') { Side::Vm } else { Side::Peer }, tcp)
+    }
+
+    /// The progress after each segment, with all numbers moved on by `offset`.
+    fn history(script: &str, offset: u32) -> Vec<Progress> {
+        let opener = if script.starts_with('>') { Side::Vm } else { Side::Peer };
+        let mut progress = Progress::default();
+        let step = |(side, mut tcp): (Side, Tcp)| {
+            tcp.sequence = tcp.sequence.wrapping_add(offset);
+            tcp.acknowledgement = tcp.acknowledgement.wrapping_add(offset);
+            progress.advance(side, opener, Transport::Tcp(tcp));
+            progress
+        };
+        script.split(", ").map(segment).map(step).collect()
+    }
+
+    #[test]
+    fn only_segments_with_the_right_numbers_change_the_state() {
+        for &(name, start, rest, state) in CASES {
+            // Each side's numbers wrap round in turn.
+            for offset in [0, 100_u32.wrapping_neg(), 501_u32.wrapping_neg()] {
+                let last = history(&format!("{start}, {rest}"), offset).pop().unwrap();
+                assert_eq!(last.state(), state, "{name}, from {offset}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_merge_with_an_earlier_copy_changes_nothing() {
+        let copies = history(&format!("{IN}, <A 500 100, <FA 500 100, >FA 100 501"), 0);
+        for (at, &later) in copies.iter().enumerate() {
+            for &earlier in &copies[..at] {
+                for (mut merged, other) in [(earlier, later), (later, earlier)] {
+                    merged.merge(other);
+                    assert_eq!(merged, later);
+                }
+            }
+        }
+    }
+}

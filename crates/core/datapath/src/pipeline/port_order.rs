@@ -1,0 +1,99 @@
+//! The order in which a VM's new connections try its source NAT ports.
+//!
+//! TCP goes round them, so that each rests for as long as it can: a server keeps a closed
+//! connection's port in TIME_WAIT for a minute or more. UDP and ICMP choose at random, because a
+//! DNS client relies on a port that is hard to guess (RFC 5452).
+//!
+//! Ports are named by their position among the VM's ranges. None of this outlives the process.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use meshgate_wire::packet::{Tuple, protocol};
+
+use crate::flows::Millis;
+
+/// How many ports a new connection tries. At nine tenths full, all fail once in 10^9 times.
+const MAX_PROBES: u64 = 256;
+
+/// How many of them follow the cursor. The rest are scattered, to get out of a long busy stretch.
+const PROBES_IN_TURN: u64 = 56;
+
+/// A prime above any number of ports, so that stepping by it visits each port once.
+const PROBE_STEP: u64 = 1_000_000_007;
+
+/// Destinations that hash to the same cursor share it, and their ports then rest for less.
+const CURSORS: usize = 16;
+
+/// Half of Linux's TIME_WAIT. A host asks for more ports when half are in use, so counting those
+/// taken in this time as in use gives each a whole TIME_WAIT of rest.
+const RATE_WINDOW: Millis = 30_000;
+
+#[derive(Debug)]
+pub struct PortOrder {
+    hasher: FixedState,
+    /// How many random choices have been made.
+    draws: u64,
+    cursors: [Cursor; CURSORS],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Cursor {
+    next: u32,
+    /// Which [`RATE_WINDOW`] it last moved in.
+    window: u32,
+    /// How many ports were taken in that window, and in the one before.
+    taken: [u16; 2],
+}
+
+impl Cursor {
+    fn at(self, now: Millis) -> Self {
+        let window = (now / RATE_WINDOW) as u32;
+        let taken = match window.wrapping_sub(self.window) {
+            0 => self.taken,
+            1 => [0, self.taken[0]],
+            _ => [0, 0],
+        };
+        Self { window, taken, ..self }
+    }
+}
+
+impl PortOrder {
+    pub fn new(seed: u64) -> Self {
+        let hasher = FixedState::with_seed(seed);
+        let cursor = |index| Cursor { next: hasher.hash_one(index) as u32, ..Cursor::default() };
+        Self { cursors: std::array::from_fn(cursor), hasher, draws: 0 }
+    }
+
+    /// The positions to try for a new connection, out of `total`.
+    pub fn candidates(&self, tuple: Tuple, total: u32) -> impl Iterator<Item = u32> + Clone {
+        let (start, in_turn) = match self.cursor_of(tuple) {
+            Some(cursor) => (self.cursors[cursor].next.into(), PROBES_IN_TURN),
+            None => (self.hasher.hash_one(self.draws) >> 32, 0),
+        };
+        let total = u64::from(total);
+        let scattered = (0..total.min(MAX_PROBES - in_turn)).map(|probe| probe * PROBE_STEP);
+        (0..total.min(in_turn)).chain(scattered).map(move |step| ((start + step) % total) as u32)
+    }
+
+    /// A new connection has taken a port. `position` is called only if it matters which.
+    pub fn took(&mut self, tuple: Tuple, position: impl FnOnce() -> Option<u32>, now: Millis) {
+        let Some(index) = self.cursor_of(tuple) else { return self.draws += 1 };
+        let mut cursor = self.cursors[index].at(now);
+        cursor.next = position().map_or(cursor.next, |position| position + 1);
+        cursor.taken[0] = cursor.taken[0].saturating_add(1);
+        self.cursors[index] = cursor;
+    }
+
+    /// About how many TCP ports were taken towards this destination in the last 30 s.
+    pub fn recently_taken(&self, tuple: Tuple, now: Millis) -> u32 {
+        let taken = self.cursor_of(tuple).map(|index| self.cursors[index].at(now).taken);
+        taken.map_or(0, |[current, previous]| current.max(previous).into())
+    }
+
+    fn cursor_of(&self, tuple: Tuple) -> Option<usize> {
+        let destination = (tuple.destination.to_bits(), tuple.destination_port);
+        (tuple.protocol == protocol::TCP)
+            .then(|| self.hasher.hash_one(destination) as usize % CURSORS)
+    }
+}

@@ -1,0 +1,176 @@
+//! TCP: forged segments, and ports and tuples that are used again.
+
+use std::collections::BTreeSet;
+
+use meshgate_datapath::{DropReason, timeouts};
+use meshgate_model::{ObjectRef, RangeState};
+
+use crate::world::*;
+
+const FLOATING: &str = "198.19.0.1:80";
+
+fn exposed() -> (World, ObjectRef) {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    (world, vm)
+}
+
+/// An empty segment that goes the same way as `packet`.
+fn bare(packet: &Packet, flags: &str, sequence: u32, acknowledgement: u32) -> Packet {
+    Packet::new(packet.from, packet.to, Kind::tcp(flags, sequence, acknowledgement))
+}
+
+fn send_damaged(world: &mut World, packet: &Packet) {
+    let mut bytes = packet.bytes();
+    bytes[20 + 16] ^= 1;
+    world.inject(Party::Outside, &bytes);
+    assert_eq!(world.arrival(), None);
+}
+
+#[test]
+fn only_the_right_ack_with_the_right_checksum_ends_a_handshake() {
+    for (number, is_damaged, flows) in [(500, false, 1), (501, false, 0), (500, true, 0)] {
+        let (mut world, vm) = exposed();
+        let syn = world.packet(Party::Outside, FLOATING, Kind::tcp("S", 99, 0));
+        let (_, seen) = world.send(Party::Outside, &syn).unwrap();
+        world.send(vm, &seen.reply(Kind::tcp("SA", 499, 100))).unwrap();
+        if is_damaged {
+            send_damaged(&mut world, &bare(&syn, "A", 100, number));
+        } else {
+            world.send(Party::Outside, &bare(&syn, "A", 100, number)).unwrap();
+        }
+        world.wait(2 * timeouts::TCP_TRANSITORY);
+        assert_eq!(world.count("flows"), flows);
+    }
+}
+
+#[test]
+fn a_damaged_segment_neither_opens_nor_ends_a_flow() {
+    let (mut world, _) = exposed();
+    let connection = world.connect(Party::Outside, FLOATING, TCP).unwrap();
+    let syn = world.packet(Party::Outside, FLOATING, Kind::tcp("S", 99, 0));
+    for packet in [syn, bare(&connection.request, "R", 110, 0)] {
+        send_damaged(&mut world, &packet);
+    }
+    world.wait(2_000);
+    assert_eq!((world.count("flows"), world.drops(DropReason::BadChecksum)), (1, 2));
+}
+
+#[test]
+fn no_blind_segment_or_error_shortens_a_connections_life() {
+    for (is_inbound, has_floating_ip) in [(true, true), (false, true), (false, false)] {
+        let (mut world, vm) = exposed();
+        world.edit(|cloud| cloud.detail(vm).floating.truncate(has_floating_ip.into()));
+        let connection = match is_inbound {
+            true => world.connect(Party::Outside, FLOATING, TCP).unwrap(),
+            false => world.connect(vm, SERVER, TCP).unwrap(),
+        };
+        let peers = if is_inbound { &connection.request } else { &connection.response };
+        for guess in (0..1024).map(|step| step << 22 | 7) {
+            for flags in ["FA", "S", "R", "RA"] {
+                world.send(Party::Outside, &bare(peers, flags, guess, guess));
+            }
+        }
+        world.send(Party::Outside, &peers.reply(Kind::tcp("A", 7, 7)).refusal()).unwrap();
+        world.restart(0, Disk::Kept);
+        world.wait(timeouts::TCP_ESTABLISHED - 2_000);
+        assert!(world.works(&connection));
+    }
+}
+
+#[test]
+fn a_peers_syn_replaces_a_live_flow_once_the_vm_answers_it_and_only_if_the_rules_allow() {
+    for is_allowed in [true, false] {
+        let (mut world, vm) = exposed();
+        let Connection { request, response, .. } = world.connect(vm, SERVER, TCP).unwrap();
+        let syn = bare(&response, "S", 1 << 30, 0);
+        assert!(world.send(Party::Outside, &syn).is_some());
+        if !is_allowed {
+            world.edit(|cloud| cloud.delete(Cloud::INGRESS));
+            assert!(world.send(Party::Outside, &syn).is_none());
+        }
+        let accept = bare(&request, "SA", 9, (1 << 30) + 1);
+        assert_eq!(world.send(vm, &accept).is_some(), is_allowed);
+        let flows = world.hosts[0].host.as_ref().unwrap().flows(vm, 9, world.now).flows;
+        let expected = if is_allowed { (false, "half_open") } else { (true, "established") };
+        assert_eq!((flows[0].outbound, flows[0].state.as_str()), expected);
+    }
+}
+
+#[test]
+fn a_late_copy_of_a_peers_syn_does_not_restart_its_handshake() {
+    let (mut world, vm) = exposed();
+    let connection = world.connect(Party::Outside, FLOATING, TCP).unwrap();
+    world.send(Party::Outside, &bare(&connection.request, "S", 99, 0)).unwrap();
+    world.send(vm, &bare(&connection.response, "SA", 499, 100)).unwrap();
+    world.wait(2 * timeouts::TCP_TRANSITORY);
+    assert!(world.works(&connection));
+}
+
+#[test]
+fn a_syn_that_meets_time_wait_resets_it_and_then_tries_another_port() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+    let (server, first) = world.send(vm, &syn).unwrap();
+    let old_ack = first.reply(Kind::tcp("A", 7, 1 << 30));
+    assert_eq!(world.send(server, &old_ack).unwrap().1.to, syn.from);
+    assert_eq!(world.send(vm, &bare(&syn, "R", 1 << 30, 0)).unwrap().1.from, first.from);
+    assert_eq!(world.send(vm, &syn).unwrap().1.from, first.from);
+
+    // This server ignores the reset.
+    world.wait(1_000);
+    let (_, second) = world.send(vm, &syn).unwrap();
+    assert_ne!(second.from, first.from);
+    assert!(world.send(server, &second.reply(Kind::tcp("SA", 499, 100))).is_some());
+}
+
+#[test]
+fn no_data_reaches_a_translated_flow_until_its_peer_has_sent_a_syn() {
+    for has_floating_ip in [false, true] {
+        let (mut world, vm) = exposed();
+        world.edit(|cloud| cloud.detail(vm).floating.truncate(has_floating_ip.into()));
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        let (server, seen) = world.send(vm, &syn).unwrap();
+        // Even if the VM has guessed the numbers of the address's last user.
+        assert!(world.send(server, &seen.reply(Kind::tcp("A", 500, 100))).is_some());
+        for flags in ["A", "FA", ""] {
+            let old = Packet { data: vec![1; 10], ..seen.reply(Kind::tcp(flags, 500, 100)) };
+            assert_eq!(world.send(server, &old), None);
+        }
+    }
+}
+
+#[test]
+fn the_port_that_has_rested_longest_is_used_first() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let mut call = || {
+        world.connect(vm, "203.0.113.9:53", UDP).unwrap();
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        world.close(&connection);
+        world.wait(1_000);
+        connection.response.to
+    };
+    let [first, second] = [(); 2].map(|()| Vec::from_iter((0..64).map(|_| call())));
+    assert_eq!((BTreeSet::from_iter(&first).len(), &first), (64, &second));
+}
+
+#[test]
+fn ranges_grow_until_a_port_rests_a_minute_but_not_past_4096_ports() {
+    for (per_second, ports) in [(1, 64), (20, 2_048), (200, 4_096)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        for _ in 0..per_second * 100 {
+            let connection = world.connect(vm, SERVER, TCP).unwrap();
+            world.close(&connection);
+            world.wait(1_000 / per_second);
+        }
+        assert_eq!(world.count("nat_ports"), ports);
+        world.wait(200_000);
+        let active = world.cloud.ranges(vm).iter().filter(|r| r.state == RangeState::Active);
+        assert_eq!(active.count(), 1);
+    }
+}
