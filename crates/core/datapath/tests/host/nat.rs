@@ -224,6 +224,10 @@ fn a_late_segment_does_not_reach_the_next_user_of_its_port() {
     assert_eq!(seen.from, all[0].response.to);
     assert_eq!(world.send(Party::Outside, &all[0].response), None);
 
+    let accept = seen.reply(Kind::tcp("SA", u32::MAX, u32::MAX - (1 << 20) + 1));
+    assert!(world.send(Party::Outside, &accept).is_some());
+    assert_eq!(world.send(Party::Outside, &all[0].response), None);
+
     // The new connection's own get through, however far it has got.
     for sent in (0..3 << 20).step_by(30_000) {
         let sequence = (u32::MAX - (1 << 20)).wrapping_add(sent + 1);
