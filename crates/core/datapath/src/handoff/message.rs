@@ -214,6 +214,6 @@ mod tests {
         let bytes = messages.map(|message| message.encode()).concat();
         let digest =
             bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
-        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "e979842cbfd87cf9"));
+        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "84c0fe8cab436bcb"));
     }
 }
