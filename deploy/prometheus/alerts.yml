@@ -68,6 +68,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the public addresses are held or resting. Add a public subnet."
+      - alert: MeshgateNovaRefusesEvents
+        expr: increase(meshgate_api_nova_events_total{outcome="refused"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Nova refuses events, so VMs may fail to boot. The log of {{ $labels.instance }} says why."
+      - alert: MeshgateNovaUnreachable
+        expr: increase(meshgate_api_nova_events_total{outcome=~"failed|expired"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver its events to Nova."
   - name: meshgate-fleet
     rules:
       - alert: MeshgateChangesLate

@@ -11,11 +11,14 @@
 //! to catch that. So a write costs one transaction and no read. Only an answer that writes
 //! nothing has no guard to vouch for it, and waits until the view is confirmed current.
 //!
+//! A [`Notifier`] compares one view with the next, to find what Nova must be told.
+//!
 //! Every `now` is the time since any fixed moment, from a clock that never goes back.
 
 mod chance;
 mod follow;
 mod hold_down;
+mod nova;
 mod pool;
 mod settings;
 mod side;
@@ -24,6 +27,7 @@ mod write;
 
 pub use chance::Chance;
 pub use follow::{Ledger, RelayState};
+pub use nova::{Delivery, EventName, Notifier, NovaEvent};
 pub use settings::Settings;
 pub use view::{PoolUsage, Scene, View};
 pub use write::{ANSWER_TIME, Answer, Convoy, IdempotencyKey, Lane, Position, Step, Work, Write};

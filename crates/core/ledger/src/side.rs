@@ -5,7 +5,7 @@ use std::{fmt, net::Ipv4Addr};
 use meshgate_model::{DecodeError, ObjectRef, Revision, SideWrite, TenantId, Version};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::Position;
+use crate::{Position, nova::saved::SavedKey};
 
 /// The name of a side key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +14,8 @@ pub(crate) enum SideKey {
     Address(Ipv4Addr),
     /// The [`Receipt`]s of the writes in one change.
     Receipts(TenantId, Version),
+    /// A [`SavedEvent`](crate::nova::saved::SavedEvent) that Nova has yet to be sent.
+    NovaEvent(SavedKey),
     /// The latest [`Ticket`]. Every server sees each one go by, so none needs to stay.
     Ticket,
     /// The latest epoch that every gateway has confirmed.
@@ -35,6 +37,13 @@ impl SideKey {
             Some(("receipts", rest)) => {
                 let (tenant, version) = rest.split_once('/')?;
                 Some(Self::Receipts(TenantId(number(tenant)?), Version(number(version)?)))
+            }
+            Some(("nova", rest)) => {
+                let (port, server) = rest.split_once('/')?;
+                Some(Self::NovaEvent((
+                    ObjectRef::from_uuid(port.parse().ok()?)?,
+                    server.parse().ok()?,
+                )))
             }
             _ => [Self::Ticket, Self::LastClaim, Self::LastPoolEdit]
                 .into_iter()
@@ -59,6 +68,7 @@ impl fmt::Display for SideKey {
         match self {
             Self::Address(address) => write!(f, "address/{address}"),
             Self::Receipts(tenant, version) => write!(f, "receipts/{tenant}/{:x}", version.0),
+            Self::NovaEvent((port, server)) => write!(f, "nova/{}/{server}", port.uuid()),
             Self::Ticket => f.write_str("ticket"),
             Self::ConfirmedEpoch => f.write_str("confirmed-epoch"),
             Self::RestedEpoch => f.write_str("rested-epoch"),
@@ -133,6 +143,16 @@ mod tests {
     use meshgate_model::{Id, STORE_FORMAT};
 
     use super::*;
+    use crate::{EventName, nova::saved::SavedEvent};
+
+    #[test]
+    fn an_event_for_nova_changes_only_with_the_format() {
+        let port = ObjectRef { tenant: TenantId(1), id: Id(2) };
+        let key = SideKey::NovaEvent((port, uuid::Uuid::from_u128(3)));
+        let saved = SavedEvent { name: EventName::Deleted, version: Version(4), writer: 5 };
+        let (name, value) = key.holding(Some(&saved));
+        assert_eq!((SideKey::parse(&name), value), (Some(key), Some(vec![3, 4, 5])));
+    }
 
     #[test]
     fn names_and_values_change_only_with_the_format() {

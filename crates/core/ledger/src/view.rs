@@ -15,6 +15,7 @@ use meshgate_wire::{stream::Devices, tunnel::OVERHEAD_BYTES};
 use crate::{
     Chance, Settings,
     hold_down::HoldDowns,
+    nova::saved::{SavedEvent, SavedKey},
     pool::PublicPool,
     side::{KeyDigest, SavedReceipt, Ticket},
 };
@@ -31,6 +32,8 @@ pub struct View {
     pub(crate) confirmed_epoch: Epoch,
     pub(crate) rested_epoch: Epoch,
     pub(crate) receipts: OrdMap<(TenantId, KeyDigest), Arc<SavedReceipt>>,
+    /// The events that are saved for Nova, each with the time that this server first saw it.
+    pub(crate) nova_events: OrdMap<SavedKey, (SavedEvent, Duration)>,
     /// The servers that wait for a turn at a tenant, first to last.
     pub(crate) lines: OrdMap<TenantId, Vec<Ticket>>,
     /// How many relays have each connected agent.

@@ -37,7 +37,7 @@ pub struct Args {
     /// Check tokens that the users file does not explain at this Keystone
     #[arg(long, value_name = "URL")]
     pub keystone_url: Option<reqwest::Url>,
-    /// Send network-vif-plugged events to this Nova, such as https://nova:8774/v2.1
+    /// Send events about ports, such as network-vif-plugged, to this Nova: https://nova:8774/v2.1
     #[arg(long, value_name = "URL", requires = "nova_auth")]
     pub nova_url: Option<reqwest::Url>,
     /// TOML file with a `token` for Nova, or `auth_url`, `name`, `password` and `project`

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! http       /v2.0, /identity and /meshgate/v1
-//! identity   who is calling        relays   links to them        nova   tells it of plugged ports
+//! identity   who is calling        relays   links to them        nova   sends it events
 //! engine     follows the store, and carries out writes
 //! ```
 
@@ -64,7 +64,7 @@ pub async fn serve(
     let engine = Engine::start(store, args.limits.settings(), metrics, health, &mut tasks);
     let links = Links::start(&args.relays, &credentials, &engine, &mut tasks);
     if let Some(nova) = nova {
-        tasks.spawn(nova.announce_plugs(engine.clone()));
+        tasks.spawn(nova::notify(nova, engine.clone()));
     }
     tracing::info!(address = %listener.local_addr()?, tls = !args.no_tls, "serving the API");
     let tls = (!args.no_tls).then_some(tls);

@@ -26,7 +26,7 @@ pub struct Metrics {
     pub transaction_seconds: Histogram,
     pub turns_asked: Counter,
     pub range_asks: Counter,
-    pub nova_events: Family<Label<&'static str>, Counter>,
+    nova_events: Family<Label<&'static str>, Counter>,
     pub gateways_unconfirmed_seconds: Seconds,
     store_stale_seconds: Seconds,
     relays_linked: Gauge,
@@ -41,7 +41,7 @@ pub struct Metrics {
 
 impl Metrics {
     pub fn new(r: &mut Registry) -> Self {
-        Self {
+        let metrics = Self {
             responses: add(r, "responses", "HTTP responses, by status"),
             writes: add(r, "writes", "Clients' writes: saved, replayed, refused or unknown"),
             write_seconds: timer(r, "write_seconds", "From a write's arrival to its answer"),
@@ -49,7 +49,11 @@ impl Metrics {
             transaction_seconds: timer(r, "transaction_seconds", "How long the store took"),
             turns_asked: add(r, "turns_asked", "Tickets taken for a tenant that others write too"),
             range_asks: add(r, "range_asks", "Hosts' requests about NAT ranges"),
-            nova_events: add(r, "nova_events", "network-vif-plugged events: sent or failed"),
+            nova_events: add(
+                r,
+                "nova_events",
+                "Events for Nova: sent, obsolete, refused, failed or expired",
+            ),
             store_stale_seconds: add(
                 r,
                 "store_stale_seconds",
@@ -72,7 +76,16 @@ impl Metrics {
                 "gateways_unconfirmed_seconds",
                 "How long some gateway has confirmed nothing, so that released addresses pile up",
             ),
+        };
+        // Prometheus sees no increase in a series that begins at one.
+        for outcome in ["sent", "obsolete", "refused", "failed", "expired"] {
+            metrics.count_nova_events(outcome, 0);
         }
+        metrics
+    }
+
+    pub fn count_nova_events(&self, outcome: &'static str, events: usize) {
+        self.nova_events.get_or_create(&[("outcome", outcome)]).inc_by(events as u64);
     }
 
     /// Sets the gauges.

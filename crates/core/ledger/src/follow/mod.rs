@@ -20,6 +20,7 @@ use self::{expiry::Expiry, frontier::Frontier, reclaims::Reclaims, relays::Relay
 use crate::{
     Settings, View, Work, Write,
     hold_down::HoldDowns,
+    nova::saved,
     side::{Claim, SideKey, decode},
     view::Reached,
 };
@@ -45,6 +46,7 @@ pub struct Ledger {
     reclaims: Reclaims,
     expiry: Expiry,
     turns: Turns,
+    last_tick: Duration,
 }
 
 impl Ledger {
@@ -61,6 +63,7 @@ impl Ledger {
             reclaims: Reclaims::new(settings.server),
             expiry: Expiry::new(settings.receipt_time),
             turns: Turns::default(),
+            last_tick: Duration::ZERO,
         }
     }
 
@@ -139,6 +142,10 @@ impl Ledger {
                 Some(receipts) => self.expiry.add(view, tenant, version, receipts),
                 None => self.expiry.remove(view, tenant, version),
             },
+            SideKey::NovaEvent(key) => match decode(value)? {
+                Some(event) => drop(view.nova_events.insert(key, (event, now))),
+                None => drop(view.nova_events.remove(&key)),
+            },
             SideKey::Ticket => {
                 decode(value)?.into_iter().for_each(|t| self.turns.on_ticket(view, t, now));
             }
@@ -168,6 +175,7 @@ impl Ledger {
 
     /// Lets time pass.
     pub fn tick(&mut self, now: Duration) {
+        self.last_tick = now;
         self.turns.tick(&mut self.view, now);
         self.relays.tick(&mut self.view, now);
         self.advance_live(now);
@@ -230,6 +238,11 @@ impl Ledger {
         }
         let side = self.expiry.due().take(MAX_SWEPT_KEYS).map(SideKey::deleted).collect();
         let receipts = Transaction { side, ..blank() };
-        [grants, receipts].into_iter().filter(|upkeep| !upkeep.side.is_empty()).collect()
+        let unsent = saved::sweep(view, self.last_tick);
+        [grants, receipts]
+            .into_iter()
+            .chain(unsent)
+            .filter(|upkeep| !upkeep.side.is_empty())
+            .collect()
     }
 }

@@ -9,6 +9,7 @@ use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, state::Port};
 use super::{Work, Write, addresses::Addresses, hosts};
 use crate::{
     Scene,
+    nova::saved,
     side::{Claim, Receipt, SideKey},
 };
 
@@ -107,6 +108,7 @@ impl<'a> Batch<'a> {
         if !receipts.is_empty() {
             transaction.side.push(SideKey::Receipts(id, version).holding(Some(&receipts)));
         }
+        transaction.side.extend(saved::caused_by(&change, &base, &tenant));
         if places_a_port(&tenant, &change) {
             // The host may have been removed since the view was taken.
             transaction.unchanged.push((TenantId::FLEET, scene.view.version(TenantId::FLEET)));

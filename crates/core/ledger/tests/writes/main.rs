@@ -4,6 +4,7 @@
 
 mod addresses;
 mod hold_down;
+mod nova;
 mod outcomes;
 mod ports;
 mod ranges;

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
 use meshgate_model::{Change, DecodeError, Head, Id, ObjectRef, TenantId};
 use uuid::Uuid;
 
@@ -87,6 +87,16 @@ impl Tenant {
     /// What it holds under `id`, if that is a `T`.
     pub fn get<T: Stored>(&self, id: Id) -> Option<&T> {
         self.resource(id).and_then(T::of)
+    }
+
+    /// The ids under which `earlier` holds something else. What the two share is skipped unread.
+    pub fn differences<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = Id> + 'a {
+        earlier.resources.diff(&self.resources).map(|difference| {
+            let (DiffItem::Add(id, _)
+            | DiffItem::Update { new: (id, _), .. }
+            | DiffItem::Remove(id, _)) = difference;
+            *id
+        })
     }
 
     /// How many it holds of a kind.

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Context;
 use meshgate_ledger::{Ledger, RelayState};
-use meshgate_model::{Change, Commit, HostId, Revision};
+use meshgate_model::{Commit, HostId, Revision};
 use meshgate_store::Feed;
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
@@ -32,8 +32,6 @@ pub enum Event {
     Progress(usize, Progress),
     LinkLost(usize),
     Report(oneshot::Sender<FleetReport>),
-    /// Asks for every change from now on. The receiver must keep up.
-    Subscribe(mpsc::UnboundedSender<Change>),
 }
 
 /// What the ledger knows beyond its view.
@@ -51,7 +49,6 @@ struct Follower {
     fresh_at: Option<Instant>,
     health: Health,
     upkeep: JoinSet<()>,
-    subscribers: Vec<mpsc::UnboundedSender<Change>>,
 }
 
 pub async fn run(
@@ -69,7 +66,6 @@ pub async fn run(
         fresh_at: None,
         health,
         upkeep: JoinSet::new(),
-        subscribers: Vec::new(),
     };
     loop {
         tokio::select! {
@@ -104,9 +100,6 @@ impl Follower {
                 with_effort(effort(&commits), || {
                     commits.iter().try_for_each(|commit| self.ledger.apply(commit, now))
                 })?;
-                for change in commits.iter().flat_map(|commit| &commit.changes) {
-                    self.subscribers.retain(|subscriber| subscriber.send(change.clone()).is_ok());
-                }
             }
             Feed::Fresh { asked_at, .. } => {
                 self.ledger.on_fresh(now);
@@ -122,7 +115,6 @@ impl Follower {
             Event::Progress(relay, progress) => self.ledger.on_progress(relay, &progress, now),
             Event::LinkLost(relay) => self.ledger.on_link_lost(relay),
             Event::Report(asker) => drop(asker.send(self.report())),
-            Event::Subscribe(subscriber) => self.subscribers.push(subscriber),
         }
     }
 

@@ -93,7 +93,12 @@ impl Engine {
         engine
     }
 
-    fn now(&self) -> Duration {
+    /// Tells this process from the other API servers.
+    pub fn id(&self) -> u64 {
+        self.settings.server
+    }
+
+    pub fn now(&self) -> Duration {
         self.started.elapsed()
     }
 
@@ -114,6 +119,15 @@ impl Engine {
             Some(view) => view,
             None => std::future::pending().await,
         }
+    }
+
+    /// The next view to be published.
+    pub async fn next_view(&self) -> Arc<View> {
+        let mut views = self.views.clone();
+        views.mark_unchanged();
+        // An error means that the follower has ended, which ends the server.
+        let _ = views.changed().await;
+        self.view_when(|_| true).await
     }
 
     /// A view with every write that was acknowledged, by any server, before this call.

@@ -76,7 +76,7 @@ impl Engine {
     }
 
     /// Sends one transaction now.
-    pub(super) async fn send(&self, transaction: &Transaction) -> Outcome {
+    pub async fn send(&self, transaction: &Transaction) -> Outcome {
         let sent = self.now();
         let outcome = self.store.commit(transaction).await;
         let name = match outcome {

@@ -59,14 +59,20 @@ async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>
     address
 }
 
-/// A Nova that fails its first request. Returns its URL.
+/// A Nova that fails its first request, and refuses the event in its second. Returns its URL.
 async fn nova(requests: Arc<Mutex<Vec<Value>>>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}/v2.1", listener.local_addr().unwrap());
-    let events = post(async move |Json(body): Json<Value>| {
+    let events = post(async move |Json(mut body): Json<Value>| {
         let mut requests = requests.lock();
-        requests.push(body);
-        if requests.len() == 1 { StatusCode::BAD_GATEWAY } else { StatusCode::OK }
+        requests.push(body.clone());
+        let (status, code) = match requests.len() {
+            1 => (StatusCode::BAD_GATEWAY, 502),
+            2 => (StatusCode::MULTI_STATUS, 404),
+            _ => (StatusCode::OK, 200),
+        };
+        body["events"][0]["code"] = code.into();
+        (status, Json(body))
     });
     let routes = Router::new().route("/v2.1/os-server-external-events", events);
     tokio::spawn(axum::serve(listener, routes).into_future());
@@ -74,7 +80,7 @@ async fn nova(requests: Arc<Mutex<Vec<Value>>>) -> String {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_port_turns_active_and_nova_hears_when_its_host_has_applied_it() {
+async fn a_port_turns_active_and_nova_hears_when_its_host_has_it_and_its_device() {
     let site = Site::new().await;
     let other = site.server(&[]).await;
     let hosts = ["here", "away"]
@@ -106,13 +112,20 @@ async fn a_port_turns_active_and_nova_hears_when_its_host_has_applied_it() {
 
     applied.lock().0 = Revision(waited["revision"].as_u64().unwrap());
     assert_eq!(wait(60_000).await["done"], true);
-    assert_eq!(status().await, "DOWN");
+    assert_eq!((status().await, told.lock().len()), (json!("DOWN"), 0));
 
     let id = ObjectRef::from_uuid(port.parse().unwrap()).unwrap();
     applied.lock().1 = vec![Device { port: id, carrier: true, ..Device::default() }].into();
-    until(async || status().await == "ACTIVE" && told.lock().len() == 2).await;
+    until(async || status().await == "ACTIVE" && told.lock().len() == 3).await;
     let event = json!({"name": "network-vif-plugged", "server_uuid": VM, "tag": port, "status": "completed"});
-    assert_eq!(told.lock()[1], json!({"events": [event]}));
+    assert_eq!(told.lock()[2], json!({"events": [event]}));
+
+    // The server that deletes the port knows of no Nova. The store has the event all the same.
+    let deleted =
+        send(other.request("a", reqwest::Method::DELETE, &format!("/v2.0/ports/{port}"))).await;
+    assert_eq!(deleted.status, 204);
+    until(async || told.lock().len() == 4).await;
+    assert_eq!(told.lock()[3]["events"][0]["name"], "network-vif-deleted");
 
     let ask =
         async |host| api.post("admin", &format!("/meshgate/v1/hosts/{host}/query"), json!(7)).await;

@@ -1,0 +1,149 @@
+//! Finds the ports that were plugged or unplugged between two views.
+//!
+//! Nova starts to wait, then makes the TAP, then starts QEMU paused. So a bound port counts as
+//! plugged once its TAP has carrier: an older TAP that a resize left behind has none. Before a live
+//! migration Nova makes only the TAP and waits, so for a prepared binding the TAP is enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use imbl::ordmap::DiffItem;
+use meshgate_model::{HostId, ObjectRef, Version};
+use meshgate_neutron::{Tenant, state::Port};
+use meshgate_wire::stream::Devices;
+use uuid::Uuid;
+
+use super::{
+    EventName, NovaEvent,
+    queue::{Needs, Slot},
+    server_of,
+};
+use crate::View;
+
+/// A server that starts repeats the plugs of this many seconds before, in case nobody sent them.
+/// It is twice Nova's default `vif_plugging_timeout`, which leaves room for the hosts' clocks.
+const REPEATED_SECONDS: u64 = 600;
+
+/// A port's device on one host. When any of this changes, Nova may be waiting again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Plug {
+    server: Uuid,
+    host: HostId,
+    ifindex: u32,
+    placed_at: Version,
+    /// For a prepared binding, the port's revision. Nova edits the port while it waits, so it
+    /// gets its event even if the TAP was there already.
+    revision: u64,
+}
+
+/// Replaces any event that waits in this slot.
+pub(super) struct PlugChange {
+    pub port: ObjectRef,
+    pub slot: Slot,
+    pub event: Option<(NovaEvent, Option<Needs>)>,
+}
+
+#[derive(Debug)]
+pub(super) struct Plugs {
+    started_unix: u64,
+    /// Each host's last list. Losing touch with a host unplugs none of its VMs.
+    devices: BTreeMap<HostId, Devices>,
+    plugged: BTreeMap<(ObjectRef, Slot), Plug>,
+}
+
+impl Plugs {
+    pub fn new(started_unix: u64) -> Self {
+        Self { started_unix, devices: BTreeMap::new(), plugged: BTreeMap::new() }
+    }
+
+    pub fn is_plugged(&self, port: ObjectRef) -> bool {
+        self.plugged.contains_key(&(port, Slot::Bound))
+    }
+
+    pub fn review(&mut self, before: &View, view: &View) -> Vec<PlugChange> {
+        let (mut ports, mut new_hosts) = (edited(before, view), BTreeSet::new());
+        for difference in before.devices.diff(&view.devices) {
+            let (DiffItem::Add(&host, list) | DiffItem::Update { new: (&host, list), .. }) =
+                difference
+            else {
+                continue;
+            };
+            let old = self.devices.insert(host, list.clone());
+            new_hosts.extend(old.is_none().then_some(host));
+            let old = old.unwrap_or_default();
+            let came = list.iter().filter(|device| old.get(device.port) != Some(device));
+            let went = old.iter().filter(|device| list.get(device.port).is_none());
+            ports.extend(came.chain(went).map(|device| device.port));
+        }
+        let slots =
+            ports.into_iter().flat_map(|port| [(port, Slot::Bound), (port, Slot::Prepared)]);
+        slots.filter_map(|(port, slot)| self.update(view, port, slot, &new_hosts)).collect()
+    }
+
+    fn update(
+        &mut self,
+        view: &View,
+        id: ObjectRef,
+        slot: Slot,
+        new_hosts: &BTreeSet<HostId>,
+    ) -> Option<PlugChange> {
+        let port = view.tenant(id.tenant).and_then(|tenant| tenant.get::<Port>(id.id));
+        let found = port.and_then(|port| self.find(id, port, slot));
+        let old = match found {
+            Some((plug, _)) => self.plugged.insert((id, slot), plug),
+            None => self.plugged.remove(&(id, slot)),
+        };
+        let event = |name, plug: Plug| NovaEvent { name, server: plug.server, port: id, slot };
+        let event = match (old, found) {
+            (None, None) => return None,
+            (Some(old), Some((plug, _))) if old == plug => return None,
+            (None, Some((plug, since)))
+                if new_hosts.contains(&plug.host)
+                    && since < self.started_unix.saturating_sub(REPEATED_SECONDS) =>
+            {
+                return None;
+            }
+            (_, Some((plug, _))) => {
+                let is_bound = slot == Slot::Bound;
+                let version = if is_bound { plug.placed_at } else { view.version(id.tenant) };
+                Some((event(EventName::Plugged, plug), Some(Needs { host: plug.host, version })))
+            }
+            (Some(old), None) => {
+                let is_still_its_port = port.and_then(server_of) == Some(old.server);
+                let unplugged = (event(EventName::Unplugged, old), None);
+                (slot == Slot::Bound && is_still_its_port).then_some(unplugged)
+            }
+        };
+        Some(PlugChange { port: id, slot, event })
+    }
+
+    /// The plug, and when the port or its device last changed.
+    fn find(&self, id: ObjectRef, port: &Port, slot: Slot) -> Option<(Plug, u64)> {
+        let bound = port.object.binding.map(|binding| binding.host.id);
+        let is_bound = slot == Slot::Bound;
+        let host = port.object.placed_on().find(|&host| (Some(host) == bound) == is_bound)?;
+        let device = self.devices.get(&host)?.get(id)?;
+        let plug = Plug {
+            server: server_of(port)?,
+            host,
+            ifindex: device.ifindex,
+            placed_at: port.placed_at,
+            revision: if is_bound { 0 } else { port.common.revision },
+        };
+        let is_plugged = !is_bound || (device.carrier && port.object.up);
+        is_plugged.then_some((plug, device.since.max(port.common.updated_at)))
+    }
+}
+
+/// The resources that differ between two views.
+fn edited(before: &View, view: &View) -> BTreeSet<ObjectRef> {
+    let mut edited = BTreeSet::new();
+    for difference in before.tenants.diff(&view.tenants) {
+        let (DiffItem::Add(&id, _)
+        | DiffItem::Update { new: (&id, _), .. }
+        | DiffItem::Remove(&id, _)) = difference;
+        let empty = Tenant::new(id);
+        let [old, new] = [before, view].map(|view| view.tenant(id).unwrap_or(&empty));
+        edited.extend(new.differences(old).map(|resource| new.object_ref(resource)));
+    }
+    edited
+}

@@ -1,0 +1,96 @@
+//! The events that Nova has yet to take. A port has only its latest in each slot, which bounds them.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meshgate_model::{HostId, ObjectRef, TenantId, Version};
+use uuid::Uuid;
+
+use super::{EventName, NovaEvent};
+use crate::View;
+
+/// Twice Nova's default `vif_plugging_timeout`.
+const GIVE_UP_TIME: Duration = Duration::from_secs(600);
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const MAX_RETRY: Duration = Duration::from_secs(16);
+
+/// What an event is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Slot {
+    /// The device on the host that the port is bound to.
+    Bound,
+    /// The device on the host that it is about to move to.
+    Prepared,
+    /// A write that concerns this server.
+    Saved(Uuid),
+}
+
+/// A plug is announced only while its host is connected, and once this version is live.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Needs {
+    pub host: HostId,
+    pub version: Version,
+}
+
+#[derive(Debug)]
+pub(super) struct Pending {
+    event: NovaEvent,
+    needs: Option<Needs>,
+    not_before: Duration,
+    retry: Duration,
+    expires: Duration,
+}
+
+impl Pending {
+    pub fn of_device(event: NovaEvent, needs: Option<Needs>, now: Duration) -> Self {
+        Self { needs, expires: now + GIVE_UP_TIME, ..Self::saved(event, now) }
+    }
+
+    /// It lasts for as long as the store has it.
+    pub fn saved(event: NovaEvent, not_before: Duration) -> Self {
+        Self { event, needs: None, not_before, retry: FIRST_RETRY, expires: Duration::MAX }
+    }
+
+    fn is_due(&self, view: &View, now: Duration) -> bool {
+        let is_met = |Needs { host, version }| {
+            view.devices(host).is_some() && view.is_live(host, self.event.port.tenant, version)
+        };
+        self.not_before <= now && self.needs.is_none_or(is_met)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Queue(BTreeMap<(ObjectRef, Slot), Pending>);
+
+impl Queue {
+    pub fn set(&mut self, port: ObjectRef, slot: Slot, pending: Option<Pending>) {
+        match pending {
+            Some(pending) => self.0.insert((port, slot), pending),
+            None => self.0.remove(&(port, slot)),
+        };
+    }
+
+    pub fn back_off(&mut self, event: &NovaEvent, now: Duration) {
+        if let Some(pending) = self.0.get_mut(&(event.port, event.slot)) {
+            pending.not_before = now + pending.retry;
+            pending.retry = (pending.retry * 2).min(MAX_RETRY);
+        }
+    }
+
+    pub fn expire(&mut self, now: Duration) -> Vec<NovaEvent> {
+        let expired = self.0.extract_if(.., |_, pending| pending.expires <= now);
+        expired.map(|(_, pending)| pending.event).collect()
+    }
+
+    pub fn due(&self, view: &View, most: usize, now: Duration) -> Vec<NovaEvent> {
+        let mut turns = BTreeMap::<(TenantId, bool), usize>::new();
+        let rank = |pending: &Pending| {
+            let can_wait = pending.event.name != EventName::Plugged;
+            let turn = turns.entry((pending.event.port.tenant, can_wait)).or_default();
+            *turn += 1;
+            ((can_wait, *turn), pending.event)
+        };
+        let mut due: Vec<_> = self.0.values().filter(|p| p.is_due(view, now)).map(rank).collect();
+        due.sort_by_key(|&(rank, _)| rank);
+        due.into_iter().take(most).map(|(_, event)| event).collect()
+    }
+}

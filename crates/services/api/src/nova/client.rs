@@ -1,0 +1,102 @@
+//! Nova's `os-server-external-events` call.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use meshgate_ledger::NovaEvent;
+use reqwest::StatusCode;
+use serde::Deserialize;
+use serde_json::json;
+
+use crate::{
+    Args,
+    identity::{Account, Keystone, openstack_client},
+};
+
+/// Nova looks up every server and calls its host before it answers.
+const REQUEST_TIME: Duration = Duration::from_secs(20);
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Auth {
+    Fixed { token: String },
+    Account(Account),
+}
+
+pub struct Nova {
+    client: reqwest::Client,
+    events_url: String,
+    auth: Auth,
+    token: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    events: Vec<Answered>,
+}
+
+#[derive(Deserialize)]
+struct Answered {
+    name: String,
+    server_uuid: uuid::Uuid,
+    tag: uuid::Uuid,
+    code: u16,
+}
+
+impl Nova {
+    pub fn load(args: &Args) -> anyhow::Result<Option<Self>> {
+        let (Some(url), Some(file)) = (&args.nova_url, &args.nova_auth) else { return Ok(None) };
+        let name = file.display();
+        let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+        let auth = toml::from_str(&text).ok().with_context(|| {
+            format!("{name} must give `token`, or `auth_url`, `name`, `password` and `project`")
+        })?;
+        let events_url =
+            format!("{}/os-server-external-events", url.as_str().trim_end_matches('/'));
+        Ok(Some(Self { client: openstack_client()?, events_url, auth, token: None }))
+    }
+
+    /// Makes the next request log in anew, which also picks up a role that was just granted.
+    pub fn forget_token(&mut self) {
+        self.token = None;
+    }
+
+    /// Sends the events, and returns the HTTP status that Nova gave each.
+    pub async fn send(&mut self, events: &[NovaEvent]) -> anyhow::Result<Vec<u16>> {
+        let had_token = self.token.is_some();
+        let mut response = self.post(events).await?;
+        // Tokens expire, which is no refusal.
+        if had_token && response.status() == StatusCode::UNAUTHORIZED {
+            self.forget_token();
+            response = self.post(events).await?;
+        }
+        if response.status() != StatusCode::MULTI_STATUS {
+            return Ok(vec![response.status().as_u16(); events.len()]);
+        }
+        let reply: Reply = response.json().await.context("its answer of 207 is unreadable")?;
+        let code = |event: &NovaEvent| {
+            let sent = (event.name.as_str(), event.server, event.port.uuid());
+            let found = reply.events.iter().find(|e| (&*e.name, e.server_uuid, e.tag) == sent);
+            found.map(|answered| answered.code).context("its answer of 207 leaves out an event")
+        };
+        events.iter().map(code).collect()
+    }
+
+    async fn post(&mut self, events: &[NovaEvent]) -> anyhow::Result<reqwest::Response> {
+        let token = match (&self.auth, self.token.take()) {
+            (_, Some(token)) => token,
+            (Auth::Fixed { token }, None) => token.clone(),
+            (Auth::Account(account), None) => {
+                let keystone = Keystone::new(self.client.clone(), &account.auth_url);
+                keystone.log_in(account).await.context("cannot log in; check --nova-auth")?
+            }
+        };
+        let describe = |event: &NovaEvent| {
+            let (name, tag) = (event.name.as_str(), event.port.uuid());
+            json!({"name": name, "server_uuid": event.server, "tag": tag, "status": "completed"})
+        };
+        let body = json!({"events": events.iter().map(describe).collect::<Vec<_>>()});
+        let request = self.client.post(&self.events_url).timeout(REQUEST_TIME).json(&body);
+        Ok(request.header("X-Auth-Token", &*self.token.insert(token)).send().await?)
+    }
+}

@@ -1,0 +1,97 @@
+//! Sends Nova the events that [`Notifier`] finds, and reports how that went.
+
+mod client;
+
+use std::{sync::Arc, time::Duration};
+
+pub use client::Nova;
+use meshgate_ledger::{Delivery, Notifier, NovaEvent};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::engine::{Effort, Engine, unix_seconds, with_effort};
+
+/// Events that become due within this time share a request.
+const GATHER_TIME: Duration = Duration::from_millis(10);
+/// The least time between two transactions that delete delivered events.
+const CLEANUP_TIME: Duration = Duration::from_millis(200);
+/// A Nova that fails is left alone for this long, however many events wait.
+const FAILURE_PAUSE: Duration = Duration::from_millis(500);
+const MAX_EVENTS_PER_REQUEST: usize = 200;
+
+pub async fn notify(mut nova: Nova, engine: Arc<Engine>) -> anyhow::Result<()> {
+    let mut notifier = Notifier::new(engine.id(), unix_seconds());
+    let mut cleanup = JoinSet::new();
+    loop {
+        // There is a new view with each of the follower's ticks, so retries need no timer.
+        let view = engine.next_view().await;
+        let now = engine.now();
+        let (due, expired) = with_effort(Effort::Heavy, || {
+            notifier.observe(&view, now);
+            let expired = notifier.expire(now);
+            (notifier.due(MAX_EVENTS_PER_REQUEST, now), expired)
+        });
+        if let Some(first) = expired.first() {
+            tracing::warn!("gave up on {} events for Nova, such as {}", expired.len(), name(first));
+            engine.metrics.count_nova_events("expired", expired.len());
+        }
+        if !due.is_empty() {
+            deliver(&mut nova, &mut notifier, &due, &engine).await;
+        }
+        while cleanup.try_join_next().is_some() {}
+        if let Some(transaction) = cleanup.is_empty().then(|| notifier.cleanup()).flatten() {
+            let engine = engine.clone();
+            cleanup.spawn(async move {
+                engine.send(&transaction).await;
+                sleep(CLEANUP_TIME).await;
+            });
+        }
+        sleep(GATHER_TIME).await;
+    }
+}
+
+async fn deliver(nova: &mut Nova, notifier: &mut Notifier, events: &[NovaEvent], engine: &Engine) {
+    let statuses = nova.send(events).await.unwrap_or_else(|error| {
+        tracing::warn!("cannot send Nova {} events, and will retry: {error:#}", events.len());
+        Vec::new()
+    });
+    let mut unsent = Vec::new();
+    for (nth, event) in events.iter().enumerate() {
+        let status = statuses.get(nth).copied();
+        let delivery = notifier.on_answer(event, status, engine.now());
+        tracing::debug!(status, ?delivery, "{}", name(event));
+        let outcome = match delivery {
+            Delivery::Sent => "sent",
+            Delivery::Obsolete => "obsolete",
+            Delivery::Refused => "refused",
+            Delivery::Failed => "failed",
+        };
+        engine.metrics.count_nova_events(outcome, 1);
+        if matches!(delivery, Delivery::Refused | Delivery::Failed) {
+            unsent.push((event, status));
+        }
+    }
+    if let Some(&(first, Some(status))) = unsent.first() {
+        let (count, first, advice) = (unsent.len(), name(first), advice(status));
+        tracing::warn!("Nova refused {count} events, such as {first} with {status}: {advice}");
+    }
+    if unsent.len() == events.len() {
+        nova.forget_token();
+        sleep(FAILURE_PAUSE).await;
+    }
+}
+
+fn name(event: &NovaEvent) -> String {
+    format!("{} for port {} of server {}", event.name.as_str(), event.port.uuid(), event.server)
+}
+
+fn advice(status: u16) -> &'static str {
+    match status {
+        401 => "check the credentials in --nova-auth",
+        403 => "give the --nova-auth account the roles admin and service",
+        404 => {
+            "if that server exists, give the --nova-auth account the admin role, and check --nova-url"
+        }
+        422 => "Nova has that server on no host",
+        _ => "see the log of nova-api",
+    }
+}
