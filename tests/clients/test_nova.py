@@ -1,11 +1,12 @@
-"""The calls that Nova makes to boot, move and delete a VM, and the event that it waits for.
+"""The calls that Nova makes to boot, move and delete a VM, and the events that it waits for.
 
-They are replayed from a reading of `nova/network/neutron.py`; Nova itself does not run.
+They are replayed from a reading of `nova/network/neutron.py`; Nova itself does not run. It does in
+tests/openstack.
 """
 
+import contextlib
 import http.server
 import json
-import queue
 import socket
 import subprocess
 import threading
@@ -16,13 +17,33 @@ import pytest
 import requests
 
 
-class Nova(http.server.BaseHTTPRequestHandler):
-    events = queue.Queue()
+class Nova(http.server.ThreadingHTTPServer):
+    """Like nova-compute, it throws away an event that nothing is waiting for at that moment."""
 
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), ExternalEvents)
+        self.waiters, self.discarded = {}, []
+
+    @contextlib.contextmanager
+    def waiting_for(self, name, server, port):
+        """Nova's `wait_for_instance_event`: start to listen, do something, and then wait."""
+        arrived = self.waiters[name, server, port] = threading.Event()
+        yield
+        assert arrived.wait(30), f"no {name} came in time; thrown away: {self.discarded}"
+
+
+class ExternalEvents(http.server.BaseHTTPRequestHandler):
     def do_POST(self):
+        assert self.path == "/v2.1/os-server-external-events"
+        assert self.headers["X-Auth-Token"] == "for-nova"
         body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         for event in body["events"]:
-            self.events.put((self.path, self.headers["X-Auth-Token"], event))
+            assert event["status"] == "completed"
+            key = event["name"], event["server_uuid"], event["tag"]
+            if waiter := self.server.waiters.pop(key, None):
+                waiter.set()
+            else:
+                self.server.discarded.append(event["name"])
         self.send_response(200)
         self.send_header("Content-Length", "0")
         self.end_headers()
@@ -36,9 +57,9 @@ def answers(cluster, url):
 
 
 @pytest.fixture
-def events(cluster, tmp_path):
-    """What Nova hears from one more API server, which is told where Nova is."""
-    nova = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Nova)
+def nova(cluster, tmp_path):
+    """A stand-in for Nova, and one more API server, which is told where that is."""
+    nova = Nova()
     threading.Thread(target=nova.serve_forever, daemon=True).start()
     (tmp_path / "nova.toml").write_text('token = "for-nova"')
     command = list(cluster.processes["api-0"]["command"])
@@ -52,12 +73,12 @@ def events(cluster, tmp_path):
         while not answers(cluster, f"https://{address}"):
             assert api.poll() is None
             time.sleep(0.1)
-        yield Nova.events
+        yield nova
         api.terminate()
     nova.shutdown()
 
 
-def test_boot_live_migration_and_delete(cluster, demo, events):
+def test_boot_live_migration_and_delete(cluster, demo, nova):
     network = demo.network.create_network().id
     demo.network.create_subnet(network_id=network, cidr="10.0.0.0/24", ip_version=4)
     project, server = demo.current_project_id, str(uuid.uuid4())
@@ -68,14 +89,23 @@ def test_boot_live_migration_and_delete(cluster, demo, events):
     def service(*request):
         return cluster.call("admin", *request)
 
-    def await_plug():
-        event = {
-            "name": "network-vif-plugged",
-            "server_uuid": server,
-            "tag": port,
-            "status": "completed",
-        }
-        assert events.get(timeout=30) == ("/v2.1/os-server-external-events", "for-nova", event)
+    def waiting_for(name):
+        return nova.waiting_for(name, server, port)
+
+    def prepare_disks():
+        """It takes long enough for an event that comes too early to be lost."""
+        cluster.wait()
+        time.sleep(1)
+
+    def plug(host):
+        address, number = cluster.processes[host]["addresses"]["vm"].split(":")
+        with socket.socket(type=socket.SOCK_DGRAM) as vm:
+            vm.settimeout(30)
+            vm.sendto(uuid.UUID(port).bytes, (address, int(number)))
+            vm.recv(16)
+
+    def status():
+        return service("GET", f"{path}?fields=status")["port"]["status"]
 
     def bindings():
         return {b["host"]: b["status"] for b in service("GET", f"{path}/bindings")["bindings"]}
@@ -103,31 +133,48 @@ def test_boot_live_migration_and_delete(cluster, demo, events):
     service("GET", f"ports?network_id={network}&device_owner=network:dhcp")
     physical = "fields=provider:physical_network&fields=provider:network_type"
     assert service("GET", f"networks/{network}?{physical}") == {"network": {}}
-    await_plug()
-    assert service("GET", f"{path}?fields=status") == {"port": {"status": "ACTIVE"}}
+    prepare_disks()
+    before = status()
+    with waiting_for("network-vif-plugged"):
+        plug("host-0")
+    assert (before, status(), nova.discarded) == ("DOWN", "ACTIVE", [])
+
+    with waiting_for("network-changed"):
+        user("PUT", path, {"port": {"fixed_ips": [{"ip_address": "10.0.0.99"}]}})
 
     # A migration that is rolled back, then one that completes.
     for host in ("host-2", "host-1"):
         prepare = {"binding": {"host": host, "vnic_type": "normal", "profile": {}}}
         assert service("POST", f"{path}/bindings", prepare)["binding"]["vif_type"] == "tap"
-        await_plug()
-        service("PUT", path, {"port": {"binding:profile": {"migrating_to": host}}})
-        await_plug()
+        prepare_disks()
+        with waiting_for("network-vif-plugged"):
+            plug(host)
+        # Nova makes this call while it waits, so it gets an event even for a device of old.
+        with waiting_for("network-vif-plugged"):
+            service("PUT", path, {"port": {"binding:profile": {"migrating_to": host}}})
         assert bindings() == {"host-0": "ACTIVE", host: "INACTIVE"}
         if host == "host-2":
             service("DELETE", f"{path}/bindings/{host}")
             service("PUT", path, {"port": {"binding:profile": {}}})
     assert service("GET", f"{path}/bindings/host-1")["binding"]["status"] == "INACTIVE"
-    service("PUT", f"{path}/bindings/host-1/activate")
+    with waiting_for("network-vif-plugged"):
+        service("PUT", f"{path}/bindings/host-1/activate")
     # Two of Nova's threads race to activate, and the loser accepts a 409.
     assert cluster.send("admin", "PUT", f"/v2.0/{path}/bindings/host-1/activate").status_code == 409
-    await_plug()
     service("PUT", path, {"port": {"binding:host_id": "host-1", "binding:profile": {}}})
     service("DELETE", f"{path}/bindings/host-0")
     assert bindings() == {"host-1": "ACTIVE"}
+
+    # Shelve the VM.
+    with waiting_for("network-vif-unplugged"):
+        service("PUT", path, {"port": {"binding:host_id": None}})
 
     # Delete the VM, and keep the port.
     unbind = {"device_id": "", "device_owner": "", "binding:host_id": None, "binding:profile": {}}
     shown = service("PUT", path, {"port": unbind})["port"]
     assert (shown["status"], shown["binding:vif_type"]) == ("DOWN", "unbound")
-    assert events.empty()
+
+    # A user deletes a port that a VM has.
+    service("PUT", path, {"port": binding})
+    with waiting_for("network-vif-deleted"):
+        user("DELETE", path)
