@@ -55,6 +55,11 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
         is_news
     }
 
+    /// The file keeps its line until it is next rewritten, so a restart may bring the key back.
+    pub fn forget(&mut self, key: K) {
+        self.entries.remove(&key);
+    }
+
     fn write(&mut self, key: K, address: SocketAddr) -> io::Result<()> {
         self.entries.insert(key, (address, self.lines));
         self.lines += 1;

@@ -1,6 +1,7 @@
 //! The socket that a host's emulated VMs share.
 
 use std::{
+    collections::VecDeque,
     net::{SocketAddr, UdpSocket},
     rc::Rc,
 };
@@ -13,10 +14,14 @@ use uuid::Uuid;
 use super::{Losses, Rings, Source, address_book::AddressBook, socket::Socket};
 use crate::{Args, folders::Folders};
 
+/// How many of the ports that have left this host are still known to be attached.
+const MAX_DEPARTED: usize = 64;
+
 pub struct VmSocket {
     socket: Socket,
-    /// A port stays in it after it leaves: its VM may be back before the config says so.
     attached: AddressBook<Uuid>,
+    /// Ports that have left, oldest first. Their VMs may be back before the config says so.
+    departed: VecDeque<ObjectRef>,
     /// Set when a VM attaches, for the owner to clear.
     pub changed: bool,
 }
@@ -32,6 +37,7 @@ impl VmSocket {
             socket: Socket::open(address, "--vm-listen", Source::EdgeSocket, registry)?
                 .with_rings(args.ring_socket.as_deref(), registry)?,
             attached: AddressBook::open(folders.runtime_file("vms.addresses"))?,
+            departed: VecDeque::new(),
             changed: false,
         })
     }
@@ -57,6 +63,19 @@ impl VmSocket {
             return None;
         }
         Some(port)
+    }
+
+    /// Notes that a port has come to this host or left it, and forgets those that left long ago.
+    pub fn set_present(&mut self, port: ObjectRef, present: bool) {
+        self.departed.retain(|&other| other != port);
+        if !present {
+            self.departed.push_back(port);
+        }
+        if self.departed.len() > MAX_DEPARTED
+            && let Some(oldest) = self.departed.pop_front()
+        {
+            self.attached.forget(oldest.uuid());
+        }
     }
 
     pub fn is_attached(&self, port: ObjectRef) -> bool {

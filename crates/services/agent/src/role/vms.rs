@@ -47,7 +47,12 @@ impl Vms {
     pub fn set_present(&mut self, port: ObjectRef, present: bool, now: Duration) {
         self.placed_changed |=
             if present { self.placed.insert(port) } else { self.placed.remove(&port) };
-        self.taps.iter_mut().for_each(|taps| taps.set_present(port, present, now));
+        if let Some(taps) = &mut self.taps {
+            taps.set_present(port, present, now);
+        }
+        if let Some(socket) = &mut self.socket {
+            socket.set_present(port, present);
+        }
     }
 
     /// An emulated VM that has attached counts as a device.
