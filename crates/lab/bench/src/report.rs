@@ -258,6 +258,8 @@ pub struct Memory {
     pub pss_mib_by_role: BTreeMap<String, f64>,
     /// The store's database file.
     pub store_mib: f64,
+    /// The part of that file in use. It rises with history, and falls at each compaction.
+    pub store_used_mib: f64,
 }
 
 /// For whoever has to find out why.

@@ -53,6 +53,7 @@ pub(crate) struct Footprint {
     pub pss_bytes: ByRole,
     /// Read by machine 0 alone.
     pub store_bytes: u64,
+    pub store_used_bytes: u64,
 }
 
 /// Reading a process's memory map stalls it briefly, so a short run is measured only at its end.
@@ -73,7 +74,8 @@ pub(super) async fn footprints(
         }
         let first = cluster.options().machine == 0;
         let store_bytes = if first { cluster.store_bytes().await } else { 0 };
-        footprints.push(Footprint { at, pss_bytes, store_bytes });
+        let store_used_bytes = if first { cluster.store_used_bytes().await } else { 0 };
+        footprints.push(Footprint { at, pss_bytes, store_bytes, store_used_bytes });
     }
     Ok(footprints)
 }

@@ -327,6 +327,7 @@ impl Run<'_> {
                 .map(|(role, &bytes)| (role.clone(), bytes as f64 / MIB))
                 .collect(),
             store_mib: footprint.store_bytes as f64 / MIB,
+            store_used_mib: footprint.store_used_bytes as f64 / MIB,
         }
     }
 

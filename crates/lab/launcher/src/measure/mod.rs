@@ -77,7 +77,16 @@ impl Cluster {
 
     /// The size of the largest member's database file, in bytes.
     pub async fn store_bytes(&self) -> u64 {
-        let members = self.etcd_metric("etcd_mvcc_db_total_size_in_bytes").await;
+        self.largest("etcd_mvcc_db_total_size_in_bytes").await
+    }
+
+    /// How much of that file is in use: the records, and their history since the last compaction.
+    pub async fn store_used_bytes(&self) -> u64 {
+        self.largest("etcd_mvcc_db_total_size_in_use_in_bytes").await
+    }
+
+    async fn largest(&self, metric: &str) -> u64 {
+        let members = self.etcd_metric(metric).await;
         members.into_iter().map(|(_, bytes)| bytes as u64).max().unwrap_or_default()
     }
 

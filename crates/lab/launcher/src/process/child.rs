@@ -12,6 +12,10 @@ use super::{Group, Priorities};
 use crate::Launch;
 use crate::measure::procfs;
 
+/// glibc keeps seven freed blocks of each size up to 1 KiB. Over hours that adds 230 KiB to every
+/// agent, which counts when thousands share a machine. See journal/soak.md.
+const SMALL_MALLOC_CACHE: &str = "glibc.malloc.tcache_max=128";
+
 /// How long a signal may take to have its effect, on a process that waits for its disk.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -41,7 +45,7 @@ impl Process {
         let (program, arguments) = launch.command.split_first().context("an empty command")?;
         let log = File::options().create(true).append(true).open(&launch.log)?;
         let mut command = Command::new(program);
-        command.args(arguments).args(flags);
+        command.args(arguments).args(flags).env("GLIBC_TUNABLES", SMALL_MALLOC_CACHE);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         group.adopt(&mut command);
         let child = priorities.spawn(launch.role, || command.spawn());
