@@ -32,6 +32,10 @@ pub struct Report {
     pub start_and_load_s: f64,
     /// How far two machines' clocks may differ after correction.
     pub clock_error_ms: f64,
+    /// How long a public address rested between two tenants in this run.
+    pub hold_down_ms: u64,
+    /// How long it does unless that is shortened.
+    pub default_hold_down_ms: u64,
     pub fleet: Fleet,
     pub effect_ms: Effects,
     /// By the repeated probes alone, and unweighted.

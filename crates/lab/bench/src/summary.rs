@@ -52,7 +52,17 @@ pub(crate) fn fleet(report: &Report) -> String {
         format!("{} {noun}{}", number(count.into()), if count == 1 { "" } else { "s" })
     });
     let (start, measured) = (number(report.start_and_load_s), report.duration_s);
-    format!("{}; started and loaded in {start} s, measured for {measured} s", counts.join(", "))
+    let counts = counts.join(", ");
+    let mut text = format!("{counts}; started and loaded in {start} s, measured for {measured} s.");
+    if report.hold_down_ms < report.default_hold_down_ms {
+        let [used, usual] =
+            [report.hold_down_ms, report.default_hold_down_ms].map(|ms| number(ms as f64 / 1e3));
+        let _ = write!(
+            text,
+            "\nThe hold-down of a public address between tenants was shortened from {usual} s to {used} s."
+        );
+    }
+    text
 }
 
 pub(crate) fn verdict(report: &Report) -> String {

@@ -55,6 +55,13 @@ impl World {
                 Action::AddRoute { route } | Action::RemoveRoute { route } => {
                     note(Subject::Route(change.tenant, route));
                 }
+                Action::Reassign { floating, from, vm } => {
+                    note(Subject::Floating(floating));
+                    for vm in [from, vm] {
+                        note(Subject::Holding(floating, vm));
+                        note(Subject::FloatingOf(vm));
+                    }
+                }
                 Action::Release { floating, vm } | Action::Claim { floating, vm } => {
                     note(Subject::Holding(floating, vm));
                     note(Subject::Floating(floating));

@@ -44,6 +44,11 @@ fn replay(plan: &Plan) {
             Action::Release { floating, vm } => {
                 assert_eq!(holders[floating as usize].take(), Some(vm))
             }
+            Action::Reassign { floating, from, vm } => {
+                assert_eq!(plan.vm(from).tenant, plan.vm(vm).tenant);
+                assert!(hosts.contains_key(&vm) && !holders.contains(&Some(vm)));
+                assert_eq!(holders[floating as usize].replace(vm), Some(from));
+            }
             Action::Claim { floating, vm } => {
                 assert!(hosts.contains_key(&vm) && !holders.contains(&Some(vm)));
                 assert_eq!(holders[floating as usize].replace(vm), None);

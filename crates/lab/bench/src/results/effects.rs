@@ -6,7 +6,7 @@ use std::{
 };
 
 use meshgate_guests::{Effect, Tally};
-use meshgate_workload::{ChangeIx, ChangeKind, HostIx, Micros, Plan, SECOND};
+use meshgate_workload::{Action, Change, ChangeIx, ChangeKind, HostIx, Micros, Plan, SECOND};
 
 use super::times::{Timed, in_order, slowest, within};
 use crate::{
@@ -65,12 +65,8 @@ impl<'a> EffectTimes<'a> {
         let (logged, weights): (HashMap<_, _>, _) = (logged.collect(), weights(plan));
         let sample = |probed: Effect| {
             let (index, change) = (probed.change, plan.change(probed.change));
-            let since = tally
-                .resumed
-                .get(&index)
-                .or(journal.timed_from.get(&index))
-                .copied()
-                .unwrap_or(change.at);
+            let held_down = journal.timed_from.get(&index).filter(|_| changes_tenant(plan, change));
+            let since = tally.resumed.get(&index).or(held_down).copied().unwrap_or(change.at);
             let ms = |at: Micros| millis(at.saturating_sub(since)).min(NEVER_MS);
             let by_probes = probed.at.unwrap_or(Micros::MAX);
             let is_fleet_wide = change.action.kind().is_some_and(ChangeKind::needs_every_host);
@@ -153,9 +149,15 @@ impl<'a> EffectTimes<'a> {
     }
 }
 
+/// Whether a claim is for an address that another tenant had, and so must wait out the hold-down.
+fn changes_tenant(plan: &Plan, claim: &Change) -> bool {
+    let mut earlier = claim.after.iter().map(|&change| plan.change(change));
+    earlier.any(|it| matches!(it.action, Action::Release { .. }) && it.tenant != claim.tenant)
+}
+
 /// For each second of the plan, how many changes each sampled one stands for.
 fn weights(plan: &Plan) -> HashMap<Micros, f64> {
-    let weigh = |second: &[meshgate_workload::Change]| {
+    let weigh = |second: &[Change]| {
         let all = second.iter().filter(|change| change.action.kind().is_some()).count();
         let sampled = second.iter().filter(|change| change.sampled).count();
         (second[0].at / SECOND, all as f64 / sampled.max(1) as f64)

@@ -124,6 +124,12 @@ impl Turn<'_> {
                 absent(Thing::Floating(floating))?;
                 Write::create(tenant, vec![tenancy.claim(floating, vm)?])
             }
+            Action::Reassign { floating, from, vm }
+                if floating_of(from)? == Some(Thing::Floating(floating))
+                    && floating_of(vm)?.is_none() =>
+            {
+                tenancy.reassignment(floating, vm)
+            }
             _ => None,
         }
     }

@@ -131,6 +131,13 @@ impl Tenancy {
         Some(Creation { thing: Thing::Floating(floating), state: Some(port.to_string()), fields })
     }
 
+    pub(super) fn reassignment(&self, floating: FloatingIx, vm: VmIx) -> Option<Write> {
+        let (thing, port) = (Thing::Floating(floating), self.port(vm)?);
+        let path = format!("/v2.0/floatingips/{}", self.id(thing)?);
+        let request = Request::put(path, &json!({"floatingip": {"port_id": port}}));
+        Some(Write::new(self.plan.vm(vm).tenant, request, vec![(thing, Some(port.to_string()))]))
+    }
+
     pub(super) fn floating_fields(&self, floating: FloatingIx) -> Value {
         json!({
             "floating_network_id": self.public_network,

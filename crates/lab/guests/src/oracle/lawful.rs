@@ -25,11 +25,14 @@ const GATEWAY_GRACE: Time = SECOND;
 
 type Needs = SmallVec<[Subject; 5]>;
 
-/// The state that an action leaves its subject in.
-fn leaves(action: Action) -> Option<bool> {
+/// The state that an action leaves one of its subjects in.
+fn leaves(action: Action, subject: Subject) -> Option<bool> {
     match action {
         Action::Move { .. } => None,
         Action::Delete { .. } => Some(false),
+        Action::Reassign { from, .. } => Some(
+            !matches!(subject, Subject::Holding(_, vm) | Subject::FloatingOf(vm) if vm == from),
+        ),
         _ => Some(action.opens()),
     }
 }
@@ -119,7 +122,8 @@ impl Facts {
     }
 
     fn switches(&self, subject: Subject) -> impl Iterator<Item = (ChangeIx, bool)> {
-        let state = |change| Some((change, leaves(self.world.plan.change(change).action)?));
+        let state =
+            move |change| Some((change, leaves(self.world.plan.change(change).action, subject)?));
         self.world.history(subject).iter().copied().filter_map(state)
     }
 
@@ -144,7 +148,9 @@ impl Facts {
         let mut has_left = false;
         for &change in self.world.history(Subject::Floating(floating)) {
             match self.world.plan.change(change).action {
-                Action::Claim { vm: owner, .. } if owner == vm => {
+                Action::Claim { vm: owner, .. } | Action::Reassign { vm: owner, .. }
+                    if owner == vm =>
+                {
                     has_left &= !self.was_sent(change, span.until);
                 }
                 Action::Claim { .. } => {

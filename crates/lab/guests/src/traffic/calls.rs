@@ -212,7 +212,7 @@ impl Draw<'_> {
         let floating = self.traffic.world.plan.floating_ips[index];
         let holder = match self.latest(Subject::Floating(index as u32)) {
             None => floating.vm,
-            Some(Some(Action::Claim { vm, .. })) => vm,
+            Some(Some(Action::Claim { vm, .. } | Action::Reassign { vm, .. })) => vm,
             Some(_) => return None,
         };
         let mut call = self.open_call(caller, Party::Vm(holder));

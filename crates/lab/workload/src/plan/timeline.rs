@@ -78,6 +78,9 @@ pub enum Action {
     Release { floating: FloatingIx, vm: VmIx },
     /// The floating IP is made again, for this VM. Probes from outside start to pass.
     Claim { floating: FloatingIx, vm: VmIx },
+    /// One call points the floating IP at another VM of its tenant. Probes from outside start to
+    /// reach that one.
+    Reassign { floating: FloatingIx, from: VmIx, vm: VmIx },
     /// The tenant's router, networks, groups, initial rules and initial routes are made. Its VMs
     /// then boot by changes of their own.
     CreateTenant,
@@ -113,7 +116,9 @@ impl Action {
             Self::Move { .. } => Some(ChangeKind::Move),
             Self::AddRule { .. } | Self::RemoveRule { .. } => Some(ChangeKind::Rule),
             Self::AddRoute { .. } | Self::RemoveRoute { .. } => Some(ChangeKind::Route),
-            Self::Release { .. } | Self::Claim { .. } => Some(ChangeKind::FloatingIp),
+            Self::Release { .. } | Self::Claim { .. } | Self::Reassign { .. } => {
+                Some(ChangeKind::FloatingIp)
+            }
             Self::JoinGroup { .. } | Self::LeaveGroup { .. } => Some(ChangeKind::Group),
             Self::Delete { .. } | Self::CreateTenant | Self::DeleteTenant => None,
         }
@@ -128,6 +133,7 @@ impl Action {
             | Self::JoinGroup { vm, .. }
             | Self::LeaveGroup { vm, .. }
             | Self::Release { vm, .. }
+            | Self::Reassign { vm, .. }
             | Self::Claim { vm, .. } => Some(vm),
             _ => None,
         }

@@ -21,7 +21,8 @@ const NEEDED_AFTER: Micros = 4 * SECOND;
 pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
     let mut moved = vec![false; plan.floating_ips.len()];
     for change in &plan.changes {
-        if let Action::Release { floating, .. } = change.action {
+        if let Action::Release { floating, .. } | Action::Reassign { floating, .. } = change.action
+        {
             moved[floating as usize] = true;
         }
     }
@@ -64,9 +65,9 @@ impl Chooser<'_> {
                 self.as_member(vm, group)
             }
             Action::AddRoute { route } | Action::RemoveRoute { route } => self.over_route(route),
-            Action::Release { floating, vm } | Action::Claim { floating, vm } => {
-                self.through_gateways(floating, vm)
-            }
+            Action::Release { floating, vm }
+            | Action::Claim { floating, vm }
+            | Action::Reassign { floating, vm, .. } => self.through_gateways(floating, vm),
             Action::Delete { .. } | Action::CreateTenant | Action::DeleteTenant => Vec::new(),
         }
     }

@@ -137,6 +137,7 @@ impl<'a> Script<'a> {
             What::EditGroups => self.edit_groups()?,
             What::EditRoute => self.edit_route()?,
             What::MoveFloatingIp => self.move_floating_ip()?,
+            What::ReassignFloatingIp => self.reassign_floating_ip()?,
             What::Recycle => self.recycle(),
             What::Flood => _ = self.cast_member(usize::MAX)?,
         }

@@ -100,6 +100,26 @@ impl Script<'_> {
         Some(())
     }
 
+    pub fn reassign_floating_ip(&mut self) -> Option<()> {
+        let is_public = |script: &Self, vm: VmIx| script.vms[vm as usize].floating.is_some();
+        let (tenant, from, vm) = self.candidates().into_iter().find_map(|tenant| {
+            let from = self.draw_vm(tenant, is_public)?;
+            Some((tenant, from, self.draw_vm(tenant, |script, vm| !is_public(script, vm))?))
+        })?;
+        let floating = self.vms[from as usize].floating.take()?;
+        let after = [self.floating[floating as usize].1, self.vms[from as usize].floated_by];
+        let change = self.push(
+            0,
+            tenant,
+            Action::Reassign { floating, from, vm },
+            after.into_iter().flatten(),
+        );
+        self.floating[floating as usize] = (vm, Some(change));
+        self.vms[from as usize].floated_by = Some(change);
+        self.vms[vm as usize].floating = Some(floating);
+        Some(())
+    }
+
     /// Deletes one of the smaller half of the tenants, and makes its twin.
     pub fn recycle(&mut self) {
         let small = self.ranks.len() / 2..self.ranks.len();

@@ -42,6 +42,7 @@ pub(super) enum What {
     EditGroups,
     EditRoute,
     MoveFloatingIp,
+    ReassignFloatingIp,
     Recycle,
     Flood,
 }
@@ -83,6 +84,10 @@ fn churn(plan: &Plan, random: &mut Random) -> Result<Vec<Want>, SpecError> {
         (What::EditRoute, churn.route_edits_per_s),
         (What::MoveFloatingIp, churn.floating_ip_moves_per_s),
         (What::EditGroups, churn.rule_edits_per_s * churn.group_changes_per_rule_edit),
+        (
+            What::ReassignFloatingIp,
+            churn.floating_ip_moves_per_s * churn.reassigns_per_floating_ip_move,
+        ),
     ] {
         if rate * seconds + wants.len() as f64 > MAX_WANTS {
             return Err(too_many("churn"));

@@ -154,6 +154,12 @@ impl Churn {
             within(&format!("churn.{name}"), rate, 0.0, MAX_WRITES_PER_S)?;
         }
         within("churn.group_changes_per_rule_edit", self.group_changes_per_rule_edit, 0.0, 1000.0)?;
+        within(
+            "churn.reassigns_per_floating_ip_move",
+            self.reassigns_per_floating_ip_move,
+            0.0,
+            1000.0,
+        )?;
         within("churn.tenant_zipf", self.tenant_zipf, 0.0, MAX_ZIPF)
     }
 }

@@ -52,11 +52,18 @@ pub struct Fleet {
     pub hosts_per_rack: u32,
     pub gateways: u32,
     pub store_replicas: u32,
+    pub hold_down_ms: u32,
 }
 
 impl Default for Fleet {
     fn default() -> Self {
-        Self { hosts: 4000, hosts_per_rack: 40, gateways: 16, store_replicas: 3 }
+        Self {
+            hosts: 4000,
+            hosts_per_rack: 40,
+            gateways: 16,
+            store_replicas: 3,
+            hold_down_ms: 1000,
+        }
     }
 }
 
@@ -194,6 +201,7 @@ pub struct Churn {
     pub group_changes_per_rule_edit: f64,
     pub route_edits_per_s: f64,
     pub floating_ip_moves_per_s: f64,
+    pub reassigns_per_floating_ip_move: f64,
     pub tenant_zipf: f64,
 }
 
@@ -206,6 +214,7 @@ impl Default for Churn {
             group_changes_per_rule_edit: 0.25,
             route_edits_per_s: 0.2,
             floating_ip_moves_per_s: 0.2,
+            reassigns_per_floating_ip_move: 1.0,
             tenant_zipf: 1.0,
         }
     }
