@@ -41,6 +41,10 @@ pub struct BenchArgs {
     /// This machine's place in that list, from 0
     #[arg(long, value_name = "INDEX", requires = "machines", help_heading = MANY)]
     pub machine: Option<usize>,
+    /// How many of the first machines run only the control plane [default: enough for it, if
+    /// there are 8 or more machines]
+    #[arg(long, value_name = "N", requires = "machines", help_heading = MANY)]
+    pub control_machines: Option<usize>,
     /// The ports that each machine may use
     #[arg(long, value_name = "FIRST-LAST", default_value_t, help_heading = MANY)]
     pub ports: PortRange,
@@ -52,7 +56,7 @@ pub struct BenchArgs {
 /// How emulated guests and agents exchange frames. Tunnels are UDP either way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum VmTransport {
-    /// Rings in shared memory. A VM that has moved may use UDP
+    /// Rings in shared memory.
     Ring,
     /// The agent's UDP socket for guests
     Udp,

@@ -48,6 +48,9 @@ pub struct Report {
     pub violations: BTreeMap<String, u64>,
     /// Reasons to doubt the run, such as a generator that lost frames.
     pub warnings: Vec<String>,
+    /// Between all machines.
+    pub underlay: Underlay,
+    pub tails: Vec<Tail>,
     pub machines: Vec<Machine>,
     pub events: Vec<Event>,
     /// One for each second, from the start of the warm-up.
@@ -205,9 +208,12 @@ pub struct Cost {
     pub cpu_us_per_connection: f64,
     pub generator_cores: f64,
     pub generator_lag_p99_ms: f64,
+    pub generator_lag_max_ms: f64,
     pub probes_per_s: f64,
     pub agent_pss_mib_p50: f64,
     pub agent_pss_mib_max: f64,
+    pub agent_rss_mib_p50: f64,
+    pub agent_rss_mib_max: f64,
     pub store_watches: u64,
     pub control_bytes_per_change: f64,
     /// `control_bytes_per_change`, divided among the agents that held each change's tenant.
@@ -224,8 +230,43 @@ pub struct Machine {
     pub cores: u32,
     pub memory_mib: u64,
     pub agents: u32,
+    pub hosts: u32,
+    pub gateways: u32,
+    /// Its processes of the control plane.
+    pub control: Vec<String>,
+    pub guest_threads: u32,
     /// Mean cores used by Meshgate and the generator together.
     pub busy_cores: f64,
+    /// Mean cores used by anything.
+    pub system_busy_cores: f64,
+    /// Mean cores that it wanted, but that its hypervisor gave to others.
+    pub stolen_cores: f64,
+    /// The same in the worst second.
+    pub stolen_cores_max: f64,
+    /// Between it and other machines.
+    pub underlay: Underlay,
+    /// Of the connections that its guests opened, as are the next two.
+    pub generator_lag_p99_ms: f64,
+    pub setup_p99_ms: f64,
+    pub first_try_share: f64,
+}
+
+/// Plain UDP datagrams between machines, sent under the load and without Meshgate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Underlay {
+    pub round_trip_ms: Spread,
+    pub lost: u64,
+}
+
+/// The machine that has a part in the most of some bad cases.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tail {
+    /// What the cases are.
+    pub of: String,
+    pub cases: u64,
+    /// An index into `machines`.
+    pub machine: usize,
+    pub involved_in: u64,
 }
 
 /// An event of the workload. `at_s` counts from the end of the warm-up.

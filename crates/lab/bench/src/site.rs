@@ -87,6 +87,11 @@ impl Site {
         self.layout.lab_address(self.machine, 1 + nth as u16).context("--ports is too narrow")
     }
 
+    /// Where a machine answers bare round trips.
+    pub fn echo_address(&self, machine: usize) -> Result<SocketAddr> {
+        self.layout.lab_address(machine, Layout::LAB_PORTS - 1).context("--ports is too narrow")
+    }
+
     /// Every agent, in the plan's order.
     pub fn agents(&self) -> impl Iterator<Item = &Place> {
         self.layout.of_role(Role::Host).iter().chain(self.layout.of_role(Role::Gateway))
@@ -113,6 +118,7 @@ fn shape(plan: &Plan, args: &BenchArgs) -> Shape {
     Shape {
         api_servers: args.api_servers.map_or(usual.api_servers, usize::from),
         relays: args.relays.map_or(usual.relays, usize::from),
+        control_machines: args.control_machines,
         ..usual
     }
 }

@@ -2,7 +2,9 @@
 
 use std::fmt::Write;
 
-use crate::report::{MIN_SAMPLES_FOR_P99, NEVER_MS, Report, Spread, Verdict, WeightedSpread};
+use crate::report::{
+    MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, Tail, Verdict, WeightedSpread,
+};
 
 /// The most cases of one violation that are printed.
 const CASES_PRINTED: usize = 3;
@@ -78,8 +80,8 @@ pub(crate) fn verdict(report: &Report) -> String {
     }
 }
 
-pub(crate) fn sections(report: &Report) -> [Section; 3] {
-    [changes(report), connections(report), cost(report)]
+pub(crate) fn sections(report: &Report) -> [Section; 4] {
+    [changes(report), connections(report), cost(report), machines(report)]
 }
 
 fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report) -> Section {
@@ -103,7 +105,7 @@ fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report
 fn connections(Report { connections: all, .. }: &Report) -> Section {
     let (offered, completed) = (number(all.offered_per_s), number(all.completed_per_s));
     let rows = vec![
-        row("a second", format!("{offered} offered, {completed} completed")),
+        row("per second", format!("{offered} offered, {completed} completed")),
         row("first try", percent(all.first_try_share)),
         row("  small tenants", percent(all.small_tenants_first_try_share)),
         row("  worst tenant", percent(all.worst_tenant_first_try_share)),
@@ -119,19 +121,54 @@ fn cost(Report { cost, .. }: &Report) -> Section {
     let (median, most) = (number(cost.agent_pss_mib_p50), number(cost.agent_pss_mib_max));
     let (generator, lag) = (cost.generator_cores, millis(cost.generator_lag_p99_ms));
     let rows = vec![
-        row("CPU a connection", format!("{} µs", number(cost.cpu_us_per_connection))),
+        row("CPU per connection", format!("{} µs", number(cost.cpu_us_per_connection))),
         row("cores", cores.collect::<Vec<_>>().join(", ")),
         row("agent memory (PSS)", format!("p50 {median} MiB, max {most} MiB")),
+        row(
+            "agent memory (RSS)",
+            format!(
+                "p50 {} MiB, max {} MiB",
+                number(cost.agent_rss_mib_p50),
+                number(cost.agent_rss_mib_max)
+            ),
+        ),
         row("store watches", cost.store_watches.to_string()),
-        row("control bytes", format!("{} a change", number(cost.control_bytes_per_change))),
+        row("control bytes", format!("{} per change", number(cost.control_bytes_per_change))),
         row(
             "state messages",
-            format!("{} a connection", number(cost.state_messages_per_connection)),
+            format!("{} per connection", number(cost.state_messages_per_connection)),
         ),
         row("generator", format!("{generator:.2} cores, lag p99 {lag}")),
-        row("probes", format!("{} a second", number(cost.probes_per_s))),
+        row("probes", format!("{} per second", number(cost.probes_per_s))),
     ];
     Section { title: "Cost", rows }
+}
+
+fn machines(Report { machines, underlay, tails, .. }: &Report) -> Section {
+    let worst = |of: fn(&Machine) -> f64, show: fn(f64) -> String| {
+        let worst = machines.iter().enumerate().max_by(|a, b| of(a.1).total_cmp(&of(b.1)));
+        worst
+            .map_or("none".to_owned(), |(index, it)| format!("{} on machine {index}", show(of(it))))
+    };
+    let cores = |cores| format!("{cores:.2} cores");
+    let mut rows = vec![
+        row(
+            "bare round trip",
+            format!("{}, {} lost", spread(&underlay.round_trip_ms), underlay.lost),
+        ),
+        row("  worst p99", worst(|it| it.underlay.round_trip_ms.p99, millis)),
+        row("most stolen time", worst(|it| it.stolen_cores, cores)),
+        row("  in one second", worst(|it| it.stolen_cores_max, cores)),
+        row("worst generator lag", worst(|it| it.generator_lag_p99_ms, millis)),
+    ];
+    for Tail { of, cases, machine, involved_in } in tails {
+        let address = machines.get(*machine).map_or("", |it| &it.address);
+        rows.push(row(
+            of,
+            format!("machine {machine} ({address}) had a part in {involved_in} of {cases}"),
+        ));
+    }
+    Section { title: "Machines", rows }
 }
 
 fn row(label: &str, value: String) -> (String, String) {

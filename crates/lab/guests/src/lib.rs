@@ -22,6 +22,7 @@ mod notice;
 mod oracle;
 mod packet;
 mod player;
+mod replicas;
 mod seating;
 mod shard;
 mod tally;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, net::Ipv4Addr, ops::Range};
 
 use meshgate_workload::{ChangeIx, End, HostIx, Plan, VmIx};
 
-use crate::call::Party;
+use crate::{call::Party, replicas::Replicas};
 
 /// A player: the index of its machine.
 pub type PlayerIx = u32;
@@ -25,17 +25,20 @@ pub struct Seating {
     player_of_shard: Vec<PlayerIx>,
     outside_shards: u32,
     servers: u32,
+    replicas: Replicas,
 }
 
 impl Seating {
     /// `player_of_host` has an entry for each host (not the gateways), and `threads` one for each
-    /// player. [`threads_for`](Self::threads_for) suggests a number.
+    /// player, which may be 0 for one without hosts. [`threads_for`](Self::threads_for) suggests a number.
     pub fn new(plan: &Plan, player_of_host: &[PlayerIx], threads: &[u32]) -> Self {
-        let each = |(player, &count): (PlayerIx, &u32)| (0..count.max(1)).map(move |_| player);
+        let each = |(player, &count): (PlayerIx, &u32)| (0..count).map(move |_| player);
         let player_of_shard: Vec<_> = (0..).zip(threads).flat_map(each).collect();
-        let servers = plan.spec.traffic.outside_servers.max(1);
+        let replicas = Replicas::new(plan);
+        let servers = replicas.addresses();
         let outside_shards = (player_of_shard.len() as u32).min(MAX_OUTSIDE_SHARDS).min(servers);
-        let mut seating = Self { shard_of_host: vec![], player_of_shard, outside_shards, servers };
+        let mut seating =
+            Self { shard_of_host: vec![], player_of_shard, outside_shards, servers, replicas };
         let mut seated = vec![0; threads.len()];
         for &player in player_of_host {
             let (shards, turn) = (seating.shards_of(player), &mut seated[player as usize]);
@@ -104,7 +107,7 @@ impl Seating {
 
     /// Outside shards are spaced evenly, so that they fall on different machines.
     fn outside_shard(&self, part: u32) -> ShardIx {
-        part * (self.shards() / self.outside_shards)
+        part * self.shards() / self.outside_shards
     }
 
     pub(crate) fn shards(&self) -> u32 {
@@ -116,6 +119,12 @@ impl Seating {
         start as u32..self.player_of_shard.partition_point(|&other| other <= player) as u32
     }
 
+    /// The replica of one of the workload's outside servers that a VM calls.
+    pub(crate) fn replica(&self, server: u32, caller: Party) -> Party {
+        Party::Server(self.replicas.for_caller(server, caller.to_bits()))
+    }
+
+    /// How many outside servers there are, with their replicas.
     pub(crate) fn servers(&self) -> u32 {
         self.servers
     }

@@ -2,6 +2,7 @@
 
 mod axis;
 mod plot;
+mod words;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -23,7 +24,7 @@ pub fn render(report: &Report) -> String {
                 title { "Meshgate: " (summary::title(report)) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
-            body { (headline(report)) (figures(report)) (over_time(report)) (details(report)) }
+            body { (headline(report)) (figures(report)) (over_time(report)) (machines(report)) (details(report)) }
         }
     }
     .into_string()
@@ -37,9 +38,9 @@ fn headline(report: &Report) -> Markup {
             (None, 0) => ("time to effect", "none timed".to_owned()),
             (None, _) => ("time to effect, slowest (too few for a p99)", millis(effect.max)),
         },
-        ("connections a second", number(report.connections.completed_per_s)),
+        ("connections completed per second", number(report.connections.completed_per_s)),
         ("first try", percent(report.connections.first_try_share)),
-        ("CPU a connection", format!("{} µs", number(report.cost.cpu_us_per_connection))),
+        ("CPU per connection", format!("{} µs", number(report.cost.cpu_us_per_connection))),
     ];
     html! {
         h1 { "Meshgate: " (summary::title(report)) }
@@ -53,8 +54,16 @@ fn headline(report: &Report) -> Markup {
 fn figures(report: &Report) -> Markup {
     html! {
         .sections {
-            @for part in summary::sections(report) { section { h2 { (part.title) } (table(part.rows)) } }
-            section { h2 { "Violations" } (table(&report.violations)) }
+            @for part in summary::sections(report) {
+                section { h2 { (part.title) } (table(part.rows)) (words::explain(part.title)) }
+            }
+        }
+        h2 { "Violations" }
+        p { "Each is a broken promise, and one is enough to fail the run." }
+        table {
+            @for (kind, count) in &report.violations {
+                tr { th { (kind) } td { (count) } td.meaning { (words::violation(kind)) } }
+            }
         }
     }
 }
@@ -67,14 +76,14 @@ fn over_time(report: &Report) -> Markup {
         times(report, "Apply time on the last host, ms", |Second { apply_ms: it, .. }| {
             (it.count > 0).then_some((it.p50, it.max))
         }),
-        Plot::new(report, "Writes a second", Scale::Linear)
+        Plot::new(report, "Writes per second", Scale::Linear)
             .line("saved", |second| Some(second.writes.saved as f64))
             .line("refused", |second| Some(second.writes.refused as f64))
             .line("unknown", |second| Some(second.writes.unknown as f64)),
         Plot::new(report, "Write time, ms", Scale::Logarithmic)
             .line("p50", |second| measured(second.writes.p50_ms))
             .line("p99", |Second { writes, .. }| p99(writes.p99_ms, writes.saved)),
-        Plot::new(report, "Connections a second", Scale::Linear)
+        Plot::new(report, "Connections per second", Scale::Linear)
             .line("offered", |second| Some(second.offered as f64))
             .line("completed", |second| Some(second.completed as f64))
             .line("excused", |second| Some(second.excused as f64)),
@@ -120,15 +129,41 @@ fn cores(report: &Report) -> Plot<'_> {
     })
 }
 
-fn details(Report { details, machines, connections, clock_error_ms, .. }: &Report) -> Markup {
-    let machines = machines.iter().map(|machine| {
-        let (busy, cores, agents) = (machine.busy_cores, machine.cores, machine.agents);
-        let memory = number(machine.memory_mib as f64);
-        (
-            &machine.address,
-            format!("{busy:.1} of {cores} cores busy, {memory} MiB, {agents} agents"),
-        )
-    });
+fn machines(Report { machines, clock_error_ms, .. }: &Report) -> Markup {
+    let columns = [
+        "machine",
+        "runs",
+        "cores busy",
+        "stolen: mean, worst second",
+        "bare round trip p99",
+        "generator lag p99",
+        "set-up p99",
+        "first try",
+    ];
+    html! {
+        h2 { "Each machine" }
+        p { "Their clocks agree within " (millis(*clock_error_ms)) ". The last three columns are of the connections that a machine's guests opened." }
+        table.wide {
+            tr { @for column in columns { th { (column) } } }
+            @for (index, it) in machines.iter().enumerate() {
+                tr {
+                    td { (index) ": " (it.address) }
+                    td { (it.hosts) " hosts, " (it.gateways) " gateways" @for name in &it.control { ", " (name) } }
+                    td { (format!("{:.1} of {} (system {:.1})", it.busy_cores, it.cores, it.system_busy_cores)) }
+                    td { (format!("{:.2}, {:.2}", it.stolen_cores, it.stolen_cores_max)) }
+                    td { (millis(it.underlay.round_trip_ms.p99)) }
+                    @if it.guest_threads == 0 { td colspan="3" { "no guests" } } @else {
+                        td { (millis(it.generator_lag_p99_ms)) }
+                        td { (millis(it.setup_p99_ms)) }
+                        td { (percent(it.first_try_share)) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn details(Report { details, connections, .. }: &Report) -> Markup {
     let steps = details.start_steps_s.iter().map(|(step, took)| (step, format!("{took:.2} s")));
     html! {
         h2 { "Details" }
@@ -142,7 +177,6 @@ fn details(Report { details, machines, connections, clock_error_ms, .. }: &Repor
         (folded("The agents' counters", table(&details.agent_counters)))
         (folded("The generator's counters", table(&details.generator)))
         (folded("Starting and loading", table(steps)))
-        (folded(&format!("Machines (clocks agree within {})", millis(*clock_error_ms)), table(machines)))
     }
 }
 

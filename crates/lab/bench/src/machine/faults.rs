@@ -1,5 +1,7 @@
 //! This machine's part in each fault of the plan.
 
+use std::time::Instant;
+
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use meshgate_launcher::{self as launcher, Cluster, ProcessId, Role};
@@ -35,21 +37,20 @@ pub(super) async fn inflict_all(
     clock.until(site.plan.warm_at).await;
     cluster.copy_disks(aged).await.context("cannot copy the disks that are to come back old")?;
 
-    let inflict = async |(index, planned): (u32, &Fault)| {
+    let play = async |(index, planned): (u32, &Fault)| {
         clock.until(planned.at).await;
         let victims = victims(site, spoke, index, &planned.victims).await;
-        let fault = in_launchers_terms(planned.harm, victims.clone());
         let began = clock.now();
-        cluster.begin(&fault).await.with_context(|| format!("cannot begin fault {index}"))?;
-        clock.until(planned.until).await;
-        cluster.end(&fault).await.with_context(|| format!("cannot end fault {index}"))?;
+        let done =
+            inflict(cluster, planned.harm, victims.clone(), clock.instant(planned.until)).await;
+        done.with_context(|| format!("cannot inflict fault {index}"))?;
         let ended = clock.now();
         spoke.say(Up::FaultOver { fault: index, at: ended });
         let victims = if matches!(planned.harm, Harm::Lose(_)) { Vec::new() } else { victims };
         let lost_disk = matches!(planned.harm, Harm::Kill(Disk::Empty | Disk::Old));
         Ok(Downtime { victims, span: (began, ended), lost_disk })
     };
-    try_join_all((0..).zip(faults).map(&inflict)).await
+    try_join_all((0..).zip(faults).map(&play)).await
 }
 
 async fn victims(site: &Site, spoke: &Spoke, fault: u32, planned: &Victims) -> Vec<ProcessId> {
@@ -81,12 +82,19 @@ fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
             all(Role::Api).chain(all(Role::Relay)).filter(|id| id.index % 2 == 1).collect()
         }
         Victims::Control(Target::ControlAll) => all(Role::Api).chain(all(Role::Relay)).collect(),
+        Victims::Control(Target::OneRelay) => vec![Role::Relay.at(0)],
         Victims::Control(Target::Hosts | Target::Gateways) => Vec::new(),
     }
 }
 
-fn in_launchers_terms(harm: Harm, victims: Vec<ProcessId>) -> launcher::Fault {
-    match harm {
+async fn inflict(
+    cluster: &Cluster,
+    harm: Harm,
+    victims: Vec<ProcessId>,
+    until: Instant,
+) -> Result<()> {
+    let fault = match harm {
+        Harm::Slow(factor) => return cluster.slow(victims, factor, until).await,
         Harm::Kill(disk) => {
             let disk = match disk {
                 Disk::Kept => launcher::Disk::Kept,
@@ -98,5 +106,8 @@ fn in_launchers_terms(harm: Harm, victims: Vec<ProcessId>) -> launcher::Fault {
         Harm::Pause => launcher::Fault::Pause { victims },
         Harm::Cut => launcher::Fault::Cut { victims },
         Harm::Lose(share) => launcher::Fault::Lose { share },
-    }
+    };
+    cluster.begin(&fault).await?;
+    tokio::time::sleep_until(until.into()).await;
+    cluster.end(&fault).await
 }

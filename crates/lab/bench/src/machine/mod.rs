@@ -4,6 +4,7 @@ mod applies;
 mod faults;
 mod meter;
 mod share;
+mod underlay;
 
 use std::{
     convert::Infallible,
@@ -16,9 +17,10 @@ pub(crate) use applies::{Applied, Applies};
 use meshgate_guests::{Config, Crossings, Player, PlayerIx, Seating};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND, Victims};
-pub(crate) use meter::{CpuUse, Footprint, GENERATOR};
+pub(crate) use meter::{CpuUse, Footprint, GENERATOR, SystemLoad};
 pub(crate) use share::tidy;
 use tokio::{sync::SetOnce, task::spawn_blocking};
+pub(crate) use underlay::RoundTrips;
 
 use self::faults::Downtime;
 use crate::{
@@ -47,6 +49,7 @@ pub(crate) async fn play(
 ) -> Result<MachineResult> {
     let _ = cluster.set(share::start(site).await?);
     let cluster = cluster.wait().await;
+    let pinger = underlay::Pinger::bind(site)?;
     spoke.say(Up::Started { threads: share::threads(site) });
     let player = attach_guests(site, cluster, spoke).await?;
     let counters_before = meter::counters(cluster).await;
@@ -56,15 +59,18 @@ pub(crate) async fn play(
     let origin = spoke.expect(pick!(Down::Origin(origin) => origin)).await?;
     let clock = Clock::starting_at(epoch.at + Duration::from_micros(origin));
     player.begin(clock.origin);
+    let measured = site.plan.warm_at..site.plan.end_at;
+    let round_trips = spawn_blocking(move || pinger.run(clock, measured));
     let timeline = async {
         tokio::try_join!(
             faults::inflict_all(site, cluster, spoke, clock),
             meter::cpu_use(&site.plan, cluster, clock),
             meter::footprints(&site.plan, cluster, clock),
+            async { Ok(meter::system_load(&site.plan, clock).await) },
             spoke.expect(pick!(Down::Ended(ending) => ending)),
         )
     };
-    let (downtime, cpu, footprints, ending) = tokio::select! {
+    let (downtime, cpu, footprints, load, ending) = tokio::select! {
         played = timeline => played?,
         never = send_pulses(site, spoke, &player, clock) => match never {},
     };
@@ -74,6 +80,7 @@ pub(crate) async fn play(
     let later = spoke.measure_epoch().await?;
     let drift = later.at.max(epoch.at) - later.at.min(epoch.at);
     let pss = cluster.pss_bytes().await?.into_iter().filter(|(id, _)| id.role.is_agent());
+    let rss = cluster.rss_bytes().await?.into_iter().filter(|(id, _)| id.role.is_agent());
     Ok(MachineResult {
         run: site.fingerprint ^ origin,
         index: site.machine,
@@ -82,6 +89,10 @@ pub(crate) async fn play(
         processes: share::processes(site),
         clock_error: epoch.error.max(later.error + drift).as_micros() as Micros,
         agent_pss_bytes: pss.map(|(_, bytes)| bytes).collect(),
+        agent_rss_bytes: rss.map(|(_, bytes)| bytes).collect(),
+        round_trips: round_trips.await?,
+        agents: site.own_agents().map(|(agent, _)| agent).collect(),
+        load,
         counters: meter::counters(cluster).await.since(&counters_before),
         crashes: cluster.crashes(),
         conductor: None,

@@ -70,10 +70,13 @@ fn capture_sample(plan: &Plan) -> u32 {
     (one_in as u32).min(SPARSEST_SAMPLE).next_power_of_two()
 }
 
-/// How many threads play this machine's guests.
+/// How many threads play this machine's guests. One without hosts plays no outside servers either.
 pub(super) fn threads(site: &Site) -> u32 {
     let own = site.layout.on_machine(site.machine).filter(|place| place.id.role == Role::Host);
     let share = own.count() as f64 / f64::from(site.plan.spec.fleet.hosts);
+    if share == 0.0 {
+        return 0;
+    }
     let surge = site.plan.surges.iter().map(|surge| surge.factor).fold(1.0, f64::max);
     let usual =
         Seating::threads_for(cores(), site.plan.spec.traffic.connections_per_s * surge * share);
@@ -89,12 +92,24 @@ pub(super) fn processes(site: &Site) -> u32 {
 pub(super) fn size(site: &Site) -> report::Machine {
     let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
     let total_kib = meminfo.split_whitespace().nth(1).and_then(|kib| kib.parse::<u64>().ok());
+    let count = |role| {
+        site.layout.on_machine(site.machine).filter(|place| place.id.role == role).count() as u32
+    };
     report::Machine {
         address: site.layout.machines()[site.machine].address.to_string(),
         cores: cores() as u32,
         memory_mib: total_kib.unwrap_or_default() / 1024,
         agents: site.own_agents().count() as u32,
-        busy_cores: 0.0,
+        hosts: count(Role::Host),
+        gateways: count(Role::Gateway),
+        control: site
+            .layout
+            .on_machine(site.machine)
+            .filter(|place| !place.id.role.is_agent())
+            .map(|place| place.id.to_string())
+            .collect(),
+        guest_threads: threads(site),
+        ..report::Machine::default()
     }
 }
 

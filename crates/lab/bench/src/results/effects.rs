@@ -6,7 +6,7 @@ use std::{
 };
 
 use meshgate_guests::{Effect, Tally};
-use meshgate_workload::{Action, Change, ChangeIx, ChangeKind, HostIx, Micros, Plan, SECOND};
+use meshgate_workload::{Action, Change, ChangeIx, ChangeKind, End, HostIx, Micros, Plan, SECOND};
 
 use super::times::{Timed, in_order, slowest, within};
 use crate::{
@@ -31,6 +31,14 @@ enum Evidence {
     Probes,
     ColdProbe,
     Log(HostIx),
+}
+
+/// Where a slow change may have lost its time.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Suspect {
+    /// The API call took most of it.
+    Write,
+    Host(HostIx),
 }
 
 /// One timed change.
@@ -133,6 +141,42 @@ impl<'a> EffectTimes<'a> {
             }
         }
         REASONS.map(str::to_owned).into_iter().zip(counts).collect()
+    }
+
+    /// The suspects of each of the slowest hundredth of the changes, and of 10 at least.
+    pub fn suspects(&self, during: &Range<Micros>) -> Vec<Vec<Suspect>> {
+        let mut samples: Vec<_> = within(&self.samples, during).iter().collect();
+        samples.sort_by(|a, b| b.ms.total_cmp(&a.ms));
+        samples.truncate((samples.len() / 100).max(10));
+        let suspects = |sample: &Timed<Sample>| {
+            let (change, probe) =
+                (self.plan.change(sample.what.probed.change), sample.what.probed.slowest);
+            let write_ms = millis(probe.saved_at.unwrap_or_default().saturating_sub(change.at));
+            let host = |end| match end {
+                End::Vm(vm) => self.plan.host_at(vm, change.at + 1),
+                End::Outside(gateway) => Some(self.plan.spec.fleet.hosts + gateway),
+            };
+            let path = change.probes[usize::from(probe.probe)].path;
+            match sample.what.last {
+                // A move waits for no write.
+                _ if write_ms > sample.ms / 2.0
+                    && !matches!(change.action, Action::Move { .. }) =>
+                {
+                    vec![Suspect::Write]
+                }
+                Evidence::Log(host) => vec![Suspect::Host(host)],
+                Evidence::ColdProbe => Vec::new(),
+                Evidence::Probes => {
+                    let left = change.action.vm().and_then(|vm| self.plan.host_at(vm, change.at));
+                    [host(path.from), host(path.to), left]
+                        .into_iter()
+                        .flatten()
+                        .map(Suspect::Host)
+                        .collect()
+                }
+            }
+        };
+        samples.into_iter().map(suspects).collect()
     }
 
     pub fn slowest(&self, during: &Range<Micros>) -> Vec<String> {

@@ -11,6 +11,7 @@ use serde_json::Value;
 use super::{
     ConductorResult, MachineResult, add,
     effects::EffectTimes,
+    machines::Machines,
     times::Times,
     verdict::{self, Diligence},
 };
@@ -42,11 +43,7 @@ pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
     check_complete(&results)?;
     let conductor = results[0].conductor.take().context("machine 0's result lacks its own part")?;
     let plan = conductor.workload.plan()?;
-    let machines = results.iter().map(|result| report::Machine {
-        busy_cores: seconds(result.cpu.measured.values().sum()) / plan.spec.duration_s,
-        ..result.size.clone()
-    });
-    let machines = machines.collect();
+    let machines = Machines::new(&plan, &results);
     let sum = results.into_iter().reduce(MachineResult::plus).context("there are no results")?;
     let times = Times::new(&plan, &conductor.journal, &sum.applies);
     let effects =
@@ -89,6 +86,7 @@ impl MachineResult {
             add(&mut mine.pss_bytes, theirs.pss_bytes);
         }
         self.agent_pss_bytes.extend(other.agent_pss_bytes);
+        self.agent_rss_bytes.extend(other.agent_rss_bytes);
         self.counters.merge(other.counters);
         self.crashes.extend(other.crashes);
         self
@@ -106,7 +104,7 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    fn report(&self, machines: Vec<report::Machine>) -> Report {
+    fn report(&self, machines: Machines) -> Report {
         let (spec, violations) = (&self.plan.spec, self.violations());
         let mut report = Report {
             name: spec.name.clone(),
@@ -127,7 +125,7 @@ impl Run<'_> {
                 networks: spec.tenants.networks,
                 tenants: spec.tenants.count,
                 processes: self.sum.processes,
-                machines: machines.len() as u32,
+                machines: machines.each.len() as u32,
             },
             effect_ms: self.effects.effects(&self.measured),
             probed_effect_ms: self.effects.probed(&self.measured),
@@ -140,7 +138,9 @@ impl Run<'_> {
                 .map(|(name, found)| (name.clone(), found.count))
                 .collect(),
             warnings: self.warnings(),
-            machines,
+            tails: machines.tails(&self.effects.suspects(&self.measured), &self.sum.tally),
+            underlay: machines.underlay,
+            machines: machines.each,
             events: self.events(),
             series: (0..self.sum.cpu.seconds.len()).map(|second| self.second(second)).collect(),
             memory: self.sum.footprints.iter().map(|footprint| self.memory(footprint)).collect(),
@@ -236,6 +236,7 @@ impl Run<'_> {
         let mut cpu = sum.cpu.measured.clone();
         let generator = cpu.remove(GENERATOR).unwrap_or_default();
         let pss = Spread::of(sum.agent_pss_bytes.iter().map(|&bytes| bytes as f64 / MIB));
+        let rss = Spread::of(sum.agent_rss_bytes.iter().map(|&bytes| bytes as f64 / MIB));
         let control_bytes = self.conductor.control_bytes;
         let state_messages = sum.counters.counters.get("state_messages_sent").copied();
         // The agents' counters take in the warm-up.
@@ -244,9 +245,12 @@ impl Run<'_> {
             cpu_us_per_connection: ratio(cpu.values().sum(), tally.connections.completed),
             generator_cores: self.per_s(generator) / 1e6,
             generator_lag_p99_ms: tally.lag.quantile_ms(0.99),
+            generator_lag_max_ms: tally.lag.max_ms(),
             probes_per_s: self.per_s(tally.work.probes_sent),
             agent_pss_mib_p50: pss.p50,
             agent_pss_mib_max: pss.max,
+            agent_rss_mib_p50: rss.p50,
+            agent_rss_mib_max: rss.max,
             store_watches: self.conductor.store_watches,
             control_bytes_per_change: ratio(control_bytes, self.times.writes(&self.measured).saved),
             control_bytes_per_change_per_host: ratio(
@@ -296,7 +300,11 @@ impl Run<'_> {
             label: event.label(),
             is_fault: matches!(
                 event,
-                Event::Kill(_) | Event::Pause(_) | Event::Cut(_) | Event::Lose { .. }
+                Event::Kill(_)
+                    | Event::Pause(_)
+                    | Event::Cut(_)
+                    | Event::Slow(_)
+                    | Event::Lose { .. }
             ),
         };
         played.map(event).collect()
@@ -370,7 +378,7 @@ fn ratio(part: u64, whole: u64) -> f64 {
     if whole == 0 { 0.0 } else { part as f64 / whole as f64 }
 }
 
-fn spread(times: &Histogram) -> Spread {
+pub(super) fn spread(times: &Histogram) -> Spread {
     Spread {
         p50: times.quantile_ms(0.5),
         p99: times.quantile_ms(0.99),

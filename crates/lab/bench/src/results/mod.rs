@@ -1,6 +1,7 @@
 //! Each machine's result, its file, and the report that all of them make together.
 
 mod effects;
+mod machines;
 mod merge;
 mod times;
 mod verdict;
@@ -14,11 +15,11 @@ use std::{
 use anyhow::{Context, Result};
 pub(crate) use merge::merge;
 use meshgate_guests::{Crossings, Tally};
-use meshgate_workload::Micros;
+use meshgate_workload::{HostIx, Micros};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    machine::{Applies, CpuUse, Footprint},
+    machine::{Applies, CpuUse, Footprint, RoundTrips, SystemLoad},
     report::{self, Report},
     site::Workload,
     tenancy::Journal,
@@ -37,6 +38,8 @@ pub(crate) struct MachineResult {
     pub machines: usize,
     pub size: report::Machine,
     pub processes: u32,
+    /// Its hosts and gateways.
+    pub agents: Vec<HostIx>,
     /// How far its clock may have been from the conductor's.
     pub clock_error: Micros,
     pub tally: Tally,
@@ -45,6 +48,9 @@ pub(crate) struct MachineResult {
     pub cpu: CpuUse,
     pub footprints: Vec<Footprint>,
     pub agent_pss_bytes: Vec<u64>,
+    pub agent_rss_bytes: Vec<u64>,
+    pub load: SystemLoad,
+    pub round_trips: Vec<RoundTrips>,
     pub counters: Counters,
     /// Processes that ended when no fault asked them to.
     pub crashes: Vec<String>,

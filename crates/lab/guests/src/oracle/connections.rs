@@ -124,6 +124,11 @@ impl Oracle {
             let tenant = self.tally.tenants.entry(self.world.plan.vm(vm).tenant).or_default();
             tenant.judged += 1;
             tenant.first_try += u64::from(first_try);
+            if !first_try {
+                for host in self.facts.hosts(&attempt.call, Span::at(scheduled)) {
+                    *self.tally.retried_by_host.entry(host).or_default() += 1;
+                }
+            }
         }
     }
 

@@ -109,7 +109,7 @@ impl Player {
         let (agents, world) = (Arc::new(Agents::new(agents)), Arc::new(World::new(plan, seating)));
         let traffic = Arc::new(Traffic::new(world.clone()));
         let mut player = Self { mailboxes: Vec::new(), threads: Mutex::default() };
-        let most_rings = rings::affordable() / listen.len();
+        let most_rings = rings::affordable() / listen.len().max(1);
         let (attached, outcomes) = mpsc::channel();
         for (index, address) in shards.zip(listen) {
             let failed = |error| Error::Listen(address, error);

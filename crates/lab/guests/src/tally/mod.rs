@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 pub use effects::{Effect, ProbeResult};
 pub use histogram::Histogram;
-use meshgate_workload::{ChangeIx, Micros, TenantIx};
+use meshgate_workload::{ChangeIx, HostIx, Micros, TenantIx};
 use serde::{Deserialize, Serialize};
 
 /// How many examples of each kind are kept.
@@ -26,6 +26,8 @@ pub struct Tally {
     pub excuses: BTreeMap<Excuse, u64>,
     /// Unexcused connections that needed a retransmission, the warm-up's too.
     pub retried: Findings,
+    /// For each host, how many of those after the warm-up had an end on it.
+    pub retried_by_host: BTreeMap<HostIx, u64>,
     /// How long standing connections waited for each answer, unless excused.
     pub standing_gap: Histogram,
     /// The same for excused waits that ended in an answer.
@@ -220,6 +222,9 @@ impl Tally {
             *self.excuses.entry(excuse).or_default() += count;
         }
         self.retried.merge(other.retried);
+        for (host, count) in other.retried_by_host {
+            *self.retried_by_host.entry(host).or_default() += count;
+        }
         self.standing_gap.merge(&other.standing_gap);
         for (excuse, gaps) in other.excused_gap {
             self.excused_gap.entry(excuse).or_default().merge(&gaps);

@@ -197,7 +197,7 @@ impl Draw<'_> {
     pub fn outbound(&mut self, caller: Party) -> Call {
         let servers = &self.weights.servers;
         let server = servers.draw(&servers.all(), &mut self.random).unwrap_or(0);
-        self.open_call(caller, Party::Server(server as u32))
+        self.open_call(caller, self.traffic.world.seating.replica(server as u32, caller))
     }
 
     pub fn inbound(&mut self, caller: Party) -> Option<Call> {

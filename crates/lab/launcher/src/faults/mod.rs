@@ -1,10 +1,11 @@
-//! Killing, pausing and cutting off processes, and losing their datagrams.
+//! Killing, pausing, slowing and cutting off processes, and losing their datagrams.
 //!
 //! Faults may overlap. Each process counts those that lie on it, and is then brought into line
 //! with the counts: an agent that restarts during a cut is cut off again, for example.
 
 mod disk;
 mod network;
+mod slow;
 
 use std::time::{Duration, Instant};
 
@@ -123,6 +124,8 @@ impl Cluster {
 
     async fn set_on(&self, member: &Member, fault: &Fault, on: bool) -> Result<()> {
         let mut conditions = member.conditions.lock().await;
+        // It may be between two slices of a `slow`, which leaves it alone while this is held.
+        member.process.lock().signal(conditions.signal());
         match fault {
             Fault::Kill { disk, .. } if on => self.kill(member, &mut conditions, *disk).await?,
             Fault::Kill { .. } => self.restart(member, &mut conditions).await?,

@@ -26,13 +26,15 @@ pub struct Shape {
     pub store_replicas: usize,
     pub api_servers: usize,
     pub relays: usize,
+    /// How many machines run nothing but the control plane. `None` decides by their number.
+    pub control_machines: Option<usize>,
 }
 
 impl Shape {
     /// A fleet of this size, with the usual number of API servers and relays.
     pub fn new(hosts: usize, gateways: usize, store_replicas: usize) -> Self {
         let relays = hosts.div_ceil(HOSTS_PER_RELAY).clamp(2, 32);
-        Self { hosts, gateways, store_replicas, api_servers: 2, relays }
+        Self { hosts, gateways, store_replicas, api_servers: 2, relays, control_machines: None }
     }
 
     /// The number of processes with this role.
@@ -111,8 +113,9 @@ impl Layout {
     /// How many ports at the bottom of the range are left to the lab's own sockets.
     pub const LAB_PORTS: u16 = 40;
 
-    /// Puts the control plane on the first few machines, spreads the gateways over the others,
-    /// and shares out the hosts by the weight that is left.
+    /// Puts the control plane on the first few machines, and nothing else there if the machines
+    /// are enough. Spreads the gateways over the others, and shares out the hosts by the weight
+    /// that is left.
     pub fn plan(shape: &Shape, machines: &[Machine], ports: PortRange) -> Result<Self> {
         check(shape, machines)?;
         let ids =
@@ -180,6 +183,8 @@ fn check(shape: &Shape, machines: &[Machine]) -> Result<()> {
     for role in [Role::Store, Role::Api, Role::Relay] {
         ensure!(shape.count(role) > 0, "a cluster needs at least one {}", role.name());
     }
+    let reserved = shape.control_machines.unwrap_or_default();
+    ensure!(reserved < machines.len(), "{reserved} control machines leave none for the hosts");
     let most = machines.len() << u16::BITS;
     ensure!(Role::ALL.iter().all(|&role| shape.count(role) <= most), "too many processes");
     Ok(())

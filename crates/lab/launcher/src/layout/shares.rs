@@ -8,27 +8,53 @@ const CONTROL_CORES: f64 = 2.0;
 const CONTROL_SHARE_MAX: f64 = 0.25;
 /// About a third of connections cross a gateway, which handles each of their packets twice.
 const GATEWAY_SHARE: f64 = 0.25;
+/// A machine that its gateways leave less than this share of gets no hosts.
+const LEAST_ROOM: f64 = 0.25;
 
 /// The machine of every process, in the order of [`Role::ALL`].
 pub(super) fn assign(shape: &Shape, machines: &[Machine]) -> Vec<usize> {
     let count = machines.len();
     let control = [Role::Store, Role::Api, Role::Relay].map(|role| shape.count(role)).iter().sum();
-    let control_machines = (count / 4).max(shape.store_replicas).min(control).min(count);
-    let mut assigned: Vec<usize> = (0..control).map(|nth| nth % control_machines).collect();
+    let reserved = shape.control_machines.unwrap_or_else(|| reserve(shape, machines, control));
+    let shared = (count / 4).max(shape.store_replicas).min(control).min(count);
+    let mut assigned: Vec<usize> = match reserved {
+        0 => (0..control).map(|nth| nth % shared).collect(),
+        // Machine 0 also runs the launcher's client of the API, so its turn comes last.
+        _ => (1..=control).map(|nth| nth % reserved).collect(),
+    };
 
-    let first = if count - control_machines >= 2 { control_machines } else { 0 };
+    let first = if reserved == 0 && count - shared >= 2 { shared } else { reserved };
     assigned.extend((0..shape.gateways).map(|nth| first + nth * (count - first) / shape.gateways));
 
     let mut room: Vec<f64> = machines.iter().map(|machine| machine.weight.into()).collect();
+    room[..reserved].fill(0.0);
     let total: f64 = room.iter().sum();
     let control_cost = CONTROL_CORES.min(total * CONTROL_SHARE_MAX / control as f64);
     let gateway_cost = total * GATEWAY_SHARE / shape.gateways.max(1) as f64;
     for (nth, &machine) in assigned.iter().enumerate() {
-        let cost = if nth < control { control_cost } else { gateway_cost };
-        room[machine] = (room[machine] - cost).max(0.0);
+        room[machine] -= if nth < control { control_cost } else { gateway_cost };
+        if room[machine] < f64::from(machines[machine].weight) * LEAST_ROOM {
+            room[machine] = 0.0;
+        }
     }
     assigned.extend(in_proportion(shape.hosts, &room));
     assigned
+}
+
+/// How many of the first machines it takes to give their cores to `control` processes and the
+/// launcher, with each store member on its own. None, unless that leaves most for the agents.
+fn reserve(shape: &Shape, machines: &[Machine], control: usize) -> usize {
+    let (count, replicas) = (machines.len(), shape.store_replicas);
+    if count < 2 * replicas + 2 {
+        return 0;
+    }
+    let mut wanted = (control + 1) as f64 * CONTROL_CORES;
+    let needed = machines.iter().take(control + 1).take_while(|machine| {
+        let is_short = wanted > 0.0;
+        wanted -= f64::from(machine.weight);
+        is_short
+    });
+    needed.count().min(count / 4).max(replicas)
 }
 
 /// Consecutive hosts share a machine, so that a rack does too.

@@ -43,6 +43,19 @@ fn hosts_follow_weights_and_avoid_the_control_plane() {
 }
 
 #[test]
+fn the_control_plane_gets_machines_of_its_own_when_there_are_enough() {
+    for (count, cores, reserved) in
+        [(7, 6, 0), (8, 6, 3), (48, 6, 5), (64, 6, 5), (64, 32, 3), (1000, 1, 14)]
+    {
+        let layout = corvale(&machines((0..count).map(|_| cores)));
+        let (agents, control): (Vec<&Place>, Vec<_>) =
+            layout.places().iter().partition(|place| place.id.role.is_agent());
+        assert_eq!(agents.iter().map(|place| place.machine).min(), Some(reserved), "{count}");
+        assert!(reserved == 0 || control.iter().all(|place| place.machine < reserved));
+    }
+}
+
+#[test]
 fn a_growing_cluster_keeps_its_addresses() {
     let plan = |hosts| Layout::plan(&Shape::new(hosts, 2, 3), &machines([1]), PortRange::default());
     let (small, large) = (plan(10).unwrap(), plan(2000).unwrap());

@@ -40,9 +40,21 @@ impl Cluster {
     /// The proportional set size of each running process on this machine, in bytes. A store
     /// member's includes its etcd's.
     pub async fn pss_bytes(&self) -> Result<Vec<(ProcessId, u64)>> {
-        let measure = |member: &crate::cluster::Member| {
+        self.memory_bytes("Pss:").await
+    }
+
+    /// The same for the resident set size, which counts a shared page in full for each process.
+    pub async fn rss_bytes(&self) -> Result<Vec<(ProcessId, u64)>> {
+        self.memory_bytes("Rss:").await
+    }
+
+    async fn memory_bytes(&self, name: &'static str) -> Result<Vec<(ProcessId, u64)>> {
+        let measure = move |member: &crate::cluster::Member| {
             let family = member.process.lock().family();
-            let bytes = family.into_iter().filter_map(procfs::pss_bytes).reduce(|a, b| a + b)?;
+            let bytes = family
+                .into_iter()
+                .filter_map(|pid| procfs::memory_bytes(pid, name))
+                .reduce(|a, b| a + b)?;
             Some((member.place.id, bytes))
         };
         let cluster = self.clone();

@@ -40,10 +40,10 @@ pub(crate) fn children(pid: u32) -> Vec<u32> {
     lists.split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
 }
 
-/// Its proportional set size, mapped files included.
-pub(crate) fn pss_bytes(pid: u32) -> Option<u64> {
+/// One of its sizes, such as `Pss:` or `Rss:`, mapped files included.
+pub(crate) fn memory_bytes(pid: u32, name: &str) -> Option<u64> {
     let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
-    let kib = rollup.lines().find_map(|line| line.strip_prefix("Pss:")?.strip_suffix("kB"))?;
+    let kib = rollup.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"))?;
     Some(kib.trim().parse::<u64>().ok()? << 10)
 }
 

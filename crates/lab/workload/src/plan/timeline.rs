@@ -206,6 +206,8 @@ pub enum Harm {
     Pause,
     /// Cut off from the control plane, without a reset.
     Cut,
+    /// Starved of CPU: it may run for only one part in this many of the time.
+    Slow(f64),
     /// This share of the datagrams between agents is lost.
     Lose(f64),
 }

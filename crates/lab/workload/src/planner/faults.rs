@@ -24,6 +24,9 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             Event::Kill(outage) => (Harm::Kill(outage.disk), victims(plan, &outage, at, random)),
             Event::Pause(outage) => (Harm::Pause, victims(plan, &outage, at, random)),
             Event::Cut(outage) => (Harm::Cut, victims(plan, &outage, at, random)),
+            Event::Slow(outage) => {
+                (Harm::Slow(outage.factor.unwrap_or(1.0)), victims(plan, &outage, at, random))
+            }
             Event::Lose { share, .. } => {
                 (Harm::Lose(share), Victims::Agents((0..plan.agents()).collect()))
             }

@@ -79,7 +79,20 @@ impl Spec {
                 within("packets_per_s", packets_per_s, 0.0, MAX_PACKETS_PER_S)?;
             }
             Event::Lose { share: lost, .. } => share("share", lost)?,
-            Event::Kill(ref outage) | Event::Pause(ref outage) | Event::Cut(ref outage) => {
+            Event::Kill(ref outage)
+            | Event::Pause(ref outage)
+            | Event::Cut(ref outage)
+            | Event::Slow(ref outage) => {
+                if let Event::Slow(_) = event {
+                    within("factor", outage.factor.unwrap_or(0.0), 1.0, 1000.0)?;
+                    let possible = matches!(
+                        outage.target,
+                        Target::Hosts | Target::Gateways | Target::OneRelay
+                    );
+                    require(possible, "target", "hosts, gateways or one_relay")?;
+                } else {
+                    require(outage.factor.is_none(), "factor", "left out, except in a slow")?;
+                }
                 let killed = matches!(event, Event::Kill(_));
                 require(killed || outage.disk == Disk::Kept, "disk", "left out, except in a kill")?;
                 let possible =

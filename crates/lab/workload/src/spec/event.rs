@@ -69,6 +69,7 @@ pub enum Event {
     Kill(Outage),
     Pause(Outage),
     Cut(Outage),
+    Slow(Outage),
     Lose {
         at_s: f64,
         share: f64,
@@ -76,7 +77,7 @@ pub enum Event {
     },
 }
 
-/// The keys of `kill`, `pause` and `cut`.
+/// The keys of `kill`, `pause`, `cut` and `slow`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Outage {
@@ -89,6 +90,7 @@ pub struct Outage {
     pub for_s: f64,
     #[serde(default)]
     pub disk: Disk,
+    pub factor: Option<f64>,
 }
 
 fn one() -> u32 {
@@ -116,6 +118,7 @@ pub enum Target {
     StoreAll,
     ControlHalf,
     ControlAll,
+    OneRelay,
 }
 
 /// How hosts or gateways are chosen for a fault.
@@ -151,7 +154,10 @@ impl Event {
             | Self::Surge { at_s, .. }
             | Self::Flood { at_s, .. }
             | Self::Lose { at_s, .. } => at_s,
-            Self::Kill(ref outage) | Self::Pause(ref outage) | Self::Cut(ref outage) => outage.at_s,
+            Self::Kill(ref outage)
+            | Self::Pause(ref outage)
+            | Self::Cut(ref outage)
+            | Self::Slow(ref outage) => outage.at_s,
         }
     }
 
@@ -167,9 +173,10 @@ impl Event {
             | Self::Surge { for_s, .. }
             | Self::Flood { for_s, .. }
             | Self::Lose { for_s, .. } => for_s,
-            Self::Kill(ref outage) | Self::Pause(ref outage) | Self::Cut(ref outage) => {
-                outage.for_s
-            }
+            Self::Kill(ref outage)
+            | Self::Pause(ref outage)
+            | Self::Cut(ref outage)
+            | Self::Slow(ref outage) => outage.for_s,
         }
     }
 
@@ -187,6 +194,9 @@ impl Event {
             Self::Kill(outage) => format!("kill {}", outage.label()),
             Self::Pause(outage) => format!("pause {}", outage.label()),
             Self::Cut(outage) => format!("cut {}", outage.label()),
+            Self::Slow(outage) => {
+                format!("slow {} x{}", outage.label(), outage.factor.unwrap_or(1.0))
+            }
             Self::Lose { share, .. } => format!("lose {}%", share * 100.0),
         }
     }
@@ -202,6 +212,7 @@ impl Outage {
             Target::StoreMajority => "a store majority".into(),
             Target::StoreAll => "the whole store".into(),
             Target::ControlHalf => "half the control plane".into(),
+            Target::OneRelay => "one relay".into(),
             Target::ControlAll => "the control plane".into(),
         };
         match self.disk {

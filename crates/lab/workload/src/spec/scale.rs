@@ -52,7 +52,7 @@ impl Event {
             Self::EditRouter { count, .. }
             | Self::EditFirewall { count, .. }
             | Self::RecycleTenants { count, .. } => Some(("count", count)),
-            Self::Kill(outage) | Self::Pause(outage) | Self::Cut(outage) => {
+            Self::Kill(outage) | Self::Pause(outage) | Self::Cut(outage) | Self::Slow(outage) => {
                 Some(("count", &mut outage.count))
             }
             Self::Surge { .. } | Self::Lose { .. } => None,
