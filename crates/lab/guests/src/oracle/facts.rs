@@ -140,7 +140,7 @@ impl Facts {
 
     /// When an end of the call was stopped for a move. A move needs the control plane and both
     /// hosts' agents; if a fault hit one of those, the VM counts as stopped until the activation.
-    pub(super) fn pauses(&self, call: &Call) -> impl Iterator<Item = Span> {
+    pub fn pauses(&self, call: &Call) -> impl Iterator<Item = Span> {
         let moves = call.vms().flat_map(|vm| self.moves(vm).map(move |(change, _)| (vm, change)));
         moves.filter_map(|(vm, change)| {
             let (plan, &Outcome { sent, saved }) = (&self.world.plan, self.outcome(change));

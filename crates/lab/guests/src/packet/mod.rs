@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 pub(crate) use mark::{MARK_BYTES, Mark, Purpose, Turn};
 use meshgate_workload::Protocol;
+use serde::{Deserialize, Serialize};
 
 /// The payload of a full segment. With its headers it fits a tunnel on a 1,500-byte underlay.
 pub(crate) const SEGMENT_BYTES: u32 = 1280;
@@ -35,7 +36,7 @@ pub(crate) const ACK: u8 = 0x10;
 
 /// One IPv4 packet of TCP, UDP or an ICMP echo. Only TCP has sequence numbers and flags.
 /// An echo's identifier stands as the caller's port, and the callee's port is 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Segment {
     pub source: SocketAddrV4,
     pub destination: SocketAddrV4,

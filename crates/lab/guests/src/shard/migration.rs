@@ -1,6 +1,6 @@
 //! Live migration, as a guest lives it. The VM stops on its old host, its connections travel to
 //! the shard that plays its new host, and it resumes there and announces itself as QEMU does.
-//! Frames that the old host delivers after the VM has stopped are lost, as they are in real life.
+//! Frames that the old host delivers while the VM is stopped follow it. Later ones are lost.
 
 use std::{collections::VecDeque, mem, net::Ipv4Addr};
 
@@ -18,7 +18,7 @@ use crate::{
     Notice,
     call::{MILLISECOND, NEVER, Party, Time},
     packet::{
-        Mark, Segment,
+        Mark, Purpose, Segment,
         ethernet::{self, Mac},
     },
     seating::ShardIx,
@@ -36,8 +36,8 @@ pub(super) struct Journey {
     moved_by: Option<ChangeIx>,
     /// The host of this shard's that it is to move to.
     destination: Option<HostIx>,
-    /// The shard that it left for.
-    left_for: Option<ShardIx>,
+    /// The shard that it left for, and when it is to resume there.
+    left_for: Option<(ShardIx, Time)>,
     /// Its latest frames, while it is about to leave.
     recent: Option<VecDeque<Mark>>,
     /// Between its arrival and its resuming.
@@ -69,11 +69,13 @@ struct Snapshot {
 }
 
 /// What one shard sends another.
-#[derive(Serialize, Deserialize)]
-struct Parcel {
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Parcel {
     snapshot: Option<Snapshot>,
     /// Frames that the VM's old host delivered, which its new host must not deliver again.
     delivered: Vec<Mark>,
+    /// Those of them that came while it was stopped.
+    queued: Vec<(VmIx, Segment)>,
 }
 
 impl Shard {
@@ -127,9 +129,12 @@ impl Shard {
             return self.arrive(snapshot);
         }
         let journey = guest.journey.get_or_insert_default();
-        (journey.left_for, journey.destination) = (Some(shard), None);
+        (journey.left_for, journey.destination) = (Some((shard, snapshot.resume_at)), None);
         let delivered = journey.recent.take().unwrap_or_default().into();
-        self.send_parcel(shard, &Parcel { snapshot: Some(snapshot), delivered });
+        self.send_parcel(
+            shard,
+            &Parcel { snapshot: Some(snapshot), delivered, queued: Vec::new() },
+        );
     }
 
     fn snapshot(&mut self, vm: VmIx, change: ChangeIx, host: HostIx) -> Snapshot {
@@ -169,9 +174,18 @@ impl Shard {
     }
 
     pub(super) fn receive_parcel(&mut self, bytes: &[u8]) {
-        let Ok(Parcel { snapshot, delivered }) = postcard::from_bytes(bytes) else { return };
+        let Ok(Parcel { snapshot, delivered, queued }) = postcard::from_bytes(bytes) else {
+            return;
+        };
         delivered.iter().for_each(|mark| self.oracle.delivered_elsewhere(mark));
         snapshot.into_iter().for_each(|snapshot| self.arrive(snapshot));
+        for (vm, segment) in queued {
+            match self.guests[vm].state {
+                State::Running => self.deliver(&segment, self.guests[vm].placement),
+                State::Paused => self.guests[vm].enqueue(segment),
+                State::Away | State::Off => {}
+            }
+        }
     }
 
     fn arrive(&mut self, snapshot: Snapshot) {
@@ -224,6 +238,8 @@ impl Shard {
             connection.armed = NEVER;
             if let Some(slot) = self.connections.insert(connection) {
                 self.wake_at(slot, due);
+                // An answer that is on its way names the old slot, and will not be recognised.
+                self.transmit_turn(slot);
                 slots.push((old_slot, slot));
             }
         }
@@ -253,20 +269,28 @@ impl Shard {
     pub(super) fn receive_in_transit(&mut self, vm: VmIx, host: HostIx, segment: Segment) {
         let guest = &mut self.guests[vm];
         let journey = guest.journey.get_or_insert_default();
+        // An answer to a probe must prove that the new host delivered it.
+        let may_follow = segment.mark.purpose != Purpose::Probe;
         match (guest.state, journey.left_for) {
-            (State::Paused, _) if host == guest.host => return guest.enqueue(segment),
+            (State::Paused, _) if host == guest.host || may_follow => {
+                return guest.enqueue(segment);
+            }
             (State::Away, _) if Some(host) == journey.destination => return guest.enqueue(segment),
-            (State::Away, Some(shard)) => {
-                self.stranded.entry(shard).or_default().push(segment.mark)
+            (State::Away, Some((shard, resume_at))) => {
+                let parcel = self.parcels.entry(shard).or_default();
+                parcel.delivered.push(segment.mark);
+                if may_follow && self.now <= resume_at {
+                    return parcel.queued.push((vm, segment));
+                }
             }
             _ => journey.note(segment.mark),
         }
         self.oracle.tally.work.frames_stranded += 1;
     }
 
-    pub(super) fn forward_stranded(&mut self) {
-        for (shard, delivered) in mem::take(&mut self.stranded) {
-            self.send_parcel(shard, &Parcel { snapshot: None, delivered });
+    pub(super) fn send_parcels(&mut self) {
+        while let Some((shard, parcel)) = self.parcels.pop_first() {
+            self.send_parcel(shard, &parcel);
         }
     }
 }

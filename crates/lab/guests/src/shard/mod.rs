@@ -35,6 +35,7 @@ use self::{
     connection::Connections,
     gateways::Gateways,
     guest::{Guests, State},
+    migration::Parcel,
     neighbours::Neighbours,
     offers::Offers,
     probes::{Prober, ProberId},
@@ -45,7 +46,6 @@ use crate::{
     Notice, PlayerIx, Progress, Step, Tally,
     call::{NEVER, Party, Time},
     oracle::Oracle,
-    packet::Mark,
     seating::ShardIx,
     traffic::{Origin, Random, Traffic},
     world::World,
@@ -74,7 +74,7 @@ pub(crate) struct Shard {
     probers: BTreeMap<ProberId, Prober>,
     cold: ColdProbes,
     /// Frames for VMs that have left, by the shard that they left for.
-    stranded: BTreeMap<ShardIx, Vec<Mark>>,
+    parcels: BTreeMap<ShardIx, Parcel>,
     /// The next frame's serial, by the addressee's shard.
     serials: Vec<u32>,
     /// Connections so far, by agent.
@@ -103,7 +103,7 @@ impl Shard {
             offers: Offers::new(traffic),
             probers: BTreeMap::new(),
             cold: ColdProbes::default(),
-            stranded: BTreeMap::new(),
+            parcels: BTreeMap::new(),
             serials: vec![0; world.seating.shards() as usize],
             carried: vec![0; world.plan.agents() as usize],
             world,
@@ -196,13 +196,13 @@ impl Shard {
                 Timer::Upkeep => self.upkeep(),
             }
         }
+        self.send_parcels();
         self.oracle.judge_ready();
     }
 
     fn upkeep(&mut self) {
         self.gateways.probe(&mut self.out, self.now);
         self.repeat_attaches();
-        self.forward_stranded();
         self.neighbours.forget_unanswered(self.now);
         self.callees.time_wait.sweep_some(self.now);
         self.oracle.sweep_some(self.now);
@@ -211,7 +211,11 @@ impl Shard {
 
     /// When [`advance`](Self::advance) has something to do.
     pub fn next_due(&self) -> Time {
-        if self.oracle.has_ready_cases() { self.now } else { self.timers.next_due() }
+        if self.oracle.has_ready_cases() || !self.parcels.is_empty() {
+            self.now
+        } else {
+            self.timers.next_due()
+        }
     }
 
     pub fn progress(&self) -> Progress {

@@ -325,6 +325,12 @@ impl Shard {
         let (effect, opens) = (prober.effect(), prober.action.opens());
         // A deleted VM answers nothing, which would pass for an early effect.
         let is_deaf = self.oracle.facts.is_deleted(&prober.call, effect.unwrap_or(NEVER));
+        // The time would be that of another move's downtime.
+        let is_stopped = effect.is_some_and(|effect| {
+            let own = started - self.world.plan.move_timing(id.change).downtime as Time;
+            let mut pauses = self.oracle.facts.pauses(&prober.call);
+            pauses.any(|pause| pause.from != own && pause.meets(Span::new(started, effect)))
+        });
         let passed = prober.attempts.iter().filter_map(|it| Some((it.sent, it.answered?)));
         let (sent, answered): (Vec<_>, Vec<_>) = passed.unzip();
         self.oracle.tally.probes.push(ProbeResult {
@@ -332,7 +338,7 @@ impl Shard {
             probe: id.probe,
             reversed: id.reversed,
             effect_at: effect.map(micros),
-            overtaken: overtaken && effect.is_none() || !opens && is_deaf,
+            overtaken: overtaken && effect.is_none() || !opens && is_deaf || is_stopped,
             sent_at: micros(started),
             saved_at: self.oracle.facts.outcome(id.change).saved.map(micros),
             decider: self.decider(id.change, &prober.call, started),
