@@ -129,3 +129,22 @@ async fn overlapping_faults_on_an_agent_each_hold_until_they_end() {
     assert_eq!(cluster.pss_bytes().await.unwrap().len(), 12);
     assert!(cluster.crashes().is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slowed_agent_is_stopped_and_woken_in_turn_and_a_pause_outlasts_that() {
+    let lab = Lab::start(1).await;
+    let (cluster, host) = (&lab.machines[0], Role::Host.at(0));
+    let stat = format!("/proc/{}/stat", cluster.pid(host).unwrap());
+    let is_stopped = async || std::fs::read_to_string(&stat).unwrap().contains(") T ");
+    let pause = Fault::Pause { victims: vec![host] };
+    let watch = async {
+        eventually("it is stopped", &is_stopped).await;
+        eventually("it still answers", async || is_connected(cluster, host).await).await;
+        lab.begin(&pause).await;
+    };
+    let until = std::time::Instant::now() + Duration::from_secs(3);
+    tokio::join!(cluster.slow(vec![host], 10.0, until), watch).0.unwrap();
+    eventually("it stays paused", &is_stopped).await;
+    lab.end(&pause).await;
+    assert!(is_connected(cluster, host).await);
+}
