@@ -1,6 +1,6 @@
 //! Verdicts on what did not arrive, or arrived late.
 
-use super::{Case, Oracle};
+use super::{Case, Oracle, Tries};
 use crate::{
     Connections, Excuse, Violation,
     call::{Call, GIVE_UP, SECOND, Span, TRANSMISSIONS, Time},
@@ -20,6 +20,8 @@ pub(crate) struct Attempt {
     pub retried: Option<Turn>,
     /// The frame that never got an answer.
     pub failed: Option<Turn>,
+    /// How that frame was tried.
+    pub tries: Tries,
     /// Whether it is part of the offered rate. A standing one's opening is not.
     pub offered: bool,
 }
@@ -35,6 +37,8 @@ pub(crate) struct Wait {
     pub asked: Time,
     pub turn: Turn,
     pub answered: bool,
+    /// How often the exchange was sent in vain, earlier rounds included.
+    pub tries: u32,
     /// Whether it counts among the gaps of standing connections. A probe's does not.
     pub standing: bool,
 }
@@ -84,7 +88,11 @@ impl Oracle {
             self.tuples.first_use(call, caller_port, span.until).filter(|&at| at < span.from);
         let is_lost =
             earlier.is_some_and(|at| self.facts.lost_disk(call, Span::new(at, span.from)));
-        let excuse = self.facts.excuse(call, span).or(is_lost.then_some(Excuse::HostFault));
+        let excuse = match failed {
+            None => self.facts.excuse(call, span),
+            Some(_) => self.facts.failure_excuse(call, span, attempt.tries),
+        };
+        let excuse = excuse.or(is_lost.then_some(Excuse::HostFault));
         if attempt.offered {
             self.score(attempt, excuse);
         }
@@ -170,7 +178,7 @@ impl Oracle {
                 && facts.may_lack_old_move(call, silence.from);
             paused < SILENCE_LIMIT / 2
                 && !is_one_drop
-                && facts.fault_explains(call, life, silence).is_none()
+                && facts.fault_explains(call, life, silence, wait.tries).is_none()
         };
         silences.any(|silence| silence.until <= life.until && is_unexplained(silence))
             && facts.change_explains(call, life).is_none()

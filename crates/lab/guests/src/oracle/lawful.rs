@@ -1,4 +1,4 @@
-//! What hosts may lawfully believe about a call, and what excuses its failure.
+//! What hosts may lawfully believe about a call, and which changes may therefore cut it.
 //!
 //! A call depends on a few subjects: its VMs, and perhaps a rule, a group, a route or a floating IP.
 //! Each may be in a state from when a change to that state is sent, until 3 s after the next change
@@ -20,8 +20,6 @@ use crate::{
 
 /// How long a connected host may take to apply a change.
 pub(crate) const APPLY_LIMIT: Time = 3 * SECOND;
-/// How long the outside and the hosts may take to stop using a failed gateway.
-const GATEWAY_GRACE: Time = SECOND;
 
 type Needs = SmallVec<[Subject; 5]>;
 
@@ -192,14 +190,6 @@ impl Facts {
         }
     }
 
-    /// Why a connection that lived through this span need not have worked at once.
-    pub fn excuse(&self, call: &Call, span: Span) -> Option<Excuse> {
-        let paused = || self.pauses(call).any(|pause| pause.meets(span)).then_some(Excuse::Paused);
-        self.change_explains(call, span)
-            .or_else(paused)
-            .or_else(|| self.fault_explains(call, span, span))
-    }
-
     /// Whether a version that would cut the call, or did not yet allow it, may have been held.
     pub(super) fn change_explains(&self, call: &Call, span: Span) -> Option<Excuse> {
         if self.is_deleted(call, span.until) {
@@ -222,23 +212,6 @@ impl Facts {
         })
     }
 
-    /// A fault during `span` on a gateway, the underlay, or a host that the call had in `path`.
-    pub(super) fn fault_explains(&self, call: &Call, path: Span, span: Span) -> Option<Excuse> {
-        self.outages.iter().find_map(|outage| {
-            let grace = Span::new(outage.span.from, outage.span.from + GATEWAY_GRACE);
-            let gateway_failed = outage.hits_gateway && outage.harm != Harm::Cut;
-            if gateway_failed && call.needs_gateway() && grace.meets(span) {
-                Some(Excuse::GatewayFault)
-            } else if !outage.span.meets(span) {
-                None
-            } else if matches!(outage.harm, Harm::Lose(_)) {
-                Some(Excuse::Loss)
-            } else {
-                outage.hits(&self.hosts(call, path)).then_some(Excuse::HostFault)
-            }
-        })
-    }
-
     /// Whether a move is more than 3 s old, yet a stopped clock still lets a host lack it.
     pub(super) fn may_lack_old_move(&self, call: &Call, at: Time) -> bool {
         call.vms().flat_map(|vm| self.moves(vm)).any(|(change, _)| {
@@ -247,11 +220,16 @@ impl Facts {
         })
     }
 
-    /// Whether a fault kept a connection silent in this span that must still outlive it.
-    pub fn must_outlive(&self, call: &Call, life: Span, silence: Span) -> bool {
-        self.fault_explains(call, life, silence).is_some()
-            && self.change_explains(call, life).is_none()
-            && !self.lost_disk(call, life)
+    /// Whether the call relies on a move or a floating IP that a host cut off at `since` may lack.
+    /// Rules, routes and new VMs are not meant here: they [explain](Self::change_explains) by themselves.
+    pub(super) fn needs_config_after(&self, call: &Call, since: Time, span: Span) -> bool {
+        let moves = call.vms().flat_map(|vm| self.moves(vm)).map(|(change, _)| change);
+        let floating = call.caller.vm().filter(|_| call.is_snat()).map(Subject::FloatingOf);
+        let floating = floating.into_iter().flat_map(|it| self.world.history(it)).copied();
+        let mut sent = moves.chain(floating).filter(|&change| self.was_sent(change, span.until));
+        sent.any(|change| {
+            !self.is_everywhere(change, call, Span::new(since.min(span.from), span.until))
+        }) || self.pauses(call).any(|pause| pause.meets(Span::new(since, span.until)))
     }
 
     /// Whether one of the call's hosts lost its connection state in this span.

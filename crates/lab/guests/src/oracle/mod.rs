@@ -5,6 +5,7 @@
 //! told everything that happened up to then, so a slow notice never makes a wrong verdict.
 
 mod connections;
+mod excuses;
 mod facts;
 mod frames;
 mod lawful;
@@ -15,6 +16,7 @@ mod tuples;
 use std::{collections::VecDeque, sync::Arc};
 
 pub(crate) use connections::{Attempt, Check, Wait};
+pub(crate) use excuses::Tries;
 pub(crate) use facts::Facts;
 pub(crate) use lawful::APPLY_LIMIT;
 

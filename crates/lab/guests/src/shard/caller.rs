@@ -74,6 +74,12 @@ impl Shard {
         self.transmit_turn(slot);
     }
 
+    /// Sends the next frame, after an answer.
+    fn go_on(&mut self, slot: Slot, turn: Turn, window: u16) {
+        self.connections[slot].rounds = 0;
+        self.ask_for(slot, turn, window);
+    }
+
     fn await_answer(&mut self, slot: Slot, turn: Turn, window: u16) {
         let connection = &mut self.connections[slot];
         (connection.turn, connection.window, connection.got) = (Some(turn), window, 0);
@@ -139,8 +145,14 @@ impl Shard {
     }
 
     fn give_up(&mut self, slot: Slot, turn: Turn) {
+        if self.is_only_delayed(slot) {
+            self.connections[slot].rounds += 1;
+            self.vouch(slot);
+            return self.ask_again(slot, turn);
+        }
         self.report(slot, turn, false);
         if self.outlives_fault(slot) {
+            self.connections[slot].rounds += 1;
             return self.begin_exchange(slot, self.now);
         }
         match self.connections[slot].role {
@@ -151,15 +163,42 @@ impl Shard {
         self.connections.remove(slot);
     }
 
-    /// An established TCP connection is tried again after a fault that outlasts a guest's
-    /// patience. Otherwise nobody would see whether the fault had broken it for good.
+    /// Starts another round of transmissions, and keeps the parts of the answer that have come.
+    fn ask_again(&mut self, slot: Slot, turn: Turn) {
+        let Connection { window, got, .. } = self.connections[slot];
+        self.ask_for(slot, turn, window);
+        self.connections[slot].got = got;
+    }
+
+    /// Every fault ends with the run, so one more round after that is enough.
+    fn may_try_longer(&self, slot: Slot) -> bool {
+        let connection = &self.connections[slot];
+        let is_kept = matches!(
+            connection.role,
+            Role::Offered | Role::Standing(_) | Role::Push | Role::Witness(_)
+        );
+        is_kept
+            && connection.asked < self.world.end_at
+            && usize::from(connection.transmissions) == TRANSMISSIONS.len()
+    }
+
+    /// A new connection is tried for as long as a pause or packet loss holds it up.
+    fn is_only_delayed(&self, slot: Slot) -> bool {
+        let connection = &self.connections[slot];
+        let life = Span::new(connection.scheduled, self.now);
+        connection.last_answer.is_none()
+            && self.may_try_longer(slot)
+            && self.oracle.facts.is_only_delayed(&connection.call, life, connection.tries())
+    }
+
+    /// An established connection is tried again after a fault that outlasts a guest's patience.
+    /// Otherwise nobody would see whether the fault had broken it for good.
     fn outlives_fault(&self, slot: Slot) -> bool {
-        let Connection { ref call, last_answer, asked, .. } = self.connections[slot];
-        let (facts, until) = (&self.oracle.facts, self.now);
-        call.protocol == Protocol::Tcp
-            && self.now < self.world.end_at
+        let connection @ &Connection { ref call, last_answer, asked, .. } = &self.connections[slot];
+        let (facts, until, tries) = (&self.oracle.facts, self.now, connection.tries().count);
+        self.may_try_longer(slot)
             && last_answer.is_some_and(|from| {
-                facts.must_outlive(call, Span::new(from, until), Span::new(asked, until))
+                facts.must_outlive(call, Span::new(from, until), Span::new(asked, until), tries)
             })
     }
 
@@ -200,9 +239,9 @@ impl Shard {
                 self.reset(slot);
                 self.cold.answered(probe);
             }
-            (_, Turn::Syn, Turn::SynAck) => self.ask_for(slot, Turn::Request, 0),
+            (_, Turn::Syn, Turn::SynAck) => self.go_on(slot, Turn::Request, 0),
             (_, Turn::Request, Turn::MoreRequest) if mark.part == connection.window + WINDOW => {
-                self.ask_for(slot, Turn::Request, mark.part);
+                self.go_on(slot, Turn::Request, mark.part);
             }
             (role, Turn::Request | Turn::MoreReply, Turn::Reply) => {
                 self.on_reply(slot, turn, mark.part);
@@ -245,20 +284,20 @@ impl Shard {
             return;
         }
         if window.end < reply.parts() {
-            return self.ask_for(slot, Turn::MoreReply, window.end);
+            return self.go_on(slot, Turn::MoreReply, window.end);
         }
         let closes =
             (connection.purpose, connection.call.protocol) == (Purpose::Short, Protocol::Tcp);
         connection.sent = connection.sent.wrapping_add(request.0);
         connection.received = connection.received.wrapping_add(reply.0 + u32::from(closes));
-        if closes { self.ask_for(slot, Turn::Fin, 0) } else { self.end_exchange(slot) }
+        if closes { self.go_on(slot, Turn::Fin, 0) } else { self.end_exchange(slot) }
     }
 
     fn end_exchange(&mut self, slot: Slot) {
         self.report(slot, Turn::Request, true);
         let connection = &mut self.connections[slot];
         let is_first = connection.last_answer.replace(self.now).is_none();
-        connection.turn = None;
+        (connection.turn, connection.rounds) = (None, 0);
         let interval = ((self.world.plan.spec.traffic.standing_interval_ms * 1e3) as Time).max(1);
         let next = match connection.purpose {
             Purpose::Short => return self.connections.remove(slot),
@@ -277,19 +316,30 @@ impl Shard {
     fn report(&mut self, slot: Slot, turn: Turn, answered: bool) {
         let Connection { call, role, caller_port, asked, replied, retried, .. } =
             self.connections[slot];
-        let span = Span::new(self.connections[slot].scheduled, self.now);
+        let (span, tries) =
+            (Span::new(self.connections[slot].scheduled, self.now), self.connections[slot].tries());
         match (role, self.connections[slot].last_answer) {
             (Role::Denied | Role::Probe { .. } | Role::Cold(_), _) => {}
             (_, None) => {
                 let (failed, offered) = ((!answered).then_some(turn), role == Role::Offered);
                 let attempt =
-                    Attempt { call, caller_port, span, replied, retried, failed, offered };
+                    Attempt { call, caller_port, span, replied, retried, failed, tries, offered };
                 self.oracle.attempted(attempt);
             }
             (_, Some(last_answer)) => {
                 let standing = !matches!(role, Role::Witness(_));
-                let wait =
-                    Wait { call, caller_port, span, last_answer, asked, turn, answered, standing };
+                let tries = tries.count - u32::from(answered);
+                let wait = Wait {
+                    call,
+                    caller_port,
+                    span,
+                    last_answer,
+                    asked,
+                    turn,
+                    answered,
+                    tries,
+                    standing,
+                };
                 self.oracle.waited(wait);
             }
         }

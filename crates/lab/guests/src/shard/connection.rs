@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, probes::ProberId};
 use crate::{
-    call::{Call, NEVER, Party, Time},
+    call::{Call, NEVER, Party, TRANSMISSIONS, Time},
+    oracle::Tries,
     packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
     traffic::Random,
     world::World,
@@ -109,6 +110,8 @@ pub(super) struct Connection {
     pub scheduled: Time,
     pub asked: Time,
     pub transmissions: u8,
+    /// How many whole rounds of transmissions came before those, without an answer.
+    pub rounds: u16,
     pub retried: Option<Turn>,
     pub replied: Option<Time>,
     /// When its last exchange completed. `None` during the first.
@@ -139,6 +142,7 @@ impl Connection {
             scheduled: at,
             asked: at,
             transmissions: 0,
+            rounds: 0,
             retried: None,
             replied: None,
             last_answer: None,
@@ -153,6 +157,14 @@ impl Connection {
 
     pub fn first_turn(&self) -> Turn {
         if self.call.protocol == Protocol::Tcp { Turn::Syn } else { Turn::Request }
+    }
+
+    /// The transmissions of the frame that waits for an answer.
+    pub fn tries(&self) -> Tries {
+        let count =
+            u32::from(self.rounds) * TRANSMISSIONS.len() as u32 + u32::from(self.transmissions);
+        let last = TRANSMISSIONS[usize::from(self.transmissions).saturating_sub(1)];
+        Tries { count, last_at: self.asked + last }
     }
 
     pub fn take_new_ticket(&mut self) {

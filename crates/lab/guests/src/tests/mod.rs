@@ -2,6 +2,7 @@
 //! breaking it must be caught.
 
 mod cold;
+mod excuses;
 mod fabric;
 mod firewall;
 mod moves;

@@ -1,0 +1,139 @@
+//! What pauses and faults excuse.
+//!
+//! They excuse *delay*: a connection that met one need not work at its first try. They excuse
+//! *failure* only if they were still on at the guest's last try, and guests keep trying through
+//! pauses and packet loss, so that even that is rare.
+
+use meshgate_datapath::timeouts;
+use meshgate_workload::Harm;
+
+use super::{
+    APPLY_LIMIT,
+    facts::{Facts, Outage},
+};
+use crate::{
+    Excuse,
+    call::{Call, MILLISECOND, SECOND, Span, Time},
+    packet::SEGMENT_BYTES,
+};
+
+/// How long the outside and the hosts may take to stop using a failed gateway.
+const GATEWAY_GRACE: Time = SECOND;
+/// Hosts may forget a connection whose handshake or close has hung for this long.
+const HANDSHAKE_TIMEOUT: Time = timeouts::TCP_TRANSITORY as Time * MILLISECOND;
+/// Packet loss explains a silence only if bad luck alone is likelier than this to cause it. A
+/// run has up to about 10^8 connections.
+const BAD_LUCK: f64 = 1e-12;
+/// The most tunnels that a packet crosses: out to a gateway, in again, and on after a move.
+const MOST_TUNNELS: f64 = 3.0;
+
+/// Transmissions of one frame, none of which was answered.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Tries {
+    pub count: u32,
+    pub last_at: Time,
+}
+
+impl Tries {
+    /// When a fault can have stopped the last one: while it was on its way, or so shortly before
+    /// that a host was still catching up.
+    fn around_last(self) -> Span {
+        Span::new(self.last_at - APPLY_LIMIT, self.last_at + SECOND)
+    }
+}
+
+impl Facts {
+    /// Why a connection that lived through this span need not have worked at once.
+    pub fn excuse(&self, call: &Call, span: Span) -> Option<Excuse> {
+        self.change_explains(call, span)
+            .or_else(|| self.pause_explains(call, span))
+            .or_else(|| self.fault_explains(call, span, span, 1))
+    }
+
+    /// Why a connection that lived through `life` need not have worked in the end.
+    pub(super) fn failure_excuse(&self, call: &Call, life: Span, tries: Tries) -> Option<Excuse> {
+        let has_timed_out = life.until - life.from > HANDSHAKE_TIMEOUT;
+        let when = if has_timed_out { life } else { tries.around_last() };
+        self.change_explains(call, life)
+            .or_else(|| self.lost_disk(call, life).then_some(Excuse::HostFault))
+            .or_else(|| self.pause_explains(call, when))
+            .or_else(|| self.fault_explains(call, life, when, tries.count))
+    }
+
+    /// Whether a new connection is to be tried for longer, because a pause or packet loss may
+    /// have held up its last try. Otherwise nobody would see whether they had broken it for good.
+    pub fn is_only_delayed(&self, call: &Call, life: Span, tries: Tries) -> bool {
+        let mut delays =
+            self.outages.iter().filter(|it| matches!(it.harm, Harm::Pause | Harm::Lose(_)));
+        let when = tries.around_last();
+        let is_delayed = self.pause_explains(call, when).is_some()
+            || delays.any(|it| self.outage_explains(it, call, life, when, tries.count).is_some());
+        is_delayed && self.must_live(call, life)
+    }
+
+    /// The same for an established connection, which must outlive any pause or fault in its `silence`.
+    pub fn must_outlive(&self, call: &Call, life: Span, silence: Span, tries: u32) -> bool {
+        let excuse = self
+            .pause_explains(call, silence)
+            .or_else(|| self.fault_explains(call, life, silence, tries));
+        excuse.is_some() && self.must_live(call, life)
+    }
+
+    fn must_live(&self, call: &Call, life: Span) -> bool {
+        self.change_explains(call, life).is_none() && !self.lost_disk(call, life)
+    }
+
+    fn pause_explains(&self, call: &Call, span: Span) -> Option<Excuse> {
+        self.pauses(call).any(|pause| pause.meets(span)).then_some(Excuse::Paused)
+    }
+
+    /// A fault during `span` that can have stopped so many `tries`: on a gateway, the underlay, or
+    /// a host that the call had in `path`.
+    pub(super) fn fault_explains(
+        &self,
+        call: &Call,
+        path: Span,
+        span: Span,
+        tries: u32,
+    ) -> Option<Excuse> {
+        self.outages.iter().find_map(|outage| self.outage_explains(outage, call, path, span, tries))
+    }
+
+    fn outage_explains(
+        &self,
+        outage: &Outage,
+        call: &Call,
+        path: Span,
+        span: Span,
+        tries: u32,
+    ) -> Option<Excuse> {
+        let grace = Span::new(outage.span.from, outage.span.from + GATEWAY_GRACE);
+        let gateway_failed = outage.hits_gateway && outage.harm != Harm::Cut;
+        if gateway_failed
+            && call.needs_gateway()
+            && grace.meets(span)
+            && !matches!(outage.harm, Harm::Lose(_))
+        {
+            return Some(Excuse::GatewayFault);
+        }
+        match outage.harm {
+            _ if !outage.span.meets(span) => None,
+            Harm::Lose(share) => {
+                (self.chance_to_lose(share, tries) > BAD_LUCK).then_some(Excuse::Loss)
+            }
+            _ if !outage.hits(&self.hosts(call, path)) => None,
+            // A host without a control plane must carry on with the config that it has.
+            Harm::Cut if !self.needs_config_after(call, outage.span.from, path) => None,
+            _ => Some(Excuse::HostFault),
+        }
+    }
+
+    /// At most how likely it is that each of so many exchanges loses a packet.
+    fn chance_to_lose(&self, share: f64, tries: u32) -> f64 {
+        let traffic = &self.world.plan.spec.traffic;
+        let packets =
+            [traffic.request_bytes, traffic.reply_bytes].map(|it| it.div_ceil(SEGMENT_BYTES));
+        let crossings = MOST_TUNNELS * f64::from(packets[0] + packets[1]);
+        (1.0 - (1.0 - share).powf(crossings)).powf(tries.into())
+    }
+}
