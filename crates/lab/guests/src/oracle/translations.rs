@@ -18,8 +18,10 @@ const SWEEP_EVERY: Time = SECOND;
 pub(super) struct Holder {
     pub caller: Party,
     pub caller_port: u16,
-    /// When it is surely live.
+    /// When it is surely live, from when its latest frame was *sent*. A frame may wait for seconds
+    /// in a paused gateway, and arrive long after its connection has closed.
     pub span: Span,
+    forget_at: Time,
 }
 
 pub(super) struct Translations {
@@ -37,27 +39,32 @@ impl Translations {
     /// Notes a VM's frame at a server. Returns another live connection with its translation.
     pub fn observe(&mut self, segment: &Segment, now: Time) -> Option<Holder> {
         if now - self.swept_at > SWEEP_EVERY {
-            self.holders.retain(|_, holder| holder.span.until > now);
+            self.holders.retain(|_, holder| holder.forget_at > now);
             self.swept_at = now;
         }
         let (mark, key) = (&segment.mark, (segment.source, segment.destination, segment.protocol));
-        let until = match (mark.purpose, mark.turn) {
+        let life = match (mark.purpose, mark.turn) {
             (_, Turn::Fin | Turn::Reset) | (Purpose::Flood, _) => None,
-            (_, Turn::Syn) => Some(now + SURELY_LIVE),
+            (_, Turn::Syn) => Some(SURELY_LIVE),
             (Purpose::Quiet, _) => Some(NEVER),
-            (Purpose::Standing, _) => Some(now + self.standing_interval + SURELY_LIVE),
-            _ => Some(now + SURELY_LIVE),
+            (Purpose::Standing, _) => Some(self.standing_interval + SURELY_LIVE),
+            _ => Some(SURELY_LIVE),
         };
-        let (caller, caller_port) = (mark.caller, mark.caller_port);
-        let holder = until.map(|until| Holder { caller, caller_port, span: Span::new(now, until) });
-        let earlier = match holder {
-            Some(holder) => self.holders.insert(key, holder),
-            None => self.holders.remove(&key),
-        };
-        // By the time of sending, since a paused gateway delivers frames of the distant past.
+        let (caller, caller_port, sent) = (mark.caller, mark.caller_port, mark.sent);
+        let earlier = self.holders.get(&key).copied();
+        match life {
+            // A frame that a later one has overtaken says nothing about the present.
+            _ if earlier.is_some_and(|earlier| sent < earlier.span.from) => {}
+            Some(life) => {
+                let (span, forget_at) =
+                    (Span::new(sent, sent.saturating_add(life)), now.saturating_add(life));
+                self.holders.insert(key, Holder { caller, caller_port, span, forget_at });
+            }
+            None => _ = self.holders.remove(&key),
+        }
         earlier.filter(|earlier| {
             (earlier.caller, earlier.caller_port) != (caller, caller_port)
-                && earlier.span.meets(Span::at(mark.sent))
+                && earlier.span.meets(Span::at(sent))
         })
     }
 }

@@ -1,6 +1,7 @@
 //! Whole runs against a stand-in for the cluster: a sound one must pass, and each way of
 //! breaking it must be caught.
 
+mod accusations;
 mod cold;
 mod excuses;
 mod fabric;

@@ -1,0 +1,128 @@
+//! Cases in which the oracle once accused a sound cluster. Each is tested from both sides: the
+//! lawful history passes, and the nearest unlawful one is still caught.
+
+use std::{net::SocketAddrV4, sync::Arc};
+
+use meshgate_workload::{Plan, Protocol};
+
+use super::{fabric::plan, violations::found};
+use crate::{
+    Seating, Tally,
+    Violation::*,
+    call::{Call, MILLISECOND, Party, Time},
+    oracle::Oracle,
+    packet::{Mark, Purpose, Segment, Turn, tests::lower_ttl},
+    world::World,
+};
+
+const SERVER: Party = Party::Server(0);
+
+/// An oracle that is shown frames one by one.
+struct Rig {
+    world: Arc<World>,
+    oracle: Oracle,
+    serial: u32,
+}
+
+impl Rig {
+    fn new(plan: &Arc<Plan>) -> Self {
+        let seating = Seating::new(plan, &vec![0; plan.spec.fleet.hosts as usize], &[1]);
+        let world = Arc::new(World::new(plan.clone(), seating));
+        Self { oracle: Oracle::new(world.clone(), 0), world, serial: 0 }
+    }
+
+    /// To the callee's own address and open port.
+    fn call(&self, caller: Party, callee: Party, protocol: Protocol) -> Call {
+        let dialled = SocketAddrV4::new(self.world.address(callee), protocol.open_port().unwrap());
+        Call { caller, callee, dialled, protocol }
+    }
+
+    /// A frame of the call as it arrives, if the caller's end is not translated.
+    fn frame(&self, call: Call, caller_port: u16, turn: Turn, sent: Time) -> Segment {
+        let mark = Mark {
+            caller: call.caller,
+            callee: call.callee,
+            caller_port,
+            address: call.address(),
+            seen_port: 0,
+            ticket: 0,
+            serial: 0,
+            sent,
+            part: 0,
+            turn,
+            purpose: Purpose::Short,
+            vouched: false,
+            placement: 0,
+        };
+        let caller = SocketAddrV4::new(self.world.address(call.caller), caller_port);
+        let callee = SocketAddrV4::new(self.world.address(call.callee), call.dialled.port());
+        let (source, destination) =
+            if turn.is_callers() { (caller, callee) } else { (call.dialled, caller) };
+        let protocol = call.protocol;
+        Segment {
+            source,
+            destination,
+            protocol,
+            sequence: 0,
+            acknowledged: 0,
+            flags: 0,
+            bytes: 0,
+            mark,
+        }
+    }
+
+    /// The frame has crossed one router.
+    fn arrive(&mut self, mut segment: Segment, receiver: Party, at: Time) {
+        self.serial += 1;
+        segment.mark.serial = self.serial;
+        let mut packet = Vec::new();
+        segment.write(&mut packet);
+        lower_ttl(&mut packet, 1);
+        self.oracle.inspect(&packet, receiver, at);
+    }
+
+    fn finish(self) -> Tally {
+        self.oracle.finish()
+    }
+}
+
+fn public(port: u16) -> SocketAddrV4 {
+    SocketAddrV4::new([198, 18, 0, 1].into(), port)
+}
+
+#[test]
+fn a_translation_is_dated_from_when_its_frames_were_sent() {
+    let plan = plan("", &["churn.vm_boots_per_s=0"]);
+    // Each frame's private port, and when it was sent and arrived, in ms. All have one public port.
+    let judge = |frames: &[(u16, Turn, Time, Time)]| {
+        let mut rig = Rig::new(&plan);
+        for &(port, turn, sent, arrived) in frames {
+            let frame = rig.frame(
+                rig.call(Party::Vm(0), SERVER, Protocol::Tcp),
+                port,
+                turn,
+                sent * MILLISECOND,
+            );
+            rig.arrive(Segment { source: public(9), ..frame }, SERVER, arrived * MILLISECOND);
+        }
+        found(&rig.finish())
+    };
+    let (syn, fin) = (Turn::Syn, Turn::Fin);
+    // A copy of a closed connection's SYN comes out of a paused gateway, just before a lawful reuse.
+    assert_eq!(
+        judge(&[
+            (1, syn, 3223, 3224),
+            (1, fin, 3227, 3228),
+            (1, syn, 3023, 7003),
+            (2, syn, 7094, 7095)
+        ]),
+        []
+    );
+    assert_eq!(judge(&[(1, syn, 7003, 7004), (2, syn, 7094, 7095)]), [Mistranslated]);
+    // Sharing is seen even if both frames were held up, or if an old FIN comes in between.
+    assert_eq!(judge(&[(1, syn, 3023, 7003), (2, syn, 3094, 7004)]), [Mistranslated]);
+    assert_eq!(
+        judge(&[(2, syn, 7003, 7004), (1, fin, 3227, 7005), (3, syn, 7094, 7095)]),
+        [Mistranslated]
+    );
+}
