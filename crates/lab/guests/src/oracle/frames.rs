@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddrV4, ops::RangeInclusive};
 
-use meshgate_workload::PUBLIC_RANGE;
+use meshgate_workload::{PUBLIC_RANGE, Protocol};
 
 use super::{Case, Oracle, translations::Holder};
 use crate::{
@@ -56,7 +56,11 @@ impl Oracle {
             self.defer(sighting);
             return None;
         }
-        if let Err(why) = self.check_addresses(&segment) {
+        let may_time_out = (mark.purpose, segment.protocol) == (Purpose::Standing, Protocol::Udp)
+            && receiver == mark.callee
+            && receiver.vm().is_none();
+        let renewed = may_time_out.then(|| self.idle_times.observe(&segment, now)).flatten();
+        if let Err(why) = self.check_addresses(&segment, renewed) {
             self.convict(Violation::Mistranslated, &sighting, why);
             return None;
         }
@@ -171,7 +175,12 @@ impl Oracle {
         if is_foreign { Violation::Leaked } else { lesser }
     }
 
-    fn check_addresses(&self, segment: &Segment) -> Result<(), &'static str> {
+    /// `renewed` is a translation that the connection lawfully got after it had timed out.
+    fn check_addresses(
+        &self,
+        segment: &Segment,
+        renewed: Option<SocketAddrV4>,
+    ) -> Result<(), &'static str> {
         let (mark, world) = (&segment.mark, &self.world);
         let (at_caller, at_callee) = match mark.turn.is_callers() {
             true => (segment.source, segment.destination),
@@ -195,7 +204,8 @@ impl Oracle {
         // The mark of a call to a floating IP has room only for the port that the callee first saw.
         let address = if call.is_outbound() { mark.address } else { *at_caller.ip() };
         let seen = SocketAddrV4::new(address, mark.seen_port);
-        (mark.seen_port == 0 || seen == at_caller).then_some(()).ok_or("its translation changed")
+        let is_kept = mark.seen_port == 0 || seen == at_caller || renewed == Some(at_caller);
+        is_kept.then_some(()).ok_or("its translation changed")
     }
 
     fn call_of(&self, segment: &Segment) -> Call {

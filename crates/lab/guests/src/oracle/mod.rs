@@ -8,6 +8,7 @@ mod connections;
 mod excuses;
 mod facts;
 mod frames;
+mod idle;
 mod lawful;
 mod marks;
 mod translations;
@@ -22,6 +23,7 @@ pub(crate) use lawful::APPLY_LIMIT;
 
 use self::{
     frames::Sighting,
+    idle::IdleTimes,
     marks::{Identities, Serials},
     translations::Translations,
     tuples::UsedTuples,
@@ -55,6 +57,7 @@ pub(crate) struct Oracle {
     /// Marks for guests whose home is another shard, whose serials are not in `delivered`.
     strays: Identities,
     translations: Translations,
+    idle_times: IdleTimes,
     tuples: UsedTuples,
 }
 
@@ -69,6 +72,7 @@ impl Oracle {
             delivered: vec![Serials::default(); world.seating.shards() as usize],
             strays: Identities::default(),
             translations: Translations::new(interval),
+            idle_times: IdleTimes::default(),
             tuples: UsedTuples::new(&world.plan),
             world,
         }
@@ -86,6 +90,7 @@ impl Oracle {
 
     /// Frees some of what has expired.
     pub fn sweep_some(&mut self, now: Time) {
+        self.idle_times.sweep_some(now);
         self.tuples.sweep_some(now);
     }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddrV4;
 use foldhash::HashMap;
 use meshgate_workload::Protocol;
 
+use super::idle::SHORT_TIMEOUT;
 use crate::{
     call::{MILLISECOND, NEVER, Party, SECOND, Span, Time},
     packet::{Purpose, Segment, Turn},
@@ -47,6 +48,9 @@ impl Translations {
             (_, Turn::Fin | Turn::Reset) | (Purpose::Flood, _) => None,
             (_, Turn::Syn) => Some(SURELY_LIVE),
             (Purpose::Quiet, _) => Some(NEVER),
+            (Purpose::Standing, _) if segment.protocol == Protocol::Udp => {
+                Some(SHORT_TIMEOUT.min(self.standing_interval + SURELY_LIVE))
+            }
             (Purpose::Standing, _) => Some(self.standing_interval + SURELY_LIVE),
             _ => Some(SURELY_LIVE),
         };

@@ -9,7 +9,7 @@ use super::{fabric::plan, violations::found};
 use crate::{
     Seating, Tally,
     Violation::*,
-    call::{Call, MILLISECOND, Party, Time},
+    call::{Call, MILLISECOND, Party, SECOND, Time},
     oracle::Oracle,
     packet::{Mark, Purpose, Segment, Turn, tests::lower_ttl},
     world::World,
@@ -125,4 +125,39 @@ fn a_translation_is_dated_from_when_its_frames_were_sent() {
         judge(&[(2, syn, 7003, 7004), (1, fin, 3227, 7005), (3, syn, 7094, 7095)]),
         [Mistranslated]
     );
+}
+
+#[test]
+fn a_udp_connection_gets_a_new_translation_only_after_its_idle_time() {
+    let plan = plan("", &["churn.vm_boots_per_s=0"]);
+    // When each request was sent and arrived, in seconds, and its public port. The first had port 1.
+    let judge = |protocol, requests: &[(Time, Time, u16)]| {
+        let mut rig = Rig::new(&plan);
+        for &(sent, arrived, port) in [(0, 0, 1)].iter().chain(requests) {
+            let mut frame = rig.frame(
+                rig.call(Party::Vm(0), SERVER, protocol),
+                5000,
+                Turn::Request,
+                sent * SECOND,
+            );
+            (frame.mark.purpose, frame.source) = (Purpose::Standing, public(port));
+            (frame.mark.address, frame.mark.seen_port) = (*public(1).ip(), u16::from(sent > 0));
+            rig.arrive(frame, SERVER, arrived * SECOND);
+        }
+        found(&rig.finish())
+    };
+    for (requests, is_lawful) in [
+        (&[(35, 35, 2), (36, 36, 2), (70, 70, 3)][..], true),
+        (&[(29, 29, 2)], false),
+        // It was sent in time, but may have waited in a queue before its host saw it.
+        (&[(1, 34, 2)], true),
+        (&[(35, 35, 2), (36, 36, 3)], false),
+        // By now it is a stream.
+        (&[(1, 1, 1), (3, 3, 1), (182, 182, 2)], false),
+        (&[(1, 1, 1), (3, 3, 1), (183, 183, 2)], true),
+    ] {
+        let wanted = if is_lawful { vec![] } else { vec![Mistranslated] };
+        assert_eq!(judge(Protocol::Udp, requests), wanted, "{requests:?}");
+    }
+    assert_eq!(judge(Protocol::Tcp, &[(200, 200, 2)]), [Mistranslated]);
 }

@@ -1,0 +1,65 @@
+//! When a standing UDP connection has been idle for so long that it may get a new translation.
+
+use std::net::SocketAddrV4;
+
+use meshgate_datapath::timeouts;
+
+use crate::{
+    call::{MILLISECOND, Party, SECOND, Time},
+    expiring::Expiring,
+    packet::Segment,
+};
+
+/// The outside servers' UDP port is DNS's. A flow to it has this timeout at first...
+pub(super) const SHORT_TIMEOUT: Time = timeouts::UDP_SHORT as Time * MILLISECOND;
+/// ...and this one once a packet has passed [`STREAM_AFTER`] its answer.
+const STREAM_TIMEOUT: Time = timeouts::UDP_STREAM as Time * MILLISECOND;
+const STREAM_AFTER: Time = 2 * SECOND;
+
+/// What is certain about a connection's flow on its host. A frame passed the host some time
+/// between being sent and arriving, and each bound takes the end that cannot accuse falsely.
+#[derive(Clone, Copy)]
+struct Flow {
+    last_sent: Time,
+    /// An answer had passed the host by then.
+    answered_by: Option<Time>,
+    is_stream: bool,
+    /// Its translation since it last may have timed out.
+    renewed: Option<SocketAddrV4>,
+}
+
+/// Kept at the outside servers.
+#[derive(Default)]
+pub(super) struct IdleTimes(Expiring<(Party, u16, SocketAddrV4), Flow>);
+
+impl IdleTimes {
+    /// Notes a VM's datagram. Returns the translation that it may have in place of its first one.
+    pub fn observe(&mut self, datagram: &Segment, now: Time) -> Option<SocketAddrV4> {
+        let mark = &datagram.mark;
+        let key = (mark.caller, mark.caller_port, datagram.destination);
+        let new = Flow { last_sent: mark.sent, answered_by: None, is_stream: false, renewed: None };
+        let flow = match self.0.get(&key, now) {
+            _ if mark.seen_port == 0 => new,
+            Some(&mut flow) if now - flow.last_sent < flow.timeout() => Flow {
+                last_sent: flow.last_sent.max(mark.sent),
+                answered_by: flow.answered_by.or(Some(now)),
+                is_stream: flow.is_stream
+                    || flow.answered_by.is_some_and(|at| mark.sent >= at + STREAM_AFTER),
+                ..flow
+            },
+            _ => Flow { renewed: Some(datagram.source), ..new },
+        };
+        self.0.insert(key, flow, now + STREAM_TIMEOUT);
+        flow.renewed
+    }
+
+    pub fn sweep_some(&mut self, now: Time) {
+        self.0.sweep_some(now);
+    }
+}
+
+impl Flow {
+    fn timeout(self) -> Time {
+        if self.is_stream { STREAM_TIMEOUT } else { SHORT_TIMEOUT }
+    }
+}
