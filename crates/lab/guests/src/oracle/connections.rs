@@ -1,5 +1,7 @@
 //! Verdicts on what did not arrive, or arrived late.
 
+use meshgate_workload::Protocol;
+
 use super::{Case, Oracle, Tries};
 use crate::{
     Connections, Excuse, Violation,
@@ -86,8 +88,9 @@ impl Oracle {
         // A host that lost the translation of an earlier datagram on this tuple must drop this one.
         let earlier =
             self.tuples.first_use(call, caller_port, span.until).filter(|&at| at < span.from);
-        let is_lost =
-            earlier.is_some_and(|at| self.facts.lost_disk(call, Span::new(at, span.from)));
+        let is_lost = call.protocol != Protocol::Tcp
+            && call.needs_gateway()
+            && earlier.is_some_and(|at| self.facts.lost_disk(call, Span::new(at, span.from)));
         let excuse = match failed {
             None => self.facts.excuse(call, span),
             Some(_) => self.facts.failure_excuse(call, span, attempt.tries),

@@ -245,6 +245,9 @@ impl Oracle {
     fn judge_verdict(&mut self, sighting: &Sighting, call: Call, span: Span) {
         let (mark, receiver) = (&sighting.segment.mark, sighting.receiver);
         if !mark.turn.is_callers() && receiver != mark.caller {
+            if self.has_inherited_tuple(sighting, call) {
+                return;
+            }
             let violation = self.trespass(mark, receiver, Violation::Mistranslated);
             return self.convict(violation, sighting, "the answer is for another socket");
         }
@@ -258,6 +261,19 @@ impl Oracle {
             };
             self.convict(violation, sighting, "no lawful version allows it");
         }
+    }
+
+    /// Whether a late answer for a deleted VM has reached its tenant's next VM with that address,
+    /// which has opened the very same tuple. No firewall could tell the two connections apart.
+    fn has_inherited_tuple(&mut self, sighting: &Sighting, call: Call) -> bool {
+        let (world, receiver, port) =
+            (&self.world, sighting.receiver, sighting.segment.mark.caller_port);
+        let place = |party| (world.tenant(party), world.address(party));
+        let opened = self.tuples.first_use(&Call { caller: receiver, ..call }, port, sighting.at);
+        place(receiver) == place(call.caller)
+            && sighting.segment.destination == SocketAddrV4::new(world.address(receiver), port)
+            && opened.is_some_and(|at| at <= sighting.at)
+            && self.facts.is_deleted(&Call { callee: call.caller, ..call }, sighting.at)
     }
 
     /// Whether the call is to a floating IP that has passed from its callee to another tenant.

@@ -1,10 +1,11 @@
 //! Which tuples callers have used lately. Source ports are random, so tuples come up again, and a
-//! host cannot tell a new UDP exchange from an earlier one on the same tuple.
+//! host cannot tell a new UDP exchange from an earlier one on the same tuple. Addresses come up
+//! again too, so a new VM can have a tuple that a deleted one had.
 
 use std::net::SocketAddrV4;
 
 use meshgate_datapath::timeouts;
-use meshgate_workload::{Harm, Plan, Protocol, spec::Disk};
+use meshgate_workload::{Harm, Plan, Protocol, VmIx, spec::Disk};
 
 use crate::{
     call::{Call, MILLISECOND, Party, Time},
@@ -19,6 +20,8 @@ pub(super) struct UsedTuples {
     /// When each was first used, in a row of uses that were less than [`REMEMBERED`] apart.
     first_uses: Expiring<(Party, u16, SocketAddrV4, Protocol), Time>,
     loses_disks: bool,
+    /// VMs from this index on boot during the run, perhaps with a deleted VM's address.
+    first_booted: VmIx,
 }
 
 impl UsedTuples {
@@ -26,12 +29,15 @@ impl UsedTuples {
         let loses_disk = |harm| matches!(harm, Harm::Kill(disk) if disk != Disk::Kept);
         Self {
             first_uses: Expiring::default(),
+            first_booted: plan.spec.tenants.vms,
             loses_disks: plan.faults.iter().any(|it| loses_disk(it.harm)),
         }
     }
 
     pub fn note(&mut self, call: &Call, port: u16, now: Time) {
-        if self.loses_disks && call.protocol != Protocol::Tcp && call.needs_gateway() {
+        let may_be_lost =
+            self.loses_disks && call.protocol != Protocol::Tcp && call.needs_gateway();
+        if may_be_lost || call.caller.vm().is_some_and(|vm| vm >= self.first_booted) {
             let first = self.first_use(call, port, now).unwrap_or(now);
             self.first_uses.insert(
                 (call.caller, port, call.dialled, call.protocol),

@@ -3,11 +3,11 @@
 
 use std::{net::SocketAddrV4, sync::Arc};
 
-use meshgate_workload::{Plan, Protocol};
+use meshgate_workload::{Action, Plan, Protocol};
 
 use super::{fabric::plan, violations::found};
 use crate::{
-    Seating, Tally,
+    Notice, Seating, Step, Tally,
     Violation::*,
     call::{Call, MILLISECOND, Party, SECOND, Time},
     oracle::Oracle,
@@ -29,6 +29,13 @@ impl Rig {
         let seating = Seating::new(plan, &vec![0; plan.spec.fleet.hosts as usize], &[1]);
         let world = Arc::new(World::new(plan.clone(), seating));
         Self { oracle: Oracle::new(world.clone(), 0), world, serial: 0 }
+    }
+
+    /// Tells of a step of the first change with this action.
+    fn tell(&mut self, action: Action, step: Step, at: Time) {
+        let change =
+            self.world.plan.changes.iter().position(|it| it.action == action).unwrap() as u32;
+        self.oracle.learn(&Notice::Change { change, step, at: at as u64 });
     }
 
     /// To the callee's own address and open port.
@@ -160,4 +167,30 @@ fn a_udp_connection_gets_a_new_translation_only_after_its_idle_time() {
         assert_eq!(judge(Protocol::Udp, requests), wanted, "{requests:?}");
     }
     assert_eq!(judge(Protocol::Tcp, &[(200, 200, 2)]), [Mistranslated]);
+}
+
+#[test]
+fn a_late_answer_may_reach_the_next_vm_with_that_address_only_if_it_has_the_same_tuple() {
+    let plan = plan("", &[]);
+    let new = plan.spec.tenants.vms;
+    let place = |vm| (plan.vm(vm).tenant, plan.vm(vm).address);
+    let old = (0..new).find(|&vm| place(vm) == place(new)).unwrap();
+    let stranger = (0..new).find(|&vm| vm != old && place(vm).1 == place(old).1).unwrap();
+    let judge = |asker, port_of_new| {
+        let mut rig = Rig::new(&plan);
+        rig.tell(Action::Delete { vm: old }, Step::Saved, 2 * SECOND);
+        rig.tell(Action::Boot { vm: new }, Step::Saved, 3 * SECOND);
+        rig.oracle.dialled(
+            &rig.call(Party::Vm(new), SERVER, Protocol::Udp),
+            port_of_new,
+            20 * SECOND,
+        );
+        let reply =
+            rig.frame(rig.call(Party::Vm(asker), SERVER, Protocol::Udp), 5000, Turn::Reply, SECOND);
+        rig.arrive(reply, Party::Vm(new), 26 * SECOND);
+        found(&rig.finish())
+    };
+    assert_eq!(judge(old, 5000), []);
+    assert_eq!(judge(old, 5001), [Mistranslated]);
+    assert_eq!(judge(stranger, 5000), [Leaked]);
 }
