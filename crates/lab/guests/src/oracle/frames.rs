@@ -255,9 +255,18 @@ impl Oracle {
         let callee = if mark.turn.is_callers() { receiver } else { call.callee };
         let misrouted = callee != call.callee && (callee.vm().is_none() || call.is_outbound());
         if misrouted || !self.facts.may_allow(&Call { callee, ..call }, span) {
-            let violation = match self.is_given_away(&Call { callee, ..call }, span) {
-                true => Violation::Leaked,
-                false => self.trespass(mark, receiver, Violation::WronglyAllowed),
+            let violation = match self.world.floating_at(call.address()).zip(callee.vm()) {
+                Some((floating, vm)) if self.facts.has_left(floating, vm, span) => {
+                    Violation::Leaked
+                }
+                // Until another tenant's claim is saved the address is not that tenant's, whoever
+                // the caller hoped to reach. A gateway that still leads it to its last VM is late.
+                Some((floating, vm))
+                    if self.facts.has_ever_been(Subject::Holding(floating, vm), span.until) =>
+                {
+                    Violation::WronglyAllowed
+                }
+                _ => self.trespass(mark, receiver, Violation::WronglyAllowed),
             };
             self.convict(violation, sighting, "no lawful version allows it");
         }
@@ -274,12 +283,6 @@ impl Oracle {
             && sighting.segment.destination == SocketAddrV4::new(world.address(receiver), port)
             && opened.is_some_and(|at| at <= sighting.at)
             && self.facts.is_deleted(&Call { callee: call.caller, ..call }, sighting.at)
-    }
-
-    /// Whether the call is to a floating IP that has passed from its callee to another tenant.
-    fn is_given_away(&self, call: &Call, span: Span) -> bool {
-        let floating = self.world.floating_at(call.address()).zip(call.callee.vm());
-        floating.is_some_and(|(floating, vm)| self.facts.has_left(floating, vm, span))
     }
 
     fn convict(&mut self, violation: Violation, sighting: &Sighting, why: &str) {

@@ -141,6 +141,12 @@ impl Facts {
         }
     }
 
+    /// Whether the subject existed at the start, or a change that makes it had been sent by then.
+    pub(super) fn has_ever_been(&self, subject: Subject, by: Time) -> bool {
+        self.world.is_initial(subject)
+            || self.switches(subject).any(|(change, state)| state && self.was_sent(change, by))
+    }
+
     /// Once an address has a new owner, no staleness lets it lead to the former one.
     pub(super) fn has_left(&self, floating: FloatingIx, vm: VmIx, span: Span) -> bool {
         let mut has_left = false;

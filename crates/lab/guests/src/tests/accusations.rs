@@ -8,7 +8,7 @@ use meshgate_workload::{Action, Plan, Protocol};
 use super::{fabric::plan, violations::found};
 use crate::{
     Notice, Seating, Step, Tally,
-    Violation::*,
+    Violation::{self, *},
     call::{Call, MILLISECOND, Party, SECOND, Time},
     oracle::Oracle,
     packet::{Mark, Purpose, Segment, Turn, tests::lower_ttl},
@@ -193,4 +193,45 @@ fn a_late_answer_may_reach_the_next_vm_with_that_address_only_if_it_has_the_same
     assert_eq!(judge(old, 5000), []);
     assert_eq!(judge(old, 5001), [Mistranslated]);
     assert_eq!(judge(stranger, 5000), [Leaked]);
+}
+
+/// A floating IP is released at 1 s and claimed at 2 s. At `at` a call for the claimant reaches
+/// its former holder, or a VM of that holder's tenant that never had it.
+fn call_after_claim(
+    plan: &Arc<Plan>,
+    is_same_tenant: bool,
+    claim: Step,
+    reaches_holder: bool,
+    at: Time,
+) -> Vec<Violation> {
+    let claims = plan.changes.iter().filter_map(|change| match change.action {
+        Action::Claim { floating, vm } => {
+            Some((floating, vm, plan.floating_ips[floating as usize]))
+        }
+        _ => None,
+    });
+    let mut claims = claims
+        .filter(|(_, vm, it)| (plan.vm(*vm).tenant == plan.vm(it.vm).tenant) == is_same_tenant);
+    let (floating, claimant, held) = claims.next().unwrap();
+    let mut rig = Rig::new(plan);
+    rig.tell(Action::Release { floating, vm: held.vm }, Step::Saved, SECOND);
+    for step in [Step::Sent, claim] {
+        rig.tell(Action::Claim { floating, vm: claimant }, step, 2 * SECOND);
+    }
+    let others = &plan.tenant(plan.vm(held.vm).tenant).vms;
+    let receiver =
+        if reaches_holder { held.vm } else { *others.iter().find(|&&vm| vm != held.vm).unwrap() };
+    let mut call = rig.call(SERVER, Party::Vm(claimant), Protocol::Tcp);
+    call.dialled.set_ip(held.address);
+    rig.arrive(rig.frame(call, 5000, Turn::Syn, at), Party::Vm(receiver), at);
+    found(&rig.finish())
+}
+
+#[test]
+fn a_call_for_a_refused_claimant_that_reaches_the_last_holder_is_late_and_no_leak() {
+    let plan = plan("", &[]);
+    assert_eq!(call_after_claim(&plan, false, Step::Refused, true, 3 * SECOND), []);
+    assert_eq!(call_after_claim(&plan, false, Step::Refused, true, 5 * SECOND), [WronglyAllowed]);
+    assert_eq!(call_after_claim(&plan, false, Step::Refused, false, 3 * SECOND), [Leaked]);
+    assert_eq!(call_after_claim(&plan, false, Step::Saved, true, 3 * SECOND), [Leaked]);
 }
