@@ -147,7 +147,8 @@ impl Facts {
             || self.switches(subject).any(|(change, state)| state && self.was_sent(change, by))
     }
 
-    /// Once an address has a new owner, no staleness lets it lead to the former one.
+    /// Once another tenant has an address, no staleness lets it lead to its former VM. Within one
+    /// tenant it changes hands at once, and gateways have the usual 3 s.
     pub(super) fn has_left(&self, floating: FloatingIx, vm: VmIx, span: Span) -> bool {
         let mut has_left = false;
         for &change in self.world.history(Subject::Floating(floating)) {
@@ -157,7 +158,9 @@ impl Facts {
                 {
                     has_left &= !self.was_sent(change, span.until);
                 }
-                Action::Claim { .. } => {
+                Action::Claim { vm: owner, .. }
+                    if self.world.plan.vm(owner).tenant != self.world.plan.vm(vm).tenant =>
+                {
                     has_left |= self.outcome(change).saved.is_some_and(|at| at < span.from);
                 }
                 _ => {}

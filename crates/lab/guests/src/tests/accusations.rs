@@ -235,3 +235,10 @@ fn a_call_for_a_refused_claimant_that_reaches_the_last_holder_is_late_and_no_lea
     assert_eq!(call_after_claim(&plan, false, Step::Refused, false, 3 * SECOND), [Leaked]);
     assert_eq!(call_after_claim(&plan, false, Step::Saved, true, 3 * SECOND), [Leaked]);
 }
+
+#[test]
+fn a_floating_ip_that_stays_with_its_tenant_may_be_stale_for_three_seconds() {
+    let plan = plan("", &["tenants.floating_ip_share=1", "churn.floating_ip_moves_per_s=0"]);
+    assert_eq!(call_after_claim(&plan, true, Step::Saved, true, 3 * SECOND), []);
+    assert_eq!(call_after_claim(&plan, true, Step::Saved, true, 5 * SECOND), [WronglyAllowed]);
+}
