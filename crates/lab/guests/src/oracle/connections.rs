@@ -147,12 +147,16 @@ impl Oracle {
         let &Wait { ref call, caller_port, span, last_answer, turn, answered, .. } = wait;
         let life = Span::new(last_answer, span.until);
         if self.is_broken(wait, life) {
-            self.tally.violate(Violation::BrokenConnections, || {
-                let how = if answered { "a late answer" } else { "no answer" };
-                let connection = self.facts.describe(call, caller_port, span);
-                let worked = last_answer as f64 / 1e6;
-                format!("{connection}: its {turn:?} got {how}; it last worked at {worked:.3} s")
-            });
+            self.tally.violate_once(
+                Violation::BrokenConnections,
+                (call.caller, caller_port, call.dialled),
+                || {
+                    let how = if answered { "a late answer" } else { "no answer" };
+                    let connection = self.facts.describe(call, caller_port, span);
+                    let worked = last_answer as f64 / 1e6;
+                    format!("{connection}: its {turn:?} got {how}; it last worked at {worked:.3} s")
+                },
+            );
         }
         if !wait.standing || span.from < self.world.warm_at {
             return;

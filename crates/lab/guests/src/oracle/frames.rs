@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddrV4, ops::RangeInclusive};
 
-use meshgate_workload::{PUBLIC_RANGE, Protocol};
+use meshgate_workload::{ChangeIx, HostIx, PUBLIC_RANGE, Protocol};
 
 use super::{Case, Oracle, translations::Holder};
 use crate::{
@@ -28,6 +28,21 @@ enum Doubt {
     Source,
     /// Is this other user of its translation still there?
     Shared(Holder),
+}
+
+/// What a violation is counted by, however many frames show it.
+#[derive(Hash)]
+enum Cause {
+    /// A change that is not in force in time, and the host that lacks it, if that is known.
+    Late(ChangeIx, Option<HostIx>),
+    /// One connection: its caller, that one's port, and its callee.
+    Connection(Party, u16, Party),
+}
+
+impl Cause {
+    fn connection_of(mark: &Mark) -> Self {
+        Self::Connection(mark.caller, mark.caller_port, mark.callee)
+    }
 }
 
 impl Oracle {
@@ -268,7 +283,11 @@ impl Oracle {
                 }
                 _ => self.trespass(mark, receiver, Violation::WronglyAllowed),
             };
-            self.convict(violation, sighting, "no lawful version allows it");
+            let late =
+                self.facts.late_change(&Call { callee, ..call }, span).filter(|_| !misrouted);
+            let cause =
+                late.map_or(Cause::connection_of(mark), |(change, host)| Cause::Late(change, host));
+            self.convict_for(cause, violation, sighting, "no lawful version allows it");
         }
     }
 
@@ -286,9 +305,14 @@ impl Oracle {
     }
 
     fn convict(&mut self, violation: Violation, sighting: &Sighting, why: &str) {
+        self.convict_for(Cause::connection_of(&sighting.segment.mark), violation, sighting, why);
+    }
+
+    fn convict_for(&mut self, cause: Cause, violation: Violation, sighting: &Sighting, why: &str) {
+        self.tally.work.frames_unlawful += 1;
         let (segment, mark) = (&sighting.segment, &sighting.segment.mark);
         let (call, span) = (self.call_of(segment), Span::new(mark.sent, sighting.at));
-        self.tally.violate(violation, || {
+        self.tally.violate_once(violation, cause, || {
             format!(
                 "{}: its {:?} ({:?}) reached {} as {} > {}, but {why}",
                 self.facts.describe(&call, mark.caller_port, span),

@@ -5,8 +5,8 @@
 //! is acknowledged. So a verdict needs no copy of any version, only those subjects' histories.
 
 use meshgate_workload::{
-    Action, BLOCKED_PORT, ChangeIx, FloatingIx, Harm, PING_GROUP, Protocol, ROUTED_RANGE, Remote,
-    Victims, VmIx, route_of,
+    Action, BLOCKED_PORT, ChangeIx, FloatingIx, Harm, HostIx, PING_GROUP, Protocol, ROUTED_RANGE,
+    Remote, Victims, VmIx, route_of,
     spec::{Disk, Target},
 };
 use smallvec::SmallVec;
@@ -69,6 +69,26 @@ impl Facts {
         others
             .filter(|&&other| other != change && self.was_sent(other, NEVER))
             .all(|&other| self.is_everywhere(other, call, Span::at(since)))
+    }
+
+    /// The change that should have stopped the call by now, and the host that had to enforce it if
+    /// one host alone did. `None` if the call has never been allowed.
+    pub(super) fn late_change(
+        &self,
+        call: &Call,
+        span: Span,
+    ) -> Option<(ChangeIx, Option<HostIx>)> {
+        let need =
+            self.needs(call)?.into_iter().find(|&need| !self.may_be(need, true, call, span))?;
+        let undone = self
+            .switches(need)
+            .filter(|&(change, state)| !state && self.was_sent(change, span.from));
+        let decider = match need {
+            Subject::Rule(..) | Subject::Member(_) => call.callee.vm(),
+            Subject::Route(..) => call.caller.vm(),
+            _ => None,
+        };
+        Some((undone.last()?.0, decider.and_then(|vm| self.hosts_of(vm, span).last().copied())))
     }
 
     /// What must all exist for the call to be allowed. `None` if nothing ever allows it.

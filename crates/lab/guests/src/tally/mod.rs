@@ -3,15 +3,21 @@
 mod effects;
 mod histogram;
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, Hash},
+};
 
 pub use effects::{Effect, ProbeResult};
+use foldhash::quality::FixedState;
 pub use histogram::Histogram;
 use meshgate_workload::{ChangeIx, HostIx, Micros, TenantIx};
 use serde::{Deserialize, Serialize};
 
 /// How many examples of each kind are kept.
 const MAX_EXAMPLES: usize = 12;
+/// How many causes of each kind one thread remembers. Each frame of any further cause counts.
+const MAX_CAUSES: usize = 10_000;
 
 /// The result of one thread, one player or the whole run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -44,6 +50,8 @@ pub struct Tally {
     pub stale_until: BTreeMap<ChangeIx, Micros>,
     /// Kinds that never occurred are absent.
     pub violations: BTreeMap<Violation, Findings>,
+    /// Hashes of the causes that have been counted. See [`Tally::violate_once`].
+    pub causes: BTreeMap<Violation, BTreeSet<u64>>,
     /// What the generator itself did, over the whole run.
     pub work: Work,
 }
@@ -116,6 +124,8 @@ pub struct Work {
     pub out_of_ports: u64,
     /// SYNs that an outside server refused, because it had their tuple in TIME_WAIT.
     pub time_wait_collisions: u64,
+    /// Frames that showed a violation. Many may have one cause, which counts once.
+    pub frames_unlawful: u64,
     /// Frames that arrived damaged, and others that no guest could read.
     pub frames_damaged: u64,
     /// Frames that a host delivered to a VM which had already left it. They are lost.
@@ -138,6 +148,7 @@ impl Work {
         self.standing_opened += other.standing_opened;
         self.out_of_ports += other.out_of_ports;
         self.time_wait_collisions += other.time_wait_collisions;
+        self.frames_unlawful += other.frames_unlawful;
         self.frames_damaged += other.frames_damaged;
         self.frames_stranded += other.frames_stranded;
         self.socket_drops += other.socket_drops;
@@ -240,7 +251,30 @@ impl Tally {
         for (violation, findings) in other.violations {
             self.violations.entry(violation).or_default().merge(findings);
         }
+        for (violation, theirs) in other.causes {
+            let mine = self.causes.entry(violation).or_default();
+            let repeated = theirs.into_iter().filter(|&cause| !mine.insert(cause)).count() as u64;
+            self.violations.entry(violation).and_modify(|found| found.count -= repeated);
+        }
         self.work.merge(other.work);
+    }
+
+    /// Counts one violation, unless this or any other tally has counted one with the same cause.
+    pub fn violate_once(
+        &mut self,
+        violation: Violation,
+        cause: impl Hash,
+        describe: impl FnOnce() -> String,
+    ) {
+        let (causes, cause) =
+            (self.causes.entry(violation).or_default(), FixedState::default().hash_one(cause));
+        if causes.contains(&cause) {
+            return;
+        }
+        if causes.len() < MAX_CAUSES {
+            causes.insert(cause);
+        }
+        self.violate(violation, describe);
     }
 
     /// Counts one violation.

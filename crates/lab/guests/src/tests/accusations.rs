@@ -5,7 +5,10 @@ use std::{net::SocketAddrV4, sync::Arc};
 
 use meshgate_workload::{Action, Plan, Protocol};
 
-use super::{fabric::plan, violations::found};
+use super::{
+    fabric::{APPLY_TIME, Fabric, plan},
+    violations::found,
+};
 use crate::{
     Notice, Seating, Step, Tally,
     Violation::{self, *},
@@ -241,4 +244,22 @@ fn a_floating_ip_that_stays_with_its_tenant_may_be_stale_for_three_seconds() {
     let plan = plan("", &["tenants.floating_ip_share=1", "churn.floating_ip_moves_per_s=0"]);
     assert_eq!(call_after_claim(&plan, true, Step::Saved, true, 3 * SECOND), []);
     assert_eq!(call_after_claim(&plan, true, Step::Saved, true, 5 * SECOND), [WronglyAllowed]);
+}
+
+#[test]
+fn a_late_change_counts_once_for_each_host_however_many_frames_show_it() {
+    let plan = plan("", &["churn.vm_moves_per_s=0"]);
+    let late =
+        plan.changes.iter().find(|it| matches!(it.action, Action::RemoveRoute { .. })).unwrap();
+    let counts = |threads| {
+        let mut fabric = Fabric::new(plan.clone(), threads, |_| {});
+        fabric.apply_time = Box::new(|change| if change == late { 4 * SECOND } else { APPLY_TIME });
+        let tally = fabric.run();
+        (tally.violations[&WronglyAllowed].count, tally.work.frames_unlawful)
+    };
+    // Each prober is on another host, and a route is decided by the caller's.
+    let hosts = late.probes.len() as u64;
+    for (causes, frames) in [counts(1), counts(3)] {
+        assert!(causes == hosts && frames > 10 * hosts, "{causes} of {hosts}, {frames} frames");
+    }
 }
