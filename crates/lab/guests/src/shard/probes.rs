@@ -24,6 +24,8 @@ const PROBE_GAP: Time = 2 * MILLISECOND;
 const RUN: usize = 5;
 /// How long the last check waits for its answers.
 const CHECK_PATIENCE: Time = SECOND;
+/// How long it waits for probes that must pass. One that is merely slow shows no late change.
+const SLOW_CHECK_PATIENCE: Time = 5 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct ProberId {
@@ -241,11 +243,14 @@ impl Shard {
         let attempt = prober.refused + prober.attempts.len() as u32;
         prober.attempts.push(Attempt { sent: self.now, answered: None, control_answered: None });
         let (calls, gateway) = ([Some(prober.call), prober.control], prober.gateway);
+        let is_patient = prober.check.is_some() && prober.action.opens();
         for (call, control) in calls.into_iter().flatten().zip([false, true]) {
             let role = Role::Probe { prober: id, attempt, control };
             let mut connection = self.dial(call, role, Purpose::Probe, self.now);
             connection.iter_mut().for_each(|connection| connection.gateway = gateway);
-            self.open(connection);
+            if let Some(slot) = self.open(connection).filter(|_| is_patient) {
+                self.wake_at(slot, self.now + SLOW_CHECK_PATIENCE);
+            }
             self.oracle.tally.work.probes_sent += counted;
         }
     }
@@ -291,7 +296,10 @@ impl Shard {
         }
     }
 
-    /// Fires when every host must have the change, and again when the answers are in.
+    /// Fires when every host must have the change, and then each second until the answers are in.
+    ///
+    /// If an earlier probe has passed, the change was in force, and probes that fail now may just be
+    /// lost. They are then repeated, and only if all fail has the change been undone.
     pub(super) fn check(&mut self, id: ProberId) {
         let Some(prober) = self.probers.get_mut(&id) else { return };
         let Some((first, began)) = prober.check else {
@@ -300,12 +308,19 @@ impl Shard {
             (0..probes).for_each(|_| self.send_probe(id));
             return self.timers.set(self.now + CHECK_PATIENCE, Timer::Check(id));
         };
+        let (opens, (earlier, later)) = (prober.action.opens(), prober.attempts.split_at(first));
+        let any_passed = |attempts: &[Attempt]| attempts.iter().any(|it| it.answered.is_some());
+        let was_in_force = opens && any_passed(earlier);
+        let checks = if was_in_force { later } else { &later[..later.len().min(RUN)] };
+        let (passed, is_sent) = (any_passed(checks), !checks.is_empty());
+        if opens && is_sent && !passed && self.now < began + SLOW_CHECK_PATIENCE {
+            (0..RUN).filter(|_| was_in_force).for_each(|_| self.send_probe(id));
+            return self.timers.set(self.now + CHECK_PATIENCE, Timer::Check(id));
+        }
         prober.checked = true;
-        let checks = &prober.attempts[first..prober.attempts.len().min(first + RUN)];
-        let passed = checks.iter().any(|attempt| attempt.answered.is_some());
-        if !checks.is_empty() && passed != prober.action.opens() {
-            let check = Check { call: prober.call, span: Span::new(began, self.now), passed };
-            self.oracle.checked(check, self.now);
+        if is_sent && passed != opens {
+            let span = Span::new(began, self.now.min(began + CHECK_PATIENCE));
+            self.oracle.checked(Check { call: prober.call, span, passed }, self.now);
         }
         if prober.due == NEVER {
             self.conclude(id);

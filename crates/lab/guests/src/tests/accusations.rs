@@ -6,7 +6,7 @@ use std::{net::SocketAddrV4, sync::Arc};
 use meshgate_workload::{Action, Plan, Protocol};
 
 use super::{
-    fabric::{APPLY_TIME, Fabric, plan},
+    fabric::{APPLY_TIME, Fabric, Trip, plan},
     violations::found,
 };
 use crate::{
@@ -262,4 +262,28 @@ fn a_late_change_counts_once_for_each_host_however_many_frames_show_it() {
     for (causes, frames) in [counts(1), counts(3)] {
         assert!(causes == hosts && frames > 10 * hosts, "{causes} of {hosts}, {frames} frames");
     }
+}
+
+#[test]
+fn a_probe_that_is_slow_or_lost_shows_no_late_change() {
+    let plan = plan("", &["churn.vm_moves_per_s=0", "traffic.connections_per_s=10"]);
+    let boot = plan.changes.iter().find(|it| matches!(it.action, Action::Boot { .. })).unwrap();
+    let vm = Party::Vm(boot.action.vm().unwrap());
+    // The new VM's probes are tampered with, by how long after its boot they are sent.
+    let judge = |tamper: fn(&mut Trip, Time)| {
+        let tamper = |trip: &mut Trip| {
+            let (mark, age) = (trip.segment.mark, trip.now - boot.at as Time);
+            if (mark.purpose, mark.turn) == (Purpose::Probe, Turn::Syn)
+                && [mark.caller, mark.callee].contains(&vm)
+            {
+                tamper(trip, age);
+            }
+        };
+        found(&Fabric::new(plan.clone(), 2, tamper).run()).contains(&AppliedLate)
+    };
+    assert!(!judge(|trip, _| trip.delay = 3 * SECOND));
+    assert!(!judge(|trip, age| trip.copies &= u8::from(!(SECOND..5 * SECOND).contains(&age))));
+    // Late by a tenth of a second, and undone for good.
+    assert!(judge(|trip, age| trip.copies &= u8::from(age > 3100 * MILLISECOND)));
+    assert!(judge(|trip, age| trip.copies &= u8::from(age < SECOND)));
 }

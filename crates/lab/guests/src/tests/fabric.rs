@@ -52,6 +52,8 @@ pub struct Trip {
     pub to: Party,
     /// 0 if it is to be dropped.
     pub copies: u8,
+    /// How long it waits in a queue.
+    pub delay: Time,
     /// A host that delivers it to its VM as well.
     pub also_on: Option<HostIx>,
     /// By how much its TTL falls.
@@ -77,6 +79,7 @@ pub struct Fabric<'a> {
     script: BTreeMap<Time, Vec<(Notice, bool)>>,
     translations: HashMap<(Party, u16), SocketAddrV4>,
     in_flight: VecDeque<(u32, HostIx, Vec<u8>)>,
+    queued: BTreeMap<Time, Vec<Trip>>,
 }
 
 fn port(vm: u32) -> Uuid {
@@ -98,6 +101,7 @@ impl<'a> Fabric<'a> {
             script: BTreeMap::new(),
             translations: HashMap::new(),
             in_flight: VecDeque::new(),
+            queued: BTreeMap::new(),
             world,
         }
     }
@@ -152,6 +156,9 @@ impl<'a> Fabric<'a> {
     }
 
     fn step(&mut self, now: Time) {
+        while let Some(due) = self.queued.first_entry().filter(|entry| *entry.key() <= now) {
+            due.remove().into_iter().for_each(|trip| self.release(Trip { now, ..trip }));
+        }
         for (shard, agent, datagram) in self.in_flight.drain(..) {
             self.shards[shard as usize].receive(agent, &datagram, now);
         }
@@ -238,8 +245,16 @@ impl<'a> Fabric<'a> {
         };
         let copies = u8::from(purpose != Purpose::Hostile && self.applied.will_allow(&call));
         let to = segment.mark.addressee();
-        let mut trip = Trip { now, segment, to, copies, also_on: None, routers, spoil: |_| {} };
+        let mut trip =
+            Trip { now, segment, to, copies, delay: 0, also_on: None, routers, spoil: |_| {} };
         (self.tamper)(&mut trip);
+        match trip.delay {
+            0 => self.release(trip),
+            delay => self.queued.entry(now + delay).or_default().push(trip),
+        }
+    }
+
+    fn release(&mut self, trip: Trip) {
         (0..trip.copies).for_each(|_| self.deliver(&trip, None));
         trip.also_on.into_iter().for_each(|host| self.deliver(&trip, Some(host)));
     }
