@@ -33,3 +33,29 @@ mod tenancy;
 
 pub use args::{BenchArgs, MergeArgs, VmTransport};
 pub use run::{bench, merge};
+
+#[cfg(test)]
+mod tests {
+    use meshgate_datapath::timeouts as enforced;
+    use meshgate_guests::timeouts as expected;
+
+    #[test]
+    fn the_oracle_expects_the_timeouts_that_the_datapath_has() {
+        assert_eq!(
+            [
+                expected::UDP_STREAM,
+                expected::UDP_SHORT,
+                expected::TCP_TRANSITORY,
+                expected::TCP_CLOSED
+            ],
+            [
+                enforced::UDP_STREAM,
+                enforced::UDP_SHORT,
+                enforced::TCP_TRANSITORY,
+                enforced::TCP_CLOSED
+            ]
+            .map(|ms| ms as i64 * 1000),
+        );
+        assert!(enforced::SHORT_UDP_PORTS.contains(&meshgate_workload::OPEN_UDP_PORT));
+    }
+}

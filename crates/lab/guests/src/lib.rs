@@ -12,8 +12,7 @@
 //! packet     bytes, and the mark in each frame
 //! ```
 //!
-//! Nothing here is shared with the datapath or the wire formats that it judges, except the
-//! documented idle timeouts.
+//! Nothing here is shared with the datapath or the wire formats that it judges.
 
 mod call;
 mod crossings;
@@ -28,6 +27,7 @@ mod shard;
 mod tally;
 #[cfg(test)]
 mod tests;
+pub mod timeouts;
 mod traffic;
 mod world;
 

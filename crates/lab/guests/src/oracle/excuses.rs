@@ -4,7 +4,6 @@
 //! *failure* only if they were still on at the guest's last try, and guests keep trying through
 //! pauses and packet loss, so that even that is rare.
 
-use meshgate_datapath::timeouts;
 use meshgate_workload::Harm;
 
 use super::{
@@ -13,14 +12,15 @@ use super::{
 };
 use crate::{
     Excuse,
-    call::{Call, MILLISECOND, SECOND, Span, Time},
+    call::{Call, SECOND, Span, Time},
     packet::SEGMENT_BYTES,
+    timeouts,
 };
 
 /// How long the outside and the hosts may take to stop using a failed gateway.
 const GATEWAY_GRACE: Time = SECOND;
 /// Hosts may forget a connection whose handshake or close has hung for this long.
-const HANDSHAKE_TIMEOUT: Time = timeouts::TCP_TRANSITORY as Time * MILLISECOND;
+const HANDSHAKE_TIMEOUT: Time = timeouts::TCP_TRANSITORY;
 /// Packet loss explains a silence only if bad luck alone is likelier than this to cause it. A
 /// run has up to about 10^8 connections.
 const BAD_LUCK: f64 = 1e-12;

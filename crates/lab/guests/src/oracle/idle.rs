@@ -2,18 +2,17 @@
 
 use std::net::SocketAddrV4;
 
-use meshgate_datapath::timeouts;
-
 use crate::{
-    call::{MILLISECOND, Party, SECOND, Time},
+    call::{Party, SECOND, Time},
     expiring::Expiring,
     packet::Segment,
+    timeouts,
 };
 
 /// The outside servers' UDP port is DNS's. A flow to it has this timeout at first...
-pub(super) const SHORT_TIMEOUT: Time = timeouts::UDP_SHORT as Time * MILLISECOND;
+pub(super) const SHORT_TIMEOUT: Time = timeouts::UDP_SHORT;
 /// ...and this one once a packet has passed [`STREAM_AFTER`] its answer.
-const STREAM_TIMEOUT: Time = timeouts::UDP_STREAM as Time * MILLISECOND;
+const STREAM_TIMEOUT: Time = timeouts::UDP_STREAM;
 const STREAM_AFTER: Time = 2 * SECOND;
 
 /// What is certain about a connection's flow on its host. A frame passed the host some time

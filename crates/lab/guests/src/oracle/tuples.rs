@@ -4,16 +4,16 @@
 
 use std::net::SocketAddrV4;
 
-use meshgate_datapath::timeouts;
 use meshgate_workload::{Harm, Plan, Protocol, VmIx, spec::Disk};
 
 use crate::{
-    call::{Call, MILLISECOND, Party, Time},
+    call::{Call, Party, Time},
     expiring::Expiring,
+    timeouts,
 };
 
 /// The longest that a host keeps a flow that is not an established TCP connection, and some more.
-const REMEMBERED: Time = timeouts::UDP_STREAM as Time * MILLISECOND * 9 / 8;
+const REMEMBERED: Time = timeouts::UDP_STREAM * 9 / 8;
 
 /// It holds only the few tuples that a verdict can depend on.
 pub(super) struct UsedTuples {
