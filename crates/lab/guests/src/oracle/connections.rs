@@ -7,6 +7,7 @@ use crate::{
     Connections, Excuse, Violation,
     call::{Call, GIVE_UP, SECOND, Span, TRANSMISSIONS, Time},
     packet::Turn,
+    timeouts,
 };
 
 /// An established connection is broken after this long with no answer.
@@ -93,7 +94,11 @@ impl Oracle {
             && earlier.is_some_and(|at| self.facts.lost_disk(call, Span::new(at, span.from)));
         let excuse = match failed {
             None => self.facts.excuse(call, span),
-            Some(_) => self.facts.failure_excuse(call, span, attempt.tries),
+            Some(turn) => self.facts.failure_excuse(call, span, attempt.tries).or_else(|| {
+                let closing = attempt.replied.filter(|_| turn == Turn::Fin)?;
+                let life = Span::new(closing, attempt.tries.first_at + timeouts::TCP_CLOSED);
+                self.facts.lost_last_ack(call, life)
+            }),
         };
         let excuse = excuse.or(is_lost.then_some(Excuse::HostFault));
         if attempt.offered {

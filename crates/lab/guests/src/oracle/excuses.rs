@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Excuse,
-    call::{Call, SECOND, Span, Time},
+    call::{Call, SECOND, Span, TRANSMISSIONS, Time},
     packet::SEGMENT_BYTES,
     timeouts,
 };
@@ -31,6 +31,7 @@ const MOST_TUNNELS: f64 = 3.0;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Tries {
     pub count: u32,
+    pub first_at: Time,
     pub last_at: Time,
 }
 
@@ -58,6 +59,14 @@ impl Facts {
             .or_else(|| self.lost_disk(call, life).then_some(Excuse::HostFault))
             .or_else(|| self.pause_explains(call, when))
             .or_else(|| self.fault_explains(call, life, when, tries.count))
+    }
+
+    /// Why a FIN need never be answered. A host forgets a closed connection soon after its last ACK
+    /// has passed. If a fault takes that ACK and each repeat of the FIN until then, nobody is left to
+    /// answer. All data had arrived by then.
+    pub(super) fn lost_last_ack(&self, call: &Call, life: Span) -> Option<Excuse> {
+        let tries = TRANSMISSIONS.iter().filter(|&&after| after < timeouts::TCP_CLOSED).count();
+        self.fault_explains(call, life, life, tries as u32)
     }
 
     /// Whether a new connection is to be tried for longer, because a pause or packet loss may

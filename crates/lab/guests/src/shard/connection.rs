@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, probes::ProberId};
 use crate::{
-    call::{Call, NEVER, Party, TRANSMISSIONS, Time},
+    call::{Call, GIVE_UP, NEVER, Party, TRANSMISSIONS, Time},
     oracle::Tries,
     packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
     traffic::Random,
@@ -164,7 +164,11 @@ impl Connection {
         let count =
             u32::from(self.rounds) * TRANSMISSIONS.len() as u32 + u32::from(self.transmissions);
         let last = TRANSMISSIONS[usize::from(self.transmissions).saturating_sub(1)];
-        Tries { count, last_at: self.asked + last }
+        Tries {
+            count,
+            first_at: self.asked - Time::from(self.rounds) * GIVE_UP,
+            last_at: self.asked + last,
+        }
     }
 
     pub fn take_new_ticket(&mut self) {

@@ -140,3 +140,16 @@ fn slight_loss_does_not_explain_a_long_silence() {
         |trip: &Trip| (2 * SECOND..20 * SECOND).contains(&trip.now) && trip.to == Party::Vm(0);
     assert!(found(&hold_up(&plan, is_silent, None)).contains(&WronglyDropped));
 }
+
+#[test]
+fn loss_excuses_a_missing_last_ack_only_if_it_was_on_at_the_close() {
+    let plan = plan("[[event]]\nat_s = 4\nkind = 'lose'\nshare = 0.2\nfor_s = 1", &CALM);
+    let forget_closes = |from: Time| {
+        let is_hit = |trip: &Trip| {
+            trip.segment.mark.turn == Turn::LastAck && (from..from + SECOND).contains(&trip.now)
+        };
+        found(&hold_up(&plan, is_hit, Some(Purpose::Short)))
+    };
+    assert_eq!(forget_closes(plan.faults[0].at as Time), []);
+    assert_eq!(forget_closes(SECOND), [WronglyDropped]);
+}
