@@ -18,7 +18,7 @@ pub enum Damage {
     Torn,
     /// Another agent's data folder.
     Foreign,
-    /// No witness, and an old data folder. A host's VMs run on.
+    /// No witness, and an old data folder. A host's VMs run on, or else boot afresh.
     NoWitness,
 }
 
@@ -95,6 +95,7 @@ const KINDS: &[Draw] = &[
     |fleet, random| apart(&[agent(fleet, random)], fleet.servers()),
     |fleet, random| apart(&[agent(fleet, random), agent(fleet, random)], fleet.servers()),
     |fleet, random| apart(&[agent(fleet, random)], fleet.processes()),
+    hears_only_gateways,
     |fleet, random| apart(&[server(fleet, random)], [Node::Store]),
     |fleet, random| apart(&[server(fleet, random)], fleet.processes()),
     |fleet, random| {
@@ -120,6 +121,16 @@ fn server(fleet: Fleet, random: &mut SmallRng) -> Node {
 fn lost_disk(fleet: Fleet, random: &mut SmallRng) -> Fault {
     let kinds = [Damage::Empty, Damage::Old, Damage::Torn, Damage::Foreign, Damage::NoWitness];
     Fault::Kill(agent(fleet, random), random.among(kinds))
+}
+
+/// A host that can miss a VM's move away and back, sometimes with a gateway that misses it too.
+fn hears_only_gateways(fleet: Fleet, random: &mut SmallRng) -> Fault {
+    let [host, gateway] =
+        [0..fleet.hosts, fleet.gateway_agents()].map(|all| Node::Agent(random.random_range(all)));
+    let others = fleet.servers().chain((0..fleet.hosts).map(Node::Agent));
+    let stale = fleet.servers().map(|server| (server, gateway));
+    let stale = stale.take(random.among([0, usize::MAX]));
+    Fault::Cut(others.flat_map(|other| [(host, other), (other, host)]).chain(stale).collect())
 }
 
 fn apart(few: &[Node], others: impl IntoIterator<Item = Node>) -> Fault {

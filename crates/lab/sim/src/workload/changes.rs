@@ -34,6 +34,9 @@ pub enum Errand {
     Hypervisor(ObjectRef, MigrationStep),
     /// This many moves of one VM, faster than their handoffs.
     Bounce(Option<ObjectRef>, u32),
+    /// Moves a VM away for long enough that its new host gives up on a silent old one, and back.
+    Excursion,
+    Return(ObjectRef, usize),
     ToggleRule,
     ToggleFriendship,
     ClaimFloatingIp,
@@ -50,6 +53,7 @@ const KINDS: &[&[Errand]] = &[
     &[Errand::Move],
     &[Errand::Prepare(None)],
     &[Errand::Bounce(None, 4)],
+    &[Errand::Excursion],
     &[Errand::ToggleRule, Errand::ToggleFriendship],
     &[Errand::ClaimFloatingIp, Errand::ClaimFloatingIp, Errand::ReleaseFloatingIp],
     &[Errand::ClaimFloatingIp, Errand::MoveFloatingIp],
@@ -191,6 +195,12 @@ impl Clients {
                 self.follow_ups.extend(next.map(|next| (random.millis(0..longest), next)));
                 edit(vm, json!({"binding:host_id": host}))
             }
+            Errand::Excursion => {
+                let home = Fleet::agent_at(history.port(vm?)?.binding?.host.tunnel);
+                self.follow_ups.push((random.millis(600..2_500), Errand::Return(vm?, home)));
+                edit(vm?, json!({"binding:host_id": host}))
+            }
+            Errand::Return(vm, home) => edit(vm, json!({"binding:host_id": Fleet::name(home)})),
             Errand::ToggleRule => {
                 let is_it =
                     |o: &Object| matches!(o, Object::Rule(r) if r.port_min == Some(TOGGLED_PORT));

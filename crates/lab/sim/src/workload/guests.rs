@@ -12,7 +12,7 @@ use rand::Rng;
 
 use super::{
     CLOSED_PORT, FRIENDS_PORT, History, MigrationStep, OPEN_PORT, Packet, Protocol, Step,
-    TOGGLED_PORT, migration,
+    TOGGLED_PORT, migration, packet::discover,
 };
 use crate::{
     nodes::{Io, Message},
@@ -72,6 +72,11 @@ impl Connection {
         self.to.ip().is_private()
     }
 
+    /// Whether gateways keep a record of all that it needs: a VM's datagrams to the outside.
+    pub fn is_on_record(&self) -> bool {
+        self.protocol != Protocol::Tcp && *self.to.ip() == OUTSIDE_SERVER
+    }
+
     /// Whether its ends still count on it.
     pub fn is_live(&self, now: Now) -> bool {
         let idle_ms = match self.protocol {
@@ -117,6 +122,10 @@ struct Vm {
     moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     harmed_at: Version,
+    /// When it last booted afresh with its host, and under which generation.
+    booted: Option<(Now, u64)>,
+    /// It has booted, and sends nothing but DHCP until it has an answer.
+    needs_lease: bool,
 }
 
 impl Vm {
@@ -273,6 +282,35 @@ impl Guests {
             let is_harmed = self.has_run_on(client, host) || self.has_run_on(server, host);
             self.connections[index].is_forgotten |= is_harmed;
         }
+    }
+
+    /// The VMs on this host lose all their connections, and ask for their addresses again.
+    pub fn reboot(&mut self, host: usize, now: Now) {
+        let is_here = |vm: &Vm| vm.is_running && vm.host == host && vm.place(now) == host;
+        for (&id, vm) in self.vms.iter_mut().filter(|(_, vm)| is_here(vm)) {
+            (vm.stopped_at, vm.booted, vm.needs_lease) = (now, Some((now, vm.generation)), true);
+            for connection in &mut self.connections {
+                let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+                connection.is_closed |= ends.contains(&Some(id));
+            }
+        }
+    }
+
+    /// When a VM booted afresh, if it has not moved since.
+    pub fn booted_at(&self, vm: ObjectRef) -> Option<Now> {
+        let vm = self.vms.get(&vm)?;
+        vm.booted.filter(|&(_, generation)| generation == vm.generation).map(|(at, _)| at)
+    }
+
+    pub fn seek_leases(&self, history: &History, io: &mut Io) {
+        for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running && vm.needs_lease) {
+            let Some(port) = history.port(id) else { continue };
+            io.send(Node::Agent(vm.place(io.now)), Message::FromVm(id, discover(port.mac)));
+        }
+    }
+
+    pub fn take_lease(&mut self, vm: ObjectRef) {
+        self.vms.entry(vm).and_modify(|vm| vm.needs_lease = false);
     }
 
     /// Whether a connection's state may be gone. A host that opened it on config from before the
@@ -455,6 +493,7 @@ impl Guests {
                 (io.random.random_range(self.fleet.gateway_agents()), Message::FromOutside(bytes))
             }
             Some(vm) if connection.opened_at < self.vms.get(&vm)?.stopped_at => return None,
+            Some(vm) if self.vms.get(&vm)?.needs_lease => return None,
             Some(vm) => {
                 let frame = [&link_header(vm, packet, history)?[..], &bytes].concat();
                 (self.host_of(vm, io.now)?, Message::FromVm(vm, frame))

@@ -12,7 +12,7 @@ pub use founding::found;
 pub use guests::{Callee, Connection, Guests, Party, Sent, Side, is_public};
 pub use history::{History, State};
 pub use migration::MigrationStep;
-pub use packet::{Packet, Protocol, Step};
+pub use packet::{DHCP_CLIENT_PORT, Packet, Protocol, Step};
 
 /// Every tenant lets anyone call this port, by TCP or UDP.
 const OPEN_PORT: u16 = 80;

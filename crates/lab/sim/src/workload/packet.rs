@@ -5,6 +5,7 @@ use std::net::SocketAddrV4;
 use etherparse::{
     Icmpv4Type, Ipv4Header, PacketBuilder, SlicedPacket, TransportSlice, checksum::Sum16BitWords,
 };
+use meshgate_model::Mac;
 
 const TTL: u8 = 64;
 
@@ -34,6 +35,20 @@ pub struct Packet {
     pub to: SocketAddrV4,
     /// Its whole payload: a number that no other packet has.
     pub mark: usize,
+}
+
+/// Where DHCP clients listen.
+pub const DHCP_CLIENT_PORT: u16 = 68;
+
+/// The frame with which a guest that has just booted looks for a DHCP server.
+pub fn discover(mac: Mac) -> Vec<u8> {
+    let cookie_and_type = [99, 130, 83, 99, 53, 1, 1, 255];
+    let message = [&[1, 1, 6][..], &[0; 25], &mac.0, &[0; 202], &cookie_and_type].concat();
+    let ip = PacketBuilder::ethernet2(mac.0, [0xff; 6]).ipv4([0; 4], [0xff; 4], TTL);
+    let mut frame = Vec::new();
+    // Writing so little to a vector has no way to fail.
+    let _ = ip.udp(DHCP_CLIENT_PORT, 67).write(&mut frame, &message);
+    frame
 }
 
 impl Packet {

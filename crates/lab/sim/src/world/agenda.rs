@@ -146,6 +146,9 @@ impl World {
                 self.guests.suspect_prepared_moves(agent);
                 self.checks.amnesiacs.insert(agent);
                 self.checks.order.lose_witness(agent);
+                if self.io.random.among([false, true]) {
+                    self.guests.reboot(agent, self.io.now);
+                }
             }
             self.guests.forget(agent, &self.history);
         }
@@ -180,6 +183,7 @@ impl World {
     }
 
     fn traffic(&mut self) {
+        self.guests.seek_leases(&self.history, &mut self.io);
         let held = self.held_by_vms();
         self.guests.act(&self.history, held, &mut self.io);
         let is_storm = self.io.now < self.scenario.storm_ends;

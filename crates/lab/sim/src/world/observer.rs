@@ -20,7 +20,7 @@ use crate::{
     },
     nodes::Observation,
     scenario::{Fleet, Node},
-    workload::{Packet, Party, is_public},
+    workload::{DHCP_CLIENT_PORT, Packet, Party, is_public},
 };
 
 pub struct Checks {
@@ -133,6 +133,11 @@ impl World {
     fn delivered(&mut self, agent: usize, party: Party, bytes: &[u8]) -> Verdict {
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
+        if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
+            self.tally.count("guest booted afresh");
+            self.guests.take_lease(vm);
+            return Ok(());
+        }
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
         let (checks, now) = (&mut self.checks, self.io.now);
         checks.trips.arrived(packet)?;
