@@ -24,6 +24,8 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "write: unknown",
         "write: answer replayed",
         "audit: packets of old connections",
+        "audit: packets of recovered connections",
+        "guest booted afresh",
         "audit: new connections",
         "audit: unrecorded move",
         "migration: stray frame on the new host",

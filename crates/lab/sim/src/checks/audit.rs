@@ -20,14 +20,18 @@ pub struct Audit {
 impl Audit {
     /// Servers speak first, which only state from before lets them do. And new calls begin.
     pub fn begin(
-        guests: &mut Guests,
-        history: &History,
+        (guests, history): (&mut Guests, &History),
         held: impl Fn(ObjectRef) -> Version,
+        is_record_whole: bool,
         may_bar_datagrams: impl Fn(&Guests, ObjectRef) -> bool,
         io: &mut Io,
     ) -> Self {
         let must_work = |c: &Connection| {
-            c.is_established && !guests.is_lost(c) && c.is_live(io.now) && stands(c, history)
+            let is_recovered = is_record_whole && c.is_on_record();
+            c.is_established
+                && (is_recovered || !guests.is_lost(c))
+                && c.is_live(io.now)
+                && stands(c, history)
         };
         let all = 0..guests.connections.len();
         let old = all.filter(|&index| must_work(&guests.connections[index])).collect();
@@ -58,6 +62,9 @@ impl Audit {
             let connection = &guests.connections[sent.connection];
             require!(sent.has_arrived, "broken", "{sent:?} never arrived in {connection:?}");
             tally.count("audit: packets of old connections");
+            if guests.is_lost(connection) {
+                tally.count("audit: packets of recovered connections");
+            }
         }
         for connection in self.new.iter().map(|&index| &guests.connections[index]) {
             require!(connection.is_established, "unreachable", "{connection:?} did not open");

@@ -218,18 +218,26 @@ impl World {
         }
         (0..self.guests.unrecorded_moves())
             .for_each(|_| self.tally.count("audit: unrecorded move"));
-        // After real loss of state, UDP to the outside may be dropped for its idle time.
-        let held = self.held_by_vms();
+        let (held, now) = (self.held_by_vms(), self.io.now);
+        let faults = || self.scenario.faults.iter().filter(move |it| it.during.start <= now);
+        let is_record_whole = !faults().any(|episode| {
+            matches!(episode.fault, Fault::Kill(Node::Agent(at), _) if self.scenario.fleet.is_gateway(at))
+        });
+        // UDP to the outside may be dropped for its idle time only if a host and a gateway have both
+        // lost state, and the guest has not booted since.
         let may_bar_datagrams = |guests: &Guests, vm| {
-            self.scenario.faults.iter().any(|episode| match episode.fault {
-                Fault::Kill(Node::Agent(host), damage) => {
-                    damage != Damage::None && guests.has_run_on(Some(vm), host)
-                }
-                ref fault => *fault == Fault::Restore,
-            })
+            let mut since_boot = faults().filter(|it| Some(it.during.end) > guests.booted_at(vm));
+            !is_record_whole
+                && since_boot.any(|episode| match episode.fault {
+                    Fault::Kill(Node::Agent(host), damage) => {
+                        damage != Damage::None && guests.has_run_on(Some(vm), host)
+                    }
+                    ref fault => *fault == Fault::Restore,
+                })
         };
+        let state = (&mut self.guests, &self.history);
         self.checks.audit =
-            Audit::begin(&mut self.guests, &self.history, held, may_bar_datagrams, &mut self.io);
+            Audit::begin(state, held, is_record_whole, may_bar_datagrams, &mut self.io);
         Ok(())
     }
 }
