@@ -225,9 +225,14 @@ impl FlowTable {
         });
     }
 
-    /// Forgets a port's lost tuples, once it is known that none of them is in use.
+    /// Whether a port has tuples whose translations were lost. Some may have expired.
+    pub fn has_blocks(&self, owner: Owner) -> bool {
+        self.usage.get(owner.index()).is_some_and(|usage| usage.blocks > 0)
+    }
+
+    /// Forgets them, once it is known that none is in use.
     pub fn remove_blocks(&mut self, owner: Owner) {
-        if self.usage.get(owner.index()).is_some_and(|usage| usage.blocks > 0) {
+        if self.has_blocks(owner) {
             self.remove_where(|flow| flow.owner == owner && flow.is_block());
         }
     }

@@ -16,7 +16,7 @@ use meshgate_wire::{
 
 use super::{
     claims::{Claim, Claims},
-    nat_record::Grants,
+    coverage::PortIds,
     pools::Pools,
     stay::Stay,
 };
@@ -50,7 +50,7 @@ pub(super) struct PublicPort {
     /// The version of the host that showed `binding` before the config did, or zero.
     learned_at: Version,
     pub claims: Box<[Claim]>,
-    pub grants: Grants,
+    pub ids: PortIds,
     pub stay: Stay,
 }
 
@@ -136,7 +136,7 @@ impl Config {
             pending,
             learned_at,
             claims,
-            grants: Grants::of(port),
+            ids: PortIds::of(port),
             stay: Stay::default(),
         }
     }
@@ -178,9 +178,9 @@ impl Config {
     }
 
     /// The highest id of a NAT range, for each tenant.
-    pub fn last_ids(&self) -> BTreeMap<TenantId, Id> {
-        let last = |tenant: &Tenant| tenant.ports.values().map(|port| port.grants.last).max();
-        self.tenants.iter().map(|(&id, tenant)| (id, last(tenant).unwrap_or_default())).collect()
+    pub fn newest_ranges(&self) -> impl Iterator<Item = (TenantId, Id)> {
+        let last = |tenant: &Tenant| tenant.ports.values().map(|port| port.ids.newest_range).max();
+        self.tenants.iter().map(move |(&id, tenant)| (id, last(tenant).unwrap_or_default()))
     }
 
     pub fn id(&self) -> Option<HostId> {

@@ -6,6 +6,7 @@
 
 mod claims;
 mod config;
+mod coverage;
 mod forward;
 mod fragments;
 mod hold;
@@ -31,8 +32,8 @@ use meshgate_wire::{
 };
 
 use self::{
-    claims::Endpoint, config::Config, forward::Outbound, fragments::Fragments, hold::Hold,
-    nat_record::NatRecord, standby::Standby,
+    claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
+    hold::Hold, nat_record::NatRecord, standby::Standby,
 };
 use crate::{DropCounts, DropReason};
 
@@ -58,6 +59,8 @@ pub struct GatewaySettings {
     /// The underlay and the control plane, which tenants must not reach. The tunnel addresses in
     /// the gateway's config are protected even if they are not listed.
     pub protected: Vec<IpNet>,
+    /// For how long before this start no process of this gateway can have run. Zero if unknown.
+    pub downtime: Duration,
 }
 
 /// Counts since the start.
@@ -85,6 +88,9 @@ pub struct Gateway {
     record: NatRecord,
     /// When it was given its first frame. No earlier process was running by then.
     started_at: Option<u64>,
+    downtime: Duration,
+    /// `None` until its config is current.
+    coverage: Option<Coverage>,
     /// Where a packet from the outside is given its Ethernet header.
     frame: Vec<u8>,
     /// Room for a packet that gets another IP identification.
@@ -105,6 +111,8 @@ impl Gateway {
             fragments: Fragments::new(settings.seed),
             record: NatRecord::new(settings.seed),
             started_at: None,
+            downtime: settings.downtime,
+            coverage: None,
             frame: Vec::new(),
             renumbered: Vec::new(),
             stats: Stats::default(),

@@ -8,13 +8,12 @@ use std::{collections::BTreeMap, net::SocketAddrV4, ops::Bound};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use meshgate_model::{
-    Epoch, Id, MAX_PREVIOUS_BINDINGS, ObjectRef, Port, RangeState, TenantId, Version,
-};
+use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
+use super::coverage::Covered;
 use crate::{
-    flows::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis, NatKind},
+    flows::{DATAGRAM_IDLE, Millis, NatKind},
     recovery::{FlowKey, Query, Report, Translation},
 };
 
@@ -42,49 +41,12 @@ pub(super) struct NatRecord {
     shares: HashMap<TenantId, usize, FixedState>,
     total: usize,
     capacity: usize,
-    start: Option<Start>,
-    /// When a restore was last seen. It can turn a range that has been used into a spare again.
-    restored_at: Millis,
     /// The ports that this round has yet to sweep, and when to go on.
     unswept: Vec<ObjectRef>,
     sweep_at: Millis,
     round_at: Millis,
     /// How many packets found no room.
     pub overflows: u64,
-}
-
-/// The moment before which flows may have passed without being recorded.
-struct Start {
-    at: Millis,
-    /// Each tenant's newest range at that time. Ids only rise, so a higher one was granted later.
-    last_ids: BTreeMap<TenantId, Id>,
-}
-
-/// The ranges of a port that show how much of its life the record has seen.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Grants {
-    /// One that was granted no later than the port's first binding, before which it sent nothing.
-    first: Option<Id>,
-    pub spare: Option<Id>,
-    pub last: Id,
-}
-
-impl Grants {
-    pub fn of(port: &Port) -> Self {
-        let Some(detail) = &port.detail else { return Self::default() };
-        let ids = || detail.ranges.iter().map(|range| range.id);
-        let spares = detail.ranges.iter().filter(|range| range.state == RangeState::Spare);
-        let first_binding = detail.previous.last().or(port.binding.as_ref());
-        let first_binding = first_binding.filter(|_| detail.previous.len() < MAX_PREVIOUS_BINDINGS);
-        // Generations and ids come from one counter, and a binding's ranges are the next to draw.
-        let is_first =
-            |id: &Id| first_binding.is_some_and(|it| id.0.saturating_sub(1) <= it.generation);
-        Self {
-            first: ids().min().filter(is_first),
-            spare: spares.map(|range| range.id).max(),
-            last: ids().max().unwrap_or_default(),
-        }
-    }
 }
 
 #[derive(Default)]
@@ -138,7 +100,7 @@ impl Entry {
 }
 
 /// As on a host, a timer may run a sixteenth longer.
-fn lifetime(idle_limit: Millis) -> Millis {
+pub(super) fn lifetime(idle_limit: Millis) -> Millis {
     idle_limit + idle_limit / 16
 }
 
@@ -157,27 +119,11 @@ impl NatRecord {
             shares: HashMap::with_hasher(FixedState::with_seed(seed)),
             total: 0,
             capacity: MAX_FLOWS,
-            start: None,
-            restored_at: 0,
             unswept: Vec::new(),
             sweep_at: 0,
             round_at: 0,
             overflows: 0,
         }
-    }
-
-    pub fn has_started(&self) -> bool {
-        self.start.is_some()
-    }
-
-    /// Flows may have passed unrecorded until now: through this gateway's last process, or through
-    /// a gateway that has just been retired, and that hosts will no longer ask.
-    pub fn start(&mut self, last_ids: BTreeMap<TenantId, Id>, now: Millis) {
-        self.start = Some(Start { at: now, last_ids });
-    }
-
-    pub fn note_restore(&mut self, now: Millis) {
-        self.restored_at = now;
     }
 
     pub fn len(&self) -> usize {
@@ -228,25 +174,16 @@ impl NatRecord {
         record.used_spare = record.used_spare.max(spare);
     }
 
-    /// Fences the port, and returns the pages that answer a query. `grants` and `gateways` are from
-    /// this gateway's config.
+    /// Fences the port, and returns the pages that answer a query. `gateways` is the digest of those
+    /// that this one knows.
     pub fn answer(
         &mut self,
         (header, query): (&Header, &Query),
-        grants: Grants,
+        Covered { unrecorded_until, spare }: Covered,
         gateways: u64,
         now: Millis,
     ) -> Vec<Report> {
         let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
-        let Some(start) = &self.start else { return Vec::new() };
-        let last_id = start.last_ids.get(&port.tenant).copied();
-        // A restore can bring back a range that had been given up before the record began.
-        let is_new = |id: Id| Some(id) > last_id && Version(id.0).epoch() >= header.version.epoch();
-        let is_whole = last_id.is_none() || grants.first.is_some_and(is_new);
-        let unrecorded_until = if is_whole { 0 } else { start.at + lifetime(DATAGRAM_IDLE) };
-        let is_watched = now > start.at.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
-        let spare = grants.spare.filter(|&spare| is_watched || is_new(spare));
-
         let binding = (header.version.epoch(), query.generation);
         let record = self.port(port, now);
         if record.fence.is_some_and(|fence| fence.binding > binding) {
@@ -349,9 +286,7 @@ mod tests {
     }
 
     fn record_of(capacity: usize) -> NatRecord {
-        let mut record = NatRecord { capacity, ..NatRecord::new(1) };
-        record.start(BTreeMap::new(), 0);
-        record
+        NatRecord { capacity, ..NatRecord::new(1) }
     }
 
     fn fill(record: &mut NatRecord, tenant: u64, kind: NatKind, count: u32) {
@@ -371,7 +306,7 @@ mod tests {
         let header =
             Header { tenant: TenantId(tenant), destination, sequence, ..Header::default() };
         let query = Query { generation: 5, round: 0, after: None };
-        record.answer((&header, &query), Grants::default(), 0, now)
+        record.answer((&header, &query), Covered::default(), 0, now)
     }
 
     #[test]

@@ -12,6 +12,7 @@ use meshgate_wire::{
 use super::{
     Gateway, GatewaySink,
     claims::{Claim, Endpoint, Tenure},
+    coverage::Coverage,
 };
 use crate::{
     DropReason,
@@ -42,7 +43,6 @@ impl Gateway {
         });
         let is_syn = matches!(packet.transport(), Transport::Tcp(tcp) if tcp.flags.is_opening());
         let now = millis(now);
-        self.start_record();
         if (flow.is_some() || is_syn && claim.tenure == Tenure::Range)
             && (self.config.has_replaced(port, header, now) || self.record.is_fenced(port, header))
             && !flow.is_some_and(|flow| self.record.has(port, &flow, now))
@@ -50,7 +50,7 @@ impl Gateway {
             return Err(DropReason::StaleBinding);
         }
         if claim.is_spare
-            && let Some(spare) = self.config.port(port).and_then(|port| port.grants.spare)
+            && let Some(spare) = self.config.port(port).and_then(|port| port.ids.spare)
         {
             self.record.note_spare_used(port, spare, now);
         }
@@ -70,19 +70,26 @@ impl Gateway {
         let is_fleet = frame.tenant == TenantId::FLEET;
         let gateways = if is_fleet { self.config.gateways.clone() } else { Default::default() };
         self.config.apply(frame, now);
+        let Some(coverage) = &mut self.coverage else { return };
         if before.is_ok_and(|epoch| epoch < frame.version.epoch()) {
-            self.record.note_restore(now);
+            coverage.note_restore(now);
         }
-        let is_retired = |id| !self.config.gateways.contains_key(id);
-        if self.record.has_started() && gateways.keys().any(is_retired) {
-            self.record.start(self.config.last_ids(), now);
+        let written = frame.entries().map(|entry| ObjectRef { tenant: frame.tenant, id: entry.id });
+        for port in written.filter_map(|port| self.config.port(port)) {
+            coverage.note_port(frame.tenant, port.ids, frame.version.epoch());
+        }
+        // Hosts will no longer ask a gateway that has been retired, so the rest answer for that gap.
+        if gateways.keys().any(|id| !self.config.gateways.contains_key(id)) {
+            *coverage = Coverage::begin(self.config.newest_ranges(), now, 0);
         }
     }
 
     /// The first config that is current has every port that an earlier process can have served.
     fn start_record(&mut self) {
-        if let Some(at) = self.started_at.filter(|_| self.current && !self.record.has_started()) {
-            self.record.start(self.config.last_ids(), at);
+        if self.current && self.coverage.is_none() {
+            let begin =
+                |at| Coverage::begin(self.config.newest_ranges(), at, millis(self.downtime));
+            self.coverage = self.started_at.map(begin);
         }
     }
 
@@ -112,11 +119,13 @@ impl Gateway {
                 if known.is_none() && !self.record.has_room_for(port) {
                     return Err(DropReason::TableFull);
                 }
-                let grants = known.map(|port| port.grants).unwrap_or_default();
+                let ids = known.map(|port| port.ids).unwrap_or_default();
+                let coverage = self.coverage.as_ref().ok_or(DropReason::OutOfService)?;
+                let covered = coverage.of(port.tenant, ids, header.version.epoch(), now);
                 let gateways = digest_of(self.config.gateways.keys());
                 let (secret, version) = self.config.secret(port.tenant)?;
                 let sender = self.id().ok_or(DropReason::OutOfService)?;
-                for report in self.record.answer((header, &query), grants, gateways, now) {
+                for report in self.record.answer((header, &query), covered, gateways, now) {
                     let reply = Header {
                         kind: Kind::State,
                         tenant: port.tenant,

@@ -121,7 +121,7 @@ fn reaches(port: ObjectRef, host: u64) -> Outcome {
 impl Bench {
     fn new() -> Self {
         let protected = vec!["172.16.0.0/12".parse().unwrap()];
-        let settings = GatewaySettings { name: "gateway".into(), seed: 0, protected };
+        let settings = GatewaySettings { name: "gateway".into(), protected, ..Default::default() };
         let gateway = Gateway::new(settings, Peers::in_memory(8, 0));
         let mut bench =
             Self { gateway, now: Duration::ZERO, host: 1, version: Version(1), sequence: 0 };

@@ -51,7 +51,7 @@ impl Host {
         match self.ports.get(owner).map(|port| port.phase) {
             Some(Phase::Active) => {
                 self.start_doubts(owner);
-                let has_recovered = self.tend_recovery(owner, sink);
+                let has_recovered = self.tend_recovery(owner, was_active, sink);
                 self.tend_ranges(owner, sink);
                 if !was_active || has_recovered {
                     self.retry_port(id, sink);

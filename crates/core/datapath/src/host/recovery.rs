@@ -43,18 +43,25 @@ impl Host {
     }
 
     /// For an active port. Returns whether packets that it holds may now pass.
-    pub(super) fn tend_recovery(&mut self, owner: Owner, sink: &mut dyn Sink) -> bool {
+    pub(super) fn tend_recovery(
+        &mut self,
+        owner: Owner,
+        was_active: bool,
+        sink: &mut dyn Sink,
+    ) -> bool {
         let (seed, now) = (self.next_serial(), self.now);
         let Some(port) = self.ports.get_mut(owner) else { return false };
         let (id, before, had_one) =
             (port.custody.port, port.custody.doubt, port.recovery.is_some());
-        let Some(mut recovery) = Recovery::needed(port.recovery.take(), &port.custody, seed, now)
+        let has_blocks = self.flows.has_blocks(owner);
+        let Some(mut recovery) =
+            Recovery::needed(port.recovery.take(), &port.custody, has_blocks, seed, now)
         else {
             return had_one;
         };
         // A restore touches every port at once and seldom loses a flow, so each asks only at need.
-        if before.rotation != Rotation::Done && port.config.as_ref().is_some_and(|c| c.is_public())
-        {
+        let is_urgent = before.rotation != Rotation::Done || has_blocks || !was_active;
+        if is_urgent && port.config.as_ref().is_some_and(|c| c.is_public()) {
             recovery.begin(now);
         }
         let ranges = port.config.iter().flat_map(|c| &c.detail).flat_map(|detail| &detail.ranges);

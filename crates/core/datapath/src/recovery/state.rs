@@ -75,6 +75,7 @@ impl Recovery {
     pub fn needed(
         current: Option<Box<Self>>,
         custody: &Custody,
+        has_blocks: bool,
         seed: u64,
         now: Millis,
     ) -> Option<Box<Self>> {
@@ -86,7 +87,7 @@ impl Recovery {
         let is_same_stay = |earlier: Loss| Loss { since: loss.since, ..earlier } == loss;
         let guest = current.filter(|it| is_same_stay(it.loss)).map(|it| it.guest);
         let doubt = custody.doubt;
-        (doubt.bars_datagrams(now) || doubt.rotation != Rotation::Done).then(|| {
+        (doubt.bars_datagrams(now) || doubt.rotation != Rotation::Done || has_blocks).then(|| {
             Box::new(Self {
                 loss,
                 round: seed,

@@ -5,6 +5,7 @@ use std::{cell::RefCell, net::SocketAddr, rc::Rc};
 use meshgate_datapath::{
     Host, Settings, Sink,
     gateway::{Gateway, GatewaySettings, GatewaySink},
+    timeouts,
 };
 use meshgate_model::{ObjectRef, RangeAsk};
 use meshgate_sync::{fanout::StreamId, timing::Now};
@@ -15,7 +16,7 @@ use meshgate_wire::{
 use rand::Rng;
 
 use super::{AppliedFrame, Disk, Io, Message, Observation, devices::HostDevices};
-use crate::scenario::{Fleet, Node};
+use crate::scenario::{Fleet, Node, ms};
 
 pub enum Role {
     Host(Box<Host>),
@@ -34,7 +35,9 @@ impl Role {
         let (name, seed) = (Fleet::name(agent), io.random.random());
         let peers = disk.peers(io.now.as_nanos() as u64);
         if fleet.is_gateway(agent) {
-            let settings = GatewaySettings { name, seed, protected: Vec::new() };
+            // Nothing ran before the run began.
+            let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED) } else { Now::ZERO };
+            let settings = GatewaySettings { name, seed, protected: Vec::new(), downtime };
             return Self::Gateway(Gateway::new(settings, peers).into());
         }
         let memory = disk.flow_memory(fleet.is_cramped);

@@ -19,7 +19,7 @@ use mio::Registry;
 
 use super::{Inspect, Role, Uplink};
 use crate::{
-    Args,
+    Args, clock,
     folders::Folders,
     net::{DeviceReader, Losses, Outside, Rings, Source},
 };
@@ -49,7 +49,9 @@ impl GatewayShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let protected = protected(args);
         tracing::info!(?protected, "tenants cannot reach these; --protect sets them");
-        let settings = GatewaySettings { name: args.name.clone(), seed: rand::random(), protected };
+        let downtime = if folders.has_rebooted() { clock::now() } else { Duration::ZERO };
+        let (name, seed) = (args.name.clone(), rand::random());
+        let settings = GatewaySettings { name, seed, protected, downtime };
         Ok(Self {
             gateway: Gateway::new(settings, folders.peers()?),
             outside: Outside::open(args, folders, registry)?,

@@ -1,0 +1,144 @@
+//! How much of each port's life the [record](super::nat_record) of translations has seen.
+//!
+//! A gateway that has just started knows nothing of the flows that its last process carried. That
+//! does not matter for a VM that came later, which ids show: a tenant's ids only rise, and bindings
+//! and NAT ranges draw theirs from the same counter.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{Epoch, Id, MAX_PREVIOUS_BINDINGS, Port, RangeState, TenantId, Version};
+
+use super::nat_record::lifetime;
+use crate::flows::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
+
+/// The ids that date a port.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PortIds {
+    first_generation: Option<u64>,
+    oldest_range: Option<Id>,
+    pub newest_range: Id,
+    pub spare: Option<Id>,
+}
+
+impl PortIds {
+    pub fn of(port: &Port) -> Self {
+        let Some(detail) = &port.detail else { return Self::default() };
+        let ranges = || detail.ranges.iter().map(|range| range.id);
+        let spares = detail.ranges.iter().filter(|range| range.state == RangeState::Spare);
+        let first = detail.previous.last().or(port.binding.as_ref());
+        let is_remembered = detail.previous.len() < MAX_PREVIOUS_BINDINGS;
+        Self {
+            first_generation: first.filter(|_| is_remembered).map(|binding| binding.generation),
+            oldest_range: ranges().min(),
+            newest_range: ranges().max().unwrap_or_default(),
+            spare: spares.map(|range| range.id).max(),
+        }
+    }
+}
+
+/// What the record can vouch for, about one port.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Covered {
+    /// A flow from before the record began may be alive until then.
+    pub unrecorded_until: Millis,
+    /// Its spare range, if the record has seen every connection that could still be using it.
+    pub spare: Option<Id>,
+}
+
+pub(super) struct Coverage {
+    /// Flows may have passed unrecorded until then.
+    began: Millis,
+    /// How much longer than that this gateway is known to have carried nothing.
+    downtime: Millis,
+    /// When a restore was last seen. It can turn a range that has been used into a spare again.
+    restored_at: Millis,
+    /// The tenants that existed at the beginning.
+    tenants: BTreeMap<TenantId, Ranges>,
+}
+
+struct Ranges {
+    newest_before: Id,
+    oldest_after: Option<Id>,
+}
+
+impl Coverage {
+    /// With each tenant's newest range at that time.
+    pub fn begin(
+        newest: impl Iterator<Item = (TenantId, Id)>,
+        began: Millis,
+        downtime: Millis,
+    ) -> Self {
+        let tenants =
+            newest.map(|(id, newest_before)| (id, Ranges { newest_before, oldest_after: None }));
+        Self { began, downtime, restored_at: 0, tenants: tenants.collect() }
+    }
+
+    pub fn note_restore(&mut self, now: Millis) {
+        self.restored_at = now;
+    }
+
+    /// A port has been written, in this epoch.
+    pub fn note_port(&mut self, tenant: TenantId, ids: PortIds, epoch: Epoch) {
+        let range = ids.oldest_range.filter(|&range| self.is_new(tenant, range, epoch));
+        if let Some(ranges) = self.tenants.get_mut(&tenant) {
+            ranges.oldest_after = ranges.oldest_after.into_iter().chain(range).min();
+        }
+    }
+
+    pub fn of(&self, tenant: TenantId, ids: PortIds, epoch: Epoch, now: Millis) -> Covered {
+        // A binding draws its generation just before its ranges.
+        let came_later = self.tenants.get(&tenant).is_none_or(|ranges| {
+            let pair = ids.first_generation.zip(ranges.oldest_after);
+            pair.is_some_and(|(generation, range)| generation >= range.0.saturating_sub(1))
+        });
+        let has_watched = now > self.began.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
+        Covered {
+            unrecorded_until: if came_later {
+                0
+            } else {
+                self.began + lifetime(DATAGRAM_IDLE).saturating_sub(self.downtime)
+            },
+            spare: ids.spare.filter(|&spare| has_watched || self.is_new(tenant, spare, epoch)),
+        }
+    }
+
+    /// Whether a range was granted after the record began. One from an earlier epoch may have been
+    /// given up before then, and brought back by the restore.
+    fn is_new(&self, tenant: TenantId, range: Id, epoch: Epoch) -> bool {
+        Version(range.0).epoch() >= epoch
+            && self.tenants.get(&tenant).is_none_or(|ranges| range > ranges.newest_before)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TENANT: TenantId = TenantId(1);
+
+    fn bound_at(generation: u64, range: u64) -> PortIds {
+        let (oldest_range, spare) = (Some(Id(range)), Some(Id(range + 1)));
+        PortIds { first_generation: Some(generation), oldest_range, spare, ..PortIds::default() }
+    }
+
+    #[test]
+    fn only_a_vm_that_was_first_bound_after_the_beginning_is_wholly_covered() {
+        let mut coverage = Coverage::begin([(TENANT, Id(20))].into_iter(), 0, 0);
+        // The second had no ranges at the beginning, but may have had some before.
+        let ports = [bound_at(10, 11), bound_at(25, 40), bound_at(30, 31), bound_at(50, 60)];
+        ports.iter().for_each(|&ids| coverage.note_port(TENANT, ids, Epoch(0)));
+        // A restore brings back a range that was given up before the beginning.
+        coverage.note_port(TENANT, bound_at(25, 26), Epoch(1));
+        let of = |epoch| ports.map(|ids| coverage.of(TENANT, ids, Epoch(epoch), 0));
+        assert_eq!(of(1).map(|it| it.unrecorded_until == 0), [false, false, true, true]);
+        assert_eq!(of(0).map(|it| it.spare.is_some()), [false, true, true, true]);
+        assert_eq!(of(1).map(|it| it.spare.is_some()), [false; 4]);
+    }
+
+    #[test]
+    fn the_time_that_a_gateway_was_down_shortens_the_wait() {
+        let coverage = Coverage::begin([(TENANT, Id(20))].into_iter(), 5_000, 60_000);
+        let covered = coverage.of(TENANT, bound_at(10, 11), Epoch(0), 5_000);
+        assert_eq!(covered.unrecorded_until, lifetime(DATAGRAM_IDLE) - 55_000);
+    }
+}
