@@ -1,6 +1,6 @@
 //! The way of a frame from a VM.
 
-use meshgate_model::{Binding, HostRef, ObjectRef};
+use meshgate_model::{Binding, HostRef, ObjectRef, Version};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4, TcpFlags, Transport, protocol},
     stream::Wanted,
@@ -171,8 +171,11 @@ impl Host {
         };
         let (tenant, version, source) = (sender.id.tenant, view.tenant.version, local.end());
         let (owner, peer, admission) = (sender.owner, destination.port, plan.admission);
+        // The newer version wins a merge of two translations, and that must be the later host's.
+        let is_straggler = sender.successor.is_some() && to.is_none();
+        let judged = if is_straggler { Version::ZERO } else { version };
         Ok(Some(Departure {
-            passage: Passage { owner, side: Side::Vm, peer, admission, version },
+            passage: Passage { owner, side: Side::Vm, peer, admission, version: judged },
             rewrite: plan.rewrite(),
             header: Header {
                 tenant,

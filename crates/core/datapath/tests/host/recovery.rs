@@ -364,3 +364,22 @@ fn a_gateway_forgets_flows_that_are_over() {
         assert_eq!(held(&world), left);
     }
 }
+
+#[test]
+fn what_a_host_opened_while_it_was_behind_loses_the_merge_though_it_was_used_after_the_freeze() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(600);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.inject_at(0, vm, &stream.request.bytes());
+    world.edit(|cloud| cloud.port(vm).up = true);
+    world.cut(0, false);
+    world.inject_at(0, vm, &stream.request.bytes());
+    assert_eq!(world.arrival(), None);
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_500);
+    assert!(world.works(&stream));
+}
