@@ -35,8 +35,24 @@ pub fn stands(connection: &Connection, history: &History) -> bool {
     let server = |state: &State, port| {
         has(state, port, public(*connection.to.ip())) && admits(state, port, connection)
     };
-    has_lasted(connection.client, connection.since[0], history, client)
+    let is_source_nat = !connection.is_private() && callee.from.port() != connection.from.port();
+    !(is_source_nat && has_new_ranges_only(connection.client, connection.since[0], history))
+        && has_lasted(connection.client, connection.since[0], history, client)
         && has_lasted(callee.party, connection.since[1], history, server)
+}
+
+/// Whether one change has replaced all of a VM's NAT ranges. Its router then gave up its gateway and
+/// took one again, perhaps with the same address, and no state shows the gap.
+fn has_new_ranges_only(party: Party, since: Version, history: &History) -> bool {
+    let Some(vm) = party else { return false };
+    let ranges = |state: &State| -> Vec<Id> {
+        let detail = state.port(vm.id).and_then(|port| port.detail.as_ref());
+        detail.iter().flat_map(|detail| &detail.ranges).map(|range| range.id).collect()
+    };
+    history.since(vm.tenant, since).windows(2).any(|pair| {
+        let (before, after) = (ranges(&pair[0]), ranges(&pair[1]));
+        !before.is_empty() && !after.is_empty() && before.iter().all(|id| !after.contains(id))
+    })
 }
 
 /// Whether something has been true of a VM ever since it first was, from `since` on.
