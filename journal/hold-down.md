@@ -12,7 +12,7 @@ same tenant, which got the deleted VM's NAT range, read 62 of 200. Both are now 
 | what can still arrive | for how long |
 |---|---|
 | a UDP reply that a NAT would still accept | 180 s |
-| a Linux server's retransmissions (`tcp_retries2` = 15) | until it gives up, after 924.6 s by the kernel's documentation |
+| a Linux server's retransmissions (`tcp_retries2` = 15) | measured: the last came after 818 s, and it gave up after 939 s |
 | a TCP keepalive | after 2 hours, but Linux puts no data in it |
 | data that an idle TCP server sends of its own accord | at any time |
 

@@ -98,7 +98,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "The gateway {{ $labels.instance }} is out of service."
+          summary: "The gateway {{ $labels.instance }} is out of service. Its /healthz and `meshgate status` say why."
       - alert: MeshgateNoGateway
         expr: sum by (instance) (rate(meshgate_agent_drops_total{reason="no_gateway"}[1m])) > 0
         for: 1m

@@ -104,7 +104,7 @@ pub(super) fn agents(title: &str, agents: &[Agent]) -> String {
         let [applied, lag, tenants, relay] = known(agent.connected, figures);
         [
             agent.name.clone(),
-            state(agent.connected),
+            if agent.trouble.is_some() { "OUT".to_owned() } else { state(agent.connected) },
             applied,
             lag,
             tenants,

@@ -48,7 +48,8 @@ impl Cloud {
         fleet.enter();
         let dir = tempfile::tempdir().unwrap();
         let mut up = Command::new(env!("CARGO_BIN_EXE_meshgate"));
-        up.args("up --hosts 3 --store-replicas 1 --taps --outside-tun outside --dir".split(' '));
+        up.args(["up", "--allow-faults"]);
+        up.args("--hosts 3 --store-replicas 1 --taps --outside-tun outside --dir".split(' '));
         let mut launcher =
             die_with_parent(up.arg(dir.path()).stdout(Stdio::null())).spawn().unwrap();
         let manifest = dir.path().join("cluster.json");
@@ -110,8 +111,13 @@ impl Cloud {
 
     /// An agent's counters, gauges and drops.
     pub fn counters(&self, agent: &str) -> Option<Value> {
+        self.ask(agent, json!({"query": "counters"}))
+    }
+
+    /// An agent's answer on its admin socket.
+    pub fn ask(&self, agent: &str, query: Value) -> Option<Value> {
         let mut socket = UnixStream::connect(self.process(agent)["admin_socket"].as_str()?).ok()?;
-        writeln!(socket, "{}", json!({"query": "counters"})).ok()?;
+        writeln!(socket, "{query}").ok()?;
         serde_json::from_str(&BufReader::new(socket).lines().next()?.ok()?).ok()
     }
 

@@ -13,6 +13,7 @@ mod cloud;
 mod devices;
 mod faults;
 mod guest;
+mod health;
 mod namespace;
 mod recovery;
 mod spoofing;

@@ -18,6 +18,9 @@ pub const MERGE_PERIOD: Duration = ms(200);
 /// A relay that has nothing to say still speaks this often.
 pub const HEARTBEAT: Duration = ms(3 * 200);
 
+/// The same for a gateway, which must know within a second that it is cut off.
+pub const GATEWAY_HEARTBEAT: Duration = MERGE_PERIOD;
+
 /// An agent looks for another relay after hearing nothing for this long.
 pub const SILENCE: Duration = ms(1300);
 

@@ -93,6 +93,9 @@ pub struct Versions {
     pub connected: bool,
     /// Whether it forwards.
     pub in_service: bool,
+    /// Why its `/healthz` fails, if it does. A gateway that is withdrawn still forwards.
+    #[serde(default)]
+    pub trouble: Option<String>,
     /// The store revision that it is current with.
     pub revision: Revision,
     /// Its tenants.

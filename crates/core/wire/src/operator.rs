@@ -112,6 +112,9 @@ pub struct Agent {
     pub lag_ms: u32,
     /// How many tenants it holds.
     pub tenants: u32,
+    /// In a status, why a connected gateway says that it is unhealthy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trouble: Option<String>,
 }
 
 /// `GET /hosts`.

@@ -1,6 +1,11 @@
 //! The command line.
 
-use std::{io, net::SocketAddr, num::NonZeroU16, path::PathBuf};
+use std::{
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    num::NonZeroU16,
+    path::PathBuf,
+};
 
 use anyhow::ensure;
 use clap::{Parser, ValueEnum, builder::TypedValueParser};
@@ -79,6 +84,21 @@ pub struct Args {
     /// Serve an emulated outside on this UDP address
     #[arg(long, help_heading = "Gateway", value_name = "ADDR", conflicts_with = "outside_tun")]
     pub outside_listen: Option<SocketAddr>,
+
+    /// Leave service unless the machine would forward a packet to one of these. None is sent
+    /// [default: the internet; if it never had a route there, the tenants' recent destinations]
+    #[arg(long, help_heading = "Gateway", value_name = "IP,...", value_delimiter = ',')]
+    #[arg(requires = "outside_tun")]
+    pub uplink_check: Vec<Ipv4Addr>,
+
+    /// Stay in service whatever the state of the TUN device, the routes and the next hop
+    #[arg(
+        long,
+        help_heading = "Gateway",
+        requires = "outside_tun",
+        conflicts_with = "uplink_check"
+    )]
+    pub no_uplink_check: bool,
 
     /// The underlay and the control plane, which tenants must not reach
     /// [default: each private range that holds --tunnel or a relay]

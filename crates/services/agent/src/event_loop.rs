@@ -149,7 +149,9 @@ impl<R: Role> EventLoop<R> {
     fn follow_control(&mut self) {
         let status = self.control.status();
         self.agent.role.set_current(status.current);
-        self.agent.role.set_connected(status.relay.is_some());
+        if status.received_bytes > self.agent.desk.control.received_bytes {
+            self.agent.role.heard_relay(Duration::from_millis(status.stale_ms.into()), now());
+        }
         self.agent.desk.control = ControlView::from(status);
         if self.agent.untrimmed_bytes >= TRIM_AFTER_BYTES {
             self.agent.untrimmed_bytes = 0;

@@ -251,6 +251,7 @@ impl Gateway {
         let Binding { host, generation } = self.binding_of(port)?;
         let (secret, version) = self.config.secret(port.tenant)?;
         let header = Header {
+            marks: self.marks,
             tenant: port.tenant,
             source: End::OUTSIDE,
             destination: End { port: port.id, generation },

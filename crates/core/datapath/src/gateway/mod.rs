@@ -9,18 +9,21 @@ mod config;
 mod coverage;
 mod forward;
 mod fragments;
+mod health;
 mod hold;
 mod identification;
 mod nat_record;
 mod pools;
 mod recovery;
-mod standby;
 mod stay;
 #[cfg(test)]
 mod tests;
 mod trace;
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
 
 use ipnet::IpNet;
 use meshgate_model::{HostId, TenantId, Version};
@@ -31,9 +34,10 @@ use meshgate_wire::{
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
+pub use self::health::{UplinkState, Withdrawal};
 use self::{
     claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
-    hold::Hold, nat_record::NatRecord, standby::Standby,
+    health::Health, hold::Hold, nat_record::NatRecord,
 };
 use crate::{DropCounts, DropReason};
 
@@ -78,7 +82,9 @@ struct Stats {
 pub struct Gateway {
     config: Config,
     current: bool,
-    standby: Standby,
+    health: Health,
+    /// For the packets that it sends to hosts.
+    marks: u8,
     peers: Peers,
     /// Packets from hosts that had a grant before this gateway did.
     early: Hold<TenantId, Outbound>,
@@ -104,7 +110,8 @@ impl Gateway {
         Self {
             config: Config::new(settings.name, settings.protected),
             current: false,
-            standby: Standby::default(),
+            health: Health::default(),
+            marks: 0,
             peers,
             early: Hold::default(),
             early_replies: Hold::default(),
@@ -143,6 +150,31 @@ impl Gateway {
         self.serving_as().is_ok()
     }
 
+    /// A relay has just spoken, and said that its own copy of the store is `stale`.
+    pub fn heard_relay(&mut self, stale: Duration, now: Duration) {
+        self.health.heard_relay(stale, now);
+    }
+
+    /// Says what the machine shows of its way to the outside.
+    pub fn set_uplink(&mut self, uplink: UplinkState) {
+        self.health.uplink = uplink;
+    }
+
+    /// Why traffic should go to other gateways, if it should, although this one still forwards.
+    pub fn withdrawal(&self, now: Duration) -> Option<Withdrawal> {
+        self.health.withdrawal(now)
+    }
+
+    /// Whether it answers probes, and so draws traffic.
+    pub fn invites_traffic(&self, now: Duration) -> bool {
+        self.in_service() && self.withdrawal(now).is_none()
+    }
+
+    /// The lowest address of the public pools.
+    pub fn any_public_address(&self) -> Option<Ipv4Addr> {
+        self.config.pools.first()
+    }
+
     /// Its id, while it is enrolled.
     pub fn id(&self) -> Option<HostId> {
         self.config.id()
@@ -159,14 +191,20 @@ impl Gateway {
         let result = self.authenticate(from, datagram, sink).and_then(|header| {
             let payload = &datagram[HEADER_BYTES..];
             match header.kind {
-                Kind::Data => self.data(Outbound { header, from }, payload, now, sink),
-                Kind::Probe if self.standby.is_on(now) => Ok(()),
-                Kind::Probe => self.answer_probe(&header, from, payload, sink),
-                Kind::Resync => Ok(()),
-                Kind::ProbeReply => {
-                    self.standby.hear(&header, now);
-                    Ok(())
+                Kind::Data => {
+                    self.update_marks(now);
+                    if self.marks != 0 && self.health.take_notice_turn(header.sender, now) {
+                        let notice = (Kind::ProbeReply, Header::WITHDRAWN);
+                        self.signal(header.sender, from, notice, &[], sink);
+                    }
+                    self.data(Outbound { header, from }, payload, now, sink)
                 }
+                Kind::Probe | Kind::ProbeReply if header.marks & Header::HEALTH != 0 => {
+                    self.exchange_health(&header, from, payload, now, sink)
+                }
+                Kind::Probe if self.withdrawal(now).is_some() => Ok(()),
+                Kind::Probe => self.answer_probe(&header, from, payload, sink),
+                Kind::Resync | Kind::ProbeReply => Ok(()),
                 Kind::State => self.hear(&header, from, payload, now, sink),
             }
         });
@@ -175,6 +213,7 @@ impl Gateway {
 
     /// An IP packet from the outside.
     pub fn from_outside(&mut self, packet: &[u8], now: Duration, sink: &mut impl GatewaySink) {
+        self.update_marks(now);
         let result = self.serving_as().and_then(|_| self.inbound(packet, now, sink));
         self.count(result);
     }
@@ -182,7 +221,17 @@ impl Gateway {
     /// Drops what has waited too long, and sends the probes that are due.
     pub fn on_timer(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         self.expire(now);
-        self.probe_others(now, sink);
+        if self.health.next_probe() <= now {
+            self.health.probed(now);
+            let others = self.config.gateways.iter().filter(|(id, _)| Some(**id) != self.id());
+            for (other, at) in others.map(|(&id, &at)| (id, at)).collect::<Vec<_>>() {
+                self.signal(other, at, (Kind::Probe, Header::HEALTH), &[], sink);
+            }
+        }
+    }
+
+    fn update_marks(&mut self, now: Duration) {
+        self.marks = if self.withdrawal(now).is_some() { Header::WITHDRAWN } else { 0 };
     }
 
     fn expire(&mut self, now: Duration) {
@@ -203,7 +252,7 @@ impl Gateway {
             self.early.deadline(),
             self.early_replies.deadline(),
             self.fragments.early.deadline(),
-            self.standby.probe_at,
+            (self.config.gateways.len() > 1).then(|| self.health.next_probe()),
         ]
         .into_iter()
         .flatten()
@@ -274,7 +323,6 @@ impl Gateway {
         let (secret, version) = self.config.secret(probe.tenant)?;
         let reply = Header {
             kind: Kind::ProbeReply,
-            marks: self.standby.marks(),
             tenant: probe.tenant,
             sender: self.serving_as()?,
             version,
@@ -284,6 +332,49 @@ impl Gateway {
         sink.tunnel(from, &reply.seal(&secret, probe.sender, payload), payload);
         self.stats.probes_answered += 1;
         Ok(())
+    }
+
+    /// Answers another gateway's probe with a report, or compares itself with the report in a reply.
+    fn exchange_health(
+        &mut self,
+        header: &Header,
+        from: SocketAddr,
+        payload: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        if header.tenant != TenantId::FLEET || !self.config.gateways.contains_key(&header.sender) {
+            return Err(DropReason::Unsupported);
+        }
+        let progress = self.versions().map(|(_, version)| u128::from(version.0)).sum();
+        let own = self.health.report(progress, now);
+        if header.kind == Kind::Probe {
+            // Writing this type to a vector has no way to fail.
+            let report = postcard::to_stdvec(&own).unwrap_or_default();
+            self.signal(header.sender, from, (Kind::ProbeReply, Header::HEALTH), &report, sink);
+        } else {
+            let report = postcard::from_bytes(payload).map_err(|_| DropReason::MalformedTunnel)?;
+            self.health.compare(&own, header.sender, &report, now);
+        }
+        Ok(())
+    }
+
+    /// Sends another agent a message about this gateway itself.
+    fn signal(
+        &mut self,
+        receiver: HostId,
+        at: SocketAddr,
+        (kind, marks): (Kind, u8),
+        payload: &[u8],
+        sink: &mut impl GatewaySink,
+    ) {
+        let tenant = TenantId::FLEET;
+        let (Ok(sender), Ok((secret, _))) = (self.serving_as(), self.config.secret(tenant)) else {
+            return;
+        };
+        let sequence = self.peers.next_sequence(receiver);
+        let header = Header { kind, marks, tenant, sender, sequence, ..Header::default() };
+        sink.tunnel(at, &header.seal(&secret, receiver, payload), payload);
     }
 
     fn count(&mut self, result: Result<(), DropReason>) {

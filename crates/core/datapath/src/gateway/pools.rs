@@ -40,6 +40,10 @@ impl Pools {
         self.merged.get(at).is_some_and(|&(first, _)| first <= address)
     }
 
+    pub fn first(&self) -> Option<Ipv4Addr> {
+        self.merged.first().and_then(|&(first, _)| crate::config::v4(first))
+    }
+
     fn merge(&mut self) {
         self.merged = self.by_subnet.values().flatten().copied().collect();
         self.merged.sort_unstable();

@@ -436,11 +436,15 @@ fn without_a_relay_it_draws_no_traffic_while_another_gateway_has_one() {
         bench.now += Duration::from_secs(1);
         let (now, mut probes, mut replies) =
             (bench.now, Vec::<Vec<u8>>::new(), Vec::<Vec<u8>>::new());
-        bench.gateway.set_connected(connected);
-        assert_eq!(bench.gateway.next_deadline().is_none(), connected);
+        if connected {
+            bench.gateway.heard_relay(Duration::ZERO, now);
+        }
         bench.gateway.on_timer(now, &mut probes);
+        assert_eq!(probes.is_empty(), connected);
         if let Some(connected) = other_connected {
-            other.gateway.set_connected(connected);
+            if connected {
+                other.gateway.heard_relay(Duration::ZERO, now);
+            }
             probes.iter().for_each(|it| other.gateway.from_tunnel(tunnel, it, now, &mut replies));
         }
         replies.iter().for_each(|it| bench.gateway.from_tunnel(tunnel, it, now, &mut probes));

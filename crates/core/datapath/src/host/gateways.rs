@@ -1,9 +1,10 @@
 //! Which gateway to use.
 //!
-//! Any packet from a gateway shows that it is alive, and a host moves to one that it has heard
-//! when its own falls silent. It probes only when packets that call for an answer got none from
-//! any gateway, or when it has a packet to send and has heard none lately. That packet waits for the
-//! answer. So a host that is idle, or is getting answers, sends no probes.
+//! A host uses a gateway that it has proof of reaching: the reply to a probe, or the first answer on a
+//! new connection. Any other packet from a gateway proves nothing, since the way there may be broken,
+//! or the gateway withdrawn. The host probes when packets that call for an answer get none, and when
+//! it goes on sending without proof. If it has had no sign of its gateway lately, its packets wait for
+//! the reply. So a host that is idle, or whose new connections are answered, sends no probes.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -13,8 +14,14 @@ use meshgate_wire::tunnel::{Header, Kind};
 use super::{Host, hold::Wait};
 use crate::{Sink, flows::Millis};
 
-/// A gateway that has been silent for this long gives way to one that was heard later.
+/// A gateway that has been without proof for this long gives way to one with later proof.
 const SILENCE: Millis = 100;
+
+/// How long a host goes on sending without new proof, before it probes.
+const PROOF_LIFE: Millis = 400;
+
+/// How often a host that had to leave its first choice asks whether that is back, while it sends.
+const HOMING_GAP: Millis = 2_000;
 
 /// How long an answer may take before gateways are probed. With [`SILENCE`], the switch comes
 /// before a guest's first retransmission.
@@ -24,7 +31,7 @@ const ANSWER_TIME: Millis = 60;
 /// So the wait grows with the probes' round trip, up to this much more.
 const MAX_ALLOWANCE: Millis = 400;
 
-/// After this long without a word from any gateway, one must answer before it is given a packet.
+/// After this long without a sign of its gateway, one must answer before it is given a packet.
 /// Sending first, and again elsewhere, would make two copies if it was only paused.
 const TRUST_TIME: Millis = 800;
 
@@ -40,22 +47,32 @@ const PER_CHECK: usize = 4;
 /// How much a packet calls for an answer.
 #[derive(Clone, Copy, Debug)]
 pub enum Expectation {
-    None = 0,
+    None,
     /// A reply. If it is lost, the caller repeats itself through a live gateway.
-    Weak = 1,
-    Strong = 2,
+    Weak,
+    Strong,
+    /// Its connection has had no answer yet, so an answer will be proof.
+    Proof,
 }
 
 #[derive(Debug)]
 pub struct Gateways {
-    /// In order of id, each with when it was last heard.
+    /// In order of id, each with when there was last proof of reaching it.
     list: Vec<(HostRef, Millis)>,
     current: usize,
     latest: usize,
+    /// The current one has said so, and has not answered a probe since.
+    is_withdrawn: bool,
+    /// Which gateway last passed a packet in, and when, unless that is the current one.
+    last_heard: Option<(HostId, Millis)>,
+    /// When the first choice is next probed, and the earliest time for the probe after that.
+    homing: (Millis, Millis),
 
     /// When the first unanswered packet left, and the sum of the expectations since.
     unanswered: Option<(Millis, u8)>,
-    /// Since a gateway was last heard.
+    /// Whether one of those packets expects proof.
+    awaits_proof: bool,
+    /// Since the last proof.
     probes_sent: usize,
     probes_wanted: usize,
     /// When the first of those left.
@@ -75,8 +92,12 @@ impl Gateways {
             list: Vec::new(),
             current: 0,
             latest: 0,
+            is_withdrawn: false,
+            last_heard: None,
+            homing: (Millis::MAX, 0),
 
             unanswered: None,
+            awaits_proof: false,
             probes_sent: 0,
             probes_wanted: 0,
             probed: 0,
@@ -91,30 +112,97 @@ impl Gateways {
     pub fn replace(&mut self, gateways: &BTreeMap<HostId, SocketAddr>) {
         let list = gateways.iter().map(|(&id, &tunnel)| HostRef { id, tunnel });
         if !list.clone().eq(self.list.iter().map(|&(host, _)| host)) {
-            let current = self.seed.checked_rem(gateways.len() as u64).unwrap_or(0) as usize;
             let list = list.map(|host| (host, 0)).collect();
-            *self = Self { list, current, release_at: self.release_at, ..Self::new(self.seed) };
+            *self = Self { list, release_at: self.release_at, ..Self::new(self.seed) };
+            self.current = self.home();
         }
     }
 
+    /// Each host has a first choice of its own, which spreads the load.
+    fn home(&self) -> usize {
+        self.seed.checked_rem(self.list.len() as u64).unwrap_or(0) as usize
+    }
+
+    fn is_current(&self, gateway: HostId) -> bool {
+        self.list.get(self.current).is_some_and(|(host, _)| host.id == gateway)
+    }
+
+    fn lately_heard(&self, now: Millis) -> Option<HostRef> {
+        let (heard, _) = self.last_heard.filter(|&(_, at)| now < at + SILENCE)?;
+        self.list.iter().map(|&(host, _)| host).find(|host| host.id == heard)
+    }
+
+    fn proven_at(&self, at: usize) -> Millis {
+        self.list.get(at).map_or(0, |&(_, proven)| proven)
+    }
+
+    fn has_proof(&self, now: Millis) -> bool {
+        !self.is_withdrawn && now < self.proven_at(self.current) + PROOF_LIFE
+    }
+
+    /// A gateway has passed on a packet from the outside.
     pub fn heard(&mut self, gateway: HostId, now: Millis) {
-        if let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) {
-            (self.list[at].1, self.latest) = (now, at);
-            self.allowance = match self.probes_sent {
-                0 => self.allowance / 2,
-                _ => (2 * (now - self.probed)).min(MAX_ALLOWANCE),
-            };
-            (self.unanswered, self.probe_at, self.probes_sent) = (None, Millis::MAX, 0);
-            self.trusted_until = now + TRUST_TIME;
-            if self.release_at != Millis::MAX {
-                self.release_at = 0;
-            }
+        let is_current = self.is_current(gateway);
+        self.last_heard = (!is_current).then_some((gateway, now));
+        if is_current {
+            self.trust(now);
         }
+        if self.has_proof(now) && self.probes_sent == 0 && (is_current || !self.awaits_proof) {
+            self.stop_waiting(now);
+        }
+    }
+
+    /// A new connection has had its first answer, by whichever gateway.
+    pub fn answered(&mut self, now: Millis) {
+        if !self.is_withdrawn {
+            self.prove(self.current, now);
+        }
+    }
+
+    /// A gateway has replied to a probe.
+    pub fn replied(&mut self, gateway: HostId, now: Millis) {
+        let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) else { return };
+        if at == self.home() || self.is_withdrawn {
+            (self.current, self.is_withdrawn) = (at, false);
+        }
+        self.prove(at, now);
+    }
+
+    /// A gateway has said that it is withdrawn. Packets wait for the first other one to reply.
+    pub fn withdrawn(&mut self, gateway: HostId, now: Millis) {
+        if self.is_current(gateway) && !self.is_withdrawn {
+            (self.is_withdrawn, self.latest) = (true, self.current);
+            (self.probe_at, self.trusted_until) = (now, 0);
+            self.probes_wanted = self.probes_sent + self.list.len() + PER_PROBE;
+        }
+    }
+
+    fn prove(&mut self, at: usize, now: Millis) {
+        let Some((_, proven)) = self.list.get_mut(at) else { return };
+        (*proven, self.latest) = (now, at);
+        self.stop_waiting(now);
+        self.trust(now);
+    }
+
+    fn trust(&mut self, now: Millis) {
+        self.trusted_until = now + TRUST_TIME;
+        if self.release_at != Millis::MAX {
+            self.release_at = 0;
+        }
+    }
+
+    fn stop_waiting(&mut self, now: Millis) {
+        self.allowance = match self.probes_sent {
+            0 => self.allowance / 2,
+            _ => (2 * (now - self.probed)).min(MAX_ALLOWANCE),
+        };
+        (self.unanswered, self.awaits_proof) = (None, false);
+        (self.probe_at, self.probes_sent) = (Millis::MAX, 0);
     }
 
     /// When there is next something to do.
     pub fn due(&self) -> Millis {
-        self.probe_at.min(self.release_at)
+        self.probe_at.min(self.release_at).min(self.homing.0)
     }
 
     fn is_trusted(&self, now: Millis) -> bool {
@@ -128,10 +216,19 @@ impl Gateways {
 
     pub fn choose(&mut self, expectation: Expectation, now: Millis) -> Option<HostRef> {
         self.current = self.best(now);
-        if !matches!(expectation, Expectation::None) {
+        if self.current != self.home() && now >= self.homing.1 {
+            self.homing = (now, now + HOMING_GAP);
+        }
+        self.awaits_proof |= matches!(expectation, Expectation::Proof);
+        let weight = match expectation {
+            Expectation::None if self.has_proof(now) => 0,
+            Expectation::Weak if self.has_proof(now) => 1,
+            _ => 2,
+        };
+        if weight > 0 {
             let (since, sum) = self.unanswered.get_or_insert((now, 0));
-            *sum = sum.saturating_add(expectation as u8);
-            if *sum >= Expectation::Strong as u8 {
+            *sum = sum.saturating_add(weight);
+            if *sum >= 2 {
                 self.probes_wanted = self.probes_sent + self.list.len() + PER_PROBE;
                 if self.probe_at == Millis::MAX {
                     self.probe_at = *since + ANSWER_TIME + self.allowance;
@@ -142,15 +239,24 @@ impl Gateways {
     }
 
     fn best(&self, now: Millis) -> usize {
-        let heard = |at: usize| self.list.get(at).map_or(0, |&(_, heard)| heard);
+        // Two replies to the same round of probes are equally good.
+        let proven = self.proven_at(self.current);
         let is_outdone =
-            now >= heard(self.current) + SILENCE && heard(self.latest) > heard(self.current);
+            now >= proven + SILENCE && self.proven_at(self.latest) > proven + SILENCE / 2;
         if is_outdone { self.latest } else { self.current }
     }
 
     fn due_for_probe(&mut self, now: Millis) -> Vec<HostRef> {
         if now < self.probe_at {
-            return Vec::new();
+            let is_due = now >= self.homing.0;
+            self.homing.0 = if is_due { Millis::MAX } else { self.homing.0 };
+            return self
+                .list
+                .get(self.home())
+                .filter(|_| is_due)
+                .map(|it| it.0)
+                .into_iter()
+                .collect();
         }
         let (count, current) = (self.list.len(), self.current);
         let width = if self.release_at == Millis::MAX { PER_PROBE } else { PER_CHECK };
@@ -181,6 +287,10 @@ impl Host {
             };
             self.gateways.release_at = self.now + CHECK_TIME;
             self.probe(gateway, sink);
+            // If its own has died, the outside has already turned to one that lives.
+            if let Some(other) = self.gateways.lately_heard(self.now).filter(|&it| it != gateway) {
+                self.probe(other, sink);
+            }
         }
         true
     }

@@ -54,7 +54,10 @@ impl Host {
                 self.process(Entry::Opened { header, from }, payload, came, sink);
             }
             Kind::State if header.tenant != TenantId::FLEET => self.hear(&header, payload, sink)?,
-            Kind::ProbeReply => self.gateways.heard(header.sender, self.now),
+            Kind::ProbeReply if header.marks & Header::WITHDRAWN != 0 => {
+                self.gateways.withdrawn(header.sender, self.now);
+            }
+            Kind::ProbeReply => self.gateways.replied(header.sender, self.now),
             Kind::Resync => {}
             _ => return Err(DropReason::Unsupported.into()),
         }
@@ -94,6 +97,9 @@ impl Host {
     fn learn_from(&mut self, header: &Header) {
         if header.forwarded {
             return;
+        }
+        if header.source == End::OUTSIDE && header.marks & Header::WITHDRAWN != 0 {
+            return self.gateways.withdrawn(header.sender, self.now);
         }
         if header.source == End::OUTSIDE {
             return self.gateways.heard(header.sender, self.now);
@@ -143,7 +149,11 @@ impl Host {
                 return Err(self.turn_away(owner, header, packet.view(), refusal, sink));
             }
         };
-        if let Some(flow) = self.record(passage, &packet.view(), sink)?
+        let changed = self.record(passage, &packet.view(), sink)?;
+        if header.source == End::OUTSIDE && !header.forwarded && passage.is_first_answer(changed) {
+            self.gateways.answered(self.now);
+        }
+        if let Some(flow) = changed
             && passage.outlasts_record(self.now)
         {
             self.renew_record(id, &flow, sink);

@@ -40,6 +40,13 @@ impl Passage {
             _ => false,
         }
     }
+
+    /// Whether it shows for the first time that the peer hears the VM. It left its flow `changed`.
+    pub fn is_first_answer(&self, changed: Option<Flow>) -> bool {
+        let is_answered = |flow: Flow| flow.progress.has_answered(Side::Peer);
+        matches!(self.admission, Admission::Known(found) if !is_answered(found.flow))
+            && changed.is_some_and(is_answered)
+    }
 }
 
 impl Host {

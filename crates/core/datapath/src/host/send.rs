@@ -281,9 +281,10 @@ fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {
         Transport::IcmpError { .. } | Transport::LaterFragment => true,
         Transport::Udp | Transport::Icmp { .. } | Transport::Other => false,
     };
-    match passage.admission.flow().map(|flow| flow.opener) {
+    match passage.admission.flow() {
         _ if is_bare => Expectation::None,
-        Some(Side::Vm) => Expectation::Strong,
+        Some(flow) if !flow.progress.has_answered(Side::Peer) => Expectation::Proof,
+        Some(flow) if flow.opener == Side::Vm => Expectation::Strong,
         _ => Expectation::Weak,
     }
 }

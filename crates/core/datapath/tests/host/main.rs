@@ -5,6 +5,7 @@
 mod chaos;
 mod firewall;
 mod forwarding;
+mod gateways;
 mod hostile;
 mod inspection;
 mod moves;

@@ -30,7 +30,7 @@ use self::{
     lanes::{Budget, Lane, Lanes, Wheel},
     reader::Reader,
 };
-use crate::timing::{HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
+use crate::timing::{GATEWAY_HEARTBEAT, HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
 
 /// The paced lane makes up for a timer that fires this late.
 const PACE_SLACK: Duration = Duration::from_millis(2);
@@ -145,7 +145,9 @@ impl Fanout {
             self.end_lingering(stream, now);
             let Some(reader) = self.readers.get(&stream) else { continue };
             // The next turn would come too late for the heartbeat; half a period absorbs jitter.
-            let quiet = now + MERGE_PERIOD / 2 >= reader.last_sent + HEARTBEAT;
+            let period =
+                if self.gateways.contains(&stream) { GATEWAY_HEARTBEAT } else { HEARTBEAT };
+            let quiet = now + MERGE_PERIOD / 2 >= reader.last_sent + period;
             let due = reader.is_owed() || quiet || stale != reader.told_stale;
             if due && reader.lane != Some(Lane::Join) {
                 self.enqueue(stream, Lane::Turn);

@@ -121,7 +121,7 @@ pub struct Header {
     pub kind: Kind,
     /// Whether it has been passed on already, after which it is delivered or dropped.
     pub forwarded: bool,
-    /// In a probe's reply, the lowest bit says that the gateway has a relay. The rest are spare.
+    /// Flags, such as [`Header::WITHDRAWN`].
     pub marks: u8,
     /// Whose it is.
     pub tenant: TenantId,
@@ -152,6 +152,12 @@ pub enum BadTunnel {
 }
 
 impl Header {
+    /// A mark on a probe between gateways, and on its reply, whose payload is then a health report.
+    pub const HEALTH: u8 = 1;
+
+    /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
+    pub const WITHDRAWN: u8 = 2;
+
     /// The bytes to send to `receiver` in front of `payload`.
     pub fn seal(&self, secret: &Secret, receiver: HostId, payload: &[u8]) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];

@@ -5,10 +5,12 @@ mod device;
 mod outside;
 mod pcap;
 mod rings;
+mod routes;
 mod socket;
 mod taps;
 mod tunnel;
 mod unix;
+mod uplink_check;
 mod vm_socket;
 
 use std::{io, os::fd::AsRawFd};
@@ -22,6 +24,7 @@ pub use rings::Rings;
 pub use taps::Taps;
 pub use tunnel::Tunnel;
 pub use unix::listen_unix;
+pub use uplink_check::{Traffic, UplinkCheck, Verdict};
 pub use vm_socket::VmSocket;
 
 /// Something that the event loop waits on.

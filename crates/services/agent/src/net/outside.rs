@@ -33,6 +33,7 @@ pub struct OutsideTun {
     file: Rc<File>,
     coalescer: Coalescer,
     losses: Losses,
+    last_destination: Option<Ipv4Addr>,
 }
 
 pub struct OutsideSocket {
@@ -55,12 +56,18 @@ impl Outside {
         })?;
         Source::Device(0).watch(&file, registry)?;
         let (file, coalescer) = (Rc::new(file), Coalescer::new(Framing::Ip));
-        Ok(Self::Tun(OutsideTun { file, coalescer, losses: Losses::default() }))
+        Ok(Self::Tun(OutsideTun {
+            file,
+            coalescer,
+            losses: Losses::default(),
+            last_destination: None,
+        }))
     }
 
     pub fn send(&mut self, packet: Ipv4<&[u8]>) {
         match self {
-            Self::Tun(OutsideTun { file, coalescer, losses }) => {
+            Self::Tun(OutsideTun { file, coalescer, losses, last_destination }) => {
+                *last_destination = Some(packet.destination());
                 coalescer.push(packet.bytes(), |bytes| write(file, bytes, losses));
             }
             Self::Socket(outside) => match outside.way_to(packet.destination()) {
@@ -72,7 +79,7 @@ impl Outside {
 
     pub fn flush(&mut self) {
         match self {
-            Self::Tun(OutsideTun { file, coalescer, losses }) => {
+            Self::Tun(OutsideTun { file, coalescer, losses, .. }) => {
                 coalescer.flush(|bytes| write(file, bytes, losses));
             }
             Self::Socket(outside) => outside.socket.flush(),
@@ -98,6 +105,11 @@ impl Outside {
     pub fn rings(&mut self) -> Option<&mut Rings> {
         let Self::Socket(outside) = self else { return None };
         outside.socket.rings.as_mut()
+    }
+
+    /// Where the latest packet through the TUN device went.
+    pub fn last_destination(&self) -> Option<Ipv4Addr> {
+        if let Self::Tun(outside) = self { outside.last_destination } else { None }
     }
 
     pub fn losses(&self) -> Losses {

@@ -32,7 +32,7 @@ pub struct ControlView {
     revision: Revision,
     connected: bool,
     stale_ms: u32,
-    received_bytes: u64,
+    pub received_bytes: u64,
     rejected: u64,
 }
 
@@ -68,7 +68,8 @@ impl Desk {
         match protocol {
             Protocol::Admin => self.answer(request, caller, role, tunnel) + "\n",
             Protocol::Http => {
-                metrics::serve(request, role.trouble(), || self.counters(role, tunnel))
+                let complaint = role.complaint(now());
+                metrics::serve(request, complaint.as_deref(), || self.counters(role, tunnel))
             }
         }
     }
@@ -136,6 +137,7 @@ impl Desk {
             host: role.id(),
             connected: self.control.connected,
             in_service: role.trouble().is_none(),
+            trouble: role.complaint(now()),
             revision: self.control.revision,
             tenants: role.versions(),
         }
@@ -145,7 +147,7 @@ impl Desk {
         let ControlView { revision, connected, stale_ms, received_bytes, rejected } = self.control;
         let totals = [("control_received_bytes", received_bytes), ("control_rejected", rejected)];
         let levels = [
-            ("healthy", role.trouble().is_none().into()),
+            ("healthy", role.complaint(now()).is_none().into()),
             ("connected", connected.into()),
             ("revision", revision.number()),
             ("relay_stale_ms", stale_ms.into()),

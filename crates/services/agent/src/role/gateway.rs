@@ -5,8 +5,9 @@ use std::{
     time::Duration,
 };
 
+use anyhow::Context;
 use ipnet::{IpNet, Ipv4Net};
-use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink};
+use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal};
 use meshgate_model::{HostId, TenantId, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
@@ -21,7 +22,7 @@ use super::{Inspect, Role, Uplink};
 use crate::{
     Args, clock,
     folders::Folders,
-    net::{DeviceReader, Losses, Outside, Rings, Source},
+    net::{DeviceReader, Losses, Outside, Rings, Source, Traffic, UplinkCheck, Verdict},
 };
 
 /// RFC 1918 and RFC 6598.
@@ -32,12 +33,20 @@ const PRIVATE_RANGES: [Ipv4Net; 4] = [
     Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
 ];
 
+/// How often the verdict of the uplink check is fetched.
+const UPLINK_POLL: Duration = Duration::from_millis(50);
+
 pub struct GatewayShell {
     gateway: Gateway,
     outside: Outside,
     reader: DeviceReader,
     current: bool,
     tun_gone: bool,
+    /// With when it is next polled.
+    uplink_check: Option<(UplinkCheck, Duration)>,
+    uplink_verdict: Verdict,
+    /// As last logged.
+    withdrawal: Option<Withdrawal>,
 }
 
 struct Outputs<'a> {
@@ -52,13 +61,51 @@ impl GatewayShell {
         let downtime = if folders.has_rebooted() { clock::now() } else { Duration::ZERO };
         let (name, seed) = (args.name.clone(), rand::random());
         let settings = GatewaySettings { name, seed, protected, downtime };
+        let outside = Outside::open(args, folders, registry)?;
+        let tun = args.outside_tun.as_ref().filter(|_| !args.no_uplink_check);
+        let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();
+        let check = check.context("cannot watch the uplink; --no-uplink-check does without")?;
         Ok(Self {
             gateway: Gateway::new(settings, folders.peers()?),
-            outside: Outside::open(args, folders, registry)?,
+            outside,
             reader: DeviceReader::default(),
             current: false,
             tun_gone: false,
+            uplink_check: check.map(|check| (check, Duration::ZERO)),
+            uplink_verdict: (UplinkState::Unchecked, String::new()),
+            withdrawal: None,
         })
+    }
+
+    fn poll_uplink_check(&mut self, now: Duration) {
+        let Some((check, due)) = self.uplink_check.as_mut().filter(|(_, due)| *due <= now) else {
+            return;
+        };
+        *due = now + UPLINK_POLL;
+        let (public, destination) =
+            (self.gateway.any_public_address(), self.outside.last_destination());
+        self.uplink_verdict = check.exchange(Traffic { public, destination });
+        self.gateway.set_uplink(self.uplink_verdict.0);
+    }
+
+    fn log_withdrawal(&mut self, now: Duration) {
+        let withdrawal = self.gateway.withdrawal(now);
+        if std::mem::replace(&mut self.withdrawal, withdrawal) != withdrawal {
+            match withdrawal {
+                Some(why) => tracing::warn!("{}", self.explain(why)),
+                None => tracing::info!("back in service"),
+            }
+        }
+    }
+
+    fn explain(&self, withdrawal: Withdrawal) -> String {
+        match withdrawal {
+            Withdrawal::Uplink => format!("withdrawn, no uplink: {}", self.uplink_verdict.1),
+            Withdrawal::NoRelay => "withdrawn: it hears no relay, and another gateway does".into(),
+            Withdrawal::Stale => {
+                "withdrawn: its config is stale, and another gateway's is newer".into()
+            }
+        }
     }
 }
 
@@ -85,8 +132,9 @@ impl Role for GatewayShell {
         self.gateway.set_current(current && !self.tun_gone);
     }
 
-    fn set_connected(&mut self, connected: bool) {
-        self.gateway.set_connected(connected);
+    fn heard_relay(&mut self, stale: Duration, now: Duration) {
+        self.gateway.heard_relay(stale, now);
+        self.log_withdrawal(now);
     }
 
     fn read_edge(
@@ -143,11 +191,14 @@ impl Role for GatewayShell {
     }
 
     fn next_deadline(&self) -> Option<Duration> {
-        self.gateway.next_deadline()
+        let poll = self.uplink_check.as_ref().map(|&(_, due)| due);
+        self.gateway.next_deadline().into_iter().chain(poll).min()
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
+        self.poll_uplink_check(now);
         self.gateway.on_timer(now, &mut Outputs { outside: &mut self.outside, uplink });
+        self.log_withdrawal(now);
     }
 
     fn flush(&mut self) {
@@ -168,6 +219,11 @@ impl Inspect for GatewayShell {
         } else {
             self.id().is_none().then_some("no gateway is enrolled under this name")
         }
+    }
+
+    fn complaint(&self, now: Duration) -> Option<String> {
+        let withdrawal = || self.gateway.withdrawal(now).map(|why| self.explain(why));
+        self.trouble().map(str::to_owned).or_else(withdrawal)
     }
 
     fn versions(&self) -> Vec<(TenantId, Version)> {

@@ -28,8 +28,8 @@ pub trait Role: Inspect {
     /// Says whether the config is no older than any that this agent has confirmed.
     fn set_current(&mut self, _current: bool) {}
 
-    /// Says whether a relay is serving this agent.
-    fn set_connected(&mut self, _connected: bool) {}
+    /// A relay has just spoken, and said that its own copy of the store is `stale`.
+    fn heard_relay(&mut self, _stale: Duration, _now: Duration) {}
 
     /// Takes one batch from the VMs or the outside, and returns whether more may be waiting.
     fn read_edge(
@@ -80,6 +80,11 @@ pub trait Inspect {
 
     /// Why it does not forward, if it does not.
     fn trouble(&self) -> Option<&'static str>;
+
+    /// Why it is unhealthy: its trouble, or why it should get no traffic although it forwards.
+    fn complaint(&self, _now: Duration) -> Option<String> {
+        self.trouble().map(str::to_owned)
+    }
 
     fn versions(&self) -> Vec<(TenantId, Version)>;
 

@@ -244,7 +244,7 @@ pub struct GatewayNode {
     pub outputs: Outputs,
     index: usize,
     lives: u64,
-    gateway: Gateway,
+    pub gateway: Gateway,
     log: Log,
 }
 

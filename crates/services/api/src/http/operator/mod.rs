@@ -88,6 +88,7 @@ impl Server {
                 applied: lag.map(|lag| lag.applied).unwrap_or_default(),
                 lag_ms: lag.map_or(0, |lag| lag.lag_ms),
                 tenants: lag.map_or(0, |lag| lag.tenants),
+                trouble: None,
             }
         };
         view.hosts().map(describe).collect()

@@ -1,17 +1,24 @@
 //! The state of the whole system, as this server sees it.
 
+use std::time::Duration;
+
 use axum::Json;
+use futures_util::future::join_all;
 use meshgate_ledger::View;
 use meshgate_model::{HostRole, ObjectRef};
 use meshgate_neutron::state::Port;
+use meshgate_wire::admin::Answer;
 use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::timeout};
 
 use super::Admin;
 use crate::engine::{Effort, Event, FleetReport, unix_seconds, with_effort};
+use crate::relays::Links;
 
 /// The promise: a connected host applies a change within this.
 const MAX_LAG_MS: u64 = 3000;
+/// How long a gateway has to say how it is.
+const QUERY_TIME: Duration = Duration::from_secs(2);
 const MAX_NAMES: usize = 5;
 const MAX_LISTED_PORTS: usize = 100;
 /// How long a new VM may take to get its device. It is Nova's default `vif_plugging_timeout`.
@@ -30,6 +37,8 @@ pub(super) async fn status(Admin { server, .. }: Admin) -> Json<Status> {
     for gateway in gateways.iter_mut().filter(|gateway| !gateway.connected) {
         gateway.applied = fleet.confirmed.get(&gateway.id).copied().unwrap_or_default();
     }
+    let connected = gateways.iter_mut().filter(|gateway| gateway.connected);
+    join_all(connected.map(|gateway| ask_health(&server.links, gateway))).await;
     let relays = server.args.relays.iter().enumerate();
     let mut missing = with_effort(Effort::Heavy, || ports_without_device(&view));
     let (devices_missing, overdue) = (missing.len(), overdue_devices(&missing));
@@ -81,6 +90,14 @@ fn overdue_devices(ports: &[PortWithoutDevice]) -> Option<String> {
     }
 }
 
+async fn ask_health(links: &Links, gateway: &mut Agent) {
+    let answer = timeout(QUERY_TIME, links.query(gateway.id, r#"{"query":"versions"}"#)).await;
+    gateway.trouble = match answer.ok().flatten().map(|body| serde_json::from_str(&body)) {
+        Some(Ok(Answer::Versions(versions))) => versions.trouble,
+        _ => Some("it does not answer its relay; ask its /healthz".to_owned()),
+    };
+}
+
 fn relay(fleet: &FleetReport, index: usize, address: String) -> Relay {
     let Some(state) = fleet.relays.get(&index) else {
         return Relay { address, ..Relay::default() };
@@ -116,6 +133,9 @@ fn problems(status: &Status, view: &View) -> Vec<String> {
             problems.push(format!("relay {} has lost touch with the store", relay.address));
         }
     }
+    for Agent { name, trouble, .. } in &status.gateways {
+        problems.extend(trouble.iter().map(|why| format!("{name} is out of service: {why}")));
+    }
     let is_absent = |agent: &&Agent| !agent.connected;
     let lags = |agent: &&Agent| u64::from(agent.lag_ms) > MAX_LAG_MS;
     let stuck = "released public addresses are not reused until it returns or is removed";
@@ -124,7 +144,7 @@ fn problems(status: &Status, view: &View) -> Vec<String> {
             .gateways
             .iter()
             .filter(is_absent)
-            .map(|gateway| format!("{} is not connected: {stuck}", gateway.name)),
+            .map(|gateway| format!("{} is not connected to a relay: {stuck}", gateway.name)),
     );
     problems.extend(name(status.hosts.iter().filter(is_absent), "not connected"));
     problems

@@ -1,0 +1,204 @@
+//! Whether a gateway's machine can carry packets between its TUN device and the outside.
+//!
+//! A thread asks the kernel what it would do with a tenant's packet. Nothing is sent but ARP
+//! requests to the next hop.
+
+use std::{
+    collections::VecDeque,
+    io,
+    net::Ipv4Addr,
+    sync::{Arc, Mutex, PoisonError},
+    thread,
+    time::Duration,
+};
+
+use meshgate_datapath::gateway::UplinkState;
+use netlink_packet_route::neighbour::NeighbourState;
+
+use super::routes::{Kernel, Link, Neighbour};
+
+const PERIOD: Duration = Duration::from_millis(125);
+
+/// The next hop is silent once it has missed this many ARP requests in a row.
+const MISSES_ALLOWED: u32 = 3;
+
+/// Three root name servers. A default route leads to them, and so does a full BGP table.
+const INTERNET: [Ipv4Addr; 3] =
+    [Ipv4Addr::new(198, 41, 0, 4), Ipv4Addr::new(192, 5, 5, 241), Ipv4Addr::new(202, 12, 27, 33)];
+
+/// Without a default route, this many of the tenants' destinations stand for the outside.
+const MAX_DESTINATIONS: usize = 8;
+
+/// The state of the uplink, and unless it is up, what an operator should be told.
+pub type Verdict = (UplinkState, String);
+
+/// What the packet thread knows, and the check needs.
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    /// Any address of the public pools.
+    pub public: Option<Ipv4Addr>,
+    /// Where the latest packet to the outside went.
+    pub destination: Option<Ipv4Addr>,
+}
+
+/// The packet thread's end of the check.
+pub struct UplinkCheck(Arc<Mutex<(Traffic, Verdict)>>);
+
+impl UplinkCheck {
+    /// `targets` are the operator's, or empty.
+    pub fn start(tun: &str, targets: &[Ipv4Addr]) -> io::Result<Self> {
+        let mut checker = Checker {
+            kernel: Kernel::open()?,
+            tun: tun.to_owned(),
+            targets: if targets.is_empty() { INTERNET.into() } else { targets.into() },
+            must_reach_targets: !targets.is_empty(),
+            destinations: VecDeque::new(),
+            routed_in: None,
+            next_hop: NextHop::default(),
+        };
+        let shared = Arc::new(Mutex::new((Traffic::default(), checker.check(Traffic::default()))));
+        let handle = Self(Arc::clone(&shared));
+        let lock = move |verdict: Option<Verdict>| {
+            let mut shared = shared.lock().unwrap_or_else(PoisonError::into_inner);
+            verdict.into_iter().for_each(|verdict| shared.1 = verdict);
+            shared.0
+        };
+        thread::Builder::new().name("uplink-check".into()).spawn(move || {
+            loop {
+                thread::sleep(PERIOD);
+                lock(Some(checker.check(lock(None))));
+            }
+        })?;
+        Ok(handle)
+    }
+
+    /// Gives the check news of the traffic, and takes its latest verdict.
+    pub fn exchange(&self, traffic: Traffic) -> Verdict {
+        let mut shared = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        shared.0 = traffic;
+        shared.1.clone()
+    }
+}
+
+struct Checker {
+    kernel: Kernel,
+    tun: String,
+    targets: Vec<Ipv4Addr>,
+    /// The operator named them, or the machine has had a route to one.
+    must_reach_targets: bool,
+    /// Recent destinations that had a route, oldest first. One without never gets in, so no tenant
+    /// can make the check fail.
+    destinations: VecDeque<Ipv4Addr>,
+    /// A public address that was seen to be routed into a TUN device.
+    routed_in: Option<Ipv4Addr>,
+    next_hop: NextHop,
+}
+
+impl Checker {
+    fn check(&mut self, traffic: Traffic) -> Verdict {
+        match self.find_way_out(traffic) {
+            Err(why) => {
+                // A link that has just come back may carry nothing yet, so wait for an answer.
+                self.next_hop.misses = MISSES_ALLOWED;
+                (UplinkState::Down, why)
+            }
+            Ok(Some(hop)) if !self.next_hop.answers(&self.kernel, hop) => {
+                let why = format!("its next hop {} does not answer ARP", hop.address);
+                (UplinkState::NextHopSilent, why)
+            }
+            Ok(_) if self.must_reach_targets => (UplinkState::Up, String::new()),
+            Ok(_) => {
+                let why = "it has no default route, and another gateway has; see --uplink-check";
+                (UplinkState::NoDefaultRoute, why.to_owned())
+            }
+        }
+    }
+
+    /// The next hop to the outside, if there is one to ask; or why packets cannot pass.
+    fn find_way_out(&mut self, traffic: Traffic) -> Result<Option<Neighbour>, String> {
+        let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
+        let tun = tun.ok_or_else(|| format!("the TUN device {} is down", self.tun))?;
+        let from = self.check_way_in(traffic.public)?.map(|public| (public, tun.index));
+        let way_to = |kernel: &Kernel, to| way_to(kernel, to, from, &tun);
+
+        let by_targets = first_ok(self.targets.iter().map(|&to| way_to(&self.kernel, to)));
+        self.must_reach_targets |= matches!(by_targets, Some(Ok(_)));
+        if self.must_reach_targets {
+            return by_targets.unwrap_or(Ok(None));
+        }
+        let is_new = |to: &Ipv4Addr| !self.destinations.contains(to);
+        let latest = traffic.destination.filter(is_new);
+        self.destinations.extend(latest.filter(|&to| way_to(&self.kernel, to).is_ok()));
+        if self.destinations.len() > MAX_DESTINATIONS {
+            self.destinations.pop_front();
+        }
+        first_ok(self.destinations.iter().map(|&to| way_to(&self.kernel, to))).unwrap_or(Ok(None))
+    }
+
+    /// The kernel deletes the pool's route when the TUN device goes down, and does not put it back.
+    /// Gives `public` if it is routed in.
+    fn check_way_in(&mut self, public: Option<Ipv4Addr>) -> Result<Option<Ipv4Addr>, String> {
+        let Some(public) = public else { return Ok(None) };
+        let link = self.kernel.route(public, None).and_then(|route| self.kernel.link(route.link));
+        if link.is_some_and(|link| link.is_tun) {
+            self.routed_in = Some(public);
+            return Ok(Some(public));
+        }
+        if self.routed_in == Some(public) {
+            return Err(format!("the public pool ({public}) is no longer routed to {}", self.tun));
+        }
+        Ok(None)
+    }
+}
+
+fn way_to(
+    kernel: &Kernel,
+    to: Ipv4Addr,
+    from: Option<(Ipv4Addr, u32)>,
+    tun: &Link,
+) -> Result<Option<Neighbour>, String> {
+    let Some(route) = kernel.route(to, from).filter(|route| route.link != tun.index) else {
+        let tun = &tun.name;
+        return Err(format!(
+            "the kernel has no route to the outside (such as to {to}), or does not forward from {tun}"
+        ));
+    };
+    match kernel.link(route.link) {
+        Some(link) if !link.has_carrier => Err(format!("{} has no carrier", link.name)),
+        _ => Ok(route.next_hop.map(|address| Neighbour { link: route.link, address })),
+    }
+}
+
+/// The first success, or else the first failure.
+fn first_ok<T, E>(mut results: impl Iterator<Item = Result<T, E>>) -> Option<Result<T, E>> {
+    let first = results.next()?;
+    Some(first.or_else(|error| results.find(Result::is_ok).unwrap_or(Err(error))))
+}
+
+/// Left alone, the kernel takes up to a minute to notice that a neighbour is gone.
+#[derive(Default)]
+struct NextHop {
+    neighbour: Option<Neighbour>,
+    misses: u32,
+}
+
+impl NextHop {
+    /// Looks whether the last ARP request was answered, and sends the next.
+    fn answers(&mut self, kernel: &Kernel, neighbour: Neighbour) -> bool {
+        use NeighbourState::{Delay, Noarp, Permanent, Probe, Reachable, Stale};
+        if self.neighbour.replace(neighbour) != Some(neighbour) {
+            self.misses = 0;
+        }
+        let state = kernel.neighbour_state(neighbour);
+        let has_answered = matches!(state, Some(Reachable | Permanent | Noarp));
+        self.misses = if has_answered { 0 } else { self.misses.saturating_add(1) };
+        match state {
+            Some(Permanent | Noarp) => {}
+            // After that the kernel is left to give up and broadcast, in case the MAC has changed.
+            Some(Probe) if self.misses >= MISSES_ALLOWED => {}
+            Some(Reachable | Stale | Delay | Probe) => kernel.probe(neighbour),
+            _ => kernel.resolve(neighbour),
+        }
+        self.misses < MISSES_ALLOWED
+    }
+}
