@@ -55,6 +55,7 @@ fn hinders(fault: &Fault, agent: usize, relay: usize) -> bool {
         | Fault::Lose(_)
         | Fault::Delay(_)
         | Fault::LostReplies
+        | Fault::NoUplink(_)
         | Fault::Restore => false,
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
+use meshgate_datapath::gateway::UplinkState;
 use meshgate_model::Revision;
 use meshgate_sync::{
     fanout::StreamId,
@@ -19,7 +20,7 @@ use super::{
     devices::HostDevices,
     role::{Outputs, Role},
 };
-use crate::scenario::{Fleet, Node};
+use crate::scenario::{Fleet, Node, ms};
 
 /// One batch in this many is preceded by a checkpoint, which a real log gets after a megabyte.
 const BATCHES_PER_CHECKPOINT: u32 = 32;
@@ -88,6 +89,9 @@ impl Agent {
         self.follower.advance(batch);
         self.role.set_current(self.follower.revision() > Revision::ZERO);
         out.report_devices();
+        if let Role::Gateway(gateway) = &mut self.role {
+            gateway.heard_relay(ms(batch.stale_ms.into()), out.io.now);
+        }
         if batch.confirm {
             out.tell_relay(FromAgent::Applied);
         }
@@ -125,6 +129,12 @@ impl Process for Agent {
                 self.read_beacons(io);
             }
             packet => self.role.carry(from, packet, &mut self.outputs(io)),
+        }
+    }
+
+    fn lose_uplink(&mut self) {
+        if let Role::Gateway(gateway) = &mut self.role {
+            gateway.set_uplink(UplinkState::Down);
         }
     }
 

@@ -32,6 +32,9 @@ pub trait Process {
     fn deadline(&self) -> Now;
     fn on_timer(&mut self, io: &mut Io);
 
+    /// A gateway's machine shows that it has no way out.
+    fn lose_uplink(&mut self) {}
+
     /// How many packets it has dropped, by reason.
     fn drops(&self, _now: Now) -> BTreeMap<String, u64> {
         BTreeMap::new()

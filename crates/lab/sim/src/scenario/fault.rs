@@ -41,6 +41,8 @@ pub enum Fault {
     Compaction(Node),
     /// A backup is taken when it begins, and restored when it ends.
     Restore,
+    /// What this gateway sends to the outside is lost, and its machine shows it. Packets still come in.
+    NoUplink(usize),
 }
 
 #[derive(Clone, Debug)]
@@ -70,6 +72,7 @@ impl Fault {
             Self::LostReplies => "fault: lost replies",
             Self::Compaction(_) => "fault: compaction",
             Self::Restore => "fault: restore",
+            Self::NoUplink(_) => "fault: gateway without an uplink",
         }
     }
 
@@ -164,6 +167,14 @@ pub fn storm(fleet: Fleet, span: Range<Now>, random: &mut SmallRng) -> Vec<Episo
         }
     }
     episodes
+}
+
+/// In some runs, one of several gateways loses its uplink within `span`, and never gets it back.
+pub fn lost_uplink(fleet: Fleet, span: Range<Now>, random: &mut SmallRng) -> Option<Episode> {
+    let fault = Fault::NoUplink(random.random_range(fleet.gateway_agents()));
+    let start = span.start + random.millis(0..(span.end - span.start).as_millis() as u64);
+    let episode = Episode { fault, during: start..start + ms(3_600_000) };
+    (fleet.gateways > 1 && random.random_ratio(1, 4)).then_some(episode)
 }
 
 /// The store has no majority from the start of `span` until after the audit at its end. Some

@@ -77,6 +77,7 @@ impl Scenario {
         let outage = if random.random_ratio(1, 32) { 60_000..90_000 } else { 2_000..3_000 };
         let outage_audit = outage_begins + random.millis(outage);
         let mut faults = fault::storm(fleet, STORM_BEGINS..storm_ends, random);
+        faults.extend(fault::lost_uplink(fleet, STORM_BEGINS..storm_ends, random));
         faults.extend(fault::outage(fleet, outage_begins..outage_audit, random));
         Self {
             fleet,

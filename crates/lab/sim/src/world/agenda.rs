@@ -115,6 +115,7 @@ impl World {
         self.machines.store.begin(&fault);
         match fault {
             Fault::Pause(node) => self.machines.set_paused(node, true),
+            Fault::NoUplink(gateway) => self.machines.lose_uplink(Node::Agent(gateway)),
             Fault::Kill(node, _) => {
                 self.machines.kill(node, &mut self.io);
                 self.collect(node)?;

@@ -16,6 +16,7 @@ struct Machine {
     process: Option<Box<dyn Process>>,
     life: u32,
     is_paused: bool,
+    has_lost_uplink: bool,
     deadline: Now,
 }
 
@@ -35,15 +36,21 @@ impl Machines {
     }
 
     pub fn start(&mut self, node: Node, io: &mut Io) {
-        let process: Box<dyn Process> = match node {
+        let mut process: Box<dyn Process> = match node {
             Node::Api(_) => Box::new(Api::start(self.fleet, io)),
             Node::Relay(_) => Box::new(Relay::start(self.fleet, io)),
             Node::Agent(at) => Box::new(Agent::start(self.fleet, at, self.disks[at].0.clone(), io)),
             Node::Store | Node::Users => return,
         };
+        let has_lost_uplink = self.has_lost_uplink(node);
+        if has_lost_uplink {
+            process.lose_uplink();
+        }
         let (life, deadline) = (self.life(node) + 1, process.deadline());
-        self.machines
-            .insert(node, Machine { process: Some(process), life, is_paused: false, deadline });
+        self.machines.insert(
+            node,
+            Machine { process: Some(process), life, is_paused: false, has_lost_uplink, deadline },
+        );
     }
 
     pub fn kill(&mut self, node: Node, io: &mut Io) {
@@ -53,6 +60,16 @@ impl Machines {
 
     pub fn set_paused(&mut self, node: Node, is_paused: bool) {
         self.machines.entry(node).or_default().is_paused = is_paused;
+    }
+
+    pub fn lose_uplink(&mut self, node: Node) {
+        let machine = self.machines.entry(node).or_default();
+        machine.has_lost_uplink = true;
+        machine.process.iter_mut().for_each(|process| process.lose_uplink());
+    }
+
+    pub fn has_lost_uplink(&self, node: Node) -> bool {
+        self.machines.get(&node).is_some_and(|machine| machine.has_lost_uplink)
     }
 
     pub fn is_paused(&self, node: Node) -> bool {

@@ -96,6 +96,7 @@ impl World {
                     self.guests.forget(agent, &self.history);
                 }
             }
+            (_, Observation::Delivered(None, _)) if self.machines.has_lost_uplink(node) => {}
             (Node::Agent(agent), Observation::Delivered(party, bytes)) => {
                 self.delivered(agent, party, &bytes)?;
             }
