@@ -235,6 +235,10 @@ pub struct Machine {
     /// Its processes of the control plane.
     pub control: Vec<String>,
     pub guest_threads: u32,
+    /// Near 1, the generator cannot keep up.
+    pub busiest_guest_thread_cores: f64,
+    /// Frames that its guests sent and received, averaged over the warm-up and the run.
+    pub guest_frames_per_s: f64,
     /// Mean cores used by Meshgate and the generator together.
     pub busy_cores: f64,
     /// Mean cores used by anything.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use meshgate_guests::expected_loads;
 use meshgate_launcher::{Layout, Loopback, Machine, Place, ProcessId, Role, Secret, Shape};
 use meshgate_workload::{HostIx, Plan, Spec};
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ pub(crate) struct Site {
     pub args: BenchArgs,
     pub workload: Workload,
     pub plan: Arc<Plan>,
+    /// How much of the traffic each host is to carry.
+    pub loads: Vec<u32>,
     pub layout: Layout,
     /// This machine's index.
     pub machine: usize,
@@ -48,7 +51,7 @@ impl Site {
         let text =
             std::fs::read_to_string(&args.file).with_context(|| format!("cannot read {file}"))?;
         let workload = Workload { text, scale: args.scale, sets: args.sets.clone() };
-        let plan = workload.plan().context(file)?;
+        let plan = Arc::new(workload.plan().context(file)?);
         let loopback = args.machines.is_empty().then(Loopback::any).transpose()?;
         let machines = match &loopback {
             Some(loopback) => vec![loopback.machine()],
@@ -57,12 +60,13 @@ impl Site {
         let (machine, count) = (args.machine.unwrap_or_default(), machines.len());
         ensure!(machine < count, "--machine must be below {count}, the length of --machines");
         let shape = shape(&plan, &args);
-        let layout = Layout::plan(&shape, &machines, args.ports)?;
+        let loads = expected_loads(&plan);
+        let layout = Layout::plan_for_loads(&shape, &machines, args.ports, Some(&loads))?;
         let mut hasher = SipHasher24::new();
         let agreed = (&plan.spec, plan.changes.last(), shape, &machines, args.ports, &args.secret);
-        hasher.write(format!("{agreed:?}").as_bytes());
-        let (plan, fingerprint) = (Arc::new(plan), hasher.finish());
-        Ok(Self { args, workload, plan, layout, machine, fingerprint, loopback })
+        hasher.write(format!("{agreed:?} {loads:?}").as_bytes());
+        let fingerprint = hasher.finish();
+        Ok(Self { args, workload, plan, loads, layout, machine, fingerprint, loopback })
     }
 
     pub fn secret(&self) -> Secret {

@@ -39,3 +39,4 @@ pub use tally::{
     Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Tally, Violation,
     Work,
 };
+pub use traffic::expected_loads;

@@ -1,6 +1,6 @@
 //! Who plays which guest. Every machine works this out alike.
 
-use std::{collections::BTreeSet, net::Ipv4Addr, ops::Range};
+use std::{cmp::Reverse, collections::BTreeSet, net::Ipv4Addr, ops::Range};
 
 use meshgate_workload::{ChangeIx, End, HostIx, Plan, VmIx};
 
@@ -46,6 +46,22 @@ impl Seating {
             *turn += 1;
         }
         seating
+    }
+
+    /// Deals each player's hosts again, so that its threads get about equal sums of
+    /// [`loads`](crate::expected_loads).
+    #[must_use]
+    pub fn balanced(mut self, loads: &[u32]) -> Self {
+        let mut hosts: Vec<_> = loads.iter().zip(0..self.shard_of_host.len()).collect();
+        hosts.sort_by_key(|&(&load, _)| Reverse(load));
+        let mut sums = vec![0; self.player_of_shard.len()];
+        for (&load, host) in hosts {
+            let shards = self.shards_of(self.player_of(self.shard_of_host[host]));
+            let Some(shard) = shards.min_by_key(|&shard| sums[shard as usize]) else { continue };
+            sums[shard as usize] += u64::from(load);
+            self.shard_of_host[host] = shard;
+        }
+        self
     }
 
     /// How many threads suit a machine with this many cores that offers this many connections.

@@ -38,7 +38,7 @@ const BUSIEST_NOTICE: Micros = 2 * SECOND;
 pub(crate) fn seating(site: &Site, threads: &[u32]) -> Seating {
     let hosts = site.layout.of_role(Role::Host).iter();
     let players: Vec<_> = hosts.map(|place| place.machine as PlayerIx).collect();
-    Seating::new(&site.plan, &players, threads)
+    Seating::new(&site.plan, &players, threads).balanced(&site.loads)
 }
 
 /// Plays this machine's share. `cluster` is set as soon as its processes run.

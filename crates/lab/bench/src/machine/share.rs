@@ -14,6 +14,8 @@ const CAPTURED_PACKETS: f64 = 300_000.0;
 const PACKETS_PER_CONNECTION: f64 = 7.0;
 /// Packets are sampled by a 16-bit field.
 const SPARSEST_SAMPLE: u32 = 1 << 14;
+/// With many machines, outside servers reach the gateways by UDP and not by rings.
+const NETWORK_OVERHEAD: f64 = 1.5;
 /// Each thread takes one of the lab's ports.
 const MAX_THREADS: u32 = 32;
 
@@ -73,7 +75,9 @@ fn capture_sample(plan: &Plan) -> u32 {
 /// How many threads play this machine's guests. One without hosts plays no outside servers either.
 pub(super) fn threads(site: &Site) -> u32 {
     let own = site.layout.on_machine(site.machine).filter(|place| place.id.role == Role::Host);
-    let share = own.count() as f64 / f64::from(site.plan.spec.fleet.hosts);
+    let load: u32 = own.map(|place| site.loads[place.id.index]).sum();
+    let overhead = if site.machines() > 1 { NETWORK_OVERHEAD } else { 1.0 };
+    let share = overhead * f64::from(load) / f64::from(site.loads.iter().sum::<u32>());
     if share == 0.0 {
         return 0;
     }

@@ -41,6 +41,11 @@ impl Machines {
         };
         let describe = |result: &MachineResult| Machine {
             busy_cores: seconds(result.cpu.measured.values().sum()) / plan.spec.duration_s,
+            busiest_guest_thread_cores: seconds(result.tally.work.busiest_thread_cpu_us)
+                / plan.spec.duration_s,
+            guest_frames_per_s: (result.tally.work.frames_sent + result.tally.work.frames_received)
+                as f64
+                / seconds(plan.end_at),
             system_busy_cores: result.load.busy,
             stolen_cores: result.load.stolen,
             stolen_cores_max: result.load.stolen_max,

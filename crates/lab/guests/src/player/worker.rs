@@ -114,6 +114,7 @@ impl Worker {
         let cpu = self.play(origin, early);
         let mut tally = self.shard.finish();
         (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.socket.drops());
+        tally.work.busiest_thread_cpu_us = cpu;
         tally.work.ring_drops = self.transport.rings.drops;
         tally
     }

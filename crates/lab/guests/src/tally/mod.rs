@@ -136,6 +136,8 @@ pub struct Work {
     pub ring_drops: u64,
     /// CPU time of the players' threads between the warm-up and the end.
     pub cpu_us: u64,
+    /// The same for the one thread that used the most.
+    pub busiest_thread_cpu_us: u64,
 }
 
 impl Work {
@@ -154,6 +156,7 @@ impl Work {
         self.socket_drops += other.socket_drops;
         self.ring_drops += other.ring_drops;
         self.cpu_us += other.cpu_us;
+        self.busiest_thread_cpu_us = self.busiest_thread_cpu_us.max(other.busiest_thread_cpu_us);
     }
 }
 

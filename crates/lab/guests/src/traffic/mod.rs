@@ -5,6 +5,7 @@
 
 mod calls;
 mod forbidden;
+mod loads;
 mod urn;
 mod weights;
 
@@ -13,6 +14,7 @@ use std::sync::Arc;
 pub(crate) use calls::Offer;
 use foldhash::HashSet;
 pub(crate) use forbidden::Forgery;
+pub use loads::expected_loads;
 use meshgate_workload::{Action, HostIx, Plan, TenantIx, VmIx, spec::Arrivals};
 use rand::{Rng, SeedableRng};
 

@@ -117,13 +117,25 @@ impl Layout {
     /// are enough. Spreads the gateways over the others, and shares out the hosts by the weight
     /// that is left.
     pub fn plan(shape: &Shape, machines: &[Machine], ports: PortRange) -> Result<Self> {
+        Self::plan_for_loads(shape, machines, ports, None)
+    }
+
+    /// The same, but with a load for each host it is the loads that are shared out by weight,
+    /// and not the numbers of hosts.
+    pub fn plan_for_loads(
+        shape: &Shape,
+        machines: &[Machine],
+        ports: PortRange,
+        loads: Option<&[u32]>,
+    ) -> Result<Self> {
         check(shape, machines)?;
+        ensure!(loads.is_none_or(|loads| loads.len() == shape.hosts), "each host needs a load");
         let ids =
             Role::ALL.iter().flat_map(|&role| (0..shape.count(role)).map(move |i| role.at(i)));
         let usable = u32::from(ports.first) + u32::from(Self::LAB_PORTS)..u32::from(ports.last) + 1;
         let mut free = vec![usable; machines.len()];
         let mut places = Vec::new();
-        for (id, machine) in ids.zip(shares::assign(shape, machines)) {
+        for (id, machine) in ids.zip(shares::assign(shape, machines, loads)) {
             let ip = machines[machine].address;
             let Some(port) = take_ports(&mut free[machine], id.role) else {
                 bail!("ports {ports} are too few for {id} on {ip}; widen the range or add machines")

@@ -1,5 +1,7 @@
 //! Which machine each process runs on.
 
+use std::cmp::Reverse;
+
 use super::{Machine, Role, Shape};
 
 /// The cores that a process of the control plane is expected to keep busy at full load.
@@ -12,7 +14,7 @@ const GATEWAY_SHARE: f64 = 0.25;
 const LEAST_ROOM: f64 = 0.25;
 
 /// The machine of every process, in the order of [`Role::ALL`].
-pub(super) fn assign(shape: &Shape, machines: &[Machine]) -> Vec<usize> {
+pub(super) fn assign(shape: &Shape, machines: &[Machine], loads: Option<&[u32]>) -> Vec<usize> {
     let count = machines.len();
     let control = [Role::Store, Role::Api, Role::Relay].map(|role| shape.count(role)).iter().sum();
     let reserved = shape.control_machines.unwrap_or_else(|| reserve(shape, machines, control));
@@ -37,7 +39,8 @@ pub(super) fn assign(shape: &Shape, machines: &[Machine]) -> Vec<usize> {
             room[machine] = 0.0;
         }
     }
-    assigned.extend(in_proportion(shape.hosts, &room));
+    assigned
+        .extend(loads.map_or_else(|| in_proportion(shape.hosts, &room), |it| by_load(it, &room)));
     assigned
 }
 
@@ -55,6 +58,22 @@ fn reserve(shape: &Shape, machines: &[Machine], control: usize) -> usize {
         is_short
     });
     needed.count().min(count / 4).max(replicas)
+}
+
+/// The busiest host first, each to the machine that it leaves least full.
+fn by_load(loads: &[u32], room: &[f64]) -> Vec<usize> {
+    let mut hosts: Vec<_> = (0..loads.len()).collect();
+    hosts.sort_by_key(|&host| Reverse(loads[host]));
+    let (mut machine_of, mut sums) = (vec![0; loads.len()], vec![0.0; room.len()]);
+    for host in hosts {
+        let load = f64::from(loads[host]);
+        let fullness = |&machine: &usize| (sums[machine] + load) / room[machine];
+        let open = (0..room.len()).filter(|&machine| room[machine] > 0.0);
+        machine_of[host] =
+            open.min_by(|a, b| fullness(a).total_cmp(&fullness(b))).unwrap_or_default();
+        sums[machine_of[host]] += load;
+    }
+    machine_of
 }
 
 /// Consecutive hosts share a machine, so that a rack does too.

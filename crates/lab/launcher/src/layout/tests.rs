@@ -56,6 +56,21 @@ fn the_control_plane_gets_machines_of_its_own_when_there_are_enough() {
 }
 
 #[test]
+fn machines_get_equal_loads_however_skewed_the_hosts_are() {
+    let loads: Vec<_> = (1..=4000).map(|rank| 20 + (40_000 / rank).min(3000)).collect();
+    let (shape, machines) = (Shape::new(4000, 16, 3), machines([6; 64]));
+    let layout =
+        Layout::plan_for_loads(&shape, &machines, PortRange::default(), Some(&loads)).unwrap();
+    let mut sums = [0; 64];
+    layout
+        .of_role(Role::Host)
+        .iter()
+        .for_each(|place| sums[place.machine] += loads[place.id.index]);
+    let used: BTreeSet<_> = sums.into_iter().filter(|&sum| sum > 0).collect();
+    assert!(sums[..5] == [0; 5] && used.last().unwrap() - used.first().unwrap() < 100, "{sums:?}");
+}
+
+#[test]
 fn a_growing_cluster_keeps_its_addresses() {
     let plan = |hosts| Layout::plan(&Shape::new(hosts, 2, 3), &machines([1]), PortRange::default());
     let (small, large) = (plan(10).unwrap(), plan(2000).unwrap());
