@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use meshgate_datapath::{FlowMemory, Words};
+use meshgate_datapath::{FlowMemory, Words, gateway::FENCE_BYTES};
 use meshgate_sys::{MappedBytes, MappedWords};
 use meshgate_wire::tunnel::Peers;
 
@@ -63,6 +63,13 @@ impl Folders {
             table: Words::Mapped(words(&self.data.join("flows.table"), table_bytes)?),
             witness: Words::Mapped(words(&witness, FlowMemory::WITNESS_BYTES as u64)?),
         })
+    }
+
+    /// Where a gateway notes which hosts have been replaced.
+    pub fn fences(&self) -> anyhow::Result<Words> {
+        let path = self.runtime_file("fences.table");
+        let words = map(&path, FENCE_BYTES as u64, |file| MappedWords::new(&file))?;
+        Ok(Words::Mapped(forever(words)))
     }
 
     /// Sequence numbers and replay windows.

@@ -7,6 +7,7 @@
 mod claims;
 mod config;
 mod coverage;
+mod fences;
 mod forward;
 mod fragments;
 mod health;
@@ -25,6 +26,7 @@ use std::{
     time::Duration,
 };
 
+pub use fences::FENCE_BYTES;
 use ipnet::IpNet;
 use meshgate_model::{HostId, TenantId, Version};
 use meshgate_wire::{
@@ -39,7 +41,7 @@ use self::{
     claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
     health::Health, hold::Hold, nat_record::NatRecord,
 };
-use crate::{DropCounts, DropReason};
+use crate::{DropCounts, DropReason, Words};
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
@@ -124,6 +126,13 @@ impl Gateway {
             renumbered: Vec::new(),
             stats: Stats::default(),
         }
+    }
+
+    /// Lends it [`FENCE_BYTES`] of memory that outlives the process, and is all zeroes at first.
+    #[must_use]
+    pub fn with_fences(mut self, words: Words) -> Self {
+        self.record.keep_fences_in(fences::SavedFences(Some(words)));
+        self
     }
 
     /// Applies one tenant's step, which must build on the version held.

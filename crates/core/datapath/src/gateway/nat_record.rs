@@ -11,7 +11,7 @@ use hashbrown::HashMap;
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
-use super::coverage::Covered;
+use super::{coverage::Covered, fences::SavedFences};
 use crate::{
     flows::{DATAGRAM_IDLE, Millis, NatKind},
     recovery::{FlowKey, Query, Report, Translation},
@@ -41,6 +41,7 @@ pub(super) struct NatRecord {
     shares: HashMap<TenantId, usize, FixedState>,
     total: usize,
     capacity: usize,
+    saved: SavedFences,
     /// The ports that this round has yet to sweep, and when to go on.
     unswept: Vec<ObjectRef>,
     sweep_at: Millis,
@@ -119,11 +120,20 @@ impl NatRecord {
             shares: HashMap::with_hasher(FixedState::with_seed(seed)),
             total: 0,
             capacity: MAX_FLOWS,
+            saved: SavedFences::default(),
             unswept: Vec::new(),
             sweep_at: 0,
             round_at: 0,
             overflows: 0,
         }
+    }
+
+    /// Takes up the fences of an earlier process, and saves later ones in the same place.
+    pub fn keep_fences_in(&mut self, saved: SavedFences) {
+        for (port, binding) in saved.load() {
+            self.port(port, 0).fence = Some(Fence { binding, sequence: 0 });
+        }
+        self.saved = saved;
     }
 
     pub fn len(&self) -> usize {
@@ -185,11 +195,12 @@ impl NatRecord {
     ) -> Vec<Report> {
         let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let binding = (header.version.epoch(), query.generation);
-        let record = self.port(port, now);
-        if record.fence.is_some_and(|fence| fence.binding > binding) {
+        if self.port(port, now).fence.is_some_and(|fence| fence.binding > binding) {
             // The asker has been overtaken, and would only open flows that are refused here.
             return Vec::new();
         }
+        self.saved.save(port, binding);
+        let record = self.port(port, now);
         record.fence = Some(Fence { binding, sequence: header.sequence });
 
         let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);

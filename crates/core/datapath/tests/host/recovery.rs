@@ -284,7 +284,9 @@ fn a_port_made_after_the_gateways_started_is_wholly_on_their_record() {
 #[test]
 fn a_host_that_missed_a_move_away_and_back_gives_no_flow_a_second_translation() {
     // The gateways know of the moves from config, or only from the other host's query.
-    for (are_cut, is_answered) in [(false, true), (true, true), (true, false)] {
+    for (are_cut, restart, is_answered) in
+        [(false, true, true), (true, false, true), (true, true, true), (true, false, false)]
+    {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
         let older = world.connect(vm, SERVER, UDP).unwrap();
@@ -297,14 +299,14 @@ fn a_host_that_missed_a_move_away_and_back_gives_no_flow_a_second_translation() 
         let request = world.packet(vm, SERVER, Kind::Udp);
         let seen = world.send(vm, &request).unwrap().1;
         assert!(!is_answered || world.send(Party::Outside, &seen.reply(Kind::Udp)).is_some());
-        if !are_cut {
+        if restart {
             restart_gateways(&mut world);
         }
 
         world.edit(|cloud| cloud.bind(vm, 0));
         world.wait(1_000);
         assert_eq!(world.send(vm, &request), None);
-        assert_eq!(world.client_speaks(&older), are_cut);
+        assert_eq!(world.client_speaks(&older), !restart);
 
         world.network = Box::new(|_| (1, false));
         world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
@@ -313,6 +315,22 @@ fn a_host_that_missed_a_move_away_and_back_gives_no_flow_a_second_translation() 
         assert_eq!(world.send(vm, &request).unwrap().1, seen);
         assert!(world.works(&older));
     }
+}
+
+#[test]
+fn gateways_that_the_other_host_could_not_ask_know_of_its_move_from_config() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    let straggler = world.packet(vm, SERVER, Kind::Udp);
+    world.inject_at(0, vm, &straggler.bytes());
+    assert!(world.arrival().is_some());
+    world.wait(LONGEST_WAIT);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    assert!(!world.client_speaks(&stream));
 }
 
 #[test]

@@ -20,6 +20,8 @@ const TABLE_BYTES: usize = 256 << 10;
 const CRAMPED_TABLE_BYTES: usize = 4 << 10;
 /// Room for about 100 ports.
 const WITNESS_BYTES: usize = 17 * (32 << 10);
+/// Room for 1,024 ports.
+const FENCE_BYTES: usize = 32 << 10;
 const PEER_SLOTS: usize = 16;
 
 /// A copy of a data folder.
@@ -35,6 +37,8 @@ pub struct Disk {
     /// A gateway has none.
     flows: Option<Flows>,
     peers: Arc<Mutex<Vec<u8>>>,
+    /// A host leaves it empty.
+    pub fences: Arc<[AtomicU64]>,
 }
 
 struct Flows {
@@ -45,7 +49,13 @@ struct Flows {
 impl Disk {
     pub fn blank() -> Self {
         let peers = Arc::new(Mutex::new(vec![0; PEER_SLOTS * Peers::SLOT_BYTES]));
-        Self { log: Vec::new(), log_witness: None, flows: None, peers }
+        Self {
+            log: Vec::new(),
+            log_witness: None,
+            flows: None,
+            peers,
+            fences: FlowMemory::heap_words(FENCE_BYTES),
+        }
     }
 
     pub fn flow_memory(&mut self, is_cramped: bool) -> FlowMemory {
@@ -80,7 +90,7 @@ impl Disk {
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.
     pub fn lose_witnesses(&mut self) {
         self.log_witness = None;
-        let words = self.flows.iter().flat_map(|flows| &*flows.witness);
+        let words = self.flows.iter().flat_map(|flows| &*flows.witness).chain(&*self.fences);
         words.for_each(|word| word.store(0, Relaxed));
     }
 

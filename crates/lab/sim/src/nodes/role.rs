@@ -3,7 +3,7 @@
 use std::{cell::RefCell, net::SocketAddr, rc::Rc};
 
 use meshgate_datapath::{
-    Host, Settings, Sink,
+    Host, Settings, Sink, Words,
     gateway::{Gateway, GatewaySettings, GatewaySink},
     timeouts,
 };
@@ -38,7 +38,8 @@ impl Role {
             // Nothing ran before the run began.
             let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED) } else { Now::ZERO };
             let settings = GatewaySettings { name, seed, protected: Vec::new(), downtime };
-            return Self::Gateway(Gateway::new(settings, peers).into());
+            let fences = Words::Heap(disk.fences.clone());
+            return Self::Gateway(Gateway::new(settings, peers).with_fences(fences).into());
         }
         let memory = disk.flow_memory(fleet.is_cramped);
         Self::Host(Host::new(Settings { name, seed }, memory, peers, io.now).into())

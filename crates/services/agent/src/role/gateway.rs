@@ -66,7 +66,7 @@ impl GatewayShell {
         let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();
         let check = check.context("cannot watch the uplink; --no-uplink-check does without")?;
         Ok(Self {
-            gateway: Gateway::new(settings, folders.peers()?),
+            gateway: Gateway::new(settings, folders.peers()?).with_fences(folders.fences()?),
             outside,
             reader: DeviceReader::default(),
             current: false,

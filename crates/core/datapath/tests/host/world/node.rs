@@ -244,22 +244,24 @@ pub struct GatewayNode {
     pub outputs: Outputs,
     index: usize,
     lives: u64,
+    fences: Arc<[AtomicU64]>,
     pub gateway: Gateway,
     log: Log,
 }
 
 impl GatewayNode {
     pub fn new(index: usize) -> Self {
-        let mut gateway = Self::start(index, 0);
+        let fences = FlowMemory::heap_words(4 << 10);
+        let mut gateway = Self::start(index, 0, &fences);
         gateway.set_current(true);
         let (is_dead, is_cut, ignores_queries, outputs, log, lives) = Default::default();
-        Self { is_dead, is_cut, ignores_queries, outputs, index, lives, gateway, log }
+        Self { is_dead, is_cut, ignores_queries, outputs, index, lives, fences, gateway, log }
     }
 
     /// With its config log.
     pub fn restart(&mut self, now: Duration) {
         self.lives += 1;
-        (self.gateway, self.is_dead) = (Self::start(self.index, self.lives), false);
+        (self.gateway, self.is_dead) = (Self::start(self.index, self.lives, &self.fences), false);
         self.log.from(0).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
         self.gateway.set_current(true);
     }
@@ -268,9 +270,10 @@ impl GatewayNode {
         self.gateway.counters()
     }
 
-    fn start(index: usize, lives: u64) -> Gateway {
+    fn start(index: usize, lives: u64, fences: &Arc<[AtomicU64]>) -> Gateway {
         let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
         Gateway::new(settings, Peers::in_memory(16, lives << 32 | 1))
+            .with_fences(Words::Heap(fences.clone()))
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {
