@@ -4,7 +4,7 @@
 //! from a port's current host is forwarded whether or not it can be recorded. What matters is that
 //! the record knows when it is incomplete, and says so.
 
-use std::net::SocketAddrV4;
+use std::{collections::BTreeMap, net::SocketAddrV4, ops::Bound};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -52,29 +52,13 @@ pub(super) struct NatRecord {
 
 #[derive(Default)]
 struct PortRecord {
-    flows: HashMap<FlowKey, Entry, FixedState>,
+    flows: BTreeMap<FlowKey, Entry>,
     /// A flow that found no room may be alive until then.
     incomplete_until: Millis,
     fence: Option<Fence>,
     /// The newest range that has carried a packet while it was the spare.
     used_spare: Id,
     touched: Millis,
-}
-
-impl PortRecord {
-    /// The live flows that follow `after`, in order: one more than a query is answered with.
-    fn next_flows(&self, after: Option<FlowKey>, now: Millis) -> impl Iterator<Item = Translation> {
-        const WANTED: usize = PAGES_PER_QUERY * FLOWS_PER_PAGE + 1;
-        let is_due =
-            |&(key, entry): &(&FlowKey, &Entry)| Some(*key) > after && !entry.is_expired(now);
-        let mut flows: Vec<_> = self.flows.iter().filter(is_due).collect();
-        if flows.len() > WANTED {
-            flows.select_nth_unstable_by_key(WANTED, |&(key, _)| key);
-            flows.truncate(WANTED);
-        }
-        flows.sort_unstable_by_key(|&(key, _)| key);
-        flows.into_iter().map(move |(&key, entry)| entry.translation(key, now))
-    }
 }
 
 #[derive(Clone, Copy)]
@@ -219,7 +203,10 @@ impl NatRecord {
         let record = self.port(port, now);
         record.fence = Some(Fence { binding, sequence: header.sequence });
 
-        let mut rest = record.next_flows(query.after, now).peekable();
+        let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);
+        let flows = record.flows.range((from, Bound::Unbounded));
+        let live = flows.filter(|(_, entry)| !entry.is_expired(now));
+        let mut rest = live.map(|(&key, entry)| entry.translation(key, now)).peekable();
         let mut pages: Vec<Report> = Vec::new();
         while pages.last().is_none_or(|page| !page.pause) {
             let last = pages.last().and_then(|page| page.translations.last());
@@ -265,9 +252,6 @@ impl NatRecord {
             let Some(record) = self.ports.get_mut(&port) else { continue };
             let before = record.flows.len();
             record.flows.retain(|_, entry| !entry.is_expired(now));
-            if record.flows.len() < record.flows.capacity() / 4 {
-                record.flows.shrink_to_fit();
-            }
             let mut freed = before - record.flows.len();
             let is_idle = record.flows.is_empty() && now > record.touched + lifetime(DATAGRAM_IDLE);
             let is_marked = record.fence.is_some() || record.used_spare != Id::default();
@@ -283,10 +267,7 @@ impl NatRecord {
         if !self.ports.contains_key(&port) {
             self.count(port.tenant, 1);
         }
-        // Guests choose the keys, so the hash must have the secret seed.
-        let flows = HashMap::with_hasher(self.ports.hasher().clone());
-        let record =
-            self.ports.entry(port).or_insert(PortRecord { flows, ..PortRecord::default() });
+        let record = self.ports.entry(port).or_default();
         record.touched = now;
         record
     }

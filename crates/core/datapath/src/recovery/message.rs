@@ -45,7 +45,7 @@ pub struct Report {
 }
 
 /// A flow as its VM sends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FlowKey {
     pub private: SocketAddrV4,
     pub remote: SocketAddrV4,
