@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     nodes::{Io, Message},
-    scenario::{Dice, Fleet, Node},
+    scenario::{Dice, Fleet, Node, ms},
 };
 
 /// What a client does next.
@@ -37,6 +37,8 @@ pub enum Errand {
     /// Moves a VM away for long enough that its new host gives up on a silent old one, and back.
     Excursion,
     Return(ObjectRef, usize),
+    /// No request, but a datagram from that VM to the outside.
+    Speak(ObjectRef),
     ToggleRule,
     ToggleFriendship,
     ClaimFloatingIp,
@@ -197,7 +199,10 @@ impl Clients {
             }
             Errand::Excursion => {
                 let home = Fleet::agent_at(history.port(vm?)?.binding?.host.tunnel);
-                self.follow_ups.push((random.millis(600..2_500), Errand::Return(vm?, home)));
+                let (guest, away) = (vm?, random.millis(600..1_500));
+                let times = [Duration::ZERO, away / 2, away - ms(50), away + ms(100), away * 2];
+                self.follow_ups.extend(times.map(|time| (time, Errand::Speak(guest))));
+                self.follow_ups.push((away, Errand::Return(guest, home)));
                 edit(vm?, json!({"binding:host_id": host}))
             }
             Errand::Return(vm, home) => edit(vm, json!({"binding:host_id": Fleet::name(home)})),
@@ -239,7 +244,7 @@ impl Clients {
                 let body = json!({"router": {"external_gateway_info": gateway}});
                 ("PUT", format!("routers/{}", project.router), body)
             }
-            Errand::Retry(_) | Errand::Hypervisor(..) => return None,
+            Errand::Retry(_) | Errand::Hypervisor(..) | Errand::Speak(_) => return None,
         })
     }
 }

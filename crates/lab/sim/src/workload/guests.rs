@@ -363,6 +363,24 @@ impl Guests {
         }
     }
 
+    /// A VM goes on with its latest datagram flows to the outside, and begins another.
+    pub fn speak(
+        &mut self,
+        vm: ObjectRef,
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        io: &mut Io,
+    ) {
+        let is_wanted =
+            |c: &Connection| c.client == Some(vm) && c.is_on_record() && c.is_live(io.now);
+        let all = (0..self.connections.len()).rev();
+        for index in Vec::from_iter(all.filter(|&at| is_wanted(&self.connections[at])).take(3)) {
+            self.send(index, Side::Client, Step::Data, history, io);
+        }
+        let server = SocketAddrV4::new(OUTSIDE_SERVER, OPEN_PORT);
+        self.open((Some(vm), server, Protocol::Udp), history, held, io);
+    }
+
     /// Any public address or private one, whoever has it now.
     fn any_call(&self, history: &History, io: &mut Io) -> (Party, SocketAddrV4, Protocol) {
         let random = &mut io.random;

@@ -175,6 +175,10 @@ impl World {
             }
             return;
         }
+        if let Errand::Speak(vm) = errand {
+            let held = self.held_by_vms();
+            return self.guests.speak(vm, &self.history, held, &mut self.io);
+        }
         self.clients.run(errand, &self.history, &mut self.io);
         for (delay, errand) in std::mem::take(&mut self.clients.follow_ups) {
             if self.io.now + delay < self.scenario.storm_ends {
