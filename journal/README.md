@@ -30,6 +30,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
 - [handoff](handoff.md): moving a VM's connections.
+- [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
