@@ -286,7 +286,9 @@ impl Guests {
 
     /// The VMs on this host lose all their connections, and ask for their addresses again.
     pub fn reboot(&mut self, host: usize, now: Now) {
-        let is_here = |vm: &Vm| vm.is_running && vm.host == host && vm.place(now) == host;
+        // One that has only just come may still have frames on their way from its old host.
+        let has_settled = |vm: &Vm| vm.lingers.is_none_or(|(_, until)| until + ms(1_000) < now);
+        let is_here = |vm: &Vm| vm.is_running && vm.host == host && has_settled(vm);
         for (&id, vm) in self.vms.iter_mut().filter(|(_, vm)| is_here(vm)) {
             (vm.stopped_at, vm.booted, vm.needs_lease) = (now, Some((now, vm.generation)), true);
             for connection in &mut self.connections {
