@@ -32,6 +32,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [handoff](handoff.md): moving a VM's connections.
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
+- [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.
+- [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.

@@ -1,0 +1,69 @@
+# When a gateway should get no traffic
+
+A gateway counted as healthy for as long as it answered. With its default route deleted it went on
+answering, and the hosts that used it lost all outside traffic for as long as anyone watched, while
+`/healthz` said 200. One that was cut off from the relays stopped answering probes, but `/healthz` did
+not show that, and hosts took each packet that it passed in as a sign of life.
+
+Measured with Linux guests, TUN gateways and a border router (`crates/cli/tests/linux/health.rs`), in
+five runs at load averages of 60 to 170 on 32 cores. The second column ends when every guest's flow has
+carried ten more packets each way, which itself takes 100 ms.
+
+| fault | `/healthz` says why after | all flows are back after |
+|---|---|---|
+| default route deleted | 56 to 111 ms | 173 to 387 ms |
+| TUN device down | 39 to 232 ms | 271 to 455 ms |
+| no carrier | 14 to 131 ms | 250 to 356 ms |
+| forwarding off | 39 to 145 ms | 159 to 349 ms |
+| next hop dead | up to 509 ms | up to 628 ms |
+| cut from the relays | 438 to 543 ms | unused after 612 ms to 1.0 s |
+| heard, and not reached | it is healthy | 203 to 677 ms |
+
+## Seeing that the uplink is gone
+
+- **Ping something outside.** It tests the whole way. But it needs an address that an operator must
+  supply, and when that one machine is down, all gateways leave together.
+- **Watch for traffic that gets no replies.** Replies come back through any gateway, so silence means nothing.
+- **Ask the kernel what it would do with a tenant's packet.** Chosen. A route lookup with the TUN device
+  as the incoming interface covers policy routing, `ip_forward` and `rp_filter`, needs no setting, and
+  sends nothing. It cannot see past the next hop.
+
+My first plan was "no default route means no uplink". Our own test network has no default route, and
+neither has a cloud whose outside is a few private ranges. So losing a default route is a certain fault,
+and never having had one counts only against a gateway that has. Such a machine is judged by the
+destinations that tenants use. Only one that had a route gets on that list, or a tenant could take
+gateways out of service by sending to nowhere.
+
+The kernel takes most of a minute to give up on a dead neighbour, so the check makes it send an ARP
+request eight times a second. A router that limits ARP would look dead to all gateways at once.
+Therefore a silent next hop, too, counts only against a gateway whose next hop answers.
+
+Netlink calls wait for a lock that the kernel holds while it changes devices, so they have a thread of their own.
+
+## Staler than its peers
+
+Comparing store revisions looked obvious, and is wrong twice. A gateway that is only busy is also behind,
+and if it left, the next would be busier. And when all relays die under steady writes, the gateways stop at
+slightly different revisions, so all but one would leave. What is compared is time: how long a relay has
+been silent, and how long ago the config was last known to be current. Both grow alike on all gateways in a
+common outage. Relays now speak to gateways every 200 ms instead of 600, because noticing took 1.3 s.
+Gateways probe each other only while they have a reason to.
+
+## What a host may believe
+
+A packet from a gateway does not show that the gateway can be reached, or is of any use.
+
+- **Probe the gateway in use all the time.** At 2.5 a second from 4,000 hosts, that is 20,000 more datagrams a second.
+- **Have gateways acknowledge hosts in their data.** It costs no datagram, but a reply usually comes by another gateway.
+- **Count the first answer on a new connection as proof, and probe only without it.** Chosen.
+
+On `workloads/gateways.toml --scale 0.01` with four gateways, hosts sent 1,735 probes instead of 1,002,
+among 505,000 datagrams, in one run each.
+
+Hosts used to drift to whichever gateway they heard, which spread the load by accident. Without that, a
+rolling restart would have left all of them on one gateway, so each now returns to its first choice.
+
+Two mistakes were caught by existing tests. A packet from the gateway renewed the host's trust without
+releasing the packets that were waiting for a probe, so later ones overtook them. And a host whose own
+gateway had died waited 60 ms longer than before, because it probed only that one. It now also probes
+the one that it has just heard.
