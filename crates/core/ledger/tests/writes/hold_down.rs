@@ -78,9 +78,15 @@ fn an_address_rests_20_minutes_and_a_restart_can_only_make_that_longer() {
 #[test]
 fn after_a_restore_every_address_rests_because_any_may_have_been_in_use() {
     let mut rig = rig("198.18.0.0/24");
+    let (network, _) = rig.routed_network("c");
     let backup = rig.store.clone();
     let (_, address) = claim(&mut rig, "a", None).unwrap();
     rig.store = backup.restored();
+    // Ranges wait only for the gateways.
+    let early = rig.vm(&network);
+    wait(&mut rig, 2000);
+    let late = rig.vm(&network);
+    assert_eq!([sizes(&rig, &early), sizes(&rig, &late)], [[0; 3], [512, 128, 0]]);
     wait(&mut rig, 19 * MINUTE);
     assert_refused(claim(&mut rig, "b", Some(&address)), "restored from a backup");
     assert_refused(claim(&mut rig, "b", None), "Try again in");
