@@ -12,6 +12,9 @@ use crate::flows::{Custody, Millis};
 /// How often a new host repeats where the VM is, until the store has recorded the move.
 const ANNOUNCE_GAP: Millis = 1_000;
 
+/// How long after a move is prepared only a hypervisor's announcement can start it.
+const LEFTOVER_TIME: Millis = 1_000;
+
 /// What one host can tell of a port's moves, from its config and its own durable record.
 #[derive(Clone, Copy)]
 pub struct Switchover<'a> {
@@ -46,13 +49,13 @@ impl<'a> Switchover<'a> {
 
     /// The binding that a frame from the port's device starts, if it shows that the guest runs here.
     ///
-    /// A host's own kernel speaks on a TAP too, but from another address or only IPv6. Just after the
-    /// move was prepared, an ordinary frame `may_be_late`: left over from an earlier stay here.
-    pub fn started_by(self, link: Ethernet, may_be_late: bool) -> Option<Binding> {
-        let was_here = || self.previous().any(|binding| binding.host.id == self.me);
+    /// The frame came `after` this host heard of the move, or before if that is `None`. An earlier
+    /// one, or an ordinary one soon after, may be left over from an earlier stay on this host.
+    /// A host's own kernel speaks on a TAP too, but from another address or only IPv6.
+    pub fn started_by(self, link: Ethernet, after: Option<Millis>) -> Option<Binding> {
         let is_evidence = match link.ether_type {
-            EtherType::RARP => true,
-            EtherType::ARP | EtherType::IPV4 => !(may_be_late && was_here()),
+            EtherType::RARP => after.is_some(),
+            EtherType::ARP | EtherType::IPV4 => after >= Some(LEFTOVER_TIME),
             _ => false,
         };
         let is_guests = link.source == self.port.mac;
@@ -125,20 +128,21 @@ mod tests {
     fn only_the_guest_starts_a_move() {
         let port = Port { prepared: Some(on(2, 20)), ..port(on(1, 10), &[on(2, 5)], &[]) };
         let (fresh, restored) = (Version(1), Version::new(Epoch(1), 1));
-        for (me, version, source, ether_type, may_be_late, starts) in [
-            (2, fresh, GUEST, EtherType::RARP, true, true),
-            (2, fresh, GUEST, EtherType::IPV4, false, true),
-            (2, fresh, GUEST, EtherType::ARP, false, true),
-            (2, fresh, GUEST, EtherType::IPV4, true, false),
-            (2, fresh, GUEST, EtherType(0x86dd), false, false),
-            (2, fresh, TAP, EtherType::IPV4, false, false),
-            (2, restored, GUEST, EtherType::RARP, false, false),
-            (3, fresh, GUEST, EtherType::RARP, false, false),
+        for (me, version, source, ether_type, after, starts) in [
+            (2, fresh, GUEST, EtherType::RARP, Some(0), true),
+            (2, fresh, GUEST, EtherType::RARP, None, false),
+            (2, fresh, GUEST, EtherType::IPV4, Some(1_000), true),
+            (2, fresh, GUEST, EtherType::ARP, Some(1_000), true),
+            (2, fresh, GUEST, EtherType::IPV4, Some(999), false),
+            (2, fresh, GUEST, EtherType(0x86dd), Some(1_000), false),
+            (2, fresh, TAP, EtherType::IPV4, Some(1_000), false),
+            (2, restored, GUEST, EtherType::RARP, Some(1_000), false),
+            (3, fresh, GUEST, EtherType::RARP, Some(1_000), false),
         ] {
             let custody = &Custody::default();
             let switchover = Switchover { me: HostId(me), port: &port, version, custody };
             let link = Ethernet { destination: Mac([0xff; 6]), source, ether_type };
-            assert_eq!(switchover.started_by(link, may_be_late).is_some(), starts, "{link:?}");
+            assert_eq!(switchover.started_by(link, after).is_some(), starts, "{link:?}");
         }
     }
 

@@ -146,7 +146,7 @@ impl Host {
         sink: &mut dyn Sink,
     ) {
         let outcome = match entry {
-            Entry::Vm { port, relayed } => self.send(port, relayed, bytes, sink),
+            Entry::Vm { port, relayed } => self.send(port, relayed, bytes, came, sink),
             Entry::Sealed { from } => self.open(from, bytes, came, sink),
             Entry::Opened { header, from } => self.receive(&header, from, bytes, sink),
         };

@@ -49,12 +49,13 @@ impl Host {
         id: ObjectRef,
         relayed: bool,
         frame: &mut [u8],
+        came: Millis,
         sink: &mut dyn Sink,
     ) -> Result<(), Halt> {
         let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
         let is_announcement = !relayed && link.ether_type == EtherType::RARP;
         if is_announcement {
-            self.follow_guest(id, link, sink);
+            self.follow_guest(id, link, came, sink);
             // A port that ends up without its flows must still learn that its guest was resumed.
             if self.ports.find(id).is_none_or(|(_, port)| matches!(port.phase, Phase::Away(_))) {
                 return Ok(());
@@ -66,8 +67,12 @@ impl Host {
         let successor = match local.phase {
             Phase::Active => None,
             Phase::Away(_) if !relayed && self.is_expected(local) => {
-                let has_arrived = self.follow_guest(id, link, sink);
-                return if has_arrived { self.send(id, relayed, frame, sink) } else { Err(early) };
+                let has_arrived = self.follow_guest(id, link, came, sink);
+                return if has_arrived {
+                    self.send(id, relayed, frame, came, sink)
+                } else {
+                    Err(early)
+                };
             }
             Phase::Away(since) if !relayed && self.now < since + STRAGGLER_TIME => {
                 Some(local.left_for().ok_or(early)?)

@@ -6,10 +6,10 @@ use std::net::SocketAddr;
 use meshgate_model::{Binding, HostRef, ObjectRef, Port};
 use meshgate_wire::{packet::Ethernet, tunnel::Header};
 
-use super::{Host, moves::STRAGGLER_TIME, outlet::Hint, ports::Phase};
+use super::{Host, outlet::Hint, ports::Phase};
 use crate::{
     Sink,
-    flows::Owner,
+    flows::{Millis, Owner},
     handoff::{Message, Switchover},
 };
 
@@ -19,12 +19,13 @@ impl Host {
         &mut self,
         id: ObjectRef,
         link: Ethernet,
+        came: Millis,
         sink: &mut dyn Sink,
     ) -> bool {
         let Some((owner, port)) = self.ports.find(id) else { return false };
         let prepared_at = port.arrival.as_ref().map_or(self.now, |arrival| arrival.began);
-        let may_be_late = self.now < prepared_at + STRAGGLER_TIME;
-        let started = self.switchover(owner).and_then(|it| it.started_by(link, may_be_late));
+        let after = came.checked_sub(prepared_at);
+        let started = self.switchover(owner).and_then(|it| it.started_by(link, after));
         let Some(Binding { generation, .. }) = started else { return false };
         self.outlet.stats.moves_started_by_guests += 1;
         self.amend(owner, |custody| custody.floor = generation);

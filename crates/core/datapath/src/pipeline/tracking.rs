@@ -120,6 +120,10 @@ impl View<'_> {
             _ if flow.is_block() || self.is_unproven(&flow, seen) => {
                 return Err(Refusal { reason: DropReason::Unconfirmed, remedy: Remedy::Recover });
             }
+            // The VM has just come from a host with newer config, which may have had another range.
+            Some(_) if flow.judged > self.tenant.version && self.router_of(&flow).is_none() => {
+                return Err(DropReason::FlowCut.into());
+            }
             Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
             _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
             _ => Ok(()),

@@ -84,6 +84,7 @@ fn neighbours_on_both_hosts_follow_the_vm() {
 #[test]
 fn a_guest_that_is_not_announced_is_noticed_by_its_first_packet() {
     let (mut world, vm, all) = prepared();
+    world.wait(1_000);
     world.cloud.runs_on.insert(vm, 1);
     assert!(world.client_speaks(&all[0]));
     assert_eq!(deliverers(&mut world, &all), [1; 4]);
@@ -99,6 +100,19 @@ fn a_late_frame_does_not_start_the_move_back() {
     world.edit(|cloud| cloud.prepare(vm, 0));
     world.wait(2_000);
     assert_eq!(deliverers(&mut world, &all), [1; 4]);
+}
+
+#[test]
+fn an_announcement_that_was_held_for_one_attempt_does_not_start_the_next() {
+    let (mut world, vm, all) = prepared();
+    world.hosts[0].kill();
+    resume(&mut world, vm, 1);
+    world.wait(10);
+    roll_back(&mut world, vm);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.restart(0, Disk::Kept);
+    world.wait(2_000);
+    assert_eq!(deliverers(&mut world, &all), [0; 4]);
 }
 
 #[test]
@@ -181,6 +195,18 @@ fn an_unrecorded_host_gets_more_nat_ports() {
     let (mut world, vm, _) = prepared();
     resume(&mut world, vm, 1);
     assert!((0..200).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+}
+
+#[test]
+fn connections_on_a_range_that_the_new_host_has_yet_to_hear_of_wait_for_its_config() {
+    let (mut world, vm, _) = prepared();
+    world.cut(1, true);
+    let all: Vec<_> = (0..200).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+    resume(&mut world, vm, 1);
+    assert!(all.iter().filter(|connection| !world.client_speaks(connection)).count() > 0);
+    world.wait(60_000);
+    world.cut(1, false);
+    assert!(all.iter().all(|connection| world.works(connection)));
 }
 
 #[test]

@@ -61,6 +61,9 @@ fn help(key: &str) -> &'static str {
         "flows_recovered" => "Lost flows that a gateway's record gave back",
         "gateway_probes_sent" => "Probes sent for want of proof that a gateway can be reached",
         "handoffs_completed" => "Moves to this host that have stopped waiting for flows",
+        "moves_started_by_guests" => {
+            "Moves to this host that began when the guest spoke here, before any activation"
+        }
         "handoffs_overdue" => "Moves to this host that went on without word from the old one",
         "healthy" => "1 while /healthz answers 200",
         "held" => "Packets that waited for config, a move or a first fragment",
