@@ -13,7 +13,7 @@ AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 AGENT_FLAGS += -C link-arg=-Wl,-T,$(CURDIR)/crates/services/agent/hot-code.ld
 endif
 
-.PHONY: build demo test lint explore mutants linearizability promises clients tempest terraform rehearse clean help
+.PHONY: build guest demo test lint explore mutants linearizability promises clients tempest terraform rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -24,6 +24,11 @@ bin/etcd: etcd/go.mod etcd/go.sum
 	cd etcd && CGO_ENABLED=0 go build -o ../bin/etcd go.etcd.io/etcd/server/v3
 	@touch $@
 
+guest: bin/guest/initrd ## Build the small Linux that the QEMU tests boot, from Debian's packages
+
+bin/guest/initrd: $(wildcard tests/qemu/*)
+	tests/qemu/image $(@D)
+
 demo: build ## Show a small cluster at work, without root
 	@bin/meshgate demo
 
@@ -32,6 +37,8 @@ lint: ## Check formatting and lints
 	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets -- -D warnings
 
 test: lint bin/etcd ## Run the lints and all tests
+	@# Without its guest, a test that needs one says that it was skipped.
+	-@! command -v qemu-system-x86_64 >/dev/null || $(MAKE) --no-print-directory guest
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
 	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
 

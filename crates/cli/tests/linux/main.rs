@@ -11,10 +11,13 @@
 mod addresses;
 mod cloud;
 mod devices;
+mod echoes;
 mod faults;
 mod guest;
 mod health;
+mod migration;
 mod namespace;
+mod qemu;
 mod recovery;
 mod spoofing;
 mod tenant;
