@@ -31,6 +31,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
 - [handoff](handoff.md): moving a VM's connections.
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
+- [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
