@@ -13,7 +13,7 @@ AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 AGENT_FLAGS += -C link-arg=-Wl,-T,$(CURDIR)/crates/services/agent/hot-code.ld
 endif
 
-.PHONY: build guest demo test lint explore mutants linearizability promises clients tempest terraform rehearse clean help
+.PHONY: build guest demo test lint explore mutants linearizability promises clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -80,6 +80,9 @@ terraform: build .venv/installed bin/terraform-provider-openstack ## Test with T
 
 bin/terraform-provider-openstack:
 	GOBIN=$(CURDIR)/bin go install $(PROVIDER)
+
+openstack: build ## Run real Nova, libvirt and QEMU around Meshgate; needs root, and installs packages
+	tests/openstack/lab run $(ARGS)
 
 rehearse: build ## Go through docs/operations.md in network namespaces; needs root and `openstack`
 	deploy/rehearse

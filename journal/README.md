@@ -22,6 +22,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [dead-member](dead-member.md): letting a store member reboot while another is dead.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
+- [nova](nova.md): when a port is `ACTIVE`, and what real Nova must be told and when.
 - [public-addresses](public-addresses.md): when an address or a range may have a new owner.
 - [hold-down](hold-down.md): how long a released address rests, on which clock, and one quota for all addresses.
 

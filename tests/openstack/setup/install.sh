@@ -1,0 +1,37 @@
+# Installs what the lab needs, on Debian 12. Each part is skipped if its inputs have not changed.
+set -euo pipefail
+mkdir -p "$MESHGATE_LAB"
+cd "$MESHGATE_LAB"
+
+packages=(cpio curl gcc gettext-base iproute2 iputils-ping libvirt-clients libvirt-daemon
+  libvirt-daemon-driver-qemu libvirt-dev mariadb-server memcached nftables pkg-config procps
+  python3-dev python3-venv qemu-system-x86 qemu-utils rabbitmq-server rsync tcpdump)
+
+# once NAME INPUT...: runs install_NAME, unless it has succeeded with these same files.
+once() {
+  local digest
+  digest=$(cat "${@:2}" | sha256sum)
+  [[ -f $1.installed && $(<"$1.installed") = "$digest" ]] && return
+  echo "lab: installing $1; the log is $PWD/install-$1.log"
+  "install_$1" &>"install-$1.log"
+  echo "$digest" >"$1.installed"
+}
+
+install_packages() {
+  apt-get update
+  DEBIAN_FRONTEND=noninteractive apt-get -o DPkg::Lock::Timeout=600 install --yes \
+    --no-install-recommends "${packages[@]}"
+  # libvirtd looks this user up, although the lab runs QEMU as root.
+  id libvirt-qemu || useradd --system --user-group libvirt-qemu
+}
+
+install_openstack() {
+  python3 -m venv venv
+  venv/bin/pip install --requirement "$HERE/requirements.txt"
+}
+
+install_guest() { bash "$HERE/guest/build.sh" "$PWD/guest"; }
+
+once packages <(echo "${packages[@]}")
+once openstack "$HERE/requirements.txt"
+once guest "$HERE"/guest/*
