@@ -132,3 +132,20 @@ fn shuttle(from: &Arc<File>, to: &Arc<File>) {
         }
     });
 }
+
+#[test]
+fn a_new_vm_with_a_deleted_ones_address_is_reached_by_a_neighbour_that_knew_the_old() {
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let neighbour = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let old = tenant.boot(&cloud, "10.1.0.11", "host-1");
+    // Linux trusts an ARP entry for up to 45 s. This one it trusts for the whole test.
+    let (mac, device) = (old.port["mac_address"].as_str().unwrap(), neighbour.device());
+    neighbour.run(&format!("ip neighbour replace 10.1.0.11 lladdr {mac} dev {device}"));
+    neighbour.exchange(old.address(), &old);
+
+    cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&old.port))));
+    let new = tenant.boot(&cloud, "10.1.0.11", "host-2");
+    assert!(new.ping(neighbour.address(), "").contains("ttl=64"));
+    neighbour.exchange(new.address(), &new);
+}

@@ -14,6 +14,32 @@ use crate::{
 
 impl<'a> View<'a> {
     pub fn egress(&self, link: Ethernet, packet: &Ipv4<&[u8]>) -> Result<Plan<'a>, Refusal> {
+        self.egress_as_addressed(link, packet).or_else(|refusal| {
+            let is_for_nobody = refusal.reason == DropReason::NoSuchAddress;
+            let corrected =
+                is_for_nobody.then(|| self.correct_stale_mac(link, packet.destination()));
+            let link = corrected.flatten().ok_or(refusal)?;
+            let plan = self.egress_as_addressed(link, packet)?;
+            Ok(Plan { trip: Trip { link: Some(link), ..plan.trip }, ..plan })
+        })
+    }
+
+    /// A new VM often gets a deleted one's address. On Ethernet its ARP requests would refresh its
+    /// neighbours' caches, but here its own host answers them. So a frame for a MAC that nobody has
+    /// goes to the port on this network that has its IP address.
+    fn correct_stale_mac(&self, link: Ethernet, address: Ipv4Addr) -> Option<Ethernet> {
+        let network = self.port.network;
+        let is_for_a_router = self.tenant.interfaces.on(network, |i| i.mac == link.destination);
+        let port = self.tenant.ports.with_address(network, address);
+        port.filter(|_| is_for_a_router.is_none())
+            .map(|port| Ethernet::ipv4(link.source, port.mac()))
+    }
+
+    fn egress_as_addressed(
+        &self,
+        link: Ethernet,
+        packet: &Ipv4<&[u8]>,
+    ) -> Result<Plan<'a>, Refusal> {
         let destination = packet.destination();
         if !link.destination.is_unicast()
             || destination.is_multicast()
