@@ -65,6 +65,11 @@ Nova answers 207 with a code for each event, and the old code read only the 207.
 that the server was deleted, which is routine, or that Meshgate's account lacks the `admin` role, which
 stops every boot. They are told apart by the port: if its VM is running, the server exists.
 
-## Results
+## What else the lab found
 
-RESULTS
+Three checks failed on a ping to a neighbour, just after the same guest had reached the outside. Each new VM
+had the address of the one deleted before it, and the neighbour still had the old MAC in its ARP cache. On
+Ethernet the newcomer's own ARP request would have corrected that, but its host answers that request, and
+the neighbour never sees it. The benchmark could not show this, because its guests keep their MAC with their
+address. A frame for a MAC that nobody has now goes to the port that has its IP address. Sending the
+neighbour an ARP reply instead would have lost the first packet, and left it to the guest to believe it.

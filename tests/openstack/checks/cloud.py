@@ -12,7 +12,6 @@ import requests
 
 HYPERVISORS = os.environ["HYPERVISORS"].split()
 OUTSIDE = os.environ["OUTSIDE"]
-ROUTER = "192.168.0.1"
 LOGS = pathlib.Path(os.environ["LOGS"])
 
 # Longer than Nova's vif_plugging_timeout, so that a lost event shows as Nova's own error.
