@@ -71,7 +71,6 @@ fn help(key: &str) -> &'static str {
         "inbound" => "Packets sent on from the outside to a host",
         "known_ports" => "Ports in this agent's config",
         "local_ports" => "Ports that are active on this host",
-        "moves_started_by_guests" => "Prepared moves that began with the guest's first frame here",
         "nat_flows" => "Live flows that use source NAT",
         "nat_ports" => "Source NAT ports that this host's VMs may use",
         "nat_record_flows" => "Translated flows in the record that hosts may ask for",
