@@ -132,6 +132,9 @@ impl Cloud {
         kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
         let status = || fs::read_to_string(format!("/proc/{pid}/stat"));
         eventually("the agent is dead", || status().ok().is_none_or(|line| line.contains(") Z ")));
+        // Its files stay open, and its folders locked, until its other threads have ended too.
+        let threads = || fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
+        eventually("its threads have ended", || threads() <= 1);
     }
 
     pub fn restart(&mut self, agent: &str) {
