@@ -18,7 +18,8 @@ use std::{
 
 use meshgate_client::Request;
 use meshgate_sys::die_with_parent;
-use serde_json::json;
+use meshgate_wire::packet::{Ethernet, Ipv4Header, protocol};
+use serde_json::{Value, json};
 
 use crate::{
     cloud::{Cloud, SERVER},
@@ -288,4 +289,39 @@ fn a_host_that_hears_only_gateways_gives_a_returning_guests_flow_no_second_trans
     for mut sender in [older, newer] {
         sender.is_heard_as_before("the host caught up");
     }
+}
+
+#[test]
+fn an_emulated_vm_is_not_taken_for_a_new_guest_because_it_has_no_tap() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let port = Tenant::new(&cloud, "a").port(&cloud, "10.1.0.10", "host-0");
+    let routers = cloud.call(Request::get("/v2.0/ports?fixed_ips=ip_address=10.1.0.1"));
+    let mac = |port: &Value| port["mac_address"].as_str().unwrap().parse().unwrap();
+    let (source, destination) = ([10, 1, 0, 10].into(), SERVER);
+    let datagram = [
+        &id(&port).parse::<uuid::Uuid>().unwrap().into_bytes()[..],
+        &Ethernet::ipv4(mac(&port), mac(&routers["ports"][0])).to_bytes(),
+        &Ipv4Header { source, destination, protocol: protocol::UDP, ttl: 64 }.to_bytes(8),
+        [500, ECHO_PORT, 8, 0].map(u16::to_be_bytes).as_flattened(),
+    ]
+    .concat();
+    let vm = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let agent = cloud.process("host-0")["addresses"]["vm"].as_str().unwrap().to_owned();
+    let speak = |cloud: &Cloud, (section, figure): (&str, &str)| {
+        drop(vm.send_to(&datagram, &agent));
+        cloud.counters("host-0").unwrap_or_default()[section][figure].as_u64() > Some(0)
+    };
+    let is_translated = ("counters", "tunnel_sent");
+    eventually("its flow is translated", || speak(&cloud, is_translated));
+
+    for agent in ["host-0", "gateway-0", "gateway-1"] {
+        kill_and_empty_run(&mut cloud, agent);
+    }
+    ["gateway-0", "gateway-1", "host-0"].into_iter().for_each(|agent| cloud.restart(agent));
+    let has_port = || cloud.counters("host-0").is_some_and(|it| it["gauges"]["local_ports"] == 1);
+    (0..2).for_each(|_| eventually("the agent has looked for a TAP", has_port));
+    eventually("its flow is refused", || {
+        assert!(!speak(&cloud, is_translated), "a second translation");
+        speak(&cloud, ("drops", "unconfirmed"))
+    });
 }

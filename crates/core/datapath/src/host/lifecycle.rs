@@ -85,6 +85,8 @@ impl Host {
         let Some(port) = self.ports.get_mut(owner).filter(is_news) else { return };
         // Earlier hosts may have answered before they knew, so they are asked again.
         port.arrival = None;
+        // The same generation no longer means that the VM has stayed here.
+        port.found_at = 0;
         self.amend(owner, |custody| {
             custody.known_at = version;
             if custody.holds != 0 {

@@ -14,9 +14,7 @@ impl Host {
     /// Says that a port's device did not exist while any earlier agent of this host ran.
     pub fn note_new_device(&mut self, port: ObjectRef) {
         // A VM that has moved here has a new device too, so it counts only if the port was found here.
-        let was_found_here = |(_, port): &(Owner, &LocalPort)| {
-            port.custody.holds == port.found_at && port.custody.doubt.rotation != Rotation::Done
-        };
+        let was_found_here = |(_, port): &(Owner, &LocalPort)| port.custody.holds == port.found_at;
         if let Some((owner, _)) = self.ports.find(port).filter(was_found_here) {
             self.observe_guest(owner, Sign::NewDevice);
         }

@@ -45,7 +45,9 @@ pub struct Taps {
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
-    /// Ports whose device, if it comes, no earlier agent can have served. The owner takes them.
+    /// Those of them whose device was found not to exist. An emulated VM never has one.
+    absent: BTreeSet<ObjectRef>,
+    /// Ports that have just got a device which no earlier agent can have served. The owner takes them.
     pub unserved: Vec<ObjectRef>,
     /// No device is older than the machine's boot, and no agent has run since.
     has_rebooted: bool,
@@ -74,6 +76,7 @@ impl Taps {
             has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
+            absent: BTreeSet::new(),
             unserved: Vec::new(),
             has_rebooted,
             searching_since: Duration::ZERO,
@@ -85,6 +88,7 @@ impl Taps {
     pub fn set_present(&mut self, port: ObjectRef, present: bool, now: Duration) {
         if !present {
             self.missing.remove(&port);
+            self.absent.remove(&port);
             self.detach(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
             self.has_yet_to_search = true;
@@ -135,10 +139,11 @@ impl Taps {
         let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
         let mut wanted = wanted.filter(|(name, _)| !taken.contains(name)).collect();
         for (port, file) in self.search.run(&mut wanted) {
-            self.unserved.extend(self.has_rebooted.then_some(port));
+            let is_new = self.absent.remove(&port) || self.has_rebooted;
+            self.unserved.extend(is_new.then_some(port));
             self.attach(port, file);
         }
-        self.unserved.extend(wanted.into_values());
+        self.absent.extend(wanted.into_values());
         let lasted = now.saturating_sub(self.searching_since);
         self.next_search = now + (lasted / RETRY_SHARE).clamp(MIN_RETRY, MAX_RETRY);
     }
