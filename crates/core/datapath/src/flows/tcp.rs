@@ -35,8 +35,9 @@ impl Progress {
         // The VM goes on, so whatever the reset was, it did not end the connection.
         self.bits &= !RESET;
         if in_handshake {
-            let is_first = is_syn || !self.has(VM_ANSWERED);
-            self.awaited = if is_first { end } else { latest(self.awaited, end) };
+            // A SYN is repeated without its early data, which the peer may have all the same.
+            let is_repeat = self.has(EARLY_DATA) && self.awaited.wrapping_sub(end) < MAX_EARLY_DATA;
+            self.awaited = if is_repeat { self.awaited } else { end };
             self.bits |= if tcp.payload_len > 0 { EARLY_DATA } else { 0 };
             self.bits |= if is_syn && self.has(CHALLENGED) { RETRIED } else { 0 };
         }
@@ -209,6 +210,7 @@ mod tests {
         ("a SYN scan", IN, "<R 500 0", Closed),
         ("a simultaneous open", ">S 99 0", "<S 499 0, >SA 99 500, <SA 499 100", Established),
         ("Fast Open, refused", ">S 99 0 50", "<SA 499 100, >A 100 500 50", Established),
+        ("Fast Open, repeated", ">S 99 0 50", ">S 99 0, <SA 499 150, >A 150 500", Established),
         ("Fast Open, answered early", IN, ">A 100 500 900, <A 500 100", Established),
         ("a second SYN cookie", IN, ">SA 7 500, <A 500 100, >A 100 500 9, <A 500 109", Established),
         ("a reset", OUT, "<R 500 0", Closed),
