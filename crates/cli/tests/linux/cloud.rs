@@ -114,6 +114,12 @@ impl Cloud {
         self.ask(agent, json!({"query": "counters"}))
     }
 
+    /// A port's flows on a host.
+    pub fn flows(&self, host: &str, port: &Value) -> Vec<Value> {
+        let query = json!({"query": "flows", "port": port["id"], "limit": 10_000});
+        serde_json::from_value(self.ask(host, query).unwrap()["flows"].take()).unwrap()
+    }
+
     /// An agent's answer on its admin socket.
     pub fn ask(&self, agent: &str, query: Value) -> Option<Value> {
         let mut socket = UnixStream::connect(self.process(agent)["admin_socket"].as_str()?).ok()?;

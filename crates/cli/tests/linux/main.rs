@@ -17,9 +17,11 @@ mod guest;
 mod health;
 mod migration;
 mod namespace;
+mod nat;
 mod qemu;
 mod recovery;
 mod spoofing;
+mod tcp;
 mod tenant;
 mod traffic;
 

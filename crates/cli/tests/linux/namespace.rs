@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    net::SocketAddr,
     os::fd::AsFd,
     process::{self, Command},
     sync::atomic::{AtomicUsize, Ordering},
@@ -9,6 +10,7 @@ use std::{
 };
 
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+use socket2::{Domain, Socket, Type};
 
 pub struct Namespace {
     pub name: String,
@@ -42,6 +44,16 @@ impl Namespace {
             act()
         };
         thread::scope(|scope| scope.spawn(visit).join().unwrap())
+    }
+
+    /// Sends whole IP packets as they are, but for their header checksums.
+    pub fn send_raw(&self, packets: impl IntoIterator<Item = Vec<u8>>) {
+        let socket =
+            self.inside(|| Socket::new(Domain::IPV4, Type::RAW, Some(255.into())).unwrap());
+        for packet in packets {
+            let to: [u8; 4] = packet[16..20].try_into().unwrap();
+            socket.send_to(&packet, &SocketAddr::from((to, 0)).into()).unwrap();
+        }
     }
 
     /// What a shell script prints, whether it succeeds or fails.
