@@ -6,7 +6,7 @@ use meshgate_sync::timing::Now;
 use rand::Rng;
 use serde_json::{Value, json};
 
-use super::{FRIENDS_PORT, OPEN_PORT};
+use super::{FIRST_OPEN_PORT, FRIENDS_PORT, OPEN_PORT};
 use crate::{
     nodes::{Io, Observation, Output, Store, settings},
     scenario::Scenario,
@@ -108,7 +108,11 @@ impl Founder<'_> {
         let mut for_friends = project.rule("tcp", Some(FRIENDS_PORT));
         for_friends["remote_group_id"] = json!(project.friends);
         let open = [("tcp", Some(OPEN_PORT)), ("udp", Some(OPEN_PORT)), ("icmp", None)];
-        let open = open.map(|(protocol, port)| project.rule(protocol, port));
+        let open = open.map(|(protocol, port)| {
+            let mut rule = project.rule(protocol, port);
+            rule["port_range_min"] = json!(port.and(Some(FIRST_OPEN_PORT)));
+            rule
+        });
         for rule in open.into_iter().chain([for_friends]) {
             self.create(&project.name, "security_group_rule", rule)?;
         }

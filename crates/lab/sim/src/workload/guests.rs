@@ -11,8 +11,8 @@ use meshgate_sync::timing::Now;
 use rand::Rng;
 
 use super::{
-    CLOSED_PORT, FRIENDS_PORT, History, MigrationStep, OPEN_PORT, Packet, Protocol, Step,
-    TOGGLED_PORT, migration, packet::discover,
+    CLOSED_PORT, FIRST_OPEN_PORT, FRIENDS_PORT, History, MigrationStep, OPEN_PORT, Packet,
+    Protocol, Step, TOGGLED_PORT, migration, packet::discover,
 };
 use crate::{
     nodes::{Io, Message},
@@ -20,6 +20,7 @@ use crate::{
 };
 
 const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
+const SECOND_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 10);
 const OUTSIDE_CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 7);
 /// How much sooner than its hosts a guest gives up on a silent connection.
 const IDLE_MARGIN_MS: u64 = 5_000;
@@ -342,11 +343,27 @@ impl Guests {
             (1..5, _) => {
                 let (_, to, protocol) = self.any_call(history, io);
                 let forged = io.random.among([[10, 0, 0, 11], [10, 0, 1, 99], [198, 18, 0, 4]]);
-                self.open_from(forged.into(), (None, to, protocol), history, held, io);
+                self.open_from(
+                    self.new_socket(forged.into()),
+                    (None, to, protocol),
+                    history,
+                    held,
+                    io,
+                );
             }
             (100..130, Some(c)) if c.protocol == Protocol::Tcp && c.is_established => {
                 self.connections[index].is_closed = true;
                 self.send(index, Side::Client, Step::Close, history, io);
+            }
+            (130..140, Some(c)) if c.is_established && *c.to.ip() == OUTSIDE_SERVER => {
+                match c.protocol {
+                    Protocol::Tcp => {
+                        for step in [Step::ForgedFin, Step::ForgedSyn, Step::ForgedReset] {
+                            self.send(index, Side::Server, step, history, io);
+                        }
+                    }
+                    _ => self.call_from_same_socket(index, history, held, io),
+                }
             }
             (100.., Some(c)) => {
                 let side = io.random.among([Side::Client, Side::Server]);
@@ -383,6 +400,27 @@ impl Guests {
         self.open((Some(vm), server, Protocol::Udp), history, held, io);
     }
 
+    /// Its host will try to give this connection the public port of the earlier one.
+    fn call_from_same_socket(
+        &mut self,
+        earlier: usize,
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        io: &mut Io,
+    ) {
+        let Connection { client, from, to, protocol, .. } = self.connections[earlier];
+        let to = SocketAddrV4::new(SECOND_SERVER, to.port());
+        let is_unused = self.connections[earlier..].iter().all(|c| (c.from, c.to) != (from, to));
+        if is_unused && client.is_some_and(|vm| self.host_of(vm, io.now).is_some()) {
+            self.open_from(from, (client, to, protocol), history, held, io);
+        }
+    }
+
+    /// A socket that no connection has had.
+    fn new_socket(&self, address: Ipv4Addr) -> SocketAddrV4 {
+        SocketAddrV4::new(address, 20_000 + self.connections.len() as u16)
+    }
+
     /// Any public address or private one, whoever has it now.
     fn any_call(&self, history: &History, io: &mut Io) -> (Party, SocketAddrV4, Protocol) {
         let random = &mut io.random;
@@ -395,13 +433,15 @@ impl Guests {
             (6, _) => (vm, public),
             _ => (None, public),
         };
+        let open = random.random_range(FIRST_OPEN_PORT..=OPEN_PORT);
+        let closed = random.among([CLOSED_PORT, OPEN_PORT + 1]);
         let (protocol, port) = match random.among([Protocol::Tcp, Protocol::Udp, Protocol::Icmp]) {
             Protocol::Icmp if random.random() => (Protocol::Icmp, 0),
             protocol @ (Protocol::Tcp | Protocol::Udp) if address == OUTSIDE_SERVER => {
                 (protocol, OPEN_PORT)
             }
-            Protocol::Udp => (Protocol::Udp, random.among([OPEN_PORT, OPEN_PORT, CLOSED_PORT])),
-            _ => (Protocol::Tcp, random.among([OPEN_PORT, TOGGLED_PORT, FRIENDS_PORT])),
+            Protocol::Udp => (Protocol::Udp, random.among([open, open, closed])),
+            _ => (Protocol::Tcp, random.among([open, TOGGLED_PORT, FRIENDS_PORT])),
         };
         (client, SocketAddrV4::new(address, port), protocol)
     }
@@ -429,12 +469,12 @@ impl Guests {
         io: &mut Io,
     ) -> Option<usize> {
         let address = call.0.map_or(Some(OUTSIDE_CLIENT), |vm| address_of(history.port(vm)?))?;
-        self.open_from(address, call, history, held, io)
+        self.open_from(self.new_socket(address), call, history, held, io)
     }
 
     fn open_from(
         &mut self,
-        address: Ipv4Addr,
+        from: SocketAddrV4,
         (client, to, protocol): (Party, SocketAddrV4, Protocol),
         history: &History,
         held: impl Fn(ObjectRef) -> Version,
@@ -444,7 +484,7 @@ impl Guests {
         self.connections.push(Connection {
             protocol,
             client,
-            from: SocketAddrV4::new(Some(address).filter(|a| a != to.ip())?, 20_000 + index as u16),
+            from: Some(from).filter(|from| from.ip() != to.ip())?,
             to,
             callee: None,
             since: [client.map_or(Version::ZERO, held), Version::ZERO],

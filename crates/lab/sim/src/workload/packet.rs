@@ -25,6 +25,10 @@ pub enum Step {
     Close,
     CloseBack,
     LastAck,
+    /// From someone who knows a TCP connection's addresses and ports, and nearly its numbers.
+    ForgedFin,
+    ForgedSyn,
+    ForgedReset,
 }
 
 /// The caller's port is a ping's identifier, and the other port is then zero.
@@ -75,6 +79,9 @@ impl Packet {
                     Step::Close => tcp(17).fin().ack(data),
                     Step::CloseBack => tcp(17).fin().ack(end),
                     Step::LastAck => tcp(26).ack(end),
+                    Step::ForgedFin => tcp(1_000).fin().ack(data),
+                    Step::ForgedSyn => tcp(1 << 20).syn(),
+                    Step::ForgedReset => tcp(1_009).rst(),
                 };
                 segment.write(&mut bytes, &payload)
             }
