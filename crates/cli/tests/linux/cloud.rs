@@ -167,6 +167,10 @@ impl Cloud {
     }
 
     fn explain_failure(&self) {
+        for agent in self.restarted.keys() {
+            let log = fs::read_to_string(self.dir.path().join(format!("logs/{agent}-again.log")));
+            eprintln!("{agent} last said {:?}", log.unwrap_or_default().lines().last());
+        }
         for agent in ["host-0", "host-1", "host-2", "gateway-0", "gateway-1"] {
             let mut drops = self.counters(agent).unwrap_or_default()["drops"].take();
             drops.as_object_mut().into_iter().for_each(|drops| drops.retain(|_, count| count != 0));

@@ -67,11 +67,10 @@ pub enum State {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub(super) bits: u16,
-    /// The acknowledgement number that would move TCP on. During the handshake, and after the VM's
-    /// FIN, that is the end of what the VM has sent. Otherwise it is the end of a pending FIN. While
-    /// nothing is awaited it has the VM's last acknowledgement, which a reset may echo.
+    /// The end of what the VM has sent, which the peer should acknowledge. While a FIN is pending it
+    /// is the end of that instead, which the VM should acknowledge.
     pub(super) awaited: u32,
-    /// The sequence number of the peer's next segment.
+    /// The VM's last acknowledgement, moved on by the data that has since come in order.
     pub(super) expected: u32,
 }
 

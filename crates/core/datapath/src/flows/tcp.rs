@@ -1,8 +1,8 @@
 //! Which TCP segments change a flow's state.
 //!
 //! The VM is believed, since it can harm only its own connections. The peer's segments may be
-//! forged by someone who knows the addresses and ports, so one counts only if it has exactly the
-//! number that the connection is waiting for, or once the VM has acknowledged it.
+//! forged by someone who knows the addresses and ports, so one counts only if its sequence
+//! number or its acknowledgement is exactly right, or once the VM has acknowledged it.
 //!
 //! A segment that does not count is still delivered, and the VM's TCP judges it. So there is no
 //! window to get wrong, and numbers that are out of date after a move cost no packet. The VM's next
@@ -34,16 +34,18 @@ impl Progress {
         }
         // The VM goes on, so whatever the reset was, it did not end the connection.
         self.bits &= !RESET;
+        if tcp.flags.has(TcpFlags::ACK) {
+            self.bits |= VM_ANSWERED;
+            self.vm_acknowledges(tcp.acknowledgement, end);
+        }
         if in_handshake {
             // A SYN is repeated without its early data, which the peer may have all the same.
             let is_repeat = self.has(EARLY_DATA) && self.awaited.wrapping_sub(end) < MAX_EARLY_DATA;
             self.awaited = if is_repeat { self.awaited } else { end };
             self.bits |= if tcp.payload_len > 0 { EARLY_DATA } else { 0 };
             self.bits |= if is_syn && self.has(CHALLENGED) { RETRIED } else { 0 };
-        }
-        if tcp.flags.has(TcpFlags::ACK) {
-            self.bits |= VM_ANSWERED;
-            self.vm_acknowledges(tcp.acknowledgement);
+        } else if !self.has(PENDING_FIN) && !is_just_before(end, self.awaited) {
+            self.awaited = end;
         }
         if tcp.flags.has(TcpFlags::FIN) {
             self.bits |= if self.has(VM_FIN_ACKED) { LOSSY | VM_FIN } else { VM_FIN };
@@ -52,10 +54,8 @@ impl Progress {
         }
     }
 
-    fn vm_acknowledges(&mut self, number: u32) {
-        if self.awaits_nothing() {
-            self.awaited = number;
-        }
+    /// The VM acknowledges `number`, in a segment that ends at `end`.
+    fn vm_acknowledges(&mut self, number: u32, end: u32) {
         if self.has(PEER_FIN) {
             match number.wrapping_sub(self.expected) as i32 {
                 ..0 => return,
@@ -64,11 +64,11 @@ impl Progress {
                 1.. => self.bits &= !(PEER_FIN | PEER_FIN_ACKED),
             }
         }
-        self.expected =
-            if self.has(PEER_ANSWERED) { latest(self.expected, number) } else { number };
-        if self.has(PENDING_FIN) && number == self.awaited {
-            self.bits = self.bits & !PENDING_FIN | PEER_FIN | PEER_FIN_ACKED;
-            self.expected = number;
+        self.expected = number;
+        if self.has(PENDING_FIN) && !is_just_before(number, self.awaited) {
+            self.bits |= if number == self.awaited { PEER_FIN | PEER_FIN_ACKED } else { 0 };
+            self.bits &= !PENDING_FIN;
+            self.awaited = end;
         }
     }
 
@@ -103,20 +103,27 @@ impl Progress {
         if self.has(PEER_FIN) {
             let is_repeat = is_fin && end == self.expected && self.has(PEER_FIN_ACKED);
             self.bits |= if is_repeat { LOSSY } else { 0 };
-        } else if tcp.sequence == self.expected {
+        } else if !is_fin {
+            self.expected = if tcp.sequence == self.expected { end } else { self.expected };
+        } else if tcp.sequence == self.expected || self.acknowledges_all(tcp) {
+            // The end of a pending FIN may be forged, so it must not pass for the VM's number.
+            self.awaited = if self.has(PENDING_FIN) { tcp.acknowledgement } else { self.awaited };
+            self.bits = self.bits & !PENDING_FIN | PEER_FIN;
             self.expected = end;
-            self.bits = if is_fin { self.bits & !PENDING_FIN | PEER_FIN } else { self.bits };
-        } else if is_fin && (self.has(PENDING_FIN) || self.awaits_nothing()) {
+        } else if self.has(VM_FIN) == self.has(VM_FIN_ACKED) {
+            // The VM has no FIN of its own that needs `awaited`.
             self.bits |= PENDING_FIN;
             self.awaited = end;
         }
     }
 
-    /// Whether no SYN or FIN waits for its acknowledgement.
-    fn awaits_nothing(self) -> bool {
-        self.has(PEER_ANSWERED)
+    /// Whether the segment acknowledges exactly what the VM has sent, with or without its FIN. That
+    /// shows it to be the peer's even if it has overtaken data.
+    fn acknowledges_all(self, tcp: Tcp) -> bool {
+        tcp.flags.has(TcpFlags::ACK)
+            && self.has(PEER_ANSWERED)
             && !self.has(PENDING_FIN)
-            && self.has(VM_FIN) == self.has(VM_FIN_ACKED)
+            && self.awaited.wrapping_sub(tcp.acknowledgement) <= self.has(VM_FIN).into()
     }
 
     /// RFC 5961. The VM answers a near miss with a challenge ACK, and a real peer then gets it right.
@@ -126,7 +133,7 @@ impl Progress {
         }
         // Some systems give a reset the number of the FIN that they sent before it.
         tcp.sequence == self.expected
-            || self.awaits_nothing() && tcp.sequence == self.awaited
+            || self.acknowledges_all(tcp)
             || self.has(PEER_FIN) && tcp.sequence == self.expected.wrapping_sub(1)
     }
 
@@ -179,8 +186,8 @@ fn end_of(tcp: Tcp) -> u32 {
     tcp.sequence.wrapping_add(u32::from(tcp.payload_len) + controls[0] + controls[1])
 }
 
-fn latest(held: u32, seen: u32) -> u32 {
-    if held.wrapping_sub(seen) < MAX_IN_FLIGHT { held } else { seen }
+fn is_just_before(number: u32, other: u32) -> bool {
+    (1..MAX_IN_FLIGHT).contains(&other.wrapping_sub(number))
 }
 
 #[cfg(test)]
@@ -214,20 +221,22 @@ mod tests {
         ("Fast Open, answered early", IN, ">A 100 500 900, <A 500 100", Established),
         ("a second SYN cookie", IN, ">SA 7 500, <A 500 100, >A 100 500 9, <A 500 109", Established),
         ("a reset", OUT, "<R 500 0", Closed),
-        ("a reset after unacknowledged data", OUT, "<A 500 100 9, >A 100 505, <R 509 0", Closed),
-        ("guessed resets", OUT, "<R 501 0, <RA 499 100, <A 600 100 9, <R 609 0", Established),
+        ("a reset after unacknowledged data", OUT, "<A 500 100 9, <R 509 0", Closed),
+        ("a reset that overtakes data", OUT, ">A 100 500 9, >A 100 500 4, <RA 600 109", Closed),
+        ("guessed resets", OUT, "<R 501 100, <RA 499 99, <A 600 9 9, <R 609 0", Established),
+        ("a reset for a guessed FIN", OUT, "<FA 700 9, <RA 9 701, >A 100 500, <RA 9 701", Established),
         ("a reset after data that the VM dropped", OUT, "<A 500 100 9, >A 100 500, <R 500 0", Closed),
         ("a challenge ACK", OUT, "<R 509 0, >A 100 500, <R 500 0", Closed),
         ("a reset that the VM ignores", OUT, "<R 500 0, >A 100 500", Established),
         ("a reset after a FIN", OUT, "<FA 500 100, <R 500 0", Closed),
         ("numbers from before a move", OUT, ">A 100 3000000000, <R 3000000000 0", Closed),
         ("a close", OUT, "<FA 500 100, >FA 100 501, <A 501 101", Closed),
-        ("a simultaneous close", OUT, ">FA 100 500, <FA 500 100, >A 101 501, <A 501 101", Closed),
+        ("a simultaneous close", OUT, ">FA 100 500, <FA 509 100, >A 101 510, <A 510 101", Closed),
         ("a guessed last ACK", OUT, "<FA 500 100, >FA 100 501, <A 501 102", Closing),
-        ("a guessed FIN", OUT, "<FA 501 100, >A 100 500, <FA 498 100, >A 100 500", Established),
-        ("a FIN that overtakes", OUT, "<FA 509 100, <A 500 100 9, >A 100 510", HalfClosed),
-        ("the same, after the VM's", OUT, ">FA 100 500, <FA 509 101, >A 101 510", Closed),
-        ("a lucky FIN", OUT, "<FA 509 100, >A 100 510, >A 100 520", Established),
+        ("a guessed FIN", OUT, "<FA 501 9, >A 100 500, <FA 498 9, >A 100 500", Established),
+        ("a FIN that overtakes data", OUT, "<FA 509 100", HalfClosed),
+        ("the same, with data both ways", OUT, ">A 100 500 9, <FA 509 100, >A 109 505, >A 109 510", HalfClosed),
+        ("a lucky FIN", OUT, "<FA 509 9, >A 100 510, >A 100 520", Established),
         ("a guessed FIN, SYN and reset", OUT, "<FA 9 9, <S 7 0, <R 8 0, <R 10 0", Established),
     ];
 

@@ -79,7 +79,7 @@ impl Packet {
                     Step::Close => tcp(17).fin().ack(data),
                     Step::CloseBack => tcp(17).fin().ack(end),
                     Step::LastAck => tcp(26).ack(end),
-                    Step::ForgedFin => tcp(1_000).fin().ack(data),
+                    Step::ForgedFin => tcp(1_000).fin().ack(first_sequence),
                     Step::ForgedSyn => tcp(1 << 20).syn(),
                     Step::ForgedReset => tcp(1_009).rst(),
                 };
