@@ -26,7 +26,6 @@ use crate::{
 /// Well short of TIME_WAIT, which is what a connection that hangs waits for.
 const HANG: Duration = Duration::from_secs(20);
 
-/// Slow enough that 512 ports are free again in time.
 const FETCHES_PER_SECOND: u32 = 200;
 const FETCHERS: usize = 32;
 

@@ -166,9 +166,13 @@ impl Flow {
         self.progress.idle_limit(self.tuple.protocol)
     }
 
-    /// Whether a VM that can get no other NAT port may have this one's. It is then a DNS or NTP
-    /// exchange that its client has finished with, or has given up on.
+    /// Whether a VM that can get no other NAT port may have this one's. It is then a TCP connection
+    /// that both ends have closed, or a DNS or NTP exchange that its client has finished with.
     pub fn may_yield_port(&self, now: Millis) -> bool {
+        if self.tuple.protocol == protocol::TCP {
+            return self.progress.has_closed_cleanly()
+                && now >= self.changed + timeouts::TCP_CLOSED_SHORTEST;
+        }
         let quiet =
             if self.progress.is_stream() { timeouts::UDP_SHORT } else { timeouts::UDP_SHORTEST };
         // `seen` is rounded down to the second.

@@ -156,6 +156,11 @@ impl Progress {
         self.has(VM_FIN)
     }
 
+    /// Whether both FINs were acknowledged, and neither came again.
+    pub(super) fn has_closed_cleanly(self) -> bool {
+        self.has(VM_FIN_ACKED | PEER_FIN_ACKED) && !self.has(LOSSY)
+    }
+
     /// Whether the peer has asked for a new connection in place of this one.
     pub fn peer_has_reopened(self) -> bool {
         self.has(PEER_ANSWERED | PEER_SYN)
@@ -165,6 +170,11 @@ impl Progress {
     /// again. A server that follows RFC 1337 ignores resets in TIME_WAIT.
     pub fn is_tuple_busy(self) -> bool {
         self.has(CHALLENGED | RETRIED) && !self.has(PEER_ANSWERED)
+    }
+
+    /// The server has ignored a reset on another port, so it gets no second SYN on this one.
+    pub fn skip_retry(&mut self) {
+        self.bits |= RETRIED;
     }
 
     /// Adds what another host saw of the same connection. Each number comes from the copy that has

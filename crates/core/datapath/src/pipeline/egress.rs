@@ -111,7 +111,10 @@ impl<'a> View<'a> {
         earlier: Option<Found>,
         destination: Destination,
     ) -> Result<Flow, Refusal> {
-        let flow = self.propose(seen)?;
+        let mut flow = self.propose(seen)?;
+        if earlier.is_some_and(|found| found.flow.needs_another_port()) {
+            flow.progress.skip_retry();
+        }
         // A late copy of a SYN cannot be told from a quick reuse of its port. Either may keep its
         // translation, and the copy must.
         let keeps_port = |earlier: &Flow| seen.repeats(earlier) && !earlier.needs_another_port();

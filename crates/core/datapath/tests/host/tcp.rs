@@ -123,7 +123,24 @@ fn a_syn_that_meets_time_wait_resets_it_and_then_tries_another_port() {
     world.wait(1_000);
     let (_, second) = world.send(vm, &syn).unwrap();
     assert_ne!(second.from, first.from);
-    assert!(world.send(server, &second.reply(Kind::tcp("SA", 499, 100))).is_some());
+    world.send(vm, &bare(&syn, "R", 1 << 30, 0)).unwrap();
+    let (_, third) = world.send(vm, &syn).unwrap();
+    assert!(third.from != first.from && third.from != second.from);
+    assert!(world.send(server, &third.reply(Kind::tcp("SA", 499, 100))).is_some());
+}
+
+#[test]
+fn without_the_store_a_closed_port_may_be_taken_early_but_no_open_one() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    let all: Vec<_> = (0..64).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+    world.wait(1_000);
+    world.close(&all[9]);
+    world.wait(timeouts::TCP_CLOSED_SHORTEST);
+    assert_eq!(world.connect(vm, SERVER, TCP).unwrap().response.to, all[9].response.to);
+    world.wait(60_000);
+    assert!(world.connect(vm, SERVER, TCP).is_none());
 }
 
 #[test]
