@@ -202,11 +202,14 @@ fn dns_runs_without_the_store(seconds: u32) {
     guest.ping(SERVER, "");
     cloud.kill("store-0");
     let resolver = udp_socket(&cloud.internet, 53);
+    guest.enter();
     let start = Instant::now();
     for number in 0..40 * seconds {
         let due = start + Duration::from_millis(25) * number;
-        sleep(due.saturating_duration_since(Instant::now()).max(Duration::from_millis(20)));
-        let (socket, mut text) = (udp_socket(&guest, 0), [0; 4]);
+        // After a stall it catches up, but stays under the ceiling of 70 a second.
+        sleep(due.saturating_duration_since(Instant::now()).max(Duration::from_millis(15)));
+        let (socket, mut text) = (UdpSocket::bind("0.0.0.0:0").unwrap(), [0; 4]);
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
         socket.send_to(&number.to_be_bytes(), (SERVER, 53)).unwrap();
         let (_, from) = resolver.recv_from(&mut text).unwrap_or_else(|_| panic!("lost {number}"));
         resolver.send_to(&text, from).unwrap();

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use etherparse::PacketBuilder;
+use etherparse::{PacketBuilder, TcpHeader};
 use ipnet::Ipv4Net;
 use meshgate_datapath::{FlowMemory, Host, Settings, Sink, Words};
 use meshgate_model::{self as model, *};
@@ -91,6 +91,12 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
         let (protocol, port_min, port_max) = (Some(17), Some(port), Some(port));
         let rule = Rule { group: GROUP, direction, protocol, port_min, port_max, remote };
         put(100 + u64::from(index), Object::Rule(rule));
+    }
+    for (id, direction) in [(98, Direction::Ingress), (99, Direction::Egress)] {
+        put(
+            id,
+            Object::Rule(Rule { group: GROUP, direction, protocol: Some(6), ..Rule::default() }),
+        );
     }
     for index in 0..vms.div_ceil(VMS_PER_NETWORK) {
         let (address, mac) = station(index, 1);
@@ -174,6 +180,45 @@ fn packets(vms: u32, rules: u32) {
     println!();
 }
 
+/// What each segment of a TCP connection costs its sender's host and its receiver's, when warm.
+fn segments() {
+    let entries = tenant(10, 10);
+    let mut hosts = [0, 1].map(|index| start(index, files(), &entries));
+    // The sender, its flags, how far each side has counted, and the bytes of data.
+    let steps = [
+        ("SYN", 0, "S", 0, 0, 0),
+        ("SYN-ACK", 1, "SA", 0, 1, 0),
+        ("ACK", 0, "A", 1, 1, 0),
+        ("data", 0, "A", 1, 1, 1280),
+        ("its ACK", 1, "A", 1, 1281, 0),
+        ("data and FIN", 0, "AF", 1281, 1, 1280),
+    ];
+    println!("ns a TCP segment    out     in");
+    for (name, from, flags, sequence, acknowledgement, bytes) in steps {
+        let ((sender, source, own), (_, destination, mac)) = (vm(from), vm(1 - from));
+        let segment = |port| {
+            let ports = if from == 0 { (port, 80) } else { (80, port) };
+            let mut tcp = TcpHeader::new(ports.0, ports.1, sequence, 1000);
+            [tcp.syn, tcp.ack, tcp.fin] = ['S', 'A', 'F'].map(|flag| flags.contains(flag));
+            tcp.acknowledgment_number = acknowledgement;
+            let link = PacketBuilder::ethernet2(own.0, mac.0);
+            let (ip, mut frame) = (link.ipv4(source.octets(), destination.octets(), 64), vec![]);
+            ip.tcp_header(tcp).write(&mut frame, &vec![7; bytes]).unwrap();
+            frame
+        };
+        let (frames, mut sealed) = (Vec::from_iter((1..10_000).map(segment)), Vec::new());
+        let sent = median(&frames, false, |frame, wire| {
+            wire.keep = true;
+            hosts[from as usize].from_vm(sender, frame, NOW, wire);
+            sealed.extend(wire.datagrams.pop().map(|(_, bytes)| bytes));
+        });
+        let received = median(&sealed, false, |bytes, wire| {
+            hosts[1 - from as usize].from_tunnel(host_ref(from).tunnel, bytes, NOW, wire);
+        });
+        println!("{name:>16} {sent:>6} {received:>6}");
+    }
+}
+
 /// Without the program's own pages.
 fn resident_bytes() -> usize {
     let figures = std::fs::read_to_string("/proc/self/statm").unwrap();
@@ -251,6 +296,7 @@ fn restart_and_move(vms: u32, flows: u32) {
 
 fn main() {
     memory(29_000);
+    segments();
     println!("ns a packet     warm: first   next  first   cold: first  next  first");
     println!("   VMs  rules           out    out     in          out    out     in");
     for (vms, rules) in [(10, 10), (10, 1_000), (40_000, 10), (40_000, 1_000)] {

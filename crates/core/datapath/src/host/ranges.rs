@@ -233,14 +233,15 @@ impl Host {
     /// Asks, unless the same was asked a moment ago. Returns when it may be asked again.
     fn ask(&mut self, owner: Owner, need: RangeNeed, sink: &mut dyn Sink) -> Millis {
         let Some(port) = self.ports.get_mut(owner) else { return Millis::MAX };
-        let earlier = port.demand.asked.filter(|&(asked, ..)| asked == need);
-        port.demand.is_starved |= !matches!(need, RangeNeed::Release { .. })
-            && earlier.is_some_and(|(.., gap)| gap >= STARVED_GAP);
-        let gap = match earlier {
-            Some((_, again, _)) if self.now < again => return again,
-            Some((.., gap)) => (gap * 2).min(LAST_REPEAT),
-            None => FIRST_REPEAT,
+        let (gap, again) = match port.demand.asked {
+            Some((asked, again, gap)) if asked == need && self.now < again => (gap, Some(again)),
+            Some((asked, _, gap)) if asked == need => ((gap * 2).min(LAST_REPEAT), None),
+            _ => (FIRST_REPEAT, None),
         };
+        port.demand.is_starved |= gap >= STARVED_GAP && !matches!(need, RangeNeed::Release { .. });
+        if let Some(again) = again {
+            return again;
+        }
         port.demand.asked = Some((need, self.now + gap, gap));
         let (port, generation) = (port.custody.port, port.custody.holds);
         let seen = self.tenants.get(&port.tenant).map(|tenant| tenant.version).unwrap_or_default();
