@@ -30,6 +30,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
+- [tcp-tracking](tcp-tracking.md): believing only exact sequence numbers, without a window.
+- [nat-ports](nat-ports.md): TIME_WAIT, UDP's timers and mapping, DNS without the store, and fragments.
 - [handoff](handoff.md): moving a VM's connections.
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.

@@ -26,7 +26,7 @@ nothing away.
 - **A ceiling without the store.** Ranges cannot grow in an outage. A port serves many destinations,
   so the ceiling is for each destination, not for the VM.
 - **NAT traversal.** For the same reason, a mapping depends on the destination, against RFC 4787.
-  A VM that needs otherwise needs a floating IP.
+  A VM that needs otherwise needs a floating IP. (Since mended: see [nat-ports](nat-ports.md).)
 - **A spare range.** A host that has lost its table does not know which ports the outside still
   answers to. So it rests them, and turns to a range that it has never used.
 
