@@ -26,14 +26,13 @@ impl Progress {
         let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
         let in_handshake = !self.has(PEER_ANSWERED);
         if tcp.flags.has(TcpFlags::RST) {
-            // RFC 9293, 3.5.1: the VM resets the connection that a wrong ACK came from, not its own.
-            let is_for_another =
-                in_handshake && !tcp.flags.has(TcpFlags::ACK) && tcp.sequence != self.awaited;
-            self.bits |= if is_for_another { CHALLENGED } else { RESET };
+            self.bits |= if self.is_own_reset(tcp) { RESET } else { CHALLENGED };
             return;
         }
-        // The VM goes on, so whatever the reset was, it did not end the connection.
-        self.bits &= !RESET;
+        // If the VM goes on, the reset did not end its connection. A bare ACK may only have crossed it.
+        if end != tcp.sequence {
+            self.bits &= !RESET;
+        }
         if tcp.flags.has(TcpFlags::ACK) {
             self.bits |= VM_ANSWERED;
             self.vm_acknowledges(tcp.acknowledgement, end);
@@ -52,6 +51,16 @@ impl Progress {
             self.bits &= !PENDING_FIN;
             self.awaited = end;
         }
+    }
+
+    /// RFC 9293, 3.5.1: the VM answers a wrong ACK in a handshake with a reset of that number. It
+    /// resets the connection that the ACK came from, and not its own.
+    fn is_own_reset(self, tcp: Tcp) -> bool {
+        let is_established = self.has(VM_ANSWERED | PEER_ANSWERED);
+        tcp.flags.has(TcpFlags::ACK)
+            || tcp.sequence == self.awaited
+            || is_established
+                && (self.has(PENDING_FIN) || is_just_before(tcp.sequence, self.awaited))
     }
 
     /// The VM acknowledges `number`, in a segment that ends at `end`.
@@ -220,6 +229,7 @@ mod tests {
         ("a guessed SYN-ACK", ">S 99 0", "<SA 499 7, >A 100 500", HalfOpen),
         ("an old connection's ACK", ">S 99 0", "<A 7 100, >A 100 7", HalfOpen),
         ("TIME_WAIT at the server", ">S 99 0", "<A 7 9, >R 9 0", HalfOpen),
+        ("the same, answered late", ">S 99 0", "<A 7 9, <SA 499 100, >R 9 0, >A 100 500", Established),
         ("TIME_WAIT at the VM", "<S 499 0", ">A 7 9, <R 9 0", Closed),
         ("a refused SYN", ">S 99 0", "<RA 0 100", Closed),
         ("a guessed refusal", ">S 99 0", "<RA 0 101, <R 0 0", HalfOpen),
@@ -237,7 +247,10 @@ mod tests {
         ("a reset for a guessed FIN", OUT, "<FA 700 9, <RA 9 701, >A 100 500, <RA 9 701", Established),
         ("a reset after data that the VM dropped", OUT, "<A 500 100 9, >A 100 500, <R 500 0", Closed),
         ("a challenge ACK", OUT, "<R 509 0, >A 100 500, <R 500 0", Closed),
-        ("a reset that the VM ignores", OUT, "<R 500 0, >A 100 500", Established),
+        ("a reset that the VM ignores", OUT, "<R 500 0, >A 100 500 9", Established),
+        ("an ACK that crosses a reset", OUT, "<A 500 100 9, <R 509 0, >A 100 509", Closed),
+        ("a VM that has rebooted", OUT, ">A 100 500 9, <A 500 100, >R 100 0", Closed),
+        ("a guessed ACK beside the real one", IN, "<A 500 777, <A 500 100, >R 777 0", Established),
         ("a reset after a FIN", OUT, "<FA 500 100, <R 500 0", Closed),
         ("numbers from before a move", OUT, ">A 100 3000000000, <R 3000000000 0", Closed),
         ("a close", OUT, "<FA 500 100, >FA 100 501, <A 501 101", Closed),
