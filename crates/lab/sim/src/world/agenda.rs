@@ -1,6 +1,7 @@
 //! What happens in a run, and when.
 
 use meshgate_model::{ObjectRef, TenantId, Version};
+use meshgate_sync::timing::Now;
 
 use super::{World, network::Envelope};
 use crate::{
@@ -231,7 +232,16 @@ impl World {
         // UDP to the outside may be dropped for its idle time only if a host and a gateway have both
         // lost state, and the guest has not booted since.
         let may_bar_datagrams = |guests: &Guests, vm| {
-            let mut since_boot = faults().filter(|it| Some(it.during.end) > guests.booted_at(vm));
+            // An agent that restarts before it has acted on the signs of a boot forgets them.
+            let host = guests.host_of(vm, now).map(Node::Agent);
+            let is_forgotten = |at: &Now| {
+                faults().any(|it| {
+                    it.during.start >= *at
+                        && matches!(it.fault, Fault::Kill(node, _) if Some(node) == host)
+                })
+            };
+            let booted_at = guests.booted_at(vm).filter(|at| !is_forgotten(at));
+            let mut since_boot = faults().filter(|it| Some(it.during.end) > booted_at);
             !is_record_whole
                 && since_boot.any(|episode| match episode.fault {
                     Fault::Kill(Node::Agent(host), damage) => {
