@@ -3,7 +3,7 @@
 //! Waiting out the lost flows takes three minutes, which is longer than these tests wait.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::{BufRead, BufReader},
     net::{SocketAddr, UdpSocket},
@@ -31,7 +31,8 @@ use crate::{
 const ECHO_PORT: u16 = 51_820;
 const GAP: Duration = Duration::from_millis(20);
 
-/// A server that answers each datagram with the address that it came from. It ends when dropped.
+/// A server that answers each datagram with every address that its payload has ever come from. So a
+/// wrong translation shows later, even if the answer to it is lost. It ends when dropped.
 struct Mirror(#[allow(dead_code, reason = "it keeps the thread alive")] Arc<UdpSocket>);
 
 impl Mirror {
@@ -41,9 +42,12 @@ impl Mirror {
         let socket = Arc::new(socket);
         let weak = Arc::downgrade(&socket);
         thread::spawn(move || {
+            let (mut seen, mut name) = (BTreeMap::<_, BTreeSet<_>>::new(), [0; 8]);
             while let Some(socket) = weak.upgrade() {
-                if let Ok((_, from)) = socket.recv_from(&mut [0; 16]) {
-                    drop(socket.send_to(from.to_string().as_bytes(), from));
+                if let Ok((_, from)) = socket.recv_from(&mut name) {
+                    let sources = seen.entry(name).or_default();
+                    sources.insert(from);
+                    drop(socket.send_to(json!(sources).to_string().as_bytes(), from));
                 }
             }
         });
@@ -54,6 +58,7 @@ impl Mirror {
 /// One socket of a guest, and every public address that the server has reported for it.
 struct Sender {
     socket: UdpSocket,
+    name: usize,
     seen_as: BTreeSet<SocketAddr>,
 }
 
@@ -61,15 +66,17 @@ impl Sender {
     fn on_port(guest: &Guest, port: u16) -> Self {
         let socket = guest.inside(|| UdpSocket::bind((guest.address(), port)).unwrap());
         socket.set_read_timeout(Some(GAP)).unwrap();
-        Self { socket, seen_as: BTreeSet::new() }
+        static COUNT: AtomicUsize = AtomicUsize::new(0);
+        Self { socket, name: COUNT.fetch_add(1, Relaxed), seen_as: BTreeSet::new() }
     }
 
     /// Sends one datagram, and takes all the answers that have come.
     fn is_answered(&mut self) -> bool {
-        drop(self.socket.send_to(b"?", (SERVER, ECHO_PORT)));
-        let (mut answer, mut is_answered) = ([0; 32], false);
+        drop(self.socket.send_to(&self.name.to_be_bytes(), (SERVER, ECHO_PORT)));
+        let (mut answer, mut is_answered) = ([0; 256], false);
         while let Ok(length) = self.socket.recv(&mut answer) {
-            self.seen_as.insert(str::from_utf8(&answer[..length]).unwrap().parse().unwrap());
+            self.seen_as
+                .extend(serde_json::from_slice::<Vec<SocketAddr>>(&answer[..length]).unwrap());
             is_answered = true;
         }
         is_answered
@@ -281,7 +288,6 @@ fn a_host_that_hears_only_gateways_gives_a_returning_guests_flow_no_second_trans
         newer.is_answered();
         sent() > Some(10)
     });
-    assert_eq!(newer.seen_as.len(), 1, "a second translation: {:?}", newer.seen_as);
 
     cloud.fleet.run("nft delete table ip cut");
     cloud.kill("host-0");
