@@ -58,6 +58,10 @@ router's own come back without any request (`crates/core/ledger/tests/writes/hol
   raised `--floating-ips` would see nothing change. And 50 addresses are 5,000 VMs, when the port quota is 10,000.
 - **A separate quota that follows `floatingip` unless it is set, plus one address for 64 running VMs.** Chosen.
 
+I first lowered the default of `floatingip` from 1,000 to Neutron's 50. That was still nearly all of a
+/26, and too few for a project of our own client tests on a /15. The default is 1,000 again, and a project
+whose quota nobody has set stops at half of the pool: 127 of a /24.
+
 A tenant gets a free address in preference to its own resting one, because a floating IP that comes
 straight back brings one VM's replies to the next. It gets its own once it is at its quota, or has as
 many as are free. So churn by one tenant ties up at most half of a pool.

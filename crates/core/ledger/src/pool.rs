@@ -74,10 +74,10 @@ impl PublicPool {
     }
 
     /// One tenant's resting addresses, in the order of their release.
-    pub fn resting_of(&self, tenant: TenantId) -> impl Iterator<Item = Ipv4Addr> {
+    pub fn resting_of(&self, tenant: TenantId) -> impl Iterator<Item = (Version, Ipv4Addr)> {
         let first = (tenant, Version::ZERO, Ipv4Addr::UNSPECIFIED);
         let last = (tenant, Version(u64::MAX), Ipv4Addr::BROADCAST);
-        self.resting.range(first..=last).map(|&(.., address)| address)
+        self.resting.range(first..=last).map(|&(_, at, address)| (at, address))
     }
 
     /// The addresses of `pools` that have had their rest, longest rested first.

@@ -102,9 +102,8 @@ pub struct PublicSubnet {
 pub struct ClaimLimits {
     /// The most that it may hold and have resting, together.
     pub quota: Option<usize>,
-    /// Traffic asks for it, and not a person. It is refused to a tenant that already has as many
-    /// addresses as are free.
-    pub is_optional: bool,
+    /// Once it has this many, it gets no more while it has as many as are free for all the others.
+    pub shares_from: Option<usize>,
 }
 
 /// Why a public address was not granted. A wait is the least that it can take.
@@ -116,8 +115,8 @@ pub enum ClaimError {
     Resting(Duration),
     /// The pools have no free address. If some rest, one is free after this.
     Exhausted(Option<Duration>),
-    /// The tenant has all the addresses that it may.
-    OverQuota,
+    /// The tenant has all the addresses that it may. If some of them rest, one has rested after this.
+    OverQuota(Option<Duration>),
     /// The store was restored from a backup, and all addresses rest for this much longer.
     Restored(Duration),
 }

@@ -68,7 +68,12 @@ impl<'a> Addresses<'a> {
         self.edits.insert(address, claim);
     }
 
-    fn check_wanted(&self, address: Ipv4Addr, limits: ClaimLimits) -> Result<(), ClaimError> {
+    fn check_wanted(
+        &self,
+        address: Ipv4Addr,
+        pools: &[Pool],
+        limits: ClaimLimits,
+    ) -> Result<(), ClaimError> {
         match self.pool.get(address) {
             Some(Claim::Held(_)) => return Err(ClaimError::Taken),
             Some(&Claim::Released(tenant, _)) if tenant == self.tenant => return Ok(()),
@@ -77,25 +82,29 @@ impl<'a> Addresses<'a> {
             }
             _ => {}
         }
-        self.check_quota(limits)
+        self.check_quota(pools, limits)
     }
 
-    fn check_quota(&self, limits: ClaimLimits) -> Result<(), ClaimError> {
-        let is_over = limits.quota.is_some_and(|quota| self.pool.charged_to(self.tenant) >= quota);
-        if is_over { Err(ClaimError::OverQuota) } else { Ok(()) }
+    fn check_quota(&self, pools: &[Pool], limits: ClaimLimits) -> Result<(), ClaimError> {
+        let has =
+            |limit: Option<usize>| limit.is_some_and(|n| self.pool.charged_to(self.tenant) >= n);
+        if has(limits.quota) || has(limits.shares_from) && self.has_its_share(pools) {
+            let oldest = self.pool.resting_of(self.tenant).next();
+            let wait = oldest.map(|(at, _)| self.scene.view.rest_left(self.tenant, at));
+            return Err(ClaimError::OverQuota(wait));
+        }
+        Ok(())
     }
 
     /// A free address is the best, because no reply is on its way to it. But a tenant that has as
     /// many as are left for all the others, or as its quota allows, takes back one of its own.
     fn choose(&self, pools: &[Pool], limits: ClaimLimits) -> Result<Ipv4Addr, ClaimError> {
-        let mut own = self.pool.resting_of(self.tenant);
+        let mut own = self.pool.resting_of(self.tenant).map(|(_, address)| address);
         let own = own.find(|&address| pools.iter().any(|pool| pool.contains(address)));
-        if let Err(over) = self.check_quota(limits) {
+        if let Err(over) = self.check_quota(pools, limits) {
             return own.ok_or(over);
         }
-        let may_do_without = own.is_some() || limits.is_optional;
-        let free =
-            if may_do_without && self.has_its_share(pools) { None } else { self.free(pools) };
+        let free = if own.is_some() && self.has_its_share(pools) { None } else { self.free(pools) };
         free.or(own).ok_or_else(|| ClaimError::Exhausted(self.soonest_free(pools)))
     }
 
@@ -145,7 +154,7 @@ impl Claims for Addresses<'_> {
             return Err(ClaimError::Restored(wait));
         }
         let address = match wanted {
-            Some(wanted) => self.check_wanted(wanted, limits).map(|()| wanted)?,
+            Some(wanted) => self.check_wanted(wanted, &subnet.pools, limits).map(|()| wanted)?,
             None => self.choose(&subnet.pools, limits)?,
         };
         self.set(address, Claim::Held(owner));

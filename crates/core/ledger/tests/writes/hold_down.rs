@@ -194,3 +194,17 @@ fn any_number_of_vms_can_boot_within_the_smallest_quota() {
     let active = |range: &NatRange| (range.first..=range.last).len() == 512;
     assert!(vms.iter().all(|vm| ranges(&rig, vm).iter().any(active)));
 }
+
+#[test]
+fn a_member_takes_at_most_half_of_a_pool_unless_an_admin_has_set_its_quota() {
+    let mut rig = rig("198.18.0.0/24");
+    let mut taken: Vec<_> = std::iter::from_fn(|| claim(&mut rig, "a", None).ok()).collect();
+    assert_eq!(taken.len(), 127);
+    let (id, _) = taken.pop().unwrap();
+    release(&mut rig, "a", &id);
+    let other = (2..255).map(|last| format!("198.18.0.{last}"));
+    let refusals: Vec<_> = other.filter_map(|it| claim(&mut rig, "a", Some(&it)).err()).collect();
+    assert!(refusals.iter().any(|it| it.contains("Quota exceeded") && it.contains("Try again")));
+    set_quota(&mut rig, json!({"floatingip": 200}));
+    claim(&mut rig, "a", None).unwrap();
+}

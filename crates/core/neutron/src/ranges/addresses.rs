@@ -31,9 +31,10 @@ pub(super) fn belongs(tenant: &Tenant, range: &NatRange) -> bool {
 
 /// Claims one more address on the router's external network, if there is one and the quota allows.
 /// The quota holds whoever asks, because it is an admin that boots every VM.
-pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_optional: bool) -> Option<()> {
-    let quota = edit.cloud.default_quotas().public_addresses(edit);
-    let limits = ClaimLimits { quota, is_optional };
+pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> Option<()> {
+    let limits = edit.cloud.default_quotas().public_addresses(edit);
+    // Packets alone cause growth, so it always leaves the other tenants their half.
+    let limits = if is_growth { ClaimLimits { shares_from: Some(0), ..limits } } else { limits };
     let network = gateway(edit, router)?.network;
     let is_own = network.tenant == edit.id();
     let provider = if is_own { Tenant::clone(edit) } else { edit.cloud.tenant(network.tenant)? };

@@ -83,9 +83,10 @@ impl External {
         wish: Wish<'_>,
     ) -> Result<PublicAddress> {
         let holder = edit.object_ref(holder);
-        let quota = edit.cloud.default_quotas().public_addresses(edit);
-        let limits =
-            ClaimLimits { quota: quota.filter(|_| !caller.is_admin()), is_optional: false };
+        let limits = match caller.is_admin() {
+            true => ClaimLimits::default(),
+            false => edit.cloud.default_quotas().public_addresses(edit),
+        };
         let mut refusal = ClaimError::Exhausted(None);
         for subnet in self.subnets_for(caller, wish)? {
             match edit.claims.claim(&subnet, wish.address, holder, limits) {
@@ -127,12 +128,16 @@ impl External {
                  can come for whoever used them since. {}",
                 retry(wait)
             )),
-            ClaimError::OverQuota => Error::conflict(
-                "OverQuota",
-                "Quota exceeded for resources: ['public_address']. It counts floating IPs, routers' \
-                 addresses, and released addresses while they rest. Release one, which this project \
-                 may take again at once, or ask an admin to raise the quota.",
-            ),
+            ClaimError::OverQuota(wait) => {
+                let message = format!(
+                    "Quota exceeded for resources: ['public_address']. It counts floating IPs, \
+                     routers' addresses, and released addresses while they rest; unless it is set, \
+                     it is also half of the free pool. This project may take back what it releases \
+                     at once. An admin can raise the quota. {}",
+                    wait.map(retry).unwrap_or_default()
+                );
+                Error::conflict("OverQuota", message.trim_end())
+            }
         }
     }
 

@@ -3,6 +3,7 @@
 use std::str::FromStr;
 
 use super::{Kind, QuotaOverrides, Tenant};
+use crate::ClaimLimits;
 
 /// Stands for all of a tenant's public addresses: floating IPs, routers' own, those that routers
 /// took for source NAT, and those that it released and that still rest.
@@ -12,6 +13,10 @@ pub(crate) const PUBLIC_ADDRESSES: Kind = Kind::NatAddress;
 /// limit and this many more, for routers.
 const ADDRESSES_FOR_ROUTERS: i64 = 10;
 const UNSET: i64 = i64::MIN;
+
+/// No default suits every size of pool. So beyond this many addresses, a tenant whose quota nobody
+/// has set can take at most half of what the others leave.
+const ADDRESSES_BEFORE_SHARING: usize = 30;
 
 /// One address has the first NAT ranges of 100 VMs. A tenant gets one beyond its quota for this many
 /// running VMs, so that any number of them can boot. Only an admin, such as Nova, can bind a port.
@@ -24,7 +29,7 @@ const LIMITED: [(Kind, &str, i64); 10] = [
     (Kind::SubnetPool, "subnetpool", 100),
     (Kind::Port, "port", 10_000),
     (Kind::Router, "router", 100),
-    (Kind::FloatingIp, "floatingip", 50),
+    (Kind::FloatingIp, "floatingip", 1_000),
     (PUBLIC_ADDRESSES, "public_address", UNSET),
     (Kind::PortForwarding, "port_forwarding", 10_000),
     (Kind::Group, "security_group", 1_000),
@@ -66,10 +71,17 @@ impl Quotas {
         self
     }
 
-    /// The most public addresses that `tenant` may hold and have resting, given these defaults.
-    pub(crate) fn public_addresses(self, tenant: &Tenant) -> Option<usize> {
-        let limit = usize::try_from(self.of(tenant).limit(PUBLIC_ADDRESSES)).ok()?;
-        Some(limit.saturating_add(tenant.addresses_beyond_quota()))
+    /// What limits the public addresses that `tenant` holds and has resting, given these defaults.
+    pub(crate) fn public_addresses(self, tenant: &Tenant) -> ClaimLimits {
+        let mut overrides = tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.0);
+        let is_set = self.limit(PUBLIC_ADDRESSES) != UNSET
+            || overrides.any(|(kind, _)| [Kind::FloatingIp, PUBLIC_ADDRESSES].contains(kind));
+        let for_vms = tenant.addresses_beyond_quota();
+        let limit = usize::try_from(self.of(tenant).limit(PUBLIC_ADDRESSES)).ok();
+        ClaimLimits {
+            quota: limit.map(|limit| limit.saturating_add(for_vms)),
+            shares_from: (!is_set).then_some(ADDRESSES_BEFORE_SHARING + for_vms),
+        }
     }
 
     fn limit(self, of: Kind) -> i64 {
