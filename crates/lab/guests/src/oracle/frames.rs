@@ -7,8 +7,9 @@ use meshgate_workload::{ChangeIx, HostIx, PUBLIC_RANGE, Protocol};
 use super::{Case, Oracle, translations::Holder};
 use crate::{
     Violation,
-    call::{Call, Party, Span, Time},
-    packet::{self, FIRST_TTL, Mark, Purpose, Segment},
+    call::{Call, GIVE_UP, Party, Span, Time},
+    packet::{self, FIRST_TTL, Mark, Purpose, Segment, Turn},
+    timeouts,
     world::Subject,
 };
 
@@ -28,7 +29,11 @@ enum Doubt {
     Source,
     /// Is this other user of its translation still there?
     Shared(Holder),
+    /// A repeat of its SYN opened another translation. Had its VM just lost its floating IP?
+    Reopened,
 }
+
+const CHANGED: &str = "its translation changed";
 
 /// What a violation is counted by, however many frames show it.
 #[derive(Hash)]
@@ -76,7 +81,11 @@ impl Oracle {
             && receiver.vm().is_none();
         let renewed = may_time_out.then(|| self.idle_times.observe(&segment, now)).flatten();
         if let Err(why) = self.check_addresses(&segment, renewed) {
-            self.convict(Violation::Mistranslated, &sighting, why);
+            let opened = self.syn_sources.get(&(mark.caller, mark.caller_port, mark.callee), now);
+            match why == CHANGED && opened.is_some_and(|source| *source == segment.source) {
+                true => self.defer(Sighting { doubt: Doubt::Reopened, ..sighting }),
+                false => self.convict(Violation::Mistranslated, &sighting, why),
+            }
             return None;
         }
         let call = self.call_of(&segment);
@@ -85,6 +94,11 @@ impl Oracle {
             self.convict(Violation::Damaged, &sighting, &format!("its TTL fell by {hops}"));
         }
         if mark.turn.is_callers() && call.is_snat() {
+            let may_change = |vm| !self.world.history(Subject::FloatingOf(vm)).is_empty();
+            if mark.turn == Turn::Syn && mark.caller.vm().is_some_and(may_change) {
+                let connection = (mark.caller, mark.caller_port, mark.callee);
+                self.syn_sources.insert(connection, segment.source, now + timeouts::TCP_TRANSITORY);
+            }
             if call.is_outbound()
                 && let Some(holder) = self.translations.observe(&segment, now)
             {
@@ -220,7 +234,7 @@ impl Oracle {
         let address = if call.is_outbound() { mark.address } else { *at_caller.ip() };
         let seen = SocketAddrV4::new(address, mark.seen_port);
         let is_kept = mark.seen_port == 0 || seen == at_caller || renewed == Some(at_caller);
-        is_kept.then_some(()).ok_or("its translation changed")
+        is_kept.then_some(()).ok_or(CHANGED)
     }
 
     fn call_of(&self, segment: &Segment) -> Call {
@@ -243,6 +257,12 @@ impl Oracle {
                 if !holding.is_some_and(|holding| self.facts.may_be(holding, true, &call, span)) {
                     let why = "it came from a floating IP that is not its VM's";
                     self.convict(Violation::Mistranslated, sighting, why);
+                }
+            }
+            // The release cut the handshake, and the repeated SYN rightly began a new one.
+            Doubt::Reopened => {
+                if !self.facts.may_lose_address(&call, Span::new(span.from - GIVE_UP, span.until)) {
+                    self.convict(Violation::Mistranslated, sighting, CHANGED);
                 }
             }
             Doubt::Shared(holder) => {

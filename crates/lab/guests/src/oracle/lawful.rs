@@ -234,7 +234,7 @@ impl Facts {
     }
 
     /// A call through NAT relies on its VM's floating IP, if that has one.
-    fn may_lose_address(&self, call: &Call, span: Span) -> bool {
+    pub(super) fn may_lose_address(&self, call: &Call, span: Span) -> bool {
         let Some(caller) = call.caller.vm().filter(|_| call.is_snat()) else { return false };
         self.switches(Subject::FloatingOf(caller)).any(|(change, holds)| {
             !holds && self.was_sent(change, span.until) && !self.is_everywhere(change, call, span)

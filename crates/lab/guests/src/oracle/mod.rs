@@ -14,7 +14,7 @@ mod marks;
 mod translations;
 mod tuples;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, net::SocketAddrV4, sync::Arc};
 
 pub(crate) use connections::{Attempt, Check, Wait};
 pub(crate) use excuses::Tries;
@@ -30,7 +30,8 @@ use self::{
 };
 use crate::{
     Notice, Tally,
-    call::{Call, NEVER, Time},
+    call::{Call, NEVER, Party, Time},
+    expiring::Expiring,
     seating::ShardIx,
     world::World,
 };
@@ -58,6 +59,8 @@ pub(crate) struct Oracle {
     strays: Identities,
     translations: Translations,
     idle_times: IdleTimes,
+    /// The public end of each connection's latest SYN, for VMs whose floating IP ever changes.
+    syn_sources: Expiring<(Party, u16, Party), SocketAddrV4>,
     tuples: UsedTuples,
 }
 
@@ -73,6 +76,7 @@ impl Oracle {
             strays: Identities::default(),
             translations: Translations::new(interval),
             idle_times: IdleTimes::default(),
+            syn_sources: Expiring::default(),
             tuples: UsedTuples::new(&world.plan),
             world,
         }
@@ -91,6 +95,7 @@ impl Oracle {
     /// Frees some of what has expired.
     pub fn sweep_some(&mut self, now: Time) {
         self.idle_times.sweep_some(now);
+        self.syn_sources.sweep_some(now);
         self.tuples.sweep_some(now);
     }
 

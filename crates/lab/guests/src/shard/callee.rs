@@ -60,8 +60,9 @@ impl Shard {
     }
 
     fn accept(&mut self, syn: &Segment, mut answer: Segment) {
-        // A repeated SYN must get the same number.
-        answer.sequence = syn.sequence.wrapping_mul(0x9e37_79b9) ^ u32::from(syn.mark.caller_port);
+        // A repeated SYN must get the same number, unless it has another translation.
+        let source = syn.source.ip().to_bits() ^ u32::from(syn.source.port()) << 16;
+        answer.sequence = (syn.sequence ^ source).wrapping_mul(0x9e37_79b9);
         answer.acknowledged = syn.sequence.wrapping_add(1);
         self.send_as(answer, Turn::SynAck, SYN | ACK);
     }

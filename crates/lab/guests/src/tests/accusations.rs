@@ -287,3 +287,35 @@ fn a_probe_that_is_slow_or_lost_shows_no_late_change() {
     assert!(judge(|trip, age| trip.copies &= u8::from(age > 3100 * MILLISECOND)));
     assert!(judge(|trip, age| trip.copies &= u8::from(age < SECOND)));
 }
+
+#[test]
+fn a_syn_that_is_repeated_across_a_release_may_get_another_translation() {
+    let plan = plan("", &[]);
+    let release = plan
+        .changes
+        .iter()
+        .map(|it| it.action)
+        .find(|it| matches!(it, Action::Release { .. }))
+        .unwrap();
+    let Action::Release { floating, vm } = release else { unreachable!() };
+    let first = SocketAddrV4::new(plan.floating_ips[floating as usize].address, 5000);
+    let judge = |is_released: bool, is_repeated: bool| {
+        let mut rig = Rig::new(&plan);
+        if is_released {
+            rig.tell(release, Step::Saved, 1100 * MILLISECOND);
+        }
+        let call = rig.call(Party::Vm(vm), SERVER, Protocol::Tcp);
+        let syn = rig.frame(call, 5000, Turn::Syn, SECOND);
+        rig.arrive(Segment { source: first, ..syn }, SERVER, SECOND);
+        if is_repeated {
+            rig.arrive(Segment { source: public(9), ..syn }, SERVER, 1200 * MILLISECOND);
+        }
+        let mut request = rig.frame(call, 5000, Turn::Request, 1300 * MILLISECOND);
+        (request.mark.address, request.mark.seen_port) = (*first.ip(), first.port());
+        rig.arrive(Segment { source: public(9), ..request }, SERVER, 1300 * MILLISECOND);
+        found(&rig.finish())
+    };
+    assert_eq!(judge(true, true), []);
+    assert_eq!(judge(false, true), [Mistranslated]);
+    assert_eq!(judge(true, false), [Mistranslated]);
+}
