@@ -19,8 +19,10 @@ pub(crate) struct Attempt {
     pub caller_port: u16,
     pub span: Span,
     pub replied: Option<Time>,
-    /// The first frame that had to be sent again.
+    /// The first frame that timed out and was sent again.
     pub retried: Option<Turn>,
+    /// Whether a server refused its SYN, because it had the tuple in TIME_WAIT.
+    pub met_time_wait: bool,
     /// The frame that never got an answer.
     pub failed: Option<Turn>,
     /// How that frame was tried.
@@ -100,7 +102,12 @@ impl Oracle {
                 self.facts.lost_last_ack(call, life)
             }),
         };
-        let excuse = excuse.or(is_lost.then_some(Excuse::HostFault));
+        // No NAT can rest each port for a minute while one VM calls one server a thousand times a
+        // second. TCP then recovers in one round trip; only that is excused.
+        let has_recovered = attempt.met_time_wait && retried.or(failed).is_none();
+        let excuse = excuse
+            .or(is_lost.then_some(Excuse::HostFault))
+            .or(has_recovered.then_some(Excuse::TimeWait));
         if attempt.offered {
             self.score(attempt, excuse);
         }

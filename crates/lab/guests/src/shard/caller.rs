@@ -5,7 +5,7 @@
 //!                Request > Reply                       UDP, and each turn of a standing one
 //! ```
 
-use std::net::SocketAddrV4;
+use std::{mem, net::SocketAddrV4};
 
 use meshgate_workload::Protocol;
 use rand::Rng;
@@ -265,7 +265,8 @@ impl Shard {
             return;
         }
         let reset = connection.segment(Turn::Reset, 0, Message(0));
-        let is_first = connection.retried.replace(Turn::Syn).is_none();
+        let is_first =
+            !mem::replace(&mut connection.met_time_wait, true) && connection.retried.is_none();
         self.send(Segment { sequence: ack.acknowledged, flags: RST, ..reset });
         if is_first {
             self.transmit_turn(slot);
@@ -314,7 +315,7 @@ impl Shard {
 
     /// Tells the oracle how an exchange ended.
     fn report(&mut self, slot: Slot, turn: Turn, answered: bool) {
-        let Connection { call, role, caller_port, asked, replied, retried, .. } =
+        let Connection { call, role, caller_port, asked, replied, retried, met_time_wait, .. } =
             self.connections[slot];
         let (span, tries) =
             (Span::new(self.connections[slot].scheduled, self.now), self.connections[slot].tries());
@@ -322,8 +323,17 @@ impl Shard {
             (Role::Denied | Role::Probe { .. } | Role::Cold(_), _) => {}
             (_, None) => {
                 let (failed, offered) = ((!answered).then_some(turn), role == Role::Offered);
-                let attempt =
-                    Attempt { call, caller_port, span, replied, retried, failed, tries, offered };
+                let attempt = Attempt {
+                    call,
+                    caller_port,
+                    span,
+                    replied,
+                    retried,
+                    met_time_wait,
+                    failed,
+                    tries,
+                    offered,
+                };
                 self.oracle.attempted(attempt);
             }
             (_, Some(last_answer)) => {

@@ -113,6 +113,7 @@ pub(super) struct Connection {
     /// How many whole rounds of transmissions came before those, without an answer.
     pub rounds: u16,
     pub retried: Option<Turn>,
+    pub met_time_wait: bool,
     pub replied: Option<Time>,
     /// When its last exchange completed. `None` during the first.
     pub last_answer: Option<Time>,
@@ -144,6 +145,7 @@ impl Connection {
             transmissions: 0,
             rounds: 0,
             retried: None,
+            met_time_wait: false,
             replied: None,
             last_answer: None,
             due: NEVER,

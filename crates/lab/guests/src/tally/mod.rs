@@ -193,6 +193,8 @@ pub enum Excuse {
     Loss,
     /// A recent change flips its verdict.
     Change,
+    /// Its server had the tuple in TIME_WAIT, and it got through at once after resetting that.
+    TimeWait,
 }
 
 /// How often something happened, and a few of the cases in words.

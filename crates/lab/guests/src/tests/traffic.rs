@@ -175,9 +175,15 @@ fn reuse_ports(drops_old_acks: bool) -> Tally {
 }
 
 #[test]
-fn a_server_in_time_wait_costs_a_retry_if_its_ack_gets_through_and_the_connection_if_not() {
+fn a_server_in_time_wait_costs_a_round_trip_if_its_ack_gets_through_and_the_connection_if_not() {
     let tally = reuse_ports(false);
     assert_eq!(tally.violations, BTreeMap::new());
-    assert!(tally.work.time_wait_collisions > 3 && tally.retried.count > 3, "{:?}", tally.work);
-    assert!(reuse_ports(true).violations.contains_key(&Violation::WronglyDropped));
+    assert!(
+        tally.excuses[&Excuse::TimeWait] > 3 && tally.retried.count == 0,
+        "{:?}",
+        tally.retried
+    );
+    let stuck = reuse_ports(true);
+    assert!(stuck.violations.contains_key(&Violation::WronglyDropped));
+    assert!(!stuck.excuses.contains_key(&Excuse::TimeWait));
 }
