@@ -13,7 +13,7 @@ AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 AGENT_FLAGS += -C link-arg=-Wl,-T,$(CURDIR)/crates/services/agent/hot-code.ld
 endif
 
-.PHONY: build guest demo test lint explore mutants linearizability promises clients tempest terraform openstack rehearse clean help
+.PHONY: build guest demo test lint explore mutants planted linearizability promises clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -45,8 +45,11 @@ test: lint bin/etcd ## Run the lints and all tests
 explore: ## Run the simulator on 10,000 seeds; ARGS='--seeds N', or ARGS='--trace SEED'
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
 
-mutants: ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
+mutants: $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
 	python3 tests/mutants/run.py $(ARGS)
+
+planted: bin/etcd ## The part of `mutants` that tests the benchmark; ARGS='NAME...' for some bugs
+	python3 tests/mutants/planted.py $(ARGS)
 
 SEEDS ?= 1 2 3
 linearizability: build ## Record API histories under faults, and check them with Porcupine

@@ -1,0 +1,85 @@
+//! Turns one planted bug on. `planted.py` copies this file into a scratch tree, as the module
+//! `meshgate_model::planted`. It is in no build of the product.
+#![allow(missing_docs)]
+
+use std::{
+    collections::BTreeMap,
+    env,
+    hash::{BuildHasher, RandomState},
+    sync::{
+        LazyLock, Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use crate::{Id, ObjectRef};
+
+/// The bug that is on in this process, and the share of its chances that it takes.
+static BUG: LazyLock<(String, f64)> = LazyLock::new(|| {
+    let var = |name| env::var(name).unwrap_or_default();
+    let is_here = env::var("PLANTED_HOST").map_or(true, |host| env::args().any(|arg| arg == host));
+    let name = if is_here { var("PLANTED_BUG") } else { String::new() };
+    (name, var("PLANTED_SHARE").parse().unwrap_or(1.0))
+});
+
+/// Whether this agent is cut off from its relays.
+pub static IS_CUT: AtomicBool = AtomicBool::new(false);
+
+pub fn is_on(name: &str) -> bool {
+    BUG.0 == name
+}
+
+/// Whether the bug strikes now. Ask last, once it would make a difference.
+pub fn strikes(name: &str) -> bool {
+    static HAS_STRUCK: AtomicBool = AtomicBool::new(false);
+    let strikes = is_on(name) && RandomState::new().hash_one(()) as f64 <= BUG.1 * u64::MAX as f64;
+    if strikes && !HAS_STRUCK.swap(true, Relaxed) {
+        eprintln!("the planted bug has struck");
+    }
+    strikes
+}
+
+/// When each rule that was wrongly kept should have been deleted.
+static KEPT_RULES: Mutex<BTreeMap<Id, Instant>> = Mutex::new(BTreeMap::new());
+
+pub fn keeps_rule(rule: Id) -> bool {
+    let keeps = strikes("delete-never") || strikes("delete-late");
+    keeps && KEPT_RULES.lock().unwrap().insert(rule, Instant::now()).is_none()
+}
+
+pub fn is_deleted_at_last(rule: Id) -> bool {
+    KEPT_RULES.lock().unwrap().get(&rule).is_some_and(|at| at.elapsed() > Duration::from_secs(5))
+}
+
+/// Stands between a host and its VMs.
+pub fn deliver(mut port: ObjectRef, frame: &[u8], mut deliver: impl FnMut(ObjectRef, &[u8])) {
+    if frame.len() < 34 || frame[12..14] != [8, 0] {
+        return deliver(port, frame);
+    }
+    if strikes("loss") || IS_CUT.load(Relaxed) && strikes("dead-when-cut") {
+        return;
+    }
+    let mut frame = frame.to_vec();
+    if is_on("leak") {
+        port = twin(port, &frame[30..34]).filter(|_| strikes("leak")).unwrap_or(port);
+    }
+    if strikes("checksum") {
+        frame[24] ^= 1;
+    }
+    // Two 16-bit words of a TCP payload change places, which leaves its checksum right.
+    if frame[23] == 6 && frame.len() > 160 && strikes("payload") {
+        frame[120..124].rotate_left(2);
+    }
+    if strikes("duplicate") {
+        deliver(port, &frame);
+    }
+    deliver(port, &frame);
+}
+
+/// Another tenant's port on this host that has had frames for the same address.
+fn twin(port: ObjectRef, address: &[u8]) -> Option<ObjectRef> {
+    static LAST: Mutex<BTreeMap<Vec<u8>, ObjectRef>> = Mutex::new(BTreeMap::new());
+    let first = *LAST.lock().unwrap().entry(address.to_vec()).or_insert(port);
+    (first.tenant != port.tenant).then_some(first)
+}
