@@ -42,7 +42,7 @@ const WORDS: [(&str, &str, &str); 14] = [
     (
         "Connections",
         "Excused",
-        "connections do not count towards first try or set-up, because the workload itself disturbed them: a VM was deleted or stopped for a move, a fault was on their path, or a change to their rules was less than 3 s old. They are still checked for leaks.",
+        "connections do not count towards first try or set-up, because the workload itself disturbed them: a VM was deleted or stopped for a move, a fault was on their path, a change to their rules was less than 3 s old, or their server was in TIME_WAIT. A pause or a fault excuses only delay: afterwards they must work. All are still checked for leaks.",
     ),
     (
         "Connections",
