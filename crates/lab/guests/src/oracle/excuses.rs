@@ -72,8 +72,10 @@ impl Facts {
     /// Whether a new connection is to be tried for longer, because a pause or packet loss may
     /// have held up its last try. Otherwise nobody would see whether they had broken it for good.
     pub fn is_only_delayed(&self, call: &Call, life: Span, tries: Tries) -> bool {
-        let mut delays =
-            self.outages.iter().filter(|it| matches!(it.harm, Harm::Pause | Harm::Lose(_)));
+        let mut delays = self
+            .outages
+            .iter()
+            .filter(|it| matches!(it.harm, Harm::Pause | Harm::Slow(_) | Harm::Lose(_)));
         let when = tries.around_last();
         let is_delayed = self.pause_explains(call, when).is_some()
             || delays.any(|it| self.outage_explains(it, call, life, when, tries.count).is_some());
