@@ -69,4 +69,18 @@ It, `bug-erased-move` and `bug-revived-port` were put in by hand at b981097, not
 - Some mutants were first "caught" by a seed or a test that failed without them. Those results were
   thrown away, and the script now runs every check on the unchanged code first.
 - No mutant touches the shells of the agent, relay or API server, or a rule about cost or fairness.
-  The benchmark's oracle was not run on any.
+
+## Bugs planted for the benchmark
+
+All work on speed is judged by `meshgate bench`, so it too must be able to fail. A review planted
+20 bugs, and 12 passed; [oracle.md](oracle.md#what-a-review-found) says what changed. `make planted`,
+which `make mutants` runs first, keeps those 20 in `tests/mutants/planted/`. Two of them come in two strengths.
+
+- **A build for each bug,** as above, would spend minutes in the compiler for each run of 15 s.
+- **A feature in the product** is one wrong flag away from being shipped.
+- **One scratch build with all the hooks, and a switch.** Chosen. A hook is found anywhere in its
+  crate by one line of text, and seven bugs share the line where a frame goes to a VM.
+
+A bug counts as caught only if it struck, the run failed, and the report shows that bug's own
+symptom. Otherwise a starved machine would catch them all. Each workload first runs with no bug on.
+

@@ -26,13 +26,13 @@ callee never retransmits by itself. The caller asks again, at about the moment t
 ## What is lawful
 
 A host may hold any version from 3 s ago to the newest sent. The oracle keeps no versions. A call
-depends on at most four subjects: its two VMs, a rule, and a route or a floating IP. Each has a
+depends on a few subjects: its two VMs, a rule and their groups, and a route or a floating IP. Each has a
 short history of changes, and a verdict walks only those.
 
 This is a little more lenient than whole versions: it accepts a rule from one lawful version with
 a VM from another. Order is checked apart, by probes and by the agents' apply logs.
 
-One rule is stricter than the 3 s. Once a floating IP has a new owner, reaching the former one is
+One rule is stricter than the 3 s. Once another tenant has a floating IP, reaching the former holder is
 a leak, however stale a gateway may lawfully be.
 
 ## Facts come late
@@ -110,7 +110,89 @@ A starved generator makes false violations. At a load average of 870 its threads
 and more, and it counted 1,906 broken connections. The oracle does not excuse its own stalls, since
 that could hide real ones. Read `generator_lag_p99_ms` and `socket_drops` before any other figure.
 
+## What a review found
+
+Someone who had not written the benchmark planted 20 bugs in the product, and 12 passed it. Among
+them were "no firewall for traffic from the Internet" and "a host cut from its relay delivers
+nothing". The same review got accusations out of a sound product. The verdicts were mostly right;
+the load never asked the question, or an excuse was wider than its cause.
+[mutants.md](mutants.md#bugs-planted-for-the-benchmark) has the results now.
+
+### Asking more, at the same cost
+
+Workload files that we cannot edit must get the new checks, at the rate that they name.
+
+- **New keys, off by default.** Nothing changes for old files, and nothing is checked in them.
+- **Extra traffic beside the mix.** Then 250,000 connections a second would no longer be that.
+- **New kinds inside the existing shares.** Chosen. A denied call from the outside is one of the
+  `denied`, a ping one of the datagram exchanges. Only changes of group come on top, one for four
+  rule edits. MACs that differ need a key, since `same_addresses` promises that they do not.
+
+Egress rules need each group's default rule deleted, and the API has no bulk delete. At full size
+that is 9,000 more writes while loading, so only one tenant in four does it.
+
+A payload of zeros hides a zeroed or swapped one. A generator seeded for each packet would cost a
+multiplication for every 8 bytes, twice. We copy from a 2 KiB table at an offset that the sequence
+number gives, and compare with `memcmp`.
+
+To measure the cost without the kernel's share, one thread played `corvale.toml`'s full fleet against
+the stand-in at 30,000 connections a second, and we summed its CPU time. Three pairs ran side by side,
+at a load average of 250. Before these changes (a7ca4f0) a connection took 20.7, 24.2 and 21.7 µs, and after
+them 22.7, 22.7 and 20.6. It had 6.31 frames before, and 6.29 after.
+
+The first run with calls to floating IPs reported 6 loops. They were frames that went to a gateway
+and came back to the same host, which is right for two VMs that share one. Such a frame makes two trips.
+
+### TIME_WAIT
+
+The servers follow Linux for a client without timestamps. A SYN has no room for them beside the
+mark, and it is the harder case. The first run showed what the stateless servers had hidden:
+`nat.toml --scale 0.02` had 5,618 connections that never opened, because the host dropped the old
+ACK that would have let its guest reset the tuple. After the datapath's fix there were none.
+
+1,481 SYNs, 1.5% of that run, still met TIME_WAIT, and that failed its limit on first try. One VM
+there calls three servers hundreds of times a second, and at full size no 65,536 ports could each rest for a minute.
+We could count these as failures, and fail a workload that no NAT can pass; or as successes, and
+hide them. They are excused under a reason of their own, and only if no timer fired.
+
+### Excuses
+
+A fault used to excuse any connection that it touched, even one that never worked again. Now it
+excuses a failure only if it was on at the last try. That alone would leave a hole: loss that lasts
+the whole run is on at every try. So guests keep trying through pauses and loss, and loss explains
+a silence only while bad luck could cause it. At 0.1% that is one round of six tries.
+
+The first run of `migrations.toml` with that rule failed 26 connections, and those listed all died
+at the FIN. At 20% loss the last ACK and three repeats of the FIN are lost about once in 300 closes,
+and by the fourth repeat the host has forgotten the connection. That timeout is documented and no
+data is lost, so the oracle allows just that case. [promises.md](../docs/promises.md#known-gaps) lists it.
+
+### False accusations
+
+`tests/accusations.rs` has each from both sides: the lawful history, and the nearest unlawful one.
+
+| it said | because | now |
+|---|---|---|
+| two connections share a translation | a SYN's copy sat 4 s in a paused gateway, and was dated from its arrival | frames are dated from when they were sent |
+| a translation changed (444 of 445 cases under overload) | UDP had been idle for its timeout | allowed if the timeout can have run, from the last frame's sending to this one's arrival |
+| an answer went to another socket | every guest counted ports from 4096, so a deleted VM's heir had its tuple | ports are random; the heir may get it only if it has opened that tuple |
+| a leak | a call for a *refused* claimant reached the address's last holder | a late change |
+| 2,809 wrongly allowed | each frame behind a few late changes was counted | one for each change and host |
+| 3,160 changes were late, while apply p99 was 227 ms | a probe was lost or slow | late only if no probe sent by then is answered within 5 s. If an earlier one passed, the check is repeated |
+| a translation changed | a floating IP was released between two copies of a SYN | allowed for that handshake only |
+
+We met the last one ourselves, on a starved machine. In three later runs there, the generator was
+11 to 23 s late. They were invalid, with thousands of broken connections, and had no `leaked`,
+`mistranslated` or `wrongly_allowed`.
+
+The oracle first imported the datapath's timeouts. The layering test refused that, rightly: a wrong
+timeout would have excused itself. It has its own copy, and a test fails when the two differ.
+
 ## Known gaps
 
 - "Past a documented quota" is not an excuse here. Such drops count as `wrongly_dropped`.
 - A copy delivered to the wrong VM on another thread is judged as misdelivered, not as a duplicate.
+- Fragments and port forwards are never sent, and egress rules are tried only towards the outside.
+- Only outside servers keep TIME_WAIT. A ping's reply has `reply_bytes`, not the request's length.
+- A VM that is out of NAT ports may take one from a DNS exchange that has been quiet for 5 s. If that
+  was a standing connection with a longer interval, the oracle calls it `mistranslated`.
