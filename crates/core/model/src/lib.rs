@@ -10,6 +10,7 @@ mod mac;
 mod object;
 mod port;
 mod transaction;
+mod trust;
 mod version;
 
 pub use change::{Change, DecodeError, Head, Record, STORE_FORMAT};
@@ -26,4 +27,5 @@ pub use transaction::{
     Commit, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, SideGuard, SideWrite,
     Snapshot, Transaction,
 };
+pub use trust::Trust;
 pub use version::{Epoch, Revision, Version};

@@ -33,6 +33,13 @@ pub const BEACON_WAIT: Duration = ms(60);
 /// The least and the most time between an agent's rounds of beacons.
 pub const SEEK_PAUSE: (Duration, Duration) = (ms(200), ms(400));
 
+/// An agent that has rebooted waits this long for the store's leader to confirm its relay. After
+/// that it is sent what the relay has, as unconfirmed.
+pub const LEADER_WAIT: Duration = ms(1000);
+
+/// It uses the log that it found on its disk if no relay has served it after this long.
+pub const RELAY_WAIT: Duration = ms(1500);
+
 /// What is left for the handshake and the catching up, even after a second round of beacons.
 const SLACK: Duration = ms(900);
 
@@ -49,6 +56,10 @@ const _: () = {
     assert!(
         STALE.as_millis() + MERGE_PERIOD.as_millis() + seek <= PROMISE.as_millis(),
         "a relay without a store"
+    );
+    assert!(
+        LEADER_WAIT.as_millis() + MERGE_PERIOD.as_millis() < RELAY_WAIT.as_millis(),
+        "a relay's config goes before a disk's, which may be older"
     );
 };
 

@@ -84,7 +84,11 @@ pub fn stream(input: &[u8]) {
         put_record(&mut log, &batch);
     }
     log.extend(input);
-    let witness = Witness { log: 1, revision: Revision::ZERO };
+    let witness = Witness {
+        log: 1,
+        revision: Revision::ZERO,
+        stage: meshgate_sync::follow::log::Stage::Confirmed,
+    };
     black_box(Replay::read(&log, witness).map(|replay| replay.checkpoint(1)).is_ok());
 }
 

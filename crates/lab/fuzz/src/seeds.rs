@@ -55,7 +55,13 @@ fn batch() -> Vec<u8> {
     let (entries, mut message) = (config::tenant(TENANT, 1), Vec::new());
     let frame =
         Frame { tenant: TENANT, kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
-    let batch = Batch { revision: Revision(1), stale_ms: 0, confirm: true, frames: vec![frame] };
+    let batch = Batch {
+        revision: Revision(1),
+        stale_ms: 0,
+        confirm: true,
+        current: true,
+        frames: vec![frame],
+    };
     put_message(&mut message, &ToAgent::Batch(batch));
     message
 }

@@ -136,7 +136,7 @@ impl World {
                 Frame { tenant, kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
             world.gateway.apply(&frame, world.now, &mut world.underlay);
         }
-        world.gateway.set_current(true);
+        world.gateway.set_trust(meshgate_model::Trust::Confirmed);
         world
     }
 

@@ -41,6 +41,14 @@ pub struct Args {
     #[arg(long)]
     pub dir: PathBuf,
 
+    /// Keep the config here instead, on a disk, so that it outlives a reboot that empties --dir
+    #[arg(long, value_name = "DIR")]
+    pub config_dir: Option<PathBuf>,
+
+    /// Never sync the config to disk; for hundreds of emulated hosts that share one
+    #[arg(long, help_heading = "Host")]
+    pub no_config_sync: bool,
+
     /// A folder outside --dir that is never restored from a copy, such as one under /run
     #[arg(long, value_name = "DIR")]
     pub witness_dir: PathBuf,
@@ -208,12 +216,19 @@ impl Args {
         };
     }
 
+    pub(crate) fn config_dir(&self) -> &std::path::Path {
+        self.config_dir.as_ref().unwrap_or(&self.dir)
+    }
+
     pub(crate) fn control(&self) -> ControlOptions {
         ControlOptions {
             name: self.name.clone(),
             relays: self.relays.clone(),
             credentials: self.credentials.clone(),
-            dir: self.dir.clone(),
+            dir: self.config_dir().to_owned(),
+            role: self.role,
+            // A gateway's word that it has a release must outlast a power loss.
+            sync: self.role == HostRole::Gateway || !self.no_config_sync,
             witness_dir: self.witness_dir.clone(),
             apply_log: self.apply_log.clone(),
         }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::Context;
+use meshgate_model::Trust;
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::stream::Frame;
 use mio::{Events, Poll, Token};
@@ -68,6 +69,7 @@ impl<R: Role> EventLoop<R> {
         let uplink = Uplink::new(Tunnel::open(args, registry)?);
         let server = Server::open(args, registry)?;
         let mut agent = Agent { role, uplink, desk: Desk::new(args), untrimmed_bytes: 0 };
+        agent.role.set_trust(Trust::Empty);
         let mut control =
             Control::open(&args.control(), registry, Source::Control.into(), &mut agent)?;
         control.set_cut(args.start_cut);
@@ -148,7 +150,7 @@ impl<R: Role> EventLoop<R> {
 
     fn follow_control(&mut self) {
         let status = self.control.status();
-        self.agent.role.set_current(status.current);
+        self.agent.role.set_trust(status.trust);
         if status.received_bytes > self.agent.desk.control.received_bytes {
             self.agent.role.heard_relay(Duration::from_millis(status.stale_ms.into()), now());
         }

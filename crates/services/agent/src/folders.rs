@@ -30,14 +30,14 @@ pub struct Folders {
 
 impl Folders {
     /// Makes the folders if they are missing, and keeps other agents out of them.
-    pub fn claim(data: &Path, witness: &Path) -> anyhow::Result<Self> {
+    pub fn claim(data: &Path, config: &Path, witness: &Path) -> anyhow::Result<Self> {
         let (data, witness) = (make(data, "--dir")?, make(witness, "--witness-dir")?);
         ensure!(
             !witness.starts_with(&data),
             "--witness-dir is inside --dir, so it cannot expose an old copy; put it under /run"
         );
         let _locks = [lock(&data, "--dir")?, lock(&witness, "--witness-dir")?];
-        let has_rebooted = note_boot(&data, &witness)?;
+        let has_rebooted = note_boot(&make(config, "--config-dir")?, &witness)?;
         Ok(Self { data, witness, has_rebooted, _locks })
     }
 
@@ -100,8 +100,8 @@ pub fn boot_id() -> anyhow::Result<Vec<u8>> {
 }
 
 /// Writes this boot's id in both folders. Returns whether they show an earlier boot and not this one.
-fn note_boot(data: &Path, witness: &Path) -> anyhow::Result<bool> {
-    let (boot, notes) = (boot_id()?, [data, witness].map(|folder| folder.join("last.boot")));
+fn note_boot(config: &Path, witness: &Path) -> anyhow::Result<bool> {
+    let (boot, notes) = (boot_id()?, [config, witness].map(|folder| folder.join("last.boot")));
     let noted = || notes.iter().filter_map(|note| fs::read(note).ok());
     let has_rebooted = noted().any(|id| id.len() == boot.len()) && noted().all(|id| id != boot);
     for note in &notes {

@@ -52,6 +52,7 @@ impl Errands {
         match message {
             FromAgent::Hello { .. } => {}
             FromAgent::Applied => fanout.applied(stream),
+            FromAgent::Synced(revision) => fanout.synced(stream, revision),
             FromAgent::Devices(devices) => fanout.set_devices(stream, devices),
             FromAgent::Want(want) => fanout.want(stream, want, now),
             FromAgent::Ranges(ask) => {

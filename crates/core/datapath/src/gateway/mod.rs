@@ -13,6 +13,7 @@ mod fragments;
 mod health;
 mod hold;
 mod identification;
+mod lease;
 mod nat_record;
 mod pools;
 mod recovery;
@@ -28,7 +29,7 @@ use std::{
 
 pub use fences::FENCE_BYTES;
 use ipnet::IpNet;
-use meshgate_model::{HostId, TenantId, Version};
+use meshgate_model::{HostId, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
@@ -37,6 +38,7 @@ use meshgate_wire::{
 };
 
 pub use self::health::{UplinkState, Withdrawal};
+use self::lease::{LEASE_MARK, Lease, Position};
 use self::{
     claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
     health::Health, hold::Hold, nat_record::NatRecord,
@@ -83,7 +85,7 @@ struct Stats {
 /// One gateway's datapath. Every `now` is the time since some fixed moment.
 pub struct Gateway {
     config: Config,
-    current: bool,
+    lease: Lease,
     health: Health,
     /// For the packets that it sends to hosts.
     marks: u8,
@@ -111,7 +113,7 @@ impl Gateway {
     pub fn new(settings: GatewaySettings, peers: Peers) -> Self {
         Self {
             config: Config::new(settings.name, settings.protected),
-            current: false,
+            lease: Lease::new(settings.seed),
             health: Health::default(),
             marks: 0,
             peers,
@@ -149,9 +151,15 @@ impl Gateway {
     }
 
     /// Says whether the config is proven to hold every release that this gateway has confirmed.
-    /// An older copy could give one tenant's packets to an address's former owner.
-    pub fn set_current(&mut self, current: bool) {
-        self.current = current;
+    /// An older copy could give one tenant's packets to an address's former owner, so without
+    /// that proof it forwards only on a lease from other gateways.
+    pub fn set_trust(&mut self, trust: Trust) {
+        self.lease.trust = trust;
+    }
+
+    /// Until when it forwards, unless its lease is renewed. `None` if it does not.
+    pub fn in_service_until(&self) -> Option<Duration> {
+        self.id().and(self.lease.until())
     }
 
     /// Whether it forwards.
@@ -197,8 +205,15 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
+        self.lease.expire(now);
         let result = self.authenticate(from, datagram, sink).and_then(|header| {
             let payload = &datagram[HEADER_BYTES..];
+            if matches!(header.kind, Kind::Probe | Kind::ProbeReply)
+                && header.marks & LEASE_MARK != 0
+            {
+                return self.exchange_lease(&header, from, payload, now, sink);
+            }
+            self.serving_as()?;
             match header.kind {
                 Kind::Data => {
                     self.update_marks(now);
@@ -223,6 +238,7 @@ impl Gateway {
     /// An IP packet from the outside.
     pub fn from_outside(&mut self, packet: &[u8], now: Duration, sink: &mut impl GatewaySink) {
         self.update_marks(now);
+        self.lease.expire(now);
         let result = self.serving_as().and_then(|_| self.inbound(packet, now, sink));
         self.count(result);
     }
@@ -232,10 +248,17 @@ impl Gateway {
         self.expire(now);
         if self.health.next_probe() <= now {
             self.health.probed(now);
-            let others = self.config.gateways.iter().filter(|(id, _)| Some(**id) != self.id());
-            for (other, at) in others.map(|(&id, &at)| (id, at)).collect::<Vec<_>>() {
-                self.signal(other, at, (Kind::Probe, Header::HEALTH), &[], sink);
-            }
+            self.probe_others(Header::HEALTH, &[], sink);
+        }
+        if let Some(request) = self.lease.poll(now) {
+            self.probe_others(LEASE_MARK, &postcard::to_stdvec(&request).unwrap_or_default(), sink);
+        }
+    }
+
+    fn probe_others(&mut self, marks: u8, payload: &[u8], sink: &mut impl GatewaySink) {
+        let others = self.config.gateways.iter().filter(|(id, _)| Some(**id) != self.id());
+        for (other, at) in others.map(|(&id, &at)| (id, at)).collect::<Vec<_>>() {
+            self.signal(other, at, (Kind::Probe, marks), payload, sink);
         }
     }
 
@@ -244,6 +267,7 @@ impl Gateway {
     }
 
     fn expire(&mut self, now: Duration) {
+        self.lease.expire(now);
         for _ in 0..self.early.expire(now) {
             self.stats.drops.count(DropReason::NotOwner);
         }
@@ -258,6 +282,7 @@ impl Gateway {
     /// When to call [`on_timer`](Self::on_timer). `None` while nothing waits.
     pub fn next_deadline(&self) -> Option<Duration> {
         [
+            self.lease.deadline(),
             self.early.deadline(),
             self.early_replies.deadline(),
             self.fragments.early.deadline(),
@@ -299,7 +324,7 @@ impl Gateway {
     }
 
     fn serving_as(&self) -> Result<HostId, DropReason> {
-        self.id().filter(|_| self.current).ok_or(DropReason::OutOfService)
+        self.id().filter(|_| self.lease.until().is_some()).ok_or(DropReason::OutOfService)
     }
 
     fn authenticate(
@@ -312,7 +337,7 @@ impl Gateway {
             BadTunnel::Malformed | BadTunnel::Format(_) => DropReason::MalformedTunnel,
             BadTunnel::Tag => DropReason::Forged,
         };
-        let id = self.serving_as()?;
+        let id = self.id().ok_or(DropReason::OutOfService)?;
         let sealed = Sealed::parse(datagram).map_err(reason)?;
         let (secret, _) = self.config.secret(sealed.claimed().tenant)?;
         let header = sealed.verify(&secret, id).map_err(reason)?;
@@ -368,6 +393,32 @@ impl Gateway {
         Ok(())
     }
 
+    /// Answers another gateway's request for a lease, or takes its answer.
+    fn exchange_lease(
+        &mut self,
+        header: &Header,
+        from: SocketAddr,
+        payload: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let gateways = &self.config.gateways;
+        if header.tenant != TenantId::FLEET || !gateways.contains_key(&header.sender) {
+            return Err(DropReason::Unsupported);
+        }
+        let own = Position::of(self.versions().map(|(_, version)| version));
+        let malformed = |_| DropReason::MalformedTunnel;
+        if header.kind == Kind::Probe {
+            let reply = self.lease.reply_to(postcard::from_bytes(payload).map_err(malformed)?, own);
+            let reply = postcard::to_stdvec(&reply).unwrap_or_default();
+            self.signal(header.sender, from, (Kind::ProbeReply, LEASE_MARK), &reply, sink);
+        } else {
+            let reply = postcard::from_bytes(payload).map_err(malformed)?;
+            self.lease.receive((header.sender, reply), own, gateways.len(), now);
+        }
+        Ok(())
+    }
+
     /// Sends another agent a message about this gateway itself.
     fn signal(
         &mut self,
@@ -378,7 +429,7 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) {
         let tenant = TenantId::FLEET;
-        let (Ok(sender), Ok((secret, _))) = (self.serving_as(), self.config.secret(tenant)) else {
+        let (Some(sender), Ok((secret, _))) = (self.id(), self.config.secret(tenant)) else {
             return;
         };
         let sequence = self.peers.next_sequence(receiver);

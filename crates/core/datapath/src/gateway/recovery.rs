@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{ObjectRef, TenantId};
+use meshgate_model::{ObjectRef, TenantId, Trust};
 use meshgate_wire::{
     packet::{Ipv4, Transport},
     stream::Frame,
@@ -86,7 +86,7 @@ impl Gateway {
 
     /// The first config that is current has every port that an earlier process can have served.
     fn start_record(&mut self) {
-        if self.current && self.coverage.is_none() {
+        if self.lease.trust == Trust::Confirmed && self.coverage.is_none() {
             let begin =
                 |at| Coverage::begin(self.config.newest_ranges(), at, millis(self.downtime));
             self.coverage = self.started_at.map(begin);

@@ -138,7 +138,7 @@ impl Bench {
         bench.write(LOW, 1, port(1, range(1000)));
         bench.write(HIGH, 1, port(1, range(1100)));
         bench.write(FLOATING, 1, port(1, floating()));
-        bench.gateway.set_current(true);
+        bench.gateway.set_trust(meshgate_model::Trust::Confirmed);
         bench
     }
 
@@ -388,9 +388,9 @@ fn it_is_silent_while_unproven_and_once_removed() {
         (bench.tunnel(&probe), bench.inbound(&udp(SERVER, "198.18.0.2:1")))
     };
     let silent = (Err(DropReason::OutOfService), Err(DropReason::OutOfService));
-    bench.gateway.set_current(false);
+    bench.gateway.set_trust(meshgate_model::Trust::Empty);
     assert_eq!(check(&mut bench), silent);
-    bench.gateway.set_current(true);
+    bench.gateway.set_trust(meshgate_model::Trust::Confirmed);
     assert_eq!(check(&mut bench), (Ok(vec![Output::ProbeReply]), reaches(FLOATING, 1)));
     bench.write(own, 2, None);
     assert_eq!(check(&mut bench), silent);

@@ -75,7 +75,7 @@ impl Host {
         let Some(tenant) = self.tenants.get_mut(&frame.tenant).filter(|t| !t.left) else {
             return touched;
         };
-        let (ports, flows) = (&mut self.ports, &self.flows);
+        let (ports, flows, mut losses) = (&mut self.ports, &self.flows, Vec::new());
         tenant.apply(frame, &mut self.hosts, |id, change| {
             let port = ObjectRef { tenant: frame.tenant, id };
             let config = match change {
@@ -90,7 +90,10 @@ impl Host {
             let custody = Custody { port, known_at: frame.version, ..Custody::default() };
             let unwitnessed = config.as_ref().zip(me).filter(|_| flows.witness.is_new());
             let owner = match unwitnessed.and_then(|(config, me)| as_if_lost(custody, config, me)) {
-                Some(lost) => ports.adopt(lost, flows, seed),
+                Some(lost) => {
+                    losses.extend(ports.owner_of(port).map(|owner| (owner, lost)));
+                    ports.adopt(lost, flows, seed)
+                }
                 None if is_mine => ports.adopt(custody, flows, seed),
                 None => ports.owner_of(port),
             };
@@ -103,6 +106,13 @@ impl Host {
         });
         if !is_delta {
             tenant.ports.shrink_to_fit();
+        }
+        for (owner, lost) in losses {
+            let Some(port) = self.ports.get_mut(owner) else { continue };
+            if let Some(custody) = after_later_loss(port.custody, lost) {
+                port.arrival = None;
+                self.amend(owner, |known| *known = custody);
+            }
         }
         touched.sort_unstable();
         touched.dedup();
@@ -147,4 +157,16 @@ fn as_if_lost(custody: Custody, config: &Port, me: HostId) -> Option<Custody> {
     let spares = ranges.filter(|range| range.state == RangeState::Spare);
     custody.doubt.spare = spares.map(|range| range.id).max().unwrap_or_default();
     Some(custody)
+}
+
+/// For a port that unconfirmed config had shown already. Newer config may show a later stay here, or
+/// a later spare range, and the host may have used either before it lost its witness.
+fn after_later_loss(known: Custody, lost: Custody) -> Option<Custody> {
+    (lost.holds > known.holds || lost.doubt.spare > known.doubt.spare).then(|| {
+        let Custody { successor, floor, known_at, .. } = known;
+        let mut custody = Custody { successor, floor, known_at, ..lost };
+        custody.holds = lost.holds.max(known.holds);
+        custody.doubt.spare = lost.doubt.spare.max(known.doubt.spare);
+        custody
+    })
 }

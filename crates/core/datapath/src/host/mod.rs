@@ -71,6 +71,8 @@ pub struct Host {
     ports_due: Millis,
     /// The first config has come to a new witness, and the ports in it have yet to be tended.
     has_suspects: bool,
+    /// The config is no older than any that this host held before its witness was new.
+    is_current: bool,
     /// A number that no earlier life of this host has used.
     serial: u64,
 }
@@ -95,8 +97,19 @@ impl Host {
             started: false,
             ports_due: now,
             has_suspects: false,
+            is_current: true,
             serial: settings.seed,
             settings,
+        }
+    }
+
+    /// Says whether the config is known to be no older than any that this host has held. Until it is,
+    /// a host without a witness must assume that later config shows VMs which already ran here.
+    pub fn set_current(&mut self, is_current: bool) {
+        let was_current = std::mem::replace(&mut self.is_current, is_current);
+        if is_current && !was_current && self.flows.witness.is_new() {
+            self.has_suspects = true;
+            self.wake_ports_at(self.now);
         }
     }
 
@@ -159,7 +172,7 @@ impl Host {
         if !self.started || self.has_suspects {
             self.started = true;
             self.tend_all(sink);
-            if std::mem::take(&mut self.has_suspects) {
+            if std::mem::take(&mut self.has_suspects) && self.is_current {
                 self.flows.witness.set_seasoned();
             }
         }

@@ -115,6 +115,11 @@ impl Host {
     }
 
     fn answer_pull(&mut self, header: &Header, id: ObjectRef, pull: &Pull, sink: &mut dyn Sink) {
+        // Having no flows would pass for proof that the binding never ran here. But config from
+        // before a reboot may not show a binding that did.
+        if !self.is_current && self.flows.witness.is_new() && self.is_behind(header) {
+            return;
+        }
         if let Some(successor) = pull.successor() {
             // The port may be bound here in config that has yet to come, so the freeze is kept.
             let custody = Custody { port: id, known_at: header.version, ..Custody::default() };

@@ -65,7 +65,7 @@ impl Fanout {
         }
     }
 
-    fn admit(&mut self, stream: StreamId, now: Now) {
+    pub(super) fn admit(&mut self, stream: StreamId, now: Now) {
         let Some(reader) = self.readers.get_mut(&stream) else { return };
         let Some((host, role)) = self.catalog.enrolled(&reader.name) else {
             if self.fresh_at > Some(reader.opened + ENROLMENT_GRACE) {
@@ -73,14 +73,8 @@ impl Fanout {
             }
             return;
         };
-        // A gateway that lost its disk may have confirmed releases that this copy has not seen, and
-        // a host that lost its witness too may be running VMs that this copy does not place there.
-        let amnesiac = match role {
-            HostRole::Gateway => reader.held.is_empty(),
-            HostRole::Host => reader.floor == Revision::ZERO,
-        };
-        if self.catalog.revision < reader.floor || (amnesiac && self.fresh_at < Some(reader.opened))
-        {
+        let awaits_leader = reader.reboot.is_some_and(|it| it.is_waiting(self.fresh_at, now));
+        if self.catalog.revision < reader.floor || awaits_leader {
             return;
         }
         let known = |id| self.catalog.tenants.get(id).map(|tenant| tenant.version);
@@ -112,7 +106,7 @@ impl Fanout {
         reader.lingering.clear();
         let mut known: Vec<_> = reader.held.keys().copied().collect();
         // A host that has lost its memory must learn which VMs have left it, to answer for them.
-        if reader.floor == Revision::ZERO && known.is_empty() {
+        if reader.reboot.is_some() {
             let named = self.catalog.tenants.iter().filter(|(_, tenant)| tenant.names(host));
             known.extend(named.map(|(id, _)| id));
         }

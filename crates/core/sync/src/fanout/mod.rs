@@ -125,6 +125,13 @@ impl Fanout {
         }
     }
 
+    /// A gateway has its config as of `revision` on disk.
+    pub fn synced(&mut self, stream: StreamId, revision: Revision) {
+        if let Some(reader) = self.readers.get_mut(&stream) {
+            reader.synced = revision;
+        }
+    }
+
     /// A blocked stream is sent nothing, so a slow agent costs one batch of memory at most.
     pub fn set_blocked(&mut self, stream: StreamId, blocked: bool) {
         if let Some(reader) = self.readers.get_mut(&stream) {
@@ -143,12 +150,19 @@ impl Fanout {
         let stale = is_stale(self.stale_ms(now));
         for stream in self.wheel.advance(now) {
             self.end_lingering(stream, now);
+            if self.waiting.contains(&stream) {
+                self.admit(stream, now);
+            }
             let Some(reader) = self.readers.get(&stream) else { continue };
             // The next turn would come too late for the heartbeat; half a period absorbs jitter.
             let period =
                 if self.gateways.contains(&stream) { GATEWAY_HEARTBEAT } else { HEARTBEAT };
             let quiet = now + MERGE_PERIOD / 2 >= reader.last_sent + period;
-            let due = reader.is_owed() || quiet || stale != reader.told_stale;
+            let confirmed = reader.reboot.is_some_and(|it| it.is_confirmed(self.fresh_at));
+            let due = reader.is_owed()
+                || (confirmed && reader.identity.is_some())
+                || quiet
+                || stale != reader.told_stale;
             if due && reader.lane != Some(Lane::Join) {
                 self.enqueue(stream, Lane::Turn);
             }
@@ -191,7 +205,12 @@ impl Fanout {
                         self.next_paced.max(now.saturating_sub(PACE_SLACK)) + self.pace;
                 }
                 reader.last_sent = now;
-                reader.write_batch(&self.catalog, stale_ms, &mut self.scratch, out);
+                reader.write_batch(
+                    &self.catalog,
+                    (self.fresh_at, stale_ms),
+                    &mut self.scratch,
+                    out,
+                );
                 return Some(Send::To(stream));
             }
         }

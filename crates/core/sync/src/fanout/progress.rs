@@ -35,7 +35,8 @@ impl Fanout {
         let mut present = Vec::with_capacity(self.readers.len());
         for (host, role, reader) in self.served() {
             if role == HostRole::Gateway {
-                report.gateways.push((host, self.applied_by(reader)));
+                // Addresses are given out again on this word, so it must outlast a power loss.
+                report.gateways.push((host, self.applied_by(reader).min(reader.synced)));
             }
             if reader.is_present(now) {
                 present.push(host);

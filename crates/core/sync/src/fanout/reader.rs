@@ -11,7 +11,7 @@ use meshgate_wire::stream::{
 };
 
 use super::{catalog::Catalog, lanes::Lane, tenant::Audience};
-use crate::timing::{Now, is_stale};
+use crate::timing::{LEADER_WAIT, Now, is_stale};
 
 /// An agent that leaves a change unconfirmed for this long stops holding up `ACTIVE`.
 const UNRESPONSIVE: Duration = Duration::from_secs(1);
@@ -34,12 +34,38 @@ pub(super) struct Debt {
     pub since: Now,
 }
 
+/// When an agent started without proof of what it held before. A copy that the store's leader has
+/// confirmed since then is no older than that.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reboot {
+    at: Now,
+    waits_until: Now,
+}
+
+impl Reboot {
+    fn new(ago: Duration, now: Now) -> Self {
+        Self { at: now.saturating_sub(ago), waits_until: now + LEADER_WAIT.saturating_sub(ago) }
+    }
+
+    pub fn is_confirmed(&self, fresh_at: Option<Now>) -> bool {
+        fresh_at >= Some(self.at)
+    }
+
+    pub fn is_waiting(&self, fresh_at: Option<Now>, now: Now) -> bool {
+        now < self.waits_until && !self.is_confirmed(fresh_at)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Reader {
     pub name: String,
     pub opened: Now,
     /// It is sent nothing until the relay holds this, so that its versions never go back.
     pub floor: Revision,
+    /// Set until it has been told that its config is current.
+    pub reboot: Option<Reboot>,
+    /// What it has said is on its disk.
+    pub synced: Revision,
     /// Set once it is being served.
     pub identity: Option<(HostId, HostRole)>,
     /// Its versions once it has applied all that was sent.
@@ -71,6 +97,9 @@ impl Reader {
         Self {
             name,
             floor: resume.revision,
+            reboot: resume
+                .unconfirmed_ms
+                .map(|ms| Reboot::new(Duration::from_millis(ms.into()), now)),
             held: resume.held.into_iter().collect(),
             listed: resume.objects.into_iter().collect(),
             opened: now,
@@ -112,7 +141,7 @@ impl Reader {
     pub fn write_batch(
         &mut self,
         catalog: &Catalog,
-        stale_ms: u32,
+        (fresh_at, stale_ms): (Option<Now>, u32),
         scratch: &mut Vec<u8>,
         out: &mut Vec<u8>,
     ) {
@@ -141,6 +170,8 @@ impl Reader {
             None => catalog.revision,
         };
         self.unconfirmed.extend(debt.map(|debt| (debt, scratch.len())));
+        let is_whole = self.identity.is_some() && self.unsent.is_none();
+        self.reboot.take_if(|reboot| is_whole && reboot.is_confirmed(fresh_at));
         self.told_stale = is_stale(stale_ms);
         put_message(
             out,
@@ -148,6 +179,7 @@ impl Reader {
                 revision,
                 stale_ms,
                 confirm: debt.is_some(),
+                current: is_whole && self.reboot.is_none(),
                 frames: frames.collect(),
             }),
         );

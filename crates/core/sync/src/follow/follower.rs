@@ -1,11 +1,14 @@
 //! Keeps a host's versions in order, whatever a relay sends.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Revision, TenantId, Version};
+use meshgate_model::{Revision, TenantId, Trust, Version};
 use meshgate_wire::stream::{
     Batch, FrameKind, FromAgent, IdSet, MAX_UP_BYTES, Resume, STREAM_FORMAT,
 };
+
+use super::log::{Stage, Witness};
+use crate::timing::whole_ms;
 
 /// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -30,12 +33,32 @@ pub struct Follower {
     objects: BTreeMap<TenantId, IdSet>,
     /// How far it had got before it lost its log.
     lost_at: Revision,
+    /// It is known never to have held more than its floor. A reboot loses that knowledge.
+    pub(super) is_confirmed: bool,
+    /// One of the batches that it holds was current when it came.
+    pub(super) was_current: bool,
 }
 
 impl Follower {
-    /// One that holds nothing, but whose witness says that it once had `revision`.
-    pub fn after_loss(revision: Revision) -> Self {
-        Self { lost_at: revision, ..Self::default() }
+    /// One that holds nothing, but whose witness says how far it once had got.
+    pub fn after_loss(witness: Witness) -> Self {
+        let is_confirmed = witness.stage == Stage::Confirmed;
+        Self { lost_at: witness.revision, is_confirmed, ..Self::default() }
+    }
+
+    /// How far its config can be relied on.
+    pub fn trust(&self) -> Trust {
+        match (self.was_current, self.is_confirmed) {
+            (true, true) => Trust::Confirmed,
+            (true, false) => Trust::Saved,
+            (false, _) if self.held.is_empty() => Trust::Empty,
+            (false, _) => Trust::Unconfirmed,
+        }
+    }
+
+    /// Whether a batch changes anything that must outlive the process.
+    pub fn must_log(&self, batch: &Batch) -> bool {
+        !batch.frames.is_empty() || (batch.current && self.trust() != Trust::Confirmed)
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.
@@ -53,8 +76,8 @@ impl Follower {
         &self.held
     }
 
-    /// The message that opens a stream.
-    pub fn hello(&self) -> FromAgent {
+    /// The message that opens a stream, for an agent that has been running for `uptime`.
+    pub fn hello(&self, uptime: Duration) -> FromAgent {
         let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
         let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);
         for (tenant, ids) in &self.objects {
@@ -63,7 +86,8 @@ impl Follower {
                 room = left;
             }
         }
-        let resume = Resume { revision: self.floor(), held, objects };
+        let unconfirmed_ms = (!self.is_confirmed).then(|| whole_ms(uptime));
+        let resume = Resume { revision: self.floor(), held, objects, unconfirmed_ms };
         FromAgent::Hello { format: STREAM_FORMAT, resume }
     }
 
@@ -89,6 +113,8 @@ impl Follower {
     /// Notes a batch that passed [`check`](Self::check).
     pub fn advance(&mut self, batch: &Batch) {
         self.revision = self.revision.max(batch.revision);
+        self.is_confirmed |= batch.current;
+        self.was_current |= batch.current;
         for frame in &batch.frames {
             if !matches!(frame.kind, FrameKind::Delta(_)) {
                 self.held.remove(&frame.tenant);
@@ -113,7 +139,7 @@ mod tests {
 
     fn batch(revision: u64, kind: FrameKind, version: u64, entries: &[u8]) -> Batch<'_> {
         let frames = vec![Frame { tenant: TENANT, kind, version: Version(version), entries }];
-        Batch { revision: Revision(revision), stale_ms: 0, confirm: true, frames }
+        Batch { revision: Revision(revision), stale_ms: 0, confirm: true, current: true, frames }
     }
 
     #[test]
@@ -139,8 +165,14 @@ mod tests {
 
     #[test]
     fn a_lost_log_does_not_let_versions_go_back() {
-        let follower = Follower::after_loss(Revision(50));
-        let FromAgent::Hello { resume, .. } = follower.hello() else { unreachable!() };
+        let follower = Follower::after_loss(Witness {
+            log: 1,
+            revision: Revision(50),
+            stage: Stage::Confirmed,
+        });
+        let FromAgent::Hello { resume, .. } = follower.hello(Duration::ZERO) else {
+            unreachable!()
+        };
         assert_eq!(resume.revision, Revision(50));
         let snapshot = |revision| follower.check(&batch(revision, FrameKind::Snapshot, 5, &[]));
         assert_eq!([snapshot(49), snapshot(50)], [Err(Rejected::Older(TENANT)), Ok(())]);

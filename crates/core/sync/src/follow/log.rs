@@ -2,7 +2,8 @@
 //!
 //! A log is a header and then batches, each with a checksum. A checkpoint is just a new log whose
 //! one batch holds a snapshot of each tenant. A [`Witness`], kept outside the data and lost at each
-//! boot, tells the current log from an old or a foreign copy.
+//! boot, tells the current log from an old or a foreign copy. After a boot the log is still the best
+//! that the agent has, but it is unconfirmed until the control plane says otherwise.
 
 use std::collections::BTreeMap;
 
@@ -21,10 +22,47 @@ const CHECKPOINT_SLACK_BYTES: usize = 1 << 20;
 /// Which log is the current one, and how far it has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
-    /// Drawn at random when a log starts from nothing.
+    /// Half is drawn at random when a log starts from nothing, and half names the agent.
     pub log: u64,
     /// The last batch that was logged. It is written after the log, and before the batch is used.
     pub revision: Revision,
+    /// How far the agent has come since the boot.
+    pub stage: Stage,
+}
+
+/// An agent's steps after a boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// It uses no config yet, because a relay may have newer config than its log.
+    Waiting,
+    /// It uses config that may be older than what it held before the boot.
+    Unconfirmed,
+    /// It has had a batch that was [current](Batch::current).
+    Confirmed,
+}
+
+impl Witness {
+    /// For an empty log of the agent `name`. It goes on from the witness of the log that it replaces.
+    pub fn for_new_log(name: &str, random: u32, replaced: Option<Self>) -> Self {
+        let log = u64::from(random) << 32 | u64::from(crc32c::crc32c(name.as_bytes()));
+        let first = Self { log, revision: Revision::ZERO, stage: Stage::Waiting };
+        Self { log, ..replaced.unwrap_or(first) }
+    }
+
+    /// For a log that was found after a boot, if the agent `name` wrote it and it holds anything.
+    pub fn for_saved_log(name: &str, bytes: &[u8]) -> Option<Self> {
+        let id = bytes.get(..header(0).len())?.last_chunk()?;
+        let blank = Self::for_new_log(name, (u64::from_le_bytes(*id) >> 32) as u32, None);
+        let revision = Replay::read(bytes, blank).ok()?.follower.revision();
+        (revision > Revision::ZERO).then_some(Self { revision, ..blank })
+    }
+
+    /// Notes a batch that has been logged, and is about to be used.
+    pub fn advance(&mut self, batch: &Batch) {
+        self.revision = batch.revision;
+        self.stage =
+            self.stage.max(if batch.current { Stage::Confirmed } else { Stage::Unconfirmed });
+    }
 }
 
 /// Why a log cannot be used. The agent then starts empty, and catches up before it forwards.
@@ -88,6 +126,7 @@ impl<'a> Replay<'a> {
         if follower.revision() < witness.revision {
             return Err(Unusable::Old);
         }
+        follower.is_confirmed = witness.stage == Stage::Confirmed;
         Ok(Self { batches, follower, good_bytes: bytes.len() - rest.len() })
     }
 
@@ -117,11 +156,23 @@ impl<'a> Replay<'a> {
                 revision: self.follower.revision(),
                 stale_ms: 0,
                 confirm: false,
+                current: self.follower.was_current,
                 frames: frames.collect(),
             },
         );
         out
     }
+}
+
+/// The first config after a boot: a checkpoint of the `saved` log with a relay's `first` batch on top.
+/// Applied in one step, it keeps the datapath from acting on what that batch has already replaced.
+pub fn first_config(saved: &[u8], witness: Witness, first: Option<&Batch>) -> Vec<u8> {
+    let Ok(mut replay) = Replay::read(saved, witness) else { return Vec::new() };
+    if let Some(batch) = first {
+        replay.follower.advance(batch);
+        replay.batches.push(batch.clone());
+    }
+    replay.checkpoint(witness.log)
 }
 
 /// The last version of some frames, and the last entry for each object that still exists.
@@ -142,16 +193,21 @@ fn merge(frames: &[&Frame]) -> (Version, Vec<u8>) {
 mod tests {
     use super::*;
 
+    fn witness(revision: u64) -> Witness {
+        let first = Witness::for_new_log("host-0", 9, None);
+        Witness { revision: Revision(revision), stage: Stage::Confirmed, ..first }
+    }
+
     /// A log of three batches, and where each ends.
     fn sample() -> (Vec<u8>, Vec<usize>) {
-        let (mut bytes, mut ends) = (header(9), Vec::new());
+        let (mut bytes, mut ends) = (header(witness(0).log), Vec::new());
         for n in 1..=3 {
             let kind = if n == 1 { FrameKind::Snapshot } else { FrameKind::Delta(Version(n - 1)) };
             let frames =
                 vec![Frame { tenant: TenantId(1), kind, version: Version(n), entries: &[] }];
             put_record(
                 &mut bytes,
-                &Batch { revision: Revision(n), stale_ms: 0, confirm: true, frames },
+                &Batch { revision: Revision(n), stale_ms: 0, confirm: true, current: true, frames },
             );
             ends.push(bytes.len());
         }
@@ -162,16 +218,27 @@ mod tests {
     fn a_record_torn_before_its_witness_was_written_is_cut_off() {
         let (bytes, ends) = sample();
         for length in ends[1]..ends[2] {
-            let replay =
-                Replay::read(&bytes[..length], Witness { log: 9, revision: Revision(2) }).unwrap();
+            let replay = Replay::read(&bytes[..length], witness(2)).unwrap();
             assert_eq!((replay.batches.len(), replay.good_bytes), (2, ends[1]));
         }
     }
 
     #[test]
+    fn after_a_boot_the_agents_own_log_counts_as_far_as_it_is_whole_but_not_as_confirmed() {
+        let (bytes, ends) = sample();
+        assert_eq!(Witness::for_saved_log("host-1", &bytes), None);
+        assert_eq!(Witness::for_saved_log("host-0", &bytes[..ends[0] - 1]), None);
+        let torn = &bytes[..ends[2] - 1];
+        let found = Witness::for_saved_log("host-0", torn).unwrap();
+        assert_eq!(found, Witness { stage: Stage::Waiting, ..witness(2) });
+        let trust = Replay::read(torn, found).unwrap().follower.trust();
+        assert_eq!(trust, meshgate_model::Trust::Saved);
+    }
+
+    #[test]
     fn old_damaged_and_foreign_logs_are_refused() {
         let (bytes, ends) = sample();
-        let witness = Witness { log: 9, revision: Revision(3) };
+        let witness = witness(3);
         assert!(Replay::read(&bytes, witness).is_ok());
         assert_eq!(Replay::read(&bytes[..ends[1]], witness).err(), Some(Unusable::Old));
         assert_eq!(

@@ -68,6 +68,8 @@ pub struct Seeker {
     rounds: u32,
     /// A relay that the last round found fresh while this agent's own was stale.
     fresher: Option<usize>,
+    /// The highest revision that each relay has answered with, or zero.
+    answers: Vec<Revision>,
     actions: Vec<Action>,
 }
 
@@ -84,6 +86,7 @@ impl Seeker {
             next_homing: Now::ZERO,
             rounds: 0,
             fresher: None,
+            answers: vec![Revision::ZERO; relays],
             actions: Vec::new(),
         };
         for last in (1..relays).rev() {
@@ -133,6 +136,10 @@ impl Seeker {
         let sender = |nonce: u64| {
             usize::try_from(beacon.nonce ^ nonce).ok().filter(|relay| *relay < self.order.len())
         };
+        let from = sender(round.nonce).or_else(|| sender(self.last_round?.0));
+        if let Some(answer) = from.and_then(|relay| self.answers.get_mut(relay)) {
+            *answer = beacon.revision.max(*answer);
+        }
         if let Some(relay) = sender(round.nonce) {
             round.replies.insert(0, (relay, beacon));
             if self.order.first() == Some(&relay) && !is_stale(beacon.stale_ms) {
@@ -144,6 +151,14 @@ impl Seeker {
             // A reply that missed its round counts in the next, or a distant relay never would.
             round.replies.extend(sender(nonce).map(|relay| (relay, beacon)));
         }
+    }
+
+    /// Whether every relay has answered since this agent started, and none had more than `revision`.
+    ///
+    /// Whatever the agent held before then came from one of them, so it was no newer. A relay that
+    /// has restarted since has either read the store again, or has no copy and does not count.
+    pub fn no_relay_is_ahead_of(&self, revision: Revision) -> bool {
+        self.answers.iter().all(|answer| (Revision(1)..=revision).contains(answer))
     }
 
     /// When [`poll`](Self::poll) next has something to do.
@@ -237,7 +252,12 @@ impl Seeker {
                 };
                 let fresher =
                     fresh.or_else(ahead).filter(|_| own.is_none_or(|own| is_stale(own.stale_ms)));
-                let second_look = std::mem::replace(&mut self.fresher, fresher).is_some();
+                let second_look = self.fresher.is_some();
+                // A reply that is late or lost does not undo the first look.
+                let was_heard = own.is_some() && self.fresher.and_then(answered).is_some();
+                if fresher.is_some() || was_heard {
+                    self.fresher = fresher;
+                }
                 fresher.filter(|_| second_look)
             }
             Some(link) if now < link.patient_until && answered(link.relay).is_some() => None,

@@ -219,6 +219,37 @@ fn an_agent_that_remembers_nothing_waits_for_the_leaders_word() {
 }
 
 #[test]
+fn without_a_leader_it_is_served_after_a_second_and_confirmed_when_there_is_one() {
+    for n in [GATEWAY, 3] {
+        let mut rig = large_tenant();
+        rig.disconnect(n);
+        rig.agents.remove(&n);
+        rig.has_no_leader = true;
+        rig.pass(20);
+        rig.connect(n);
+        rig.pass(900);
+        assert_eq!(rig.agents[&n].follower.trust(), Trust::Empty);
+        rig.pass(400);
+        assert_eq!(rig.agents[&n].objects, expected(&rig.store, n));
+        assert_eq!(rig.agents[&n].follower.trust(), Trust::Unconfirmed);
+        rig.has_no_leader = false;
+        rig.pass(240);
+        assert_eq!(rig.agents[&n].follower.trust(), Trust::Confirmed);
+    }
+}
+
+#[test]
+fn a_gateways_slow_disk_holds_up_the_reuse_of_addresses_but_not_a_change() {
+    let mut rig = large_tenant();
+    let before = rig.revision;
+    rig.agents.get_mut(&GATEWAY).unwrap().has_slow_disk = true;
+    rig.write(TENANT, 7, None);
+    rig.pass(240);
+    let progress = rig.fanout.progress(&mut Presence::default(), rig.now);
+    assert_eq!((progress.applied, progress.gateways[0].1), (rig.revision, before));
+}
+
+#[test]
 fn config_from_another_stores_history_is_not_built_on() {
     let mut old = large_tenant();
     let mut rig = Rig::new(50);

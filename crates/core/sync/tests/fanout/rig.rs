@@ -7,7 +7,7 @@ use std::time::Duration;
 use meshgate_model::*;
 use meshgate_sync::fanout::{Fanout, Send, StreamId};
 use meshgate_sync::follow::Follower;
-use meshgate_sync::follow::log::{Replay, Witness, header, put_record};
+use meshgate_sync::follow::log::{Replay, Stage, Witness, header, put_record};
 use meshgate_wire::stream::{Batch, FrameKind, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
 
 pub type Objects = BTreeMap<TenantId, BTreeMap<Id, Object>>;
@@ -27,13 +27,14 @@ pub struct Agent {
     pub refused: bool,
     /// It applies batches but does not say so.
     pub mute: bool,
+    pub has_slow_disk: bool,
     log: Vec<u8>,
 }
 
 impl Agent {
     /// What its log replays to after a checkpoint.
     pub fn restored(&self) -> Objects {
-        let witness = Witness { log: 1, revision: Revision::ZERO };
+        let witness = Witness { log: 1, revision: Revision::ZERO, stage: Stage::Confirmed };
         let log = [&header(1)[..], &self.log].concat();
         let checkpoint = Replay::read(&log, witness).unwrap().checkpoint(1);
         let mut objects = Objects::new();
@@ -65,6 +66,7 @@ fn apply(objects: &mut Objects, batch: &Batch) {
 pub struct Rig {
     pub fanout: Fanout,
     pub now: Duration,
+    pub has_no_leader: bool,
     pub revision: Revision,
     pub store: Objects,
     pub versions: BTreeMap<TenantId, Version>,
@@ -137,7 +139,9 @@ impl Rig {
         self.streams += 1;
         let agent = self.agents.entry(n).or_default();
         agent.stream = Some(StreamId(self.streams));
-        let FromAgent::Hello { resume, .. } = agent.follower.hello() else { unreachable!() };
+        let FromAgent::Hello { resume, .. } = agent.follower.hello(Duration::ZERO) else {
+            unreachable!()
+        };
         self.fanout.open(StreamId(self.streams), n.to_string(), resume, self.now);
         self.pump();
     }
@@ -151,7 +155,9 @@ impl Rig {
     pub fn pass(&mut self, ms: u64) {
         for _ in 0..ms / 20 {
             self.now += Duration::from_millis(20);
-            self.fanout.confirm_fresh(self.revision, self.now, self.now);
+            if !self.has_no_leader {
+                self.fanout.confirm_fresh(self.revision, self.now, self.now);
+            }
             self.fanout.tick(self.now);
             self.pump();
         }
@@ -178,6 +184,9 @@ impl Rig {
                         .iter()
                         .filter(|frame| frame.kind == FrameKind::Snapshot)
                         .count();
+                    if !agent.mute && !agent.has_slow_disk {
+                        self.fanout.synced(stream, batch.revision);
+                    }
                     if batch.confirm && !agent.mute {
                         self.fanout.applied(stream);
                     }

@@ -32,6 +32,8 @@ pub enum FromAgent {
     },
     /// All of this host's devices. It is sent once on each stream, and again when they change.
     Devices(Devices),
+    /// From a gateway: its config as of this revision would survive a power loss.
+    Synced(Revision),
 }
 
 /// What an agent has when it opens a stream.
@@ -45,6 +47,9 @@ pub struct Resume {
     /// The ids of their objects. From these a relay works out what was deleted before it started.
     /// A tenant may be left out, at the risk of a snapshot.
     pub objects: Vec<(TenantId, IdSet)>,
+    /// For an agent that cannot prove that it never held more than this, as after a reboot: how long
+    /// ago it started. See [`Batch::current`].
+    pub unconfirmed_ms: Option<u32>,
 }
 
 /// How long a relay remembers a [`Want`].
@@ -100,6 +105,9 @@ pub struct Batch<'a> {
     pub stale_ms: u32,
     /// Whether the relay waits for [`FromAgent::Applied`].
     pub confirm: bool,
+    /// Whether the agent then has all that it needs, and nothing older than it ever held. For one that
+    /// said it was unconfirmed, the leader has confirmed the relay's copy since that agent started.
+    pub current: bool,
     /// At most one for each tenant.
     #[serde(borrow)]
     pub frames: Vec<Frame<'a>>,

@@ -61,7 +61,7 @@ pub struct Progress {
     pub stale_ms: u32,
     /// Every agent here that is not silent has applied all that it needs up to this.
     pub applied: Revision,
-    /// Each gateway here, with the revision up to which it has applied all that it needs.
+    /// Each gateway here, with the revision up to which it has all that it needs in use and on disk.
     pub gateways: Vec<(HostId, Revision)>,
     /// Agents that came (`true`) or went or fell silent since the last message; in the first, all.
     pub presence: Vec<(HostId, bool)>,

@@ -21,6 +21,9 @@ const RELAY_SENDS_PER_CORE_PER_S: usize = 1000;
 /// For emulated guests at full load, where wake-ups are most of the cost.
 const MODERATION_US: u16 = 500;
 
+/// More hosts than this do not sync their config, or they would keep the store from its disk.
+const MAX_SYNCING_HOSTS: usize = 16;
+
 /// Where a machine keeps a cluster's files.
 #[derive(Clone, Debug)]
 pub(crate) struct Folders {
@@ -197,6 +200,8 @@ impl Launch {
             // Guests on one machine are namespaces, whose devices a restarted agent must find.
             self.flag("--tap-namespaces", "/run/netns");
         }
+        let is_crowded = options.layout.shape().hosts > MAX_SYNCING_HOSTS;
+        self.switch("--no-config-sync", id.role == Role::Host && is_crowded);
         self.switch("--allow-faults", options.agent_faults);
         self.admin_socket = self.path("--admin-socket", home.join("admin.sock"));
         if options.rings && (id.role == Role::Host || options.outside_tun.is_none()) {

@@ -3,14 +3,14 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use meshgate_datapath::gateway::UplinkState;
-use meshgate_model::Revision;
+use meshgate_model::{Revision, Trust};
 use meshgate_sync::{
     fanout::StreamId,
     follow::{
         Action, Follower, Seeker,
-        log::{self, Replay, Witness},
+        log::{self, Replay, Stage, Witness},
     },
-    timing::Now,
+    timing::{Now, RELAY_WAIT},
 };
 use meshgate_wire::stream::{Batch, Beacon, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
 use rand::Rng;
@@ -25,11 +25,15 @@ use crate::scenario::{Fleet, Node, ms};
 /// One batch in this many is preceded by a checkpoint, which a real log gets after a megabyte.
 const BATCHES_PER_CHECKPOINT: u32 = 32;
 
+/// From a write to the log until it is on disk.
+const SYNC_TIME: Now = Now::from_millis(500);
+
 #[derive(Clone, Copy)]
 struct Stream {
     relay: Node,
     id: StreamId,
     is_served: bool,
+    synced: Revision,
 }
 
 pub struct Agent {
@@ -41,6 +45,14 @@ pub struct Agent {
     beacons: Vec<Beacon>,
     disk: Rc<RefCell<Disk>>,
     devices: Rc<RefCell<HostDevices>>,
+    started: Now,
+    /// Set while a log that was found after a boot is not in use yet: until when it waits for a relay.
+    waits_until: Option<Now>,
+    /// When the log will be on disk, if it is not.
+    sync_at: Option<Now>,
+    synced: Revision,
+    /// As last shown to the checks.
+    service: (Trust, Option<Now>),
 }
 
 impl Agent {
@@ -48,11 +60,27 @@ impl Agent {
         io.show(Observation::Started);
         let mut role = Role::start(fleet, index, &mut disk.borrow_mut(), io);
         let devices = Rc::new(RefCell::new(HostDevices::new(index)));
-        let follower = replay(&mut disk.borrow_mut(), &mut role, devices.clone(), io);
-        role.set_current(follower.revision() > Revision::ZERO);
+        role.set_trust(Trust::Empty);
+        let (follower, stage) = open_log(&mut disk.borrow_mut(), index, &mut role, &devices, io);
+        let has_saved = stage == Stage::Waiting && follower.revision() > Revision::ZERO;
+        let mut agent = Self {
+            role,
+            follower,
+            seeker: Seeker::new(fleet.relays, io.random.random()),
+            stream: None,
+            beacons: Vec::new(),
+            disk,
+            devices,
+            started: io.now,
+            waits_until: has_saved.then_some(io.now + RELAY_WAIT),
+            sync_at: Some(io.now + SYNC_TIME),
+            synced: Revision::ZERO,
+            service: (Trust::Empty, None),
+        };
+        agent.role.set_trust(agent.trust());
         io.show(Observation::Ready);
-        let seeker = Seeker::new(fleet.relays, io.random.random());
-        Self { role, follower, seeker, stream: None, beacons: Vec::new(), disk, devices }
+        agent.show_service(io);
+        agent
     }
 
     fn outputs<'a>(&self, io: &'a mut Io) -> Outputs<'a> {
@@ -66,7 +94,10 @@ impl Agent {
 
     fn read(&mut self, bytes: &[u8], io: &mut Io) {
         match take_message(bytes, MAX_DOWN_BYTES) {
-            Ok(Some((ToAgent::Batch(batch), _))) => self.take(&batch, io),
+            Ok(Some((ToAgent::Batch(mut batch), _))) => {
+                batch.current |= self.seeker.no_relay_is_ahead_of(batch.revision);
+                self.take(&batch, io);
+            }
             Ok(Some((ToAgent::Refused(_), _))) if self.stream.is_some_and(|s| !s.is_served) => {
                 self.hang_up(io);
                 self.seeker.refused(io.now);
@@ -81,13 +112,25 @@ impl Agent {
             return io.show(Observation::Rejected(error.to_string()));
         }
         self.stream.iter_mut().for_each(|stream| stream.is_served = true);
-        if !batch.frames.is_empty() {
+        let is_first = self.waits_until.take_if(|_| batch.revision > Revision::ZERO).is_some();
+        if is_first {
+            self.use_saved(Some(batch), io);
+        }
+        if is_first || self.follower.must_log(batch) {
             append(&mut self.disk.borrow_mut(), batch, io);
+            self.sync_at.get_or_insert(io.now + SYNC_TIME);
         }
         let mut out = self.outputs(io);
-        batch.frames.iter().for_each(|frame| self.role.apply(frame, &mut out));
+        let frames = batch.frames.iter().filter(|_| !is_first);
+        frames.for_each(|frame| self.role.apply(frame, &mut out));
         self.follower.advance(batch);
-        self.role.set_current(self.follower.revision() > Revision::ZERO);
+        self.role.set_trust(self.trust());
+        let synced = if self.sync_at.is_none() { self.follower.revision() } else { self.synced };
+        if let (Role::Gateway(_), Some(stream)) = (&self.role, &mut self.stream)
+            && std::mem::replace(&mut stream.synced, synced) < synced
+        {
+            out.tell_relay(FromAgent::Synced(synced));
+        }
         out.report_devices();
         if let Role::Gateway(gateway) = &mut self.role {
             gateway.heard_relay(ms(batch.stale_ms.into()), out.io.now);
@@ -97,6 +140,28 @@ impl Agent {
         }
         self.seeker.heard(io.now);
         self.seeker.served(batch.stale_ms);
+    }
+
+    fn trust(&self) -> Trust {
+        if self.waits_until.is_some() { Trust::Empty } else { self.follower.trust() }
+    }
+
+    /// Puts the log that was found after a boot into use.
+    fn use_saved(&mut self, first: Option<&Batch>, io: &mut Io) {
+        let mut disk = self.disk.borrow_mut();
+        let Disk { log, log_witness: Some(witness), .. } = &mut *disk else { return };
+        witness.stage = Stage::Unconfirmed;
+        let saved = log::first_config(log, *witness, first);
+        let batches = Replay::read(&saved, *witness).into_iter().flat_map(|replay| replay.batches);
+        let mut out = self.outputs(io);
+        batches.flat_map(|batch| batch.frames).for_each(|frame| self.role.apply(&frame, &mut out));
+    }
+
+    fn show_service(&mut self, io: &mut Io) {
+        let service = (self.trust(), self.role.in_service_until());
+        if std::mem::replace(&mut self.service, service) != service {
+            io.show(Observation::Service { trust: service.0, until: service.1 });
+        }
     }
 
     fn read_beacons(&mut self, io: &Io) {
@@ -130,6 +195,7 @@ impl Process for Agent {
             }
             packet => self.role.carry(from, packet, &mut self.outputs(io)),
         }
+        self.show_service(io);
     }
 
     fn lose_uplink(&mut self) {
@@ -146,10 +212,20 @@ impl Process for Agent {
     }
 
     fn deadline(&self) -> Now {
-        self.seeker.deadline().min(self.role.deadline())
+        let own = [self.waits_until, self.sync_at].into_iter().flatten();
+        own.fold(self.seeker.deadline().min(self.role.deadline()), Now::min)
     }
 
     fn on_timer(&mut self, io: &mut Io) {
+        if self.waits_until.take_if(|until| *until <= io.now).is_some() {
+            self.use_saved(None, io);
+            self.role.set_trust(self.trust());
+            self.show_service(io);
+        }
+        if self.sync_at.take_if(|at| *at <= io.now).is_some() {
+            self.disk.borrow_mut().sync();
+            self.synced = self.follower.revision();
+        }
         if self.role.deadline() <= io.now {
             self.role.on_timer(&mut self.outputs(io));
         }
@@ -161,34 +237,38 @@ impl Process for Agent {
                     self.hang_up(io);
                     self.devices.borrow_mut().report.on_new_stream();
                     let (relay, id) = (Node::Relay(relay), StreamId(io.random.random()));
-                    self.stream = Some(Stream { relay, id, is_served: false });
-                    io.send(relay, Message::Up(id, self.follower.hello()));
+                    self.stream =
+                        Some(Stream { relay, id, is_served: false, synced: Revision::ZERO });
+                    io.send(relay, Message::Up(id, self.follower.hello(io.now - self.started)));
                 }
             }
         }
     }
 }
 
-/// Applies the log if its witness vouches for it, and otherwise starts a new one.
-fn replay(
+/// Applies the log if it was in use and its witness vouches for it. Starts a new one if it is old.
+fn open_log(
     disk: &mut Disk,
+    agent: usize,
     role: &mut Role,
-    devices: Rc<RefCell<HostDevices>>,
+    devices: &Rc<RefCell<HostDevices>>,
     io: &mut Io,
-) -> Follower {
-    let read = disk.log_witness.and_then(|witness| Replay::read(&disk.log, witness).ok());
-    let Some(Replay { batches, follower, good_bytes }) = read else {
-        let log = io.random.random();
-        let revision = disk.log_witness.map_or(Revision::ZERO, |witness| witness.revision);
-        disk.log_witness = Some(Witness { log, revision });
-        disk.log = log::header(log);
-        return Follower::after_loss(revision);
+) -> (Follower, Stage) {
+    let name = Fleet::name(agent);
+    let found = disk.log_witness.or_else(|| Witness::for_saved_log(&name, &disk.log));
+    let read = found.and_then(|witness| Some((witness, Replay::read(&disk.log, witness).ok()?)));
+    let Some((witness, Replay { batches, follower, good_bytes })) = read else {
+        let witness = Witness::for_new_log(&name, io.random.random(), found);
+        (disk.log_witness, disk.log) = (Some(witness), log::header(witness.log));
+        disk.sync();
+        return (Follower::after_loss(witness), witness.stage);
     };
-    let mut out = Outputs { io, relay: None, devices };
-    batches.iter().flat_map(|batch| &batch.frames).for_each(|frame| role.apply(frame, &mut out));
-    drop(batches);
+    let mut out = Outputs { io, relay: None, devices: devices.clone() };
+    let in_use = batches.into_iter().filter(|_| witness.stage > Stage::Waiting);
+    in_use.flat_map(|batch| batch.frames).for_each(|frame| role.apply(&frame, &mut out));
     disk.log.truncate(good_bytes);
-    follower
+    disk.log_witness = Some(witness);
+    (follower, witness.stage)
 }
 
 fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
@@ -197,10 +277,14 @@ fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
     let has_batches = disk.log != log::header(witness.log);
     if io.random.random_ratio(1, BATCHES_PER_CHECKPOINT) && has_batches {
         match Replay::read(&disk.log, *witness) {
-            Ok(replay) => disk.log = replay.checkpoint(witness.log),
+            Ok(replay) => {
+                disk.log = replay.checkpoint(witness.log);
+                // The real log keeps its predecessor until this is so.
+                disk.synced_bytes = disk.log.len();
+            }
             Err(error) => io.show(Observation::Rejected(format!("its own log: {error}"))),
         }
     }
     log::put_record(&mut disk.log, batch);
-    witness.revision = batch.revision;
+    witness.advance(batch);
 }

@@ -33,6 +33,8 @@ pub struct Files {
 
 pub struct Disk {
     pub log: Vec<u8>,
+    /// How much of the log a power loss leaves for certain.
+    pub synced_bytes: usize,
     pub log_witness: Option<Witness>,
     /// A gateway has none.
     flows: Option<Flows>,
@@ -51,6 +53,7 @@ impl Disk {
         let peers = Arc::new(Mutex::new(vec![0; PEER_SLOTS * Peers::SLOT_BYTES]));
         Self {
             log: Vec::new(),
+            synced_bytes: 0,
             log_witness: None,
             flows: None,
             peers,
@@ -85,6 +88,16 @@ impl Disk {
         let words = files.table.into_iter().chain(std::iter::repeat(0));
         self.table().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
         self.log = files.log;
+    }
+
+    pub fn sync(&mut self) {
+        self.synced_bytes = self.log.len();
+    }
+
+    /// The files as a power loss leaves them: the flows are gone, and so may the log's unsynced end be.
+    pub fn after_power_loss(&self, random: &mut SmallRng) -> Files {
+        let length = random.random_range(self.synced_bytes.min(self.log.len())..=self.log.len());
+        Files { log: self.log[..length].to_vec(), table: Vec::new() }
     }
 
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.

@@ -114,6 +114,11 @@ pub enum Observation {
     Started,
     Ready,
     Applied(AppliedFrame),
+    /// How far an agent relies on its config now, and until when a gateway forwards.
+    Service {
+        trust: meshgate_model::Trust,
+        until: Option<Now>,
+    },
     /// An agent could not use what a relay sent.
     Rejected(String),
     /// An IP packet for a VM, or else for the outside.

@@ -7,7 +7,7 @@ use meshgate_datapath::{
     gateway::{Gateway, GatewaySettings, GatewaySink},
     timeouts,
 };
-use meshgate_model::{ObjectRef, RangeAsk};
+use meshgate_model::{ObjectRef, RangeAsk, Trust};
 use meshgate_sync::{fanout::StreamId, timing::Now};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ipv4},
@@ -60,9 +60,18 @@ impl Role {
         out.io.show(Observation::Applied(AppliedFrame { tenant, kind, version, entries }));
     }
 
-    pub fn set_current(&mut self, current: bool) {
-        if let Self::Gateway(gateway) = self {
-            gateway.set_current(current);
+    pub fn set_trust(&mut self, trust: Trust) {
+        match self {
+            Self::Host(host) => host.set_current(trust == Trust::Confirmed),
+            Self::Gateway(gateway) => gateway.set_trust(trust),
+        }
+    }
+
+    /// For a gateway.
+    pub fn in_service_until(&self) -> Option<Now> {
+        match self {
+            Self::Host(_) => None,
+            Self::Gateway(gateway) => gateway.in_service_until(),
         }
     }
 

@@ -58,7 +58,7 @@ fn the_streams_and_an_agents_log() {
         (FrameKind::Leave, &[]),
     ];
     let frames = frames.map(|(kind, entries)| Frame { tenant, kind, version, entries }).into();
-    let batch = Batch { revision, stale_ms: 8, confirm: true, frames };
+    let batch = Batch { revision, stale_ms: 8, confirm: true, current: false, frames };
     let mut logged = log::header(9);
     log::put_record(&mut logged, &batch);
 
@@ -72,12 +72,14 @@ fn the_streams_and_an_agents_log() {
     let lag = HostLag { host, applied: revision, lag_ms: 5, tenants: 6 };
     let mut ids = IdSet::default();
     ids.set(Id(70), true);
-    let resume = Resume { revision, held: vec![(tenant, version)], objects: vec![(tenant, ids)] };
+    let (held, objects) = (vec![(tenant, version)], vec![(tenant, ids)]);
+    let resume = Resume { revision, held, objects, unconfirmed_ms: Some(8) };
     let port = ObjectRef { tenant, id: Id(5) };
     let devices = Devices::from(vec![Device { port, ifindex: 6, carrier: true, since: 7 }]);
     let messages = messages![
         FromAgent::Hello { format: 9, resume },
         FromAgent::Applied,
+        FromAgent::Synced(revision),
         FromAgent::Want(Want { tenant, what: Wanted::Address([5; 4].into()) }),
         FromAgent::Want(Want { tenant, what: Wanted::Version(version) }),
         FromAgent::Ranges(ask(RangeNeed::Grow { ports: 7 })),

@@ -28,12 +28,14 @@ impl ApplyLog {
         };
         let mut log = Self(path.map(open).transpose()?);
         let started = [STARTED, u64::from(restored.revision() > Revision::ZERO), 0];
-        log.write(
-            [started]
-                .into_iter()
-                .chain(restored.held().iter().map(|(tenant, version)| [tenant.0, 0, version.0])),
-        );
+        log.write([started].into_iter());
+        log.note_all(restored);
         Ok(log)
+    }
+
+    /// Notes config that has come into use all at once.
+    pub fn note_all(&mut self, restored: &Follower) {
+        self.write(restored.held().iter().map(|(tenant, version)| [tenant.0, 0, version.0]));
     }
 
     /// Notes a batch that is now in use. `before` has not been advanced over it yet.

@@ -1,76 +1,94 @@
 //! The files behind [`meshgate_sync::follow::log`].
 //!
-//! Nothing is synced: the log need only outlive the process. After a power loss the witness is
-//! of another boot, so whatever the disk kept is refused.
+//! A batch is written before it is used, which is enough to outlive the process. The [`Flusher`]
+//! syncs it afterwards, so a power loss takes only the last moment's changes.
 
-use std::fs::{self, File, OpenOptions};
-use std::hash::{BuildHasher, RandomState};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use meshgate_model::Revision;
 use meshgate_sync::follow::Follower;
-use meshgate_sync::follow::log::{Replay, Witness, header, needs_checkpoint, put_record};
+use meshgate_sync::follow::log::{
+    Replay, Stage, Witness, first_config, header, needs_checkpoint, put_record,
+};
 use meshgate_wire::stream::{Batch, Frame, FrameKind};
 
+use super::{ControlOptions, flusher::Flusher};
 use crate::folders::boot_id;
+
+/// In the order of their numbers in the witness file.
+const STAGES: [Stage; 3] = [Stage::Waiting, Stage::Unconfirmed, Stage::Confirmed];
 
 pub(super) struct ConfigLog {
     path: PathBuf,
+    /// The log before the last checkpoint, for as long as a power loss could destroy the new one.
+    previous: PathBuf,
     /// `None` once a write has failed.
     file: Option<File>,
+    flusher: Option<Flusher>,
     witness_file: File,
     witness: Witness,
+    /// A log that was found after a boot, until it is used.
+    saved: Option<Vec<u8>>,
     bytes: usize,
     /// About what a checkpoint would take.
     live_bytes: usize,
 }
 
 impl ConfigLog {
-    /// Replays the log if it is current, and otherwise starts a new one.
+    /// Replays the log if it is current, and starts a new one if it is old. After a boot that cannot
+    /// be told, and the log is kept for [`use_saved`](Self::use_saved).
     pub fn open(
-        dir: &Path,
-        witness_dir: &Path,
-        name: &str,
+        options: &ControlOptions,
         apply: impl FnMut(&Frame),
     ) -> anyhow::Result<(Self, Follower)> {
+        let ControlOptions { dir, witness_dir, name, .. } = options;
         let cannot_write = |dir: &Path| {
             format!("cannot write to {}; check that it is a folder of this user's", dir.display())
         };
+        let make = |dir| DirBuilder::new().recursive(true).mode(0o700).create(dir);
         let witness_path = witness_dir.join("config.witness");
-        let witness_file = fs::create_dir_all(witness_dir)
+        let witness_file = make(witness_dir)
             .and_then(|()| private().open(&witness_path))
             .with_context(|| cannot_write(witness_dir))?;
         let owner = [&boot_id()?, name.as_bytes()].concat();
-        let found = read_witness(&fs::read(&witness_path)?, &owner);
-        // A new log goes on from the revision of the one that it replaces.
-        let revision = found.map_or(Revision::ZERO, |witness| witness.revision);
-        let fresh = Witness { log: RandomState::new().hash_one(name), revision };
-        let mut log = Self {
-            path: dir.join("config.log"),
-            file: None,
-            witness_file,
-            witness: found.unwrap_or(fresh),
-            bytes: 0,
-            live_bytes: 0,
-        };
-        if let Some(follower) = found.and_then(|_| log.replay(apply)) {
-            return Ok((log, follower));
-        }
-        log.witness = fresh;
+        let (path, previous) = (dir.join("config.log"), dir.join("config.previous"));
+        let mut found = read_witness(&fs::read(&witness_path)?, &owner);
         if found.is_none() {
-            log.witness_file.set_len(0)?;
+            witness_file.set_len(0)?;
+            found = find_saved(&path, &previous, name).with_context(|| cannot_write(dir))?;
         }
-        log.witness_file.write_all_at(
-            &[&fresh.revision.0.to_le_bytes()[..], &fresh.log.to_le_bytes(), &owner].concat(),
-            0,
-        )?;
-        fs::create_dir_all(dir)
-            .and_then(|()| log.replace(&header(fresh.log)))
-            .with_context(|| cannot_write(dir))?;
-        Ok((log, Follower::after_loss(revision)))
+        let fresh = Witness::for_new_log(name, rand::random(), found);
+        let (witness, (file, flusher, saved, bytes, live_bytes)) =
+            (found.unwrap_or(fresh), Default::default());
+        let mut log =
+            Self { path, previous, file, flusher, witness_file, witness, saved, bytes, live_bytes };
+        let follower = match found.and_then(|_| log.replay(apply)) {
+            Some(follower) => follower,
+            None => {
+                log.witness = fresh;
+                log.write_witness()?;
+                let _ = fs::remove_file(&log.previous);
+                make(dir)
+                    .and_then(|()| log.replace(&header(fresh.log)))
+                    .with_context(|| cannot_write(dir))?;
+                Follower::after_loss(fresh)
+            }
+        };
+        log.witness_file.write_all_at(&owner, WITNESS_HEAD_BYTES as u64)?;
+        // A process that died in a checkpoint may have left the link without replacing the log.
+        let inode = |path| fs::metadata(path).ok().map(|file| file.ino());
+        if inode(&log.previous) == inode(&log.path) {
+            fs::remove_file(&log.previous)?;
+        }
+        if options.sync {
+            let flusher = Flusher::start(log.path.clone(), log.previous.clone())?;
+            log.flusher.insert(flusher).written(follower.revision());
+        }
+        Ok((log, follower))
     }
 
     fn replay(&mut self, apply: impl FnMut(&Frame)) -> Option<Follower> {
@@ -81,11 +99,32 @@ impl ConfigLog {
         let file = private().append(true).open(&self.path).ok()?;
         file.set_len(replay.good_bytes as u64).ok()?;
         // A crash between the log and the witness left the witness behind what is about to be used.
-        self.write_witness(replay.follower.revision()).ok()?;
-        replay.batches.iter().flat_map(|batch| &batch.frames).for_each(apply);
+        self.witness.revision = replay.follower.revision();
+        self.write_witness().ok()?;
+        if self.witness.stage > Stage::Waiting {
+            replay.batches.iter().flat_map(|batch| &batch.frames).for_each(apply);
+        } else if !replay.batches.is_empty() {
+            self.saved = Some(bytes.clone());
+        }
         (self.file, self.bytes) = (Some(file), replay.good_bytes);
         self.live_bytes = replay.batches.first().map_or(0, snapshot_bytes);
         Some(replay.follower)
+    }
+
+    /// Whether it has config from before a boot that is not in use yet.
+    pub fn has_saved(&self) -> bool {
+        self.saved.is_some()
+    }
+
+    /// Puts that config into use, together with a relay's `first` batch, which it logs.
+    pub fn use_saved(&mut self, first: Option<&Batch>, apply: impl FnMut(&Frame)) {
+        let config = first_config(&self.saved.take().unwrap_or_default(), self.witness, first);
+        let Ok(replay) = Replay::read(&config, self.witness) else { return };
+        self.witness.stage = Stage::Unconfirmed;
+        // If this fails, the next start only waits for a relay again.
+        let _ = self.write_witness();
+        first.into_iter().for_each(|batch| self.append(batch));
+        replay.batches.iter().flat_map(|batch| &batch.frames).for_each(apply);
     }
 
     /// A full disk must not stop changes from taking effect. The witness still moves on, so the
@@ -95,19 +134,25 @@ impl ConfigLog {
             tracing::error!(path = %self.path.display(), %error, "cannot log config; the next start needs a relay. Free some space and restart");
             self.file = None;
         }
-        if self.write_witness(batch.revision).is_err() {
+        self.witness.advance(batch);
+        if self.write_witness().is_err() {
             self.file = None;
             let _ = fs::remove_file(&self.path);
         }
+        if let Some(flusher) = self.flusher.as_ref().filter(|_| self.file.is_some()) {
+            flusher.written(batch.revision);
+        }
+    }
+
+    /// The revision up to which `follower`'s config is on disk. Heartbeats advance it unlogged.
+    pub fn synced(&self, follower: &Follower) -> Revision {
+        let synced = self.flusher.as_ref().map_or(Revision::ZERO, Flusher::synced);
+        if synced >= self.witness.revision { follower.revision() } else { synced }
     }
 
     fn write_record(&mut self, batch: &Batch) -> io::Result<()> {
         if self.file.is_some() && needs_checkpoint(self.bytes, self.live_bytes) {
-            let bytes = fs::read(&self.path)?;
-            let checkpoint = Replay::read(&bytes, self.witness)
-                .map_err(io::Error::other)?
-                .checkpoint(self.witness.log);
-            self.replace(&checkpoint)?;
+            self.checkpoint()?;
         }
         let Some(file) = &mut self.file else { return Ok(()) };
         let mut record = Vec::with_capacity(
@@ -119,9 +164,23 @@ impl ConfigLog {
         file.write_all(&record)
     }
 
-    fn write_witness(&mut self, revision: Revision) -> io::Result<()> {
-        self.witness.revision = revision;
-        self.witness_file.write_all_at(&revision.0.to_le_bytes(), 0)
+    fn checkpoint(&mut self) -> io::Result<()> {
+        if self.flusher.is_some() {
+            let linked = fs::hard_link(&self.path, &self.previous);
+            if linked.is_err_and(|error| error.kind() == io::ErrorKind::AlreadyExists) {
+                // The last checkpoint is not on disk yet.
+                return Ok(());
+            }
+        }
+        let bytes = fs::read(&self.path)?;
+        let replay = Replay::read(&bytes, self.witness).map_err(io::Error::other)?;
+        self.replace(&replay.checkpoint(self.witness.log))
+    }
+
+    fn write_witness(&self) -> io::Result<()> {
+        let Witness { revision, log, stage } = self.witness;
+        let head = [revision.0, log, stage as u64].map(u64::to_le_bytes);
+        self.witness_file.write_all_at(head.as_flattened(), 0)
     }
 
     fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
@@ -132,6 +191,17 @@ impl ConfigLog {
         (self.file, self.bytes, self.live_bytes) = (Some(file), contents.len(), contents.len());
         Ok(())
     }
+}
+
+/// After a boot: leaves the newer of the two logs at `path`, and gives a witness for it.
+fn find_saved(path: &Path, previous: &Path, name: &str) -> io::Result<Option<Witness>> {
+    let read = |path| Witness::for_saved_log(name, &fs::read(path).unwrap_or_default());
+    let (latest, earlier) = (read(path), read(previous));
+    if earlier.map(|it| it.revision) > latest.map(|it| it.revision) {
+        fs::rename(previous, path)?;
+        return Ok(earlier);
+    }
+    Ok(latest)
 }
 
 /// The log holds tenants' tunnel keys.
@@ -150,32 +220,51 @@ fn snapshot_bytes(batch: &Batch) -> usize {
         .sum()
 }
 
-/// The revision, the log's id, and then the boot and agent that the witness speaks for.
+const WITNESS_HEAD_BYTES: usize = 3 * 8;
+
+/// The revision, the log's id, the stage, and then the boot and agent that the witness speaks for.
 fn read_witness(bytes: &[u8], owner: &[u8]) -> Option<Witness> {
-    let (revision, rest) = bytes.split_first_chunk()?;
-    let (log, rest) = rest.split_first_chunk()?;
-    (rest == owner).then(|| Witness {
-        log: u64::from_le_bytes(*log),
-        revision: Revision(u64::from_le_bytes(*revision)),
-    })
+    let (head, rest) = bytes.split_at_checked(WITNESS_HEAD_BYTES)?;
+    let mut words = head.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+    let (revision, log, stage) = (Revision(words.next()?), words.next()?, words.next()?);
+    let stage = *STAGES.get(usize::try_from(stage).ok()?)?;
+    (rest == owner).then_some(Witness { log, revision, stage })
 }
 
 #[cfg(test)]
 mod tests {
-    use meshgate_model::{TenantId, Version};
+    use meshgate_model::{HostRole, TenantId, Trust, Version};
 
     use super::*;
 
+    fn options(root: &Path) -> ControlOptions {
+        ControlOptions {
+            name: "host-0".into(),
+            relays: Vec::new(),
+            credentials: PathBuf::new(),
+            dir: root.join("data"),
+            sync: false,
+            role: HostRole::Host,
+            witness_dir: root.join("witness"),
+            apply_log: None,
+        }
+    }
+
     fn open(root: &Path) -> (ConfigLog, Revision) {
-        let (log, follower) =
-            ConfigLog::open(&root.join("data"), &root.join("witness"), "host-0", |_| {}).unwrap();
+        let (log, follower) = ConfigLog::open(&options(root), |_| {}).unwrap();
         (log, follower.revision())
     }
 
     fn append(log: &mut ConfigLog, n: u64, entries: &[u8]) {
         let kind = if n == 1 { FrameKind::Snapshot } else { FrameKind::Delta(Version(n - 1)) };
         let frames = vec![Frame { tenant: TenantId(1), kind, version: Version(n), entries }];
-        log.append(&Batch { revision: Revision(n), stale_ms: 0, confirm: true, frames });
+        log.append(&Batch {
+            revision: Revision(n),
+            stale_ms: 0,
+            confirm: true,
+            current: true,
+            frames,
+        });
     }
 
     #[test]
@@ -193,14 +282,30 @@ mod tests {
     #[test]
     fn the_revision_of_a_lost_log_outlasts_further_restarts() {
         let root = tempfile::tempdir().unwrap();
-        let (data, witness) = (root.path().join("data"), root.path().join("witness"));
         let (mut log, _) = open(root.path());
         (1..=2).for_each(|n| append(&mut log, n, &[]));
-        fs::remove_dir_all(&data).unwrap();
+        fs::remove_dir_all(root.path().join("data")).unwrap();
         for _ in 0..2 {
-            let (_, follower) = ConfigLog::open(&data, &witness, "host-0", |_| {}).unwrap();
+            let (_, follower) = ConfigLog::open(&options(root.path()), |_| {}).unwrap();
             assert_eq!((follower.revision(), follower.floor()), (Revision::ZERO, Revision(2)));
         }
+    }
+
+    #[test]
+    fn a_power_loss_that_empties_a_new_checkpoint_leaves_the_log_before_it() {
+        let root = tempfile::tempdir().unwrap();
+        let (mut log, _) = open(root.path());
+        (1..=2).for_each(|n| append(&mut log, n, &[]));
+        // A flusher that never gets to this log.
+        log.flusher = Flusher::start(root.path().join("none"), root.path().join("none")).ok();
+        log.checkpoint().unwrap();
+        fs::write(&log.path, "").unwrap();
+        fs::remove_dir_all(root.path().join("witness")).unwrap();
+        let (mut log, follower) = ConfigLog::open(&options(root.path()), |_| panic!()).unwrap();
+        assert_eq!((follower.revision(), follower.trust()), (Revision(2), Trust::Saved));
+        let mut versions = Vec::new();
+        log.use_saved(None, |frame| versions.push(frame.version));
+        assert_eq!(versions, [Version(2)]);
     }
 
     #[test]

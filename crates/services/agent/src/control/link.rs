@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
+use meshgate_model::Revision;
 use meshgate_pki::{Credentials, Peer, control_name};
 use meshgate_sync::follow::{Action, DeviceReport, Follower, Seeker};
 use meshgate_sync::timing::{Now, SEEK_PAUSE};
@@ -22,6 +23,8 @@ struct Stream {
     relay: SocketAddr,
     channel: Channel,
     served: bool,
+    /// The last [`FromAgent::Synced`] sent on it.
+    synced: Revision,
 }
 
 pub(super) struct Link {
@@ -85,6 +88,21 @@ impl Link {
     pub fn serving_relay(&self) -> Option<SocketAddr> {
         let stream = self.stream.as_ref().filter(|stream| stream.served);
         stream.filter(|_| self.seeker.is_connected(self.now())).map(|stream| stream.relay)
+    }
+
+    /// See [`Seeker::no_relay_is_ahead_of`].
+    pub fn no_relay_is_ahead_of(&self, revision: Revision) -> bool {
+        self.seeker.no_relay_is_ahead_of(revision)
+    }
+
+    /// Tells the relay how much config is on disk, if that is news to it.
+    pub fn report_synced(&mut self, revision: Revision) -> io::Result<()> {
+        let is_news = |stream: &&mut Stream| stream.served && stream.synced < revision;
+        let Some(stream) = self.stream.as_mut().filter(is_news).filter(|_| !self.cut) else {
+            return Ok(());
+        };
+        stream.synced = revision;
+        stream.channel.send(&FromAgent::Synced(revision))
     }
 
     pub fn set_cut(&mut self, cut: bool) {
@@ -200,8 +218,8 @@ impl Link {
             ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
         let mut channel =
             Channel::open(TcpStream::connect(relay)?, tls.into(), &self.registry, self.token)?;
-        channel.send(&follower.hello())?;
-        self.stream = Some(Stream { relay, channel, served: false });
+        channel.send(&follower.hello(self.now()))?;
+        self.stream = Some(Stream { relay, channel, served: false, synced: Revision::ZERO });
         Ok(())
     }
 }

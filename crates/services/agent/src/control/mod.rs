@@ -4,6 +4,7 @@
 
 mod apply_log;
 mod config_log;
+mod flusher;
 mod link;
 
 use std::io;
@@ -11,8 +12,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use meshgate_model::{RangeAsk, Revision};
-use meshgate_sync::follow::Follower;
+use meshgate_model::{HostRole, RangeAsk, Revision, Trust};
+use meshgate_sync::{follow::Follower, timing::RELAY_WAIT};
 use meshgate_wire::stream::{
     Batch, Devices, Frame, FromAgent, MAX_DOWN_BYTES, ToAgent, Want, take_message,
 };
@@ -29,8 +30,12 @@ pub struct ControlOptions {
     pub relays: Vec<SocketAddr>,
     /// The credentials folder.
     pub credentials: PathBuf,
-    /// The data folder.
+    /// The folder of the config log.
     pub dir: PathBuf,
+    /// Whether to bring the log to disk.
+    pub sync: bool,
+    /// A gateway tells its relay how much of the log is on disk.
+    pub role: HostRole,
     /// A folder outside the data, which a reboot may empty.
     pub witness_dir: PathBuf,
     /// Where to note when each version came into use.
@@ -54,8 +59,8 @@ pub struct ControlStatus {
     pub relay: Option<SocketAddr>,
     /// How old that relay last said its copy is.
     pub stale_ms: u32,
-    /// Whether its config is no older than any that it has confirmed before.
-    pub current: bool,
+    /// Whether its config is no older than any that it has held before.
+    pub trust: Trust,
     /// Bytes of batches received.
     pub received_bytes: u64,
     /// Messages that were malformed or out of order.
@@ -66,11 +71,14 @@ pub struct ControlStatus {
 pub struct Control {
     link: Link,
     state: State,
+    role: HostRole,
 }
 
 struct State {
     follower: Follower,
     log: ConfigLog,
+    /// Set while a log that was found after a boot is not in use yet: until when it waits for a relay.
+    waits_until: Option<Instant>,
     apply_log: ApplyLog,
     stale_ms: u32,
     received_bytes: u64,
@@ -86,14 +94,14 @@ impl Control {
         listener: &mut impl Listener,
     ) -> anyhow::Result<Self> {
         let link = Link::new(options, registry, token)?;
-        let (log, follower) =
-            ConfigLog::open(&options.dir, &options.witness_dir, &options.name, |frame| {
-                listener.apply(frame)
-            })?;
-        let apply_log = ApplyLog::open(options.apply_log.as_deref(), &follower)?;
+        let (log, follower) = ConfigLog::open(options, |frame| listener.apply(frame))?;
+        let waits_until = log.has_saved().then(|| Instant::now() + RELAY_WAIT);
+        let in_use = if waits_until.is_some() { &Follower::default() } else { &follower };
+        let apply_log = ApplyLog::open(options.apply_log.as_deref(), in_use)?;
+        let (stale_ms, received_bytes, rejected) = (u32::MAX, 0, 0);
         let state =
-            State { follower, log, apply_log, stale_ms: u32::MAX, received_bytes: 0, rejected: 0 };
-        Ok(Self { link, state })
+            State { follower, log, waits_until, apply_log, stale_ms, received_bytes, rejected };
+        Ok(Self { link, state, role: options.role })
     }
 
     /// Call on each event for the token.
@@ -106,7 +114,7 @@ impl Control {
 
     /// When [`on_timer`](Self::on_timer) is next due.
     pub fn deadline(&self) -> Instant {
-        self.link.deadline()
+        self.link.deadline().min(self.state.waits_until.unwrap_or(self.link.deadline()))
     }
 
     /// Looks for a relay, if it is time to.
@@ -114,6 +122,13 @@ impl Control {
         if self.deadline() <= Instant::now() {
             self.ready(listener);
             self.link.seek(&self.state.follower);
+            if self.state.waits_until.take_if(|until| *until <= Instant::now()).is_some() {
+                tracing::warn!(
+                    "no relay has newer config; using the config from before the reboot"
+                );
+                self.state.log.use_saved(None, |frame| listener.apply(frame));
+                self.state.apply_log.note_all(&self.state.follower);
+            }
         }
     }
 
@@ -140,12 +155,13 @@ impl Control {
     /// How it is doing.
     pub fn status(&self) -> ControlStatus {
         let State { follower, stale_ms, received_bytes, rejected, .. } = &self.state;
+        let follower =
+            if self.state.waits_until.is_some() { &Follower::default() } else { follower };
         ControlStatus {
             revision: follower.revision(),
             relay: self.link.serving_relay(),
             stale_ms: *stale_ms,
-            // A relay sends a gateway without config nothing until the store's leader has vouched.
-            current: follower.revision() > Revision::ZERO,
+            trust: follower.trust(),
             received_bytes: *received_bytes,
             rejected: *rejected,
         }
@@ -159,7 +175,8 @@ impl Control {
             let Some((message, length)) = next else { break };
             used += length;
             match message {
-                ToAgent::Batch(batch) => {
+                ToAgent::Batch(mut batch) => {
+                    batch.current |= self.link.no_relay_is_ahead_of(batch.revision);
                     self.state.take(&batch, length, listener)?;
                     served = Some(batch.stale_ms);
                     replies.extend(batch.confirm.then_some(FromAgent::Applied));
@@ -172,7 +189,13 @@ impl Control {
                 }
             }
         }
-        self.link.consume(used, served, &replies)
+        self.link.consume(used, served, &replies)?;
+        match self.role {
+            HostRole::Gateway => {
+                self.link.report_synced(self.state.log.synced(&self.state.follower))
+            }
+            HostRole::Host => Ok(()),
+        }
     }
 }
 
@@ -186,7 +209,14 @@ impl State {
         self.stale_ms = batch.stale_ms;
         self.received_bytes += bytes as u64;
         self.follower.check(batch).map_err(|error| self.reject(error))?;
-        if !batch.frames.is_empty() {
+        // A relay that is serving the agent has no less than the saved log, and builds on it.
+        if self.waits_until.take_if(|_| batch.revision > Revision::ZERO).is_some() {
+            self.log.use_saved(Some(batch), |frame| listener.apply(frame));
+            self.follower.advance(batch);
+            self.apply_log.note_all(&self.follower);
+            return Ok(());
+        }
+        if self.follower.must_log(batch) {
             self.log.append(batch);
             batch.frames.iter().for_each(|frame| listener.apply(frame));
             self.apply_log.note(batch, &self.follower);

@@ -31,6 +31,7 @@ pub enum Caller<'a> {
 pub struct ControlView {
     revision: Revision,
     connected: bool,
+    confirmed: bool,
     stale_ms: u32,
     pub received_bytes: u64,
     rejected: u64,
@@ -39,7 +40,8 @@ pub struct ControlView {
 impl From<ControlStatus> for ControlView {
     fn from(status: ControlStatus) -> Self {
         let ControlStatus { revision, relay, stale_ms, received_bytes, rejected, .. } = status;
-        Self { revision, connected: relay.is_some(), stale_ms, received_bytes, rejected }
+        let confirmed = status.trust == meshgate_model::Trust::Confirmed;
+        Self { revision, connected: relay.is_some(), confirmed, stale_ms, received_bytes, rejected }
     }
 }
 
@@ -144,11 +146,13 @@ impl Desk {
     }
 
     fn counters(&self, role: &mut impl Inspect, tunnel: &Tunnel) -> Counters {
-        let ControlView { revision, connected, stale_ms, received_bytes, rejected } = self.control;
+        let ControlView { revision, connected, confirmed, stale_ms, received_bytes, rejected } =
+            self.control;
         let totals = [("control_received_bytes", received_bytes), ("control_rejected", rejected)];
         let levels = [
             ("healthy", role.complaint(now()).is_none().into()),
             ("connected", connected.into()),
+            ("config_confirmed", confirmed.into()),
             ("revision", revision.number()),
             ("relay_stale_ms", stale_ms.into()),
         ];

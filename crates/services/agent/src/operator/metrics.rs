@@ -48,6 +48,7 @@ fn heading(key: &str, name: &str, kind: &str) -> String {
 fn help(key: &str) -> &'static str {
     match key {
         "behind_hints_sent" => "Times that another host was told that its config is old",
+        "config_confirmed" => "1 if the config is known to be no older than before the last reboot",
         "connected" => "1 while a relay serves this agent",
         "control_received_bytes" => "Bytes of config and heartbeats from relays",
         "control_rejected" => "Messages from relays that were malformed or out of order",

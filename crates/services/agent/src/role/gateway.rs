@@ -8,7 +8,7 @@ use std::{
 use anyhow::Context;
 use ipnet::{IpNet, Ipv4Net};
 use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal};
-use meshgate_model::{HostId, TenantId, Version};
+use meshgate_model::{HostId, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
@@ -40,7 +40,7 @@ pub struct GatewayShell {
     gateway: Gateway,
     outside: Outside,
     reader: DeviceReader,
-    current: bool,
+    trust: Trust,
     tun_gone: bool,
     /// With when it is next polled.
     uplink_check: Option<(UplinkCheck, Duration)>,
@@ -69,7 +69,7 @@ impl GatewayShell {
             gateway: Gateway::new(settings, folders.peers()?).with_fences(folders.fences()?),
             outside,
             reader: DeviceReader::default(),
-            current: false,
+            trust: Trust::Empty,
             tun_gone: false,
             uplink_check: check.map(|check| (check, Duration::ZERO)),
             uplink_verdict: (UplinkState::Unchecked, String::new()),
@@ -127,9 +127,9 @@ impl Role for GatewayShell {
         self.gateway.apply(frame, now, &mut Outputs { outside: &mut self.outside, uplink });
     }
 
-    fn set_current(&mut self, current: bool) {
-        self.current = current;
-        self.gateway.set_current(current && !self.tun_gone);
+    fn set_trust(&mut self, trust: Trust) {
+        self.trust = trust;
+        self.gateway.set_trust(if self.tun_gone { Trust::Empty } else { trust });
     }
 
     fn heard_relay(&mut self, stale: Duration, now: Duration) {
@@ -157,7 +157,7 @@ impl Role for GatewayShell {
             // Hosts stop choosing a gateway that does not answer their probes.
             tracing::error!(%error, "the TUN device is gone; out of service until restarted");
             self.tun_gone = true;
-            self.set_current(self.current);
+            self.set_trust(self.trust);
             false
         })
     }
@@ -214,10 +214,15 @@ impl Inspect for GatewayShell {
     fn trouble(&self) -> Option<&'static str> {
         if self.tun_gone {
             Some("the TUN device was deleted; restart the agent")
-        } else if !self.current {
-            Some("waiting for a relay, because the config on disk is not proven current")
+        } else if self.trust == Trust::Empty {
+            Some("waiting for config from a relay")
+        } else if self.id().is_none() {
+            Some("no gateway is enrolled under this name")
         } else {
-            self.id().is_none().then_some("no gateway is enrolled under this name")
+            (!self.gateway.in_service()).then_some(
+                "its config may be older than before it rebooted; waiting for the store's leader, \
+                 all relays, or other gateways to confirm it",
+            )
         }
     }
 

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{Host, Settings, Sink};
-use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
@@ -60,6 +60,10 @@ impl HostShell {
 }
 
 impl Role for HostShell {
+    fn set_trust(&mut self, trust: Trust) {
+        self.host.set_current(trust == Trust::Confirmed);
+    }
+
     fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         // The control link has checked the same thing, so this would be a bug.

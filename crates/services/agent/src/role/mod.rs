@@ -8,7 +8,7 @@ use std::{net::SocketAddr, time::Duration};
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
-use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
@@ -25,8 +25,8 @@ pub trait Role: Inspect {
     /// Puts one frame of config into use.
     fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink);
 
-    /// Says whether the config is no older than any that this agent has confirmed.
-    fn set_current(&mut self, _current: bool) {}
+    /// Says whether the config is no older than any that this agent has held before.
+    fn set_trust(&mut self, trust: Trust);
 
     /// A relay has just spoken, and said that its own copy of the store is `stale`.
     fn heard_relay(&mut self, _stale: Duration, _now: Duration) {}

@@ -253,7 +253,7 @@ impl GatewayNode {
     pub fn new(index: usize) -> Self {
         let fences = FlowMemory::heap_words(4 << 10);
         let mut gateway = Self::start(index, 0, &fences);
-        gateway.set_current(true);
+        gateway.set_trust(meshgate_model::Trust::Confirmed);
         let (is_dead, is_cut, ignores_queries, outputs, log, lives) = Default::default();
         Self { is_dead, is_cut, ignores_queries, outputs, index, lives, fences, gateway, log }
     }
@@ -263,7 +263,7 @@ impl GatewayNode {
         self.lives += 1;
         (self.gateway, self.is_dead) = (Self::start(self.index, self.lives, &self.fences), false);
         self.log.from(0).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
-        self.gateway.set_current(true);
+        self.gateway.set_trust(meshgate_model::Trust::Confirmed);
     }
 
     pub fn counters(&self) -> Counters {

@@ -1,0 +1,20 @@
+//! How far an agent can rely on its config after a reboot.
+
+use serde::{Deserialize, Serialize};
+
+/// Whether an agent's config is known to be no older than any that it has held before.
+///
+/// A reboot loses the proof of that. Until it is back, the config may be from a relay that is
+/// behind, or from a disk that was rolled back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Trust {
+    /// It has no config.
+    #[default]
+    Empty,
+    /// Its config comes from a relay that may be behind, and it remembers nothing from before.
+    Unconfirmed,
+    /// It has at least what its disk held, which was confirmed before the reboot.
+    Saved,
+    /// The store's leader, or all the relays together, have confirmed it since the reboot.
+    Confirmed,
+}
