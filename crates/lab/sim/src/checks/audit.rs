@@ -10,6 +10,10 @@ use crate::{
     workload::{Connection, Guests, History, Protocol, Side, Step},
 };
 
+/// Says whether a VM is spared some calls to the outside.
+pub trait Excuse: Fn(&Guests, ObjectRef) -> bool {}
+impl<F: Fn(&Guests, ObjectRef) -> bool> Excuse for F {}
+
 #[derive(Default)]
 pub struct Audit {
     old: Vec<usize>,
@@ -23,7 +27,7 @@ impl Audit {
         (guests, history): (&mut Guests, &History),
         held: impl Fn(ObjectRef) -> Version,
         is_record_whole: bool,
-        may_bar_datagrams: impl Fn(&Guests, ObjectRef) -> bool,
+        (may_bar_datagrams, may_lack_ranges): (impl Excuse, impl Excuse),
         io: &mut Io,
     ) -> Self {
         let must_work = |c: &Connection| {
@@ -40,6 +44,9 @@ impl Audit {
         for vm in guests.vms() {
             for (client, to) in guests.lawful_calls(vm, history) {
                 let is_outward = client.is_some() && !to.ip().is_private();
+                if is_outward && may_lack_ranges(guests, vm) {
+                    continue;
+                }
                 let is_barred = is_outward && may_bar_datagrams(guests, vm);
                 for protocol in
                     [Protocol::Tcp].into_iter().chain((!is_barred).then_some(Protocol::Udp))

@@ -44,10 +44,13 @@ pub struct Isolation {
     released: Vec<(TenantId, Claim, Now)>,
     /// Addresses that a restore handed back to an earlier owner. Stale gateways cannot know.
     revived: BTreeSet<IpAddr>,
+    epoch: meshgate_model::Epoch,
+    /// Until when each gateway forwards.
+    serving: BTreeMap<usize, Now>,
 }
 
 impl Isolation {
-    /// The rule behind the promise: nothing is granted that a gateway still gives to another, or
+    /// The rule behind the promise: nothing is granted that a gateway in service still gives to another, or
     /// that another has had within the hold-down. A tenant may take back a whole address at once.
     pub fn saved(
         &mut self,
@@ -61,14 +64,12 @@ impl Isolation {
         }
         for tenant in commit.changes.iter().map(|change| change.tenant) {
             for claim in self.take_in(tenant, history, now, tally) {
-                let is_rival = |other: TenantId, old: &Claim| match other == tenant {
-                    true => claim.overlaps(old) && claim.is_another_range_than(old),
-                    false => claim.address == old.address && !self.revived.contains(&old.address),
-                };
+                let is_rival = |other, old: &Claim| self.are_rivals((tenant, &claim), (other, old));
                 let mut recent = self.released.iter().filter(|(.., at)| now < *at + HOLD_DOWN);
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
                 require!(rival.is_none(), "no-rest", "{tenant} got {claim:?} just after {rival:?}");
-                let beliefs = fleet.gateway_agents().flat_map(|gateway| order.versions(gateway));
+                let serving = fleet.gateway_agents().filter(|it| self.serving.get(it) > Some(&now));
+                let beliefs = serving.flat_map(|gateway| order.versions(gateway));
                 for (other, version) in beliefs {
                     let believed = history.at(other, version).map(claims_of).unwrap_or_default();
                     let rival = believed.iter().find(|old| is_rival(other, old));
@@ -83,7 +84,50 @@ impl Isolation {
         Ok(())
     }
 
+    /// The other half of that rule: no gateway enters service on config that gives to one what has
+    /// since been granted to another.
+    pub fn serves(
+        &mut self,
+        gateway: usize,
+        until: Option<Now>,
+        (history, order): (&History, &Order),
+        now: Now,
+    ) -> Verdict {
+        let was_serving = self.serving.insert(gateway, until.unwrap_or_default()) > Some(now);
+        if was_serving || until <= Some(now) {
+            return Ok(());
+        }
+        for (other, version) in order.versions(gateway) {
+            let believed = history.at(other, version).map(claims_of).unwrap_or_default();
+            // What a restore has erased is not a former grant.
+            let current = self.claims.iter().filter(|_| version.epoch() == self.epoch);
+            for (tenant, claim) in current.flat_map(|(id, all)| all.iter().map(move |it| (*id, it)))
+            {
+                let rival =
+                    believed.iter().find(|old| self.are_rivals((tenant, claim), (other, old)));
+                require!(
+                    rival.is_none(),
+                    "early-reuse",
+                    "agent {gateway} serves {rival:?} of {other} {version}, but {tenant} has {claim:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn are_rivals(
+        &self,
+        (tenant, claim): (TenantId, &Claim),
+        (other, old): (TenantId, &Claim),
+    ) -> bool {
+        match other == tenant {
+            true => claim.overlaps(old) && claim.is_another_range_than(old),
+            false => claim.address == old.address && !self.revived.contains(&old.address),
+        }
+    }
+
     pub fn restored(&mut self, snapshot: &Snapshot, history: &History, now: Now) {
+        self.epoch = snapshot.revision.epoch();
         self.revived = snapshot.side.iter().filter_map(|(key, _)| address_in(key)).collect();
         for change in &snapshot.tenants {
             self.take_in(change.tenant, history, now, &mut Tally::default());

@@ -20,6 +20,14 @@ pub enum Damage {
     Foreign,
     /// No witness, and an old data folder. A host's VMs run on, or else boot afresh.
     NoWitness,
+    /// No witness and no flows, and a log that may lack what was not synced. A host's VMs run on.
+    PowerLoss,
+}
+
+impl Damage {
+    pub fn loses_witness(self) -> bool {
+        matches!(self, Self::NoWitness | Self::PowerLoss)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +69,7 @@ impl Fault {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Kill(Node::Agent(_), Damage::None) => "fault: agent killed",
+            Self::Kill(Node::Agent(_), Damage::PowerLoss) => "fault: agent lost power",
             Self::Kill(Node::Agent(_), _) => "fault: agent killed, disk lost",
             Self::Kill(..) => "fault: server killed",
             Self::Pause(_) => "fault: pause",
@@ -91,6 +100,7 @@ type Draw = fn(Fleet, &mut SmallRng) -> Fault;
 const KINDS: &[Draw] = &[
     |fleet, random| Fault::Kill(agent(fleet, random), Damage::None),
     lost_disk,
+    |fleet, random| Fault::Kill(agent(fleet, random), Damage::PowerLoss),
     |fleet, random| Fault::Kill(server(fleet, random), Damage::None),
     |fleet, random| Fault::Pause(agent(fleet, random)),
     |fleet, random| Fault::Pause(server(fleet, random)),
@@ -191,4 +201,21 @@ pub fn outage(fleet: Fleet, span: Range<Now>, random: &mut SmallRng) -> Vec<Epis
         }
     }
     episodes
+}
+
+/// Turns some of an [`outage`]'s restarts into reboots. A lone gateway has no other to confirm its
+/// config, so it reboots only if every relay stays up.
+pub fn add_reboots(fleet: Fleet, outage: &mut [Episode], random: &mut SmallRng) {
+    let loses_relay = outage.iter().any(|it| matches!(it.fault, Fault::Kill(Node::Relay(_), _)));
+    let share = random.among([0.5, 1.0]);
+    for episode in outage {
+        if let Fault::Kill(Node::Agent(agent), damage) = &mut episode.fault
+            && !(fleet.is_gateway(*agent) && fleet.gateways == 1 && loses_relay)
+            && random.random_bool(share)
+        {
+            *damage = Damage::PowerLoss;
+            // By then the last changes are on disk, so the audit can demand every one of them.
+            episode.during = episode.during.start + ms(600)..episode.during.end + ms(600);
+        }
+    }
 }

@@ -17,6 +17,8 @@ use rand::{Rng, rngs::SmallRng};
 pub const STORM_BEGINS: Now = ms(500);
 /// From the end of the last fault to the first audit.
 const HEALING_TIME: Duration = ms(7_000);
+/// How much longer an agent that reboots in the outage gets than one that only restarts.
+const REBOOT_TIME: Duration = ms(2_100);
 /// From an audit's first packet to its verdict.
 pub const AUDIT_TIME: Duration = ms(600);
 
@@ -75,10 +77,16 @@ impl Scenario {
         let healed_audit = storm_ends + HEALING_TIME;
         let outage_begins = healed_audit + AUDIT_TIME;
         let outage = if random.random_ratio(1, 32) { 60_000..90_000 } else { 2_000..3_000 };
-        let outage_audit = outage_begins + random.millis(outage);
+        let has_reboots = random.random_ratio(1, 3);
+        let reboot_time = if has_reboots { REBOOT_TIME } else { Duration::ZERO };
+        let outage_audit = outage_begins + random.millis(outage) + reboot_time;
         let mut faults = fault::storm(fleet, STORM_BEGINS..storm_ends, random);
         faults.extend(fault::lost_uplink(fleet, STORM_BEGINS..storm_ends, random));
-        faults.extend(fault::outage(fleet, outage_begins..outage_audit, random));
+        let mut outage = fault::outage(fleet, outage_begins..outage_audit, random);
+        if has_reboots {
+            fault::add_reboots(fleet, &mut outage, random);
+        }
+        faults.extend(outage);
         Self {
             fleet,
             tenants: random.random_range(2..=3),

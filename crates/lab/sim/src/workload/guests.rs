@@ -247,6 +247,11 @@ impl Guests {
         self.vms.values().filter(|vm| vm.is_running && vm.migrated_to.is_some()).count()
     }
 
+    /// Whether a VM runs on this host by a move that the store has not recorded.
+    pub fn has_unrecorded_move_to(&self, host: usize) -> bool {
+        self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && vm.host == host)
+    }
+
     /// A host without its witness cannot know whether a move that was prepared to it took place.
     /// And as it has rebooted, no guest that migrated away can fall back to it.
     pub fn suspect_prepared_moves(&mut self, host: usize) {
@@ -312,8 +317,15 @@ impl Guests {
         }
     }
 
-    pub fn take_lease(&mut self, vm: ObjectRef) {
-        self.vms.entry(vm).and_modify(|vm| vm.needs_lease = false);
+    /// `known` is the binding in the answering host's config. If that is from before the VM's last
+    /// move, the host cannot tell later whether the VM booted before that move or after it.
+    pub fn take_lease(&mut self, vm: ObjectRef, known: Option<Binding>) {
+        self.vms.entry(vm).and_modify(|vm| {
+            let is_behind =
+                vm.migrated_to.is_none() && known.map(|it| it.generation) < Some(vm.generation);
+            vm.booted.take_if(|_| vm.needs_lease && is_behind);
+            vm.needs_lease = false;
+        });
     }
 
     /// Whether a connection's state may be gone. A host that opened it on config from before the

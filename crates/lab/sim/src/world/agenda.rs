@@ -25,6 +25,8 @@ pub enum Event {
     Change,
     Errand(Errand),
     Traffic,
+    /// Guests that rebooted in the outage ask for their addresses.
+    Dhcp,
     Deadline(TenantId, Version),
     /// The store's revision once the storm's last write has had time to land.
     Settled,
@@ -64,6 +66,7 @@ impl World {
             self.plan(audit + AUDIT_TIME / 3, Event::AuditTurns);
             self.plan(audit + AUDIT_TIME * 2 / 3, Event::AuditEnds);
         }
+        self.plan(self.scenario.outage_audit - AUDIT_TIME / 6, Event::Dhcp);
         // It must be refused or left unknown, never acknowledged.
         self.plan(self.scenario.outage_begins + AUDIT_TIME, Event::Errand(Errand::Boot));
         self.plan(self.scenario.outage_audit + AUDIT_TIME, Event::End);
@@ -79,6 +82,7 @@ impl World {
             Event::CopyDisk(agent) => self.machines.copy_disk(agent),
             Event::Change => self.change(),
             Event::Errand(errand) => self.errand(errand),
+            Event::Dhcp => self.guests.seek_leases(&self.history, &mut self.io),
             Event::Traffic => self.traffic(),
             Event::Deadline(tenant, version) => {
                 let order = &self.checks.order;
@@ -139,12 +143,21 @@ impl World {
     }
 
     fn restart(&mut self, node: Node, damage: Damage) -> Verdict {
+        // Such a move is known only to its host, which learns of it again when the guest next speaks.
+        // In the outage the guests are silent, so there that host only restarts.
+        let is_outage = self.io.now > self.scenario.outage_begins;
+        let damage = match node {
+            Node::Agent(host) if is_outage && self.guests.has_unrecorded_move_to(host) => {
+                Damage::None
+            }
+            _ => damage,
+        };
         self.checks.is_disk_intact = damage == Damage::None;
         if let Node::Agent(agent) = node
             && damage != Damage::None
         {
             self.machines.damage(agent, damage, &mut self.io);
-            if damage == Damage::NoWitness {
+            if damage.loses_witness() {
                 self.guests.suspect_prepared_moves(agent);
                 self.checks.amnesiacs.insert(agent);
                 self.checks.order.lose_witness(agent);
@@ -250,9 +263,19 @@ impl World {
                     ref fault => *fault == Fault::Restore,
                 })
         };
+        // Without the store, a host that lost its state may have no NAT range that it knows is unused.
+        let outage = self.scenario.outage_begins..self.io.now;
+        let may_lack_ranges = |guests: &Guests, vm| {
+            self.scenario.faults_in(outage.clone()).any(|fault| match *fault {
+                Fault::Kill(Node::Agent(host), Damage::PowerLoss) => {
+                    guests.has_run_on(Some(vm), host)
+                }
+                _ => false,
+            })
+        };
+        let excuses = (may_bar_datagrams, may_lack_ranges);
         let state = (&mut self.guests, &self.history);
-        self.checks.audit =
-            Audit::begin(state, held, is_record_whole, may_bar_datagrams, &mut self.io);
+        self.checks.audit = Audit::begin(state, held, is_record_whole, excuses, &mut self.io);
         Ok(())
     }
 }

@@ -95,14 +95,19 @@ impl Machines {
         let files = match damage {
             Damage::None => return,
             Damage::Empty => Files::default(),
+            // Nothing can tell if most gateways come back from a reboot with rolled-back logs at
+            // once, with no relay to help. So that happens to one, and the others' logs are gone.
+            Damage::NoWitness if agent > self.fleet.gateway_agents().start => Files::default(),
             Damage::Old | Damage::NoWitness => copy.clone(),
+            Damage::PowerLoss => disk.borrow().after_power_loss(&mut io.random),
             Damage::Torn => disk.borrow().copy().torn(copy, &mut io.random),
             Damage::Foreign => {
                 self.disks[io.random.random_range(self.fleet.agents())].0.borrow().copy()
             }
         };
         disk.borrow_mut().replace(files);
-        if damage == Damage::NoWitness {
+        if damage.loses_witness() {
+            disk.borrow_mut().sync();
             disk.borrow_mut().lose_witnesses();
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{Change, Commit, Revision, Snapshot, Version};
+use meshgate_model::{Change, Commit, Revision, Snapshot, Trust, Version};
 
 use super::{World, agenda::Event};
 use crate::{
@@ -38,7 +38,7 @@ pub struct Checks {
     pub active: Vec<ActivePorts>,
     /// For the agent that is starting.
     pub is_disk_intact: bool,
-    /// Hosts whose new witness has yet to see config. VMs placed on them until then lose their state.
+    /// Hosts whose new witness has yet to see confirmed config. VMs placed on them until then lose their state.
     pub amnesiacs: BTreeSet<usize>,
 }
 
@@ -85,16 +85,35 @@ impl World {
                 status::check_each_has_a_device(api, &active)?;
                 checks.active[api] = active;
             }
-            (Node::Agent(agent), Observation::Started) => checks.order.started(agent),
+            (Node::Agent(agent), Observation::Started) => {
+                checks.order.started(agent);
+                checks.isolation.serves(
+                    agent,
+                    None,
+                    (&self.history, &checks.order),
+                    self.io.now,
+                )?;
+            }
             (Node::Agent(agent), Observation::Ready) => {
                 checks.order.ready(agent, checks.is_disk_intact, &self.history)?;
             }
             (Node::Agent(agent), Observation::Applied(frame)) => {
                 checks.order.applied(agent, frame, &self.history)?;
-                if checks.amnesiacs.remove(&agent) {
+                if checks.amnesiacs.contains(&agent) {
                     self.guests.suspect_prepared_moves(agent);
                     self.guests.forget(agent, &self.history);
                 }
+            }
+            (Node::Agent(agent), Observation::Service { trust, until }) => {
+                if trust == Trust::Confirmed && checks.amnesiacs.remove(&agent) {
+                    self.guests.suspect_prepared_moves(agent);
+                    self.guests.forget(agent, &self.history);
+                }
+                if until.is_some() && trust != Trust::Confirmed {
+                    self.tally.count("gateway's lease granted or renewed");
+                }
+                let cloud = (&self.history, &checks.order);
+                checks.isolation.serves(agent, until, cloud, self.io.now)?;
             }
             (_, Observation::Delivered(None, _)) if self.machines.has_lost_uplink(node) => {}
             (Node::Agent(agent), Observation::Delivered(party, bytes)) => {
@@ -136,7 +155,9 @@ impl World {
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
             self.tally.count("guest booted afresh");
-            self.guests.take_lease(vm);
+            let held = self.checks.order.held(agent, vm.tenant);
+            let port = held.and_then(|held| self.history.at(vm.tenant, held)?.port(vm.id));
+            self.guests.take_lease(vm, port.and_then(|port| port.binding));
             return Ok(());
         }
         let sent = *self.guests.sent.get(packet.mark).ok_or_else(|| corrupt("nobody sent it"))?;
