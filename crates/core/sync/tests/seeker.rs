@@ -17,12 +17,19 @@ struct Agent {
     ms: u64,
     /// A relay that lacks a change which the others have.
     behind: Option<usize>,
+    /// The relays have no copy of the store yet.
+    loading: bool,
 }
 
 impl Agent {
     fn settled(seed: u64) -> Self {
-        let mut agent =
-            Self { seeker: Seeker::new(RELAYS, seed), relay: None, ms: 0, behind: None };
+        let mut agent = Self {
+            seeker: Seeker::new(RELAYS, seed),
+            relay: None,
+            ms: 0,
+            behind: None,
+            loading: false,
+        };
         assert_eq!(agent.run(2000, |_| FRESH), 1);
         agent
     }
@@ -45,6 +52,7 @@ impl Agent {
                     Action::Ask(relay, asked) => {
                         if let Some(stale_ms) = relays(relay) {
                             let revision = Revision(if self.behind == Some(relay) { 1 } else { 2 });
+                            let revision = if self.loading { Revision::ZERO } else { revision };
                             self.seeker.reply(Beacon { revision, stale_ms, ..asked }, now);
                         }
                     }
@@ -91,6 +99,19 @@ fn a_relay_that_is_behind_is_left_even_during_an_election() {
         agent.behind = agent.relay;
         assert_eq!(agent.run(800, |_| STALE), 1, "seed {seed}");
         assert_eq!(agent.run(3000, |_| STALE), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn when_all_relays_restart_an_agent_waits_at_its_own_while_they_read_the_store() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        let home = agent.relay.take();
+        agent.seeker.lost(Duration::from_millis(agent.ms));
+        agent.loading = true;
+        assert_eq!(agent.run(4000, |_| Some(u32::MAX)), 1, "seed {seed}");
+        agent.loading = false;
+        assert_eq!((agent.run(4000, |_| FRESH), agent.relay), (0, home), "seed {seed}");
     }
 }
 

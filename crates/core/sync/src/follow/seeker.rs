@@ -245,10 +245,8 @@ impl Seeker {
                 let own = answered(link.relay);
                 // An election may have made a relay stale that still has more to give than this one.
                 let ahead = || {
-                    self.fallback(
-                        replies,
-                        Revision(own?.revision.max(revision).0.saturating_add(1)),
-                    )
+                    let more = Revision(own?.revision.0.saturating_add(1));
+                    self.fallback(replies, more.max(revision))
                 };
                 let fresher =
                     fresh.or_else(ahead).filter(|_| own.is_none_or(|own| is_stale(own.stale_ms)));
@@ -261,7 +259,16 @@ impl Seeker {
                 fresher.filter(|_| second_look)
             }
             Some(link) if now < link.patient_until && answered(link.relay).is_some() => None,
-            _ => fresh.or_else(|| self.fallback(replies, revision)),
+            _ => {
+                // With nothing better, wait at a relay that is still reading the store. A whole
+                // fleet's handshakes are then over by the time it has something to send.
+                let is_loading = |relay: &usize| {
+                    answered(*relay).is_some_and(|it| it.revision == Revision::ZERO)
+                };
+                let loading = self.order.iter().copied().find(is_loading);
+                let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS);
+                fresh.or_else(|| self.fallback(replies, revision)).or(loading)
+            }
         };
         if let Some(relay) = choice {
             self.link = Some(Link {
