@@ -39,6 +39,11 @@ pub struct Cloud {
 impl Cloud {
     /// Moves the test's thread into the fleet's namespace. `None` if the test must be skipped.
     pub fn start() -> Option<Self> {
+        Self::start_with(&[])
+    }
+
+    /// With further flags for `meshgate up`.
+    pub fn start_with(flags: &[&str]) -> Option<Self> {
         let Some(fleet) = File::open("/dev/net/tun").ok().and_then(|_| Namespace::try_new()) else {
             // Not `eprintln`, which the harness hides for a test that passes.
             let test = thread::current().name().unwrap_or_default().to_owned();
@@ -51,7 +56,7 @@ impl Cloud {
         up.args(["up", "--allow-faults"]);
         up.args("--hosts 3 --store-replicas 1 --taps --outside-tun outside --dir".split(' '));
         let mut launcher =
-            die_with_parent(up.arg(dir.path()).stdout(Stdio::null())).spawn().unwrap();
+            die_with_parent(up.arg(dir.path()).args(flags).stdout(Stdio::null())).spawn().unwrap();
         let manifest = dir.path().join("cluster.json");
         eventually("the cluster is up", || {
             manifest.exists() || launcher.try_wait().unwrap().is_some()

@@ -19,6 +19,7 @@ mod migration;
 mod namespace;
 mod nat;
 mod qemu;
+mod reboots;
 mod recovery;
 mod spoofing;
 mod tcp;
