@@ -14,12 +14,14 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 
 - [baseline](baseline.md): the first whole commit, and its figures.
 - [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
+- [catching-up](catching-up.md): sending an agent only what it lacks, from a relay that has just started.
 - [one-machine](one-machine.md): where 32 cores go, what saved some, and what overload exposed.
 
 **The control plane**
 
 - [keeper](keeper.md): keeping an old disk from voting.
 - [dead-member](dead-member.md): letting a store member reboot while another is dead.
+- [reboots](reboots.md): forwarding after a reboot without the store, and without a leak.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
 - [nova](nova.md): when a port is `ACTIVE`, and what real Nova must be told and when.

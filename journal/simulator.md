@@ -110,7 +110,8 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
 - **Seeds 233948, 266678 and 288205, over 3 s** (and 250393, until it moved). A gateway that lost its disk, or a host that
   lost its witness, is sent nothing until the store's leader has confirmed its relay. In these seeds
   elections follow one another, or one follows two failed relays, and that takes over 3 s. The wait
-  guards promises 2 and 3, so it stays. The check is unchanged. It was 4 seeds in about 500,000.
+  guards promises 2 and 3, so it stayed. It was 4 seeds in about 500,000. The wait has since been
+  limited to a second: see [reboots](reboots.md).
 
 ## Known gaps
 

@@ -116,6 +116,17 @@ fn when_all_relays_restart_an_agent_waits_at_its_own_while_they_read_the_store()
 }
 
 #[test]
+fn only_all_relays_together_can_confirm_an_agents_config() {
+    let seeker = Seeker::new(RELAYS, 1);
+    let mut agent = Agent { seeker, relay: None, ms: 0, behind: None, loading: false };
+    agent.run(5000, |relay| if relay == 3 { FROZEN } else { STALE });
+    assert!(!agent.seeker.no_relay_is_ahead_of(Revision(2)));
+    agent.run(5000, |_| STALE);
+    assert!(agent.seeker.no_relay_is_ahead_of(Revision(2)));
+    assert!(!agent.seeker.no_relay_is_ahead_of(Revision(1)));
+}
+
+#[test]
 fn agents_spread_over_the_relays() {
     let mut load = [0; RELAYS];
     (0..1600).filter_map(|seed| Agent::settled(seed).relay).for_each(|relay| load[relay] += 1);
