@@ -35,6 +35,7 @@ by source NAT), as the median and range in ms. These are test builds, on a busy 
 | before (c033b1e) | 196 | 505 (459 to 781) | 434 (388 to 689) | no traffic in the 1.35 s watched |
 | after, first run | 25 to 101 | 59 (39 to 97) | 18 (-10 to 38) | 60 |
 | after, second run | 104 | 56 (42 to 74) | 8 (-10 to 26) | 58 |
+| after, third run | 106 to 209 | 57 (40 to 83) | 10 (2 to 32) | 73 |
 
 So the outage is QEMU's and the guest's own, to within the noise. Measured against QEMU's pause alone,
 the goal of 50 ms is missed on this machine, and the plain bridge misses it too. KVM was not available.
