@@ -1,0 +1,85 @@
+# NAT ports, as real software meets them
+
+Source NAT worked against our own emulated guests. Linux found four faults. The tests and measurements here
+are in `crates/cli/tests/linux/nat.rs`.
+
+## A port that the server still has in TIME_WAIT
+
+**The problem.** A closed port was free after 1.5 s, but a server that closes first keeps it for 60 s. It
+answers the next SYN with a bare ACK of the old connection, and expects a reset. Our guard against
+[late segments](flow-table.md) dropped that ACK, so connections hung from the 513th on.
+
+| option | |
+|---|---|
+| Rest each port for 60 s or more, as the large clouds do | 512 ports would allow 8 connections a second in a store outage, and closed flows would fill the table. |
+| The host sends the reset itself | The guest repeats its SYN only after 1 s. |
+| **Deliver the bare ACK** | Linux resets, and repeats its SYN within milliseconds. No data passes before the server's SYN, which is stricter than before. |
+
+Ports are also taken in turn for each destination, and a VM grows until a round takes 60 s, up to 4,096 ports.
+That needs no record of closed flows: 16 cursors for each VM count what they hand out. In `corvale.toml` at
+`--scale 0.02` it raised the requests for ranges from 14 to 19.
+
+20,000 connections at 200 a second for each cell, all side by side on four cores, with a load average of 105 to 150.
+Each cell is *hung for 20 s* / *took over 1 s*. Linux's NAT had 512 ports.
+
+| who closes, timestamps | before (stopped early) | 512 ports, store down | growing | Linux's NAT |
+|---|---|---|---|---|
+| server, on | 41 of 544 hung | 0 / 0 | 0 / 0 | 1 / 2,029 |
+| server, off | 41 of 543 hung | 0 / 0 | 0 / 0 | 0 / 0 |
+| client, on | 0 of 1,000 | 0 / 0 | 0 / 0 | 0 / 1 |
+| client, off | 0 of 1,000 | 0 / 0 | 0 / 0 | 0 / 0 |
+
+**An earlier run was worse.** With the store down 9% took over 1 s, whoever closed, against 2 to 11% for Linux on the
+same starved machine. We put that down to bursts after each stall using up 512 ports within their 1.5 s. So a VM
+that can get no more ports now takes a cleanly closed one after 250 ms (27feb2c).
+
+**A server with `tcp_rfc1337` ignores the reset.** Then further SYNs each try another port. With 512 ports and the
+store down, of 2,000 connections that the server closed, 3 / 749 with timestamps and 7 / 800 without. Linux had
+15 / 313 (of 1,461) and 0 / 3. So without timestamps we are worse there. Linux remembers each closed connection for
+two minutes, and we believe that it picks a port whose old numbers are lower. We rely on growth instead, which
+avoids TIME_WAIT altogether up to 68 connections a second to one server.
+
+## UDP's timers and mapping
+
+Every UDP flow ended after 30 s, and RFC 4787 asks for two minutes. Giving that to all would take six times the
+flows and ports for DNS, which is most UDP. Linux and AWS keep the short timer for any single exchange, but then a
+STUN binding or a late second answer is lost. So an answered flow gets 180 s, unless it is one exchange with port 53
+or 123. The witness notes which flows are streams, so a lost table blocks a DNS tuple for only 30 s.
+
+For one public port per socket, hashing the socket into the ranges needs no state, but changes whenever they grow.
+Reserving a port for each socket would turn 512 ports per destination into 512 in all. We keep an index from socket
+to port, rebuilt from the flows, and treat it as a preference. coturn's `turnutils_natdiscovery` now reports an
+endpoint-independent mapping, and two guests behind NAT reach each other. New sockets get random ports; a fixed
+stride had made a resolver's next port easy to guess.
+
+## DNS without the store
+
+512 ports held for 30 s are 17 queries a second. At 40 a second, a real guest lost its 518th.
+
+| option | |
+|---|---|
+| 1,400 ports for each VM | 2.4 times the public addresses. |
+| A 10 s timer for DNS, always | It ends flows early on every VM to help a few in an outage, and allows only 48 a second. |
+| Keep the displaced flow as a block | Linux picks source ports at random, so by our estimate 2.5% of queries would meet a block. |
+| **Take the quietest finished exchange, only when no more ports come** | No more addresses. A socket that asks again after 5 s of silence may get another port. |
+
+In virtual time, 144,000 queries in an hour all succeed, and so do 70 a second; 100 a second do not. A real guest
+with the store killed sent 12,000 in 326 s and lost none. The busy machine kept it to 37 a second.
+
+Only ports 53 and 123 yield. One-shot UDP to any other port now holds its port for 180 s, so its ceiling in an
+outage fell from 17 a second to 2.7, unless the VM had grown before. That is the price of RFC 4787.
+
+## Fragments
+
+Two VMs behind one address used the same IP identification, and the server joined their fragments into one
+datagram. Hosts share no state, and neither do gateways, so the numbers must be divided in advance.
+
+| option | |
+|---|---|
+| Reassemble at the gateway, as Linux does | State and buffers on gateways, and each would still choose numbers alone. |
+| A counter on the host, within the VM's port range | The best spacing, but a host does not know who shares a port forward's address. |
+| **The gateway maps the number into the VM's share** (RFC 7597) | No state, any order, any gateway, and hairpins too. |
+
+A VM then has 512 numbers instead of 65,536. Consecutive ones stay distinct, but two of its own sockets collide
+more often, and only the UDP checksum tells. A port forward's share moves when the address gains or loses a
+forward, so datagrams that are in flight at that moment are not protected.
