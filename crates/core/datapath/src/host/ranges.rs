@@ -23,7 +23,7 @@ const STARVED_GAP: Millis = FIRST_REPEAT * 8;
 
 /// A VM grows to this many ports so that each can rest between two TCP connections to one server.
 /// It grows further only for ports that are in use.
-const MAX_PORTS_FOR_REST: u32 = 4_096;
+const MAX_PORTS_FOR_REST: u32 = 65_536;
 
 /// How often a port that has grown looks for a range to give back.
 const REVIEW_GAP: Millis = 10_000;

@@ -1,6 +1,6 @@
 //! TCP: forged segments, and ports and tuples that are used again.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use meshgate_datapath::{DropReason, timeouts};
 use meshgate_model::{ObjectRef, RangeState};
@@ -176,14 +176,15 @@ fn the_port_that_has_rested_longest_is_used_first() {
 }
 
 #[test]
-fn ranges_grow_until_a_port_rests_a_minute_but_not_past_4096_ports() {
-    for (per_second, ports) in [(1, 64), (20, 2_048), (200, 4_096)] {
+fn ranges_grow_until_a_port_rests_a_minute_but_not_past_one_address() {
+    for (per_second, ports) in [(1, 64), (20, 2_048), (1_250, 65_536)] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
-        for _ in 0..per_second * 100 {
+        for _ in 0..per_second * 45 {
             let connection = world.connect(vm, SERVER, TCP).unwrap();
             world.close(&connection);
-            world.wait(1_000 / per_second);
+            world.now += Duration::from_secs(1) / per_second;
+            world.capture.clear();
         }
         assert_eq!(world.count("nat_ports"), ports);
         world.wait(200_000);
