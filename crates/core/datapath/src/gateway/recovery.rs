@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{ObjectRef, TenantId, Trust};
+use meshgate_model::{Binding, HostRef, ObjectRef, TenantId, Trust};
 use meshgate_wire::{
     packet::{Ipv4, Transport},
     stream::Frame,
@@ -115,6 +115,11 @@ impl Gateway {
                 self.record.record(port, &Translation { kind, ..flow }, now);
             }
             Message::Query(query) => {
+                // The asker may now use ports that an earlier host took for flows that no gateway
+                // saw. Replies must no longer go to that host, even if the config here is behind.
+                let host = HostRef { id: header.sender, tunnel: from };
+                let binding = Binding { host, generation: query.generation };
+                self.config.learn(port, binding, header.version);
                 let known = self.config.port(port);
                 if known.is_none() && !self.record.has_room_for(port) {
                     return Err(DropReason::TableFull);

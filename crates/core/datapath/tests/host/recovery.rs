@@ -401,3 +401,19 @@ fn what_a_host_opened_while_it_was_behind_loses_the_merge_though_it_was_used_aft
     world.wait(1_500);
     assert!(world.works(&stream));
 }
+
+#[test]
+fn a_gateway_that_is_behind_sends_replies_to_the_host_that_has_asked_for_its_record() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.gateways[1].is_cut = true;
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(600);
+    world.arrived.clear();
+    world.inject(Party::Outside, &stream.response.bytes());
+    world.settle();
+    assert_eq!(Vec::from_iter(world.arrived.iter().map(|&(_, host, _)| host)), [1]);
+}
