@@ -48,8 +48,10 @@ pub(super) mod flag {
     /// The VM has sent data during the handshake, as TCP Fast Open does.
     pub const EARLY_DATA: u16 = 1 << 12;
 
-    /// During the handshake the VM has reset an earlier connection, and has then repeated its SYN.
+    /// During the handshake the VM has reset an earlier connection.
     pub const CHALLENGED: u16 = 1 << 13;
+
+    /// It has then repeated its SYN, which clears `CHALLENGED` once.
     pub const RETRIED: u16 = 1 << 14;
 }
 

@@ -42,7 +42,9 @@ impl Progress {
             let is_repeat = self.has(EARLY_DATA) && self.awaited.wrapping_sub(end) < MAX_EARLY_DATA;
             self.awaited = if is_repeat { self.awaited } else { end };
             self.bits |= if tcp.payload_len > 0 { EARLY_DATA } else { 0 };
-            self.bits |= if is_syn && self.has(CHALLENGED) { RETRIED } else { 0 };
+            if is_syn && self.has(CHALLENGED) && !self.has(RETRIED) {
+                self.bits = self.bits & !CHALLENGED | RETRIED;
+            }
         } else if !self.has(PENDING_FIN) && !is_just_before(end, self.awaited) {
             self.awaited = end;
         }
@@ -176,7 +178,8 @@ impl Progress {
     }
 
     /// Whether the peer still holds an earlier connection, though the VM has reset that and tried
-    /// again. A server that follows RFC 1337 ignores resets in TIME_WAIT.
+    /// again. Silence does not show that, since the answer may only be late. A server that follows
+    /// RFC 1337 ignores resets in TIME_WAIT.
     pub fn is_tuple_busy(self) -> bool {
         self.has(CHALLENGED | RETRIED) && !self.has(PEER_ANSWERED)
     }
