@@ -30,8 +30,12 @@ install_openstack() {
   venv/bin/pip install --requirement "$HERE/requirements.txt"
 }
 
-install_guest() { bash "$HERE/guest/build.sh" "$PWD/guest"; }
+# The QEMU tests' guest, which boots in seconds without KVM, and the disk that Nova insists on.
+install_guest() {
+  "$HERE/../qemu/image" guest "$HERE/setup/guest-init"
+  qemu-img create -f qcow2 guest/disk.qcow2 16M
+}
 
 once packages <(echo "${packages[@]}")
 once openstack "$HERE/requirements.txt"
-once guest "$HERE"/guest/*
+once guest "$HERE"/../qemu/* "$HERE/setup/guest-init"

@@ -23,8 +23,8 @@ upload(
     "disk.qcow2",
     "qcow2",
     "bare",
-    kernel_id=upload("kernel", "kernel", "aki", "aki").id,
-    ramdisk_id=upload("initramfs", "initramfs", "ari", "ari").id,
+    kernel_id=upload("kernel", "vmlinuz", "aki", "aki").id,
+    ramdisk_id=upload("initramfs", "initrd", "ari", "ari").id,
     os_command_line="console=ttyS0 quiet",
     # The guest ignores the power button, so Nova need not wait for it to shut down.
     os_shutdown_timeout="0",
