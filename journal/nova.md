@@ -73,3 +73,22 @@ Ethernet the newcomer's own ARP request would have corrected that, but its host 
 the neighbour never sees it. The benchmark could not show this, because its guests keep their MAC with their
 address. A frame for a MAC that nobody has now goes to the port that has its IP address. Sending the
 neighbour an ARP reply instead would have lost the first packet, and left it to the guest to believe it.
+
+## Results
+
+`make openstack` passes its 17 checks in 8 minutes, on four cores of a machine whose load average was
+between 68 and 190. Its first whole run failed four: three on the stale ARP entry, and one because Nova 34
+puts a server in `ERROR` after an aborted migration that it has rolled back properly.
+
+| | before | after |
+|---|---|---|
+| boots with Nova's defaults | 3 of 11 | 20 of 20, in both whole runs |
+| a live migration's outage, from outside | 299 to 620 ms | 119 to 201 ms, in 8 |
+| of which QEMU's pause | about 30 to 50 ms, on a quiet machine | 99 to 160 ms |
+| of which the guest's first answer, without KVM | | 11 to 37 ms |
+| of which the network's | | 4 to 10 ms |
+| pings lost in a rolled-back migration | 0 | 0 of 989, and 0 of 1,228 |
+
+My first way to measure the pause was the gap in pings that the guest itself sent. In three runs of four
+that gap was longer than the whole outage, because a process wakes later than its kernel does. Such a
+check would have hidden 70 ms of the network's. It now ends the pause at QEMU's RARP.
