@@ -132,6 +132,9 @@ def test_bad_input(cluster, demo):
 
     before, statuses = their_view(), {}
     for _ in range(ROUNDS):
+        # Each round leaves its routers and floating IPs behind, and they count against this quota.
+        unlimited = {"quota": {"public_address": -1}}
+        cluster.call("admin", "PUT", f"quotas/{demo.current_project_id}", unlimited)
         own = furnish(cluster, "demo", "mine")
         for template in chance.sample(templates(), k=len(templates())):
             user = chance.choice(["demo", "demo", "reader", "admin"])
