@@ -15,29 +15,39 @@ answers the next SYN with a bare ACK of the old connection, and expects a reset.
 | The host sends the reset itself | The guest repeats its SYN only after 1 s. |
 | **Deliver the bare ACK** | Linux resets, and repeats its SYN within milliseconds. No data passes before the server's SYN, which is stricter than before. |
 
-Ports are also taken in turn for each destination, and a VM grows until a round takes 60 s, up to 4,096 ports.
-That needs no record of closed flows: 16 cursors for each VM count what they hand out. In `corvale.toml` at
-`--scale 0.02` it raised the requests for ranges from 14 to 19.
+Ports are also taken in turn for each destination, and a VM grows until a round takes 60 s. That needs no record
+of closed flows: 16 cursors for each VM count what they hand out. We first stopped that growth at 4,096 ports, and
+now stop at 65,536. Only a VM that opens over 8 connections a second to one server grows at all, and its project's
+quota still applies. At `--scale 0.02`, one run each, on a busy machine:
 
-20,000 connections at 200 a second for each cell, all side by side on four cores, with a load average of 105 to 150.
+| growth for rest | `nat.toml`: SYNs that met TIME_WAIT | its requests for ranges | `corvale.toml`: requests (overloaded runs) |
+|---|---|---|---|
+| none | | | 14 |
+| up to 4,096 ports | 2,508 | 28 | 19 |
+| **up to 65,536** | 390 | 27 | |
+
+20,000 connections at 200 a second for each cell, all side by side on four cores, with a load average of 65 to 90.
 Each cell is *hung for 20 s* / *took over 1 s*. Linux's NAT had 512 ports.
 
 | who closes, timestamps | before (stopped early) | 512 ports, store down | growing | Linux's NAT |
 |---|---|---|---|---|
-| server, on | 41 of 544 hung | 0 / 0 | 0 / 0 | 1 / 2,029 |
-| server, off | 41 of 543 hung | 0 / 0 | 0 / 0 | 0 / 0 |
-| client, on | 0 of 1,000 | 0 / 0 | 0 / 0 | 0 / 1 |
-| client, off | 0 of 1,000 | 0 / 0 | 0 / 0 | 0 / 0 |
+| server, on | 41 of 544 hung | 0 / 0 | 0 / 0 | 1 / 1,983 |
+| server, off | 41 of 543 hung | 0 / 0 | 0 / 0 | 0 / 4 |
+| client, on | 0 of 1,000 | 0 / 0 | 0 / 0 | 0 / 0 |
+| client, off | 0 of 1,000 | 0 / 0 | 0 / 0 | 0 / 2 |
 
 **An earlier run was worse.** With the store down 9% took over 1 s, whoever closed, against 2 to 11% for Linux on the
 same starved machine. We put that down to bursts after each stall using up 512 ports within their 1.5 s. So a VM
 that can get no more ports now takes a cleanly closed one after 250 ms (27feb2c).
 
-**A server with `tcp_rfc1337` ignores the reset.** Then further SYNs each try another port. With 512 ports and the
-store down, of 2,000 connections that the server closed, 3 / 749 with timestamps and 7 / 800 without. Linux had
-15 / 313 (of 1,461) and 0 / 3. So without timestamps we are worse there. Linux remembers each closed connection for
-two minutes, and we believe that it picks a port whose old numbers are lower. We rely on growth instead, which
-avoids TIME_WAIT altogether up to 68 connections a second to one server.
+**A server with `tcp_rfc1337` ignores the reset.** Once it has challenged a second SYN, further ones each try another
+port. At first we moved on after mere silence. In an overloaded `nat.toml` one SYN then never got an answer, probably
+because it left each port before the answer came (mended in 714f8a2).
+
+With 512 ports and the store down, of about 2,000 connections that such a server closed, the figures were 4 / 702
+with timestamps and 11 / 721 without. Linux had 15 / 314 (of 1,489) and 0 / 0. So without timestamps we are worse
+there. Linux remembers each closed connection for two minutes, and we believe that it picks a port whose old numbers
+are lower. We rely on growth instead, which needs the store.
 
 ## UDP's timers and mapping
 
@@ -51,6 +61,10 @@ Reserving a port for each socket would turn 512 ports per destination into 512 i
 to port, rebuilt from the flows, and treat it as a preference. coturn's `turnutils_natdiscovery` now reports an
 endpoint-independent mapping, and two guests behind NAT reach each other. New sockets get random ports; a fixed
 stride had made a resolver's next port easy to guess.
+
+Random ports also exposed a gap in [recovery](recovery.md), in 2 of 20,000 simulated runs. A new host reused a port
+that a silent old host had given to a flow that no gateway ever saw, and a gateway that was behind sent the reply to
+the old host. A gateway now follows the host that asks for its record.
 
 ## DNS without the store
 
