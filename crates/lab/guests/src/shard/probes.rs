@@ -20,6 +20,8 @@ use crate::{
 
 /// Probes are this far apart, or a twentieth of the time elapsed if that is more.
 const PROBE_GAP: Time = 2 * MILLISECOND;
+/// A change is not timed if one of a probe's ends is stopped for a move this soon after it.
+const FIRST_PROBES: Time = 15 * MILLISECOND;
 /// How many probes in a row show a rule, a route or a floating IP.
 const RUN: usize = 5;
 /// How long the last check waits for its answers.
@@ -340,12 +342,16 @@ impl Shard {
         let (effect, opens) = (prober.effect(), prober.action.opens());
         // A deleted VM answers nothing, which would pass for an early effect.
         let is_deaf = self.oracle.facts.is_deleted(&prober.call, effect.unwrap_or(NEVER));
-        // The time would be that of another move's downtime.
-        let is_stopped = effect.is_some_and(|effect| {
-            let own = started - self.world.plan.move_timing(id.change).downtime as Time;
-            let mut pauses = self.oracle.facts.pauses(&prober.call);
-            pauses.any(|pause| pause.from != own && pause.meets(Span::new(started, effect)))
-        });
+        // The time would be that of another move's downtime. The window does not depend on the
+        // result, so that slow changes are no likelier to be left out than fast ones.
+        let own = started - self.world.plan.move_timing(id.change).downtime as Time;
+        let window = Span::new(started, started + FIRST_PROBES);
+        let is_stopped = effect.is_some()
+            && self
+                .oracle
+                .facts
+                .pauses(&prober.call)
+                .any(|pause| pause.from != own && pause.meets(window));
         let passed = prober.attempts.iter().filter_map(|it| Some((it.sent, it.answered?)));
         let (sent, answered): (Vec<_>, Vec<_>) = passed.unzip();
         self.oracle.tally.probes.push(ProbeResult {
