@@ -2,7 +2,8 @@
 
 `meshgate bench` must work on one machine and on 1,000, most with one core, and must not flatter
 what it measures. This is `crates/lab/workload` and `crates/lab/bench`. The guests and the oracle
-are in [oracle.md](oracle.md).
+are in [oracle.md](oracle.md). Moves, the measure and the layout have since changed: see
+[time-to-effect](time-to-effect.md) and [many-machines](many-machines.md).
 
 The designs below were argued, not built twice. All figures come from a 32-core machine that others
 were using, with a load average of 100 to 450. They show that things work, not how fast.

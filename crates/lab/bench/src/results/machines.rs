@@ -13,6 +13,8 @@ use crate::{
 
 /// Fewer cases than this say nothing about a machine.
 const MIN_CASES: u64 = 10;
+/// A bare round trip this long can break a connection with no fault of Meshgate's.
+const STALLED_MS: f64 = 1000.0;
 
 pub(super) struct Machines {
     pub each: Vec<Machine>,
@@ -63,6 +65,21 @@ impl Machines {
         }
     }
 
+    /// Says so if the network itself failed to deliver, and where.
+    pub fn warning(&self) -> Option<String> {
+        let p99 = |(_, machine): &(usize, &Machine)| machine.underlay.round_trip_ms.p99;
+        let (index, worst) =
+            self.each.iter().enumerate().max_by(|a, b| p99(a).total_cmp(&p99(b)))?;
+        let longest = self.underlay.round_trip_ms.max;
+        (longest > STALLED_MS).then(|| {
+            format!(
+                "the network between the machines stalled: bare round trips took up to {longest:.0} ms, \
+                 and were slowest for machine {index} ({}), which lost up to {:.1} cores to its hypervisor",
+                worst.address, worst.stolen_cores_max,
+            )
+        })
+    }
+
     /// `slowest` has the suspects of each of the slowest changes. `tally` is the whole run's.
     pub fn tails(&self, slowest: &[Vec<Suspect>], tally: &Tally) -> Vec<Tail> {
         let mut changes = vec![0; self.each.len()];
@@ -106,6 +123,17 @@ impl Machines {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stalled_network_gets_a_warning_that_names_a_machine() {
+        let (each, underlay, machine_of) =
+            (vec![Machine::default(); 3], Underlay::default(), HashMap::new());
+        let mut machines = Machines { each, underlay, machine_of };
+        assert_eq!(machines.warning(), None);
+        machines.underlay.round_trip_ms.max = 9000.0;
+        machines.each[1].underlay.round_trip_ms.p99 = 8000.0;
+        assert!(machines.warning().is_some_and(|it| it.contains("machine 1")));
+    }
 
     #[test]
     fn the_machine_that_most_slow_changes_share_is_named() {

@@ -137,7 +137,7 @@ impl Run<'_> {
                 .iter()
                 .map(|(name, found)| (name.clone(), found.count))
                 .collect(),
-            warnings: self.warnings(),
+            warnings: self.warnings().into_iter().chain(machines.warning()).collect(),
             tails: machines.tails(&self.effects.suspects(&self.measured), &self.sum.tally),
             underlay: machines.underlay,
             machines: machines.each,

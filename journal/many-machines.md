@@ -1,0 +1,67 @@
+# Keeping the benchmark from being its own bottleneck
+
+On 64 machines of 6 cores, the documented command gave a p99 of 2.9 s and 347,000 violations. Machine 0
+had the conductor, a store member, the busiest outside server and 61 hosts. With the hosts moved off the
+control machines by hand, the same workload gave 256 ms and 50.
+
+## What changed
+
+**The control plane has machines of its own** when there are 8 or more: as many as give each of its
+processes two cores, which is 5 of those 64. They then used 0.4 to 0.7 cores each. Three would do, but
+would add only 4% to the others' room, and a write waits for any stall on them.
+
+**A busy outside server has several addresses.** The busiest takes a sixth of all outbound connections.
+
+| option | why, or why not |
+|---|---|
+| one address, and each gateway sends it to another thread | a flow that changes gateway would reach a thread without its TIME_WAIT state |
+| gateways hash flows over several sockets | exact, but it is product code that only the benchmark needs |
+| **several addresses; a VM always calls the same one** | chosen: a VM needs as many NAT ports as before |
+
+The price is that two VMs which wrongly share a public port are seen only if they call the same replica.
+
+**A moved VM is played where it runs.** It used to stay on the thread of its first host, so each of its
+frames crossed the network once more, and moves are 70% of the timed changes. Now its open connections
+travel through the conductor during its downtime, and it draws its new ones from a stream of its own.
+The danger was to lose sight of duplicates, because the two hosts of a move are no longer watched by one
+thread. So the marks of the VM's last frames travel with it, and those of later ones follow.
+
+**Hosts are dealt by expected traffic,** to machines and then to threads. Each machine draws the same
+200,000 connections to estimate it. The busiest host is a third of a machine's load. With equal numbers
+of hosts, machines were expected to get 81 to 133% of the mean.
+
+**The report measures the machines:** stolen time, and plain UDP round trips under the load.
+
+## The runs
+
+`corvale.toml` at 250,000 connections per second on 64 machines of 6 virtual cores, by the documented
+command. These are all the runs that we made. The machines share hardware with others, their processors
+differ by up to a factor of 2, and their network is a tunnel in user space.
+
+| run | verdict | time to effect, median and p99 | first try | bare round trip, p99 and longest | the report named |
+|---|---|---|---|---|---|
+| 1, hosts dealt by number | invalid | 57 ms, never | 91.4% | 15.7 s, 37 s | machine 22, in 40 of the 41 slowest changes |
+| 2, by load; new machines | **passed** | 37 ms, 104 ms | 99.897% | 38 ms, 225 ms | machine 20, in 22 of 41 |
+| 3, the same again | invalid | 37 ms, never | 98.5% | 56 ms, 17 s | machine 15, in 41 of 41 |
+| `corvale-faults.toml` | failed | 37 ms, 10 s | 98.8% | 46 ms, 22 s | machine 10, in 70% of the retries |
+
+In run 2 the generator was 6 ms late at p99, and no thread of it used more than 0.21 cores. So it is no
+longer the bottleneck. In each of the other runs one machine's network fell seconds behind, with no
+Meshgate on that path; in the last two, that machine lost 3 or more of its 6 cores in its worst second.
+No run leaked, duplicated, looped or mistranslated a packet, or lost a write.
+
+**A wrong guess.** After run 1 we took machine 22 to have the busiest VMs, and built the dealing by load.
+The estimate then gave that machine 104% of the mean. It needed 2.7 cores for what took others about 1.7,
+so it was more likely just slow. Run 2 had other machines, and does not show what the dealing is worth.
+
+**What is left.** A machine with hosts sends about 35,000 packets per second, and this network carries
+about 50,000. One that loses half its cores therefore falls behind. A quarter of those packets run between
+the gateways and the emulated outside, and would go if each gateway's machine played the outside for it.
+
+The fault run is "failed" and not "invalid", because the generator kept up. We did not widen "invalid" to
+cover a slow network: Meshgate's own traffic can be what slows it. The report warns, and names the machine.
+
+## `slow`
+
+A lower priority does nothing on an idle machine, and cgroups need root. The launcher stops and wakes the
+victims with signals, so that they may run for 2 ms in every 20 at a factor of 10.
