@@ -11,6 +11,7 @@ use meshgate_wire::{
 use super::{Host, hold::Entry, ports::Phase};
 use crate::{
     DropReason, Sink,
+    config::Tenant,
     flows::{Cover, Custody, Flow, Millis, Owner, Rotation, Side},
     handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull, Switchover},
 };
@@ -118,6 +119,13 @@ impl Host {
         // Having no flows would pass for proof that the binding never ran here. But config from
         // before a reboot may not show a binding that did.
         if !self.is_current && self.flows.witness.is_new() && self.is_behind(header) {
+            return;
+        }
+        // A deleted port's flows are gone, and "none" would tell the asker that its VM never ran here.
+        let is_deleted = |tenant: &Tenant| {
+            !tenant.left && tenant.version > header.version && tenant.ports.get(id.id).is_none()
+        };
+        if self.tenants.get(&id.tenant).is_some_and(|tenant| is_deleted(tenant)) {
             return;
         }
         if let Some(successor) = pull.successor() {

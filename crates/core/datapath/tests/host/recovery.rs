@@ -417,3 +417,25 @@ fn a_gateway_that_is_behind_sends_replies_to_the_host_that_has_asked_for_its_rec
     world.settle();
     assert_eq!(Vec::from_iter(world.arrived.iter().map(|&(_, host, _)| host)), [1]);
 }
+
+#[test]
+fn a_host_that_has_deleted_a_port_does_not_tell_a_stale_one_that_it_never_ran() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    let frame = world.frame(vm, &stream.request.bytes());
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.store_down = true;
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    world.cut(1, true);
+    world.edit(|cloud| cloud.delete(vm.id));
+    world.ignore_queries();
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_000);
+    let sent = world.count("tunnel_sent");
+    world.hosts[1].send(vm, frame, world.now);
+    world.settle();
+    assert_eq!(world.count("tunnel_sent"), sent);
+}
