@@ -85,6 +85,7 @@ simulator reached it within 4,000 seeds, so they are in a mapped file.
 | simulator | Recovered flows have old times, so a host that was copying ahead was never sent them. Once it was, forgetting a flow's old slot removed the flow. | Recovery starts a full copy, which is then put in the table anew. |
 | simulator | A frozen host's late packet stamped its wrong flow with the newest version, and that won the merge. | Such a packet stamps nothing. |
 | simulator | A VM moved on before its lost flows had been recovered, and nobody asked again. | Any host that holds blocked tuples asks. |
+| simulator | A host that had deleted a port told a stale one that it had no flows, which was taken to mean that the VM never ran. | It does not answer. |
 | a test | An idle gateway began to count its 191 s only when it was first asked. | It counts from its start, or from the machine's boot. |
 
 ## What is left

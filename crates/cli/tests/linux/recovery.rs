@@ -185,6 +185,15 @@ fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_
     cloud.restart("host-0");
     check(&cloud, "the host lost all its state");
 
+    cloud.kill("store-0");
+    kill_and_empty_run(&mut cloud, "host-0");
+    cloud.restart("host-0");
+    eventually("the port is back", || {
+        cloud.counters("host-0").is_some_and(|it| it["gauges"]["local_ports"] == 1)
+    });
+    check(&cloud, "the same without the store");
+    cloud.restart("store-0");
+
     cloud.kill("host-0");
     bind(&cloud, &guest, "host-1");
     check(&cloud, "a move from a silent host");
