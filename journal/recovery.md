@@ -74,7 +74,8 @@ flows, and open no others. The same rule drops a packet that the query overtook,
 Dropping everything from an earlier binding is simpler, but loses what a VM sent just before every
 ordinary move. Fencing by config alone misses a gateway that has no relay either. I first kept the fences
 in memory only, thinking that a stale gateway's restart in that very window was too rare to matter. The
-simulator reached it within 4,000 seeds, so they are in a mapped file.
+simulator reached it within 4,000 seeds, so they are in a mapped file. That does not survive a reboot,
+which the simulator has reached once in 40,000 seeds.
 
 ## What went wrong
 
@@ -86,6 +87,8 @@ simulator reached it within 4,000 seeds, so they are in a mapped file.
 | simulator | A frozen host's late packet stamped its wrong flow with the newest version, and that won the merge. | Such a packet stamps nothing. |
 | simulator | A VM moved on before its lost flows had been recovered, and nobody asked again. | Any host that holds blocked tuples asks. |
 | simulator | A host that had deleted a port told a stale one that it had no flows, which was taken to mean that the VM never ran. | It does not answer. |
+| simulator | New datagrams took ports of the active ranges, which a silent earlier host was still giving out. | They take the spare until that host has answered. |
+| simulator | A rebooted host answered for a rolled-back binding that nobody asked about, and denied the real one. | It answers for both. |
 | a test | An idle gateway began to count its 191 s only when it was first asked. | It counts from its start, or from the machine's boot. |
 
 ## What is left

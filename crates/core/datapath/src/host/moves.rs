@@ -143,7 +143,7 @@ impl Host {
             self.amend(owner, |custody| custody.yield_to(successor));
             self.tend(owner, sink);
         }
-        let port = self.ports.find(id).filter(|(_, port)| port.custody.holds == pull.generation);
+        let port = self.ports.find(id).filter(|(_, port)| port.answers_for(pull.generation));
         let mark = Mark { era: port.map_or(0, |(_, port)| port.era), time: self.now };
         let held = port.map(|(owner, port)| (owner, Holding::of(&port.custody)));
         for chunk in handoff::answer(pull, held, &self.flows, mark) {

@@ -73,13 +73,24 @@ impl LocalPort {
         self.successor().filter(|_| self.config.is_some() && self.custody.holds != 0)
     }
 
+    /// Whether what it holds stands for that binding. A host without its witness claims its newest
+    /// one. If that was rolled back nobody may ask for it, so it stands for the earlier ones too.
+    pub fn answers_for(&self, generation: u64) -> bool {
+        let Custody { holds, settled, .. } = self.custody;
+        let mut details = self.config.iter().flat_map(|config| &config.detail);
+        holds == generation
+            || holds > generation && settled && details.any(|it| it.abandoned.contains(&holds))
+    }
+
     pub fn end(&self) -> End {
         End { port: self.custody.port.id, generation: self.custody.holds }
     }
 
     pub fn pool(&self) -> Pool {
         let (Custody { doubt, retiring, .. }, demand) = (self.custody, &self.demand);
-        let knows_datagrams = self.recovery.as_ref().is_some_and(|it| it.knows_datagrams());
+        // An earlier host that is silent may still be giving out ports from the active ranges.
+        let knows_datagrams =
+            self.custody.settled && self.recovery.as_ref().is_some_and(|it| it.knows_datagrams());
         Pool {
             doubt,
             knows_datagrams,

@@ -51,6 +51,7 @@ impl Host {
         let Some(port) = self.ports.get_mut(owner) else { return false };
         let (id, before, had_one) =
             (port.custody.port, port.custody.doubt, port.recovery.is_some());
+        let custody = port.custody;
         let has_blocks = self.flows.has_blocks(owner);
         let Some(mut recovery) =
             Recovery::needed(port.recovery.take(), &port.custody, has_blocks, seed, now)
@@ -77,7 +78,7 @@ impl Host {
             }
         }
         let knew = recovery.knows_datagrams();
-        let doubt = recovery.conclude(before, spare, now);
+        let doubt = recovery.conclude(&custody, spare, now);
         let has_learned = recovery.knows_datagrams() && !knew;
         if has_learned {
             self.flows.remove_blocks(owner);

@@ -198,7 +198,8 @@ impl Recovery {
 
     /// Lifts the restrictions on a port that what is now known makes needless. `spare` is the range
     /// that is its spare in the config.
-    pub fn conclude(&mut self, mut doubt: Doubt, spare: Option<Id>, now: Millis) -> Doubt {
+    pub fn conclude(&mut self, custody: &Custody, spare: Option<Id>, now: Millis) -> Doubt {
+        let mut doubt = custody.doubt;
         let has_booted = self.guest == Guest::Booted && self.has_waited(now);
         self.knows_datagrams |= has_booted || self.is_complete(now) || now >= self.timeout();
         doubt.is_blind &= !self.knows_datagrams;
@@ -211,7 +212,8 @@ impl Recovery {
                 self.is_answered()
                     && self.gateways.values().all(|it| it.unused_spare == Some(spare))
             };
-            if has_booted {
+            // An earlier host that is silent may still be giving out ports from the active ranges.
+            if has_booted && custody.settled {
                 doubt.rotation = Rotation::Done;
             } else if let Some(spare) = spare.filter(|&id| id == doubt.spare).filter(is_unused) {
                 (doubt.rotation, doubt.spare) = (Rotation::UsingSpare, spare);

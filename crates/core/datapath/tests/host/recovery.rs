@@ -216,7 +216,8 @@ fn a_guest_that_has_just_booted_needs_neither_the_record_nor_the_store() {
             let (mut world, vm, _) = lose(loss, |world, vm| {
                 stream_by_second_gateway(world, vm);
                 gap(world);
-                world.store_down = true;
+                // An evacuation is a write, so the store is up for that.
+                world.store_down = loss == Loss::Reboot;
             });
             if has_dhcp {
                 send_discover(&mut world, vm);
@@ -228,9 +229,8 @@ fn a_guest_that_has_just_booted_needs_neither_the_record_nor_the_store() {
             world.wait(400);
             // A live migration makes a new device too.
             let is_new = has_dhcp || loss == Loss::Reboot;
-            for protocol in [UDP, TCP] {
-                assert_eq!(world.connect(vm, SERVER, protocol).is_some(), is_new, "{loss:?}");
-            }
+            assert_eq!(world.connect(vm, SERVER, UDP).is_some(), is_new, "{loss:?}");
+            assert!(!is_new || world.connect(vm, SERVER, TCP).is_some(), "{loss:?}");
         }
     }
 }
@@ -438,4 +438,39 @@ fn a_host_that_has_deleted_a_port_does_not_tell_a_stale_one_that_it_never_ran() 
     world.hosts[1].send(vm, frame, world.now);
     world.settle();
     assert_eq!(world.count("tunnel_sent"), sent);
+}
+
+#[test]
+fn a_host_keeps_off_the_ports_that_a_silent_earlier_one_may_give_out() {
+    for has_booted in [false, true] {
+        let (mut world, vm, ()) = lose(Loss::SilentHost, |world, _| {
+            world.store_down = true;
+            if has_booted {
+                restart_gateways(world);
+            }
+        });
+        if has_booted {
+            send_discover(&mut world, vm);
+        }
+        let active = world.cloud.ranges(vm)[0].address;
+        for protocol in [UDP, TCP] {
+            let opened = world.connect(vm, SERVER, protocol);
+            assert!(opened.is_none_or(|it| *it.response.to.ip() != active));
+        }
+    }
+}
+
+#[test]
+fn a_rebooted_host_does_not_deny_a_binding_because_a_later_one_was_rolled_back() {
+    let (mut world, vm, stream) = lose(Loss::SilentHost, |world, vm| {
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        restart_gateways(world);
+        stream
+    });
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.edit(|cloud| cloud.roll_back(vm));
+    world.wait(1_000);
+    world.restart(0, Disk::Blank);
+    world.wait(2_000);
+    assert!(!world.client_speaks(&stream));
 }
