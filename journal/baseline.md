@@ -31,12 +31,12 @@ They pointed at real faults, which [one-machine](one-machine.md) lists.
 
 ## The stricter measure
 
-**976933f** is the first commit with all of [the stricter time to effect](time-to-effect.md), and with
+**8887bd3** is the first commit with all of [the stricter time to effect](time-to-effect.md), and with
 [the layout](many-machines.md) that later runs use. Speed work from there on is timed against it. The
 figures above are by the probes alone, and cannot be compared with it.
 
 ```sh
-git checkout 976933f && make build
+git checkout 8887bd3 && make build
 for rate in 20000 50000; do for round in 1 2 3; do
     bin/meshgate bench workloads/corvale.toml --set traffic.connections_per_s=$rate --out /tmp/$rate-$round
     benchmarks/figures /tmp/$rate-$round/report.json
