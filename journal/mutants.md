@@ -84,3 +84,37 @@ which `make mutants` runs first, keeps those 20 in `tests/mutants/planted/`. Two
 A bug counts as caught only if it struck, the run failed, and the report shows that bug's own
 symptom. Otherwise a starved machine would catch them all. Each workload first runs with no bug on.
 
+| bug | what it does | before | now |
+|---|---|---|---|
+| leak | delivers a frame to another tenant's VM with the same address, 1 time in 200 that it could | caught | 51 `leaked` |
+| duplicate | delivers 1 in 10,000 frames twice | caught | 22 `duplicated` |
+| checksum | spoils 0.1% of IP checksums | **passed** | 143 `damaged` |
+| payload | changes TCP payloads, and leaves their checksums right | **passed** | 115,254 `damaged` |
+| ttl | does not decrement the TTL | **passed** | 54,634 `damaged` |
+| loss | silently loses 2% of frames | **passed** | first try 91.01% |
+| slight-loss | silently loses 0.1% of frames | **passed** | first try 99.55% |
+| any-group | ignores a rule's remote group | caught | 45 `wrongly_allowed` |
+| any-cidr | ignores a rule's remote CIDR | caught | 63 `wrongly_allowed` |
+| any-port | opens every port for a rule that has a range | **passed** | 1,113 `wrongly_allowed` |
+| any-protocol | confuses TCP and UDP rules | **passed** | 195 `wrongly_allowed` |
+| open-to-internet | has no firewall for traffic from the Internet | **passed** | 228 `wrongly_allowed` |
+| no-egress-rules | ignores egress rules | **passed** | 43 `wrongly_allowed` |
+| stray-ack | passes TCP that is no SYN and has no flow | **passed** | 26 `wrongly_allowed` |
+| delete-late | deletes rules 5 s late on all hosts, and logs it on time | caught | 671 `wrongly_allowed` |
+| one-deletes-late | deletes rules 5 s late on one host | **passed** | 18 `wrongly_allowed` |
+| one-never-deletes | never deletes rules on one host | **passed** | 18 `wrongly_allowed` |
+| keep-floating-ip | ignores the release of a floating IP on gateways | caught | 22 `applied_late`, 48 `wrongly_dropped` |
+| lost-delete | acknowledges a deletion and drops it | caught | 10 `lost_writes` |
+| new-port-at-restart | gives 2% of NAT flows another port at a restart | caught | 15 `mistranslated` |
+| dead-when-cut | delivers nothing while the host is cut from its relay | **passed** | 938 `broken_connections` |
+| move-loses-young | loses half-open and closing flows in a move | **passed** | 5 `wrongly_dropped` |
+
+The table shows only each bug's own symptom. It joins two whole passes on four cores of a machine with a load
+average of 55 to 250. No bug survived in either, but in each, two runs were invalid because the generator was
+late: the two losses in the first, and `keep-floating-ip` and `dead-when-cut` in the second. The script counts
+that as a failure, so it needs a machine that is not overloaded.
+
+In an earlier pass, `dead-when-cut` showed only 2 broken connections and `move-loses-young` 2 dropped ones. They
+shared a workload in which so many VMs moved that the cut hosts had an excuse for most calls. Each now has its
+own. The moves were made denser again after the 5 in the table. In those two workloads first try has no limit,
+since a starved control failed on it and their bugs must show as violations.
