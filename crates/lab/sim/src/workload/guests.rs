@@ -123,6 +123,9 @@ struct Vm {
     moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     harmed_at: Version,
+    /// A host lost its witness while a move to it was prepared, and the VM's own host may be unable
+    /// to show that the VM never left. Its flows are then dropped at the next move.
+    is_move_in_doubt: bool,
     /// When it last booted afresh with its host, and under which generation.
     booted: Option<(Now, u64)>,
     /// It has booted, and sends nothing but DHCP until it has an answer.
@@ -133,6 +136,10 @@ impl Vm {
     fn leave(&mut self, version: Version, io: &mut Io) {
         let longest = io.random.among([1, 30]);
         self.moved_at = version;
+        if std::mem::take(&mut self.is_move_in_doubt) {
+            self.moved_at = Version(version.0 + 1);
+            self.harmed_at = self.moved_at;
+        }
         self.lingers = Some((self.place(io.now), io.now + io.random.millis(0..longest)));
     }
 
@@ -144,13 +151,15 @@ impl Vm {
 pub struct Guests {
     fleet: Fleet,
     vms: BTreeMap<ObjectRef, Vm>,
+    rebooted_hosts: BTreeSet<usize>,
     pub connections: Vec<Connection>,
     pub sent: Vec<Sent>,
 }
 
 impl Guests {
     pub fn new(fleet: Fleet) -> Self {
-        Self { fleet, vms: BTreeMap::new(), connections: Vec::new(), sent: Vec::new() }
+        let (vms, rebooted_hosts, connections, sent) = Default::default();
+        Self { fleet, vms, rebooted_hosts, connections, sent }
     }
 
     /// Starts, moves and stops a tenant's VMs, to match the store.
@@ -254,8 +263,18 @@ impl Guests {
 
     /// A host without its witness cannot know whether a move that was prepared to it took place.
     /// And as it has rebooted, no guest that migrated away can fall back to it.
-    pub fn suspect_prepared_moves(&mut self, host: usize) {
-        for vm in self.vms.values_mut() {
+    pub fn suspect_prepared_moves(&mut self, host: usize, history: &History) {
+        self.rebooted_hosts.insert(host);
+        for (id, vm) in &mut self.vms {
+            let port = history.port(*id);
+            let to = port.and_then(|port| port.prepared).map(|to| Fleet::agent_at(to.host.tunnel));
+            let ran_there = port.and_then(|it| it.detail.as_ref()).is_some_and(|it| {
+                it.previous.iter().any(|it| Some(Fleet::agent_at(it.host.tunnel)) == to)
+            });
+            // Its host cannot vouch if it has rebooted too, or may still wait for flows from there.
+            vm.is_move_in_doubt |= to.is_some_and(|to| self.rebooted_hosts.contains(&to))
+                && (to == Some(host) || vm.host == host)
+                && (ran_there || self.rebooted_hosts.contains(&vm.host));
             if vm.hosts_prepared.contains(&host) {
                 vm.hosts_ever.insert(host);
             }

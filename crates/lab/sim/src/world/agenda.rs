@@ -158,7 +158,7 @@ impl World {
         {
             self.machines.damage(agent, damage, &mut self.io);
             if damage.loses_witness() {
-                self.guests.suspect_prepared_moves(agent);
+                self.guests.suspect_prepared_moves(agent, &self.history);
                 self.checks.amnesiacs.insert(agent);
                 self.checks.order.lose_witness(agent);
                 if self.io.random.among([false, true]) {
