@@ -26,6 +26,9 @@ My first version applied the saved log and then the relay's first batch. Between
 bindings that had been replaced: it froze a peer and asked for flows. Two simulated runs that failed had
 that in their traces, though I did not prove it the cause. The two are now merged, and applied as one snapshot.
 
+A test then hung. With a store that takes writes but confirms nothing, the host asked for a spare range, took the
+new one for another that it might have used, and asked again. It now asks for no ranges until it is confirmed.
+
 ## Gateways: who else knows what I confirmed?
 
 These were argued, not built.

@@ -142,12 +142,14 @@ impl Arrival {
         due
     }
 
-    /// Whether this chunk of a copy ahead shows that the VM has yet to leave its host, and that no
-    /// host before that one is needed.
-    pub fn shows_vm_unmoved(&self, from: HostId, chunk: &Chunk) -> bool {
+    /// Whether this chunk of a copy ahead shows that the VM has yet to leave its host, and that this
+    /// host is not needed: either that one has all the flows, or the VM never `ran_here`.
+    pub fn shows_vm_unmoved(&self, from: HostId, chunk: &Chunk, ran_here: bool) -> bool {
         self.generation.is_none()
             && self.sources.iter().any(|s| s.binding.host.id == from && s.awaits(chunk))
-            && chunk.holding.is_some_and(|holding| holding.never_stopped && holding.settled)
+            && chunk
+                .holding
+                .is_some_and(|holding| holding.never_stopped && (holding.settled || !ran_here))
     }
 
     /// Takes a chunk in. Call [`poll`](Self::poll) next.

@@ -55,7 +55,7 @@ impl Host {
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
-        let (now, is_behind) = (self.now, self.is_behind(header));
+        let (now, is_behind, me) = (self.now, self.is_behind(header), self.id());
         let local =
             self.ports.owner_of(id).and_then(|owner| Some((owner, self.ports.get_mut(owner)?)));
         match (Message::decode(payload).ok_or(DropReason::MalformedTunnel)?, local) {
@@ -64,10 +64,9 @@ impl Host {
             (Message::Chunk(chunk), Some((owner, port)))
                 if port.custody.unknown_move != 0
                     && port.custody.unknown_move == port.custody.holds
-                    && port
-                        .arrival
-                        .as_ref()
-                        .is_some_and(|a| a.shows_vm_unmoved(header.sender, &chunk)) =>
+                    && port.arrival.as_ref().is_some_and(|a| {
+                        a.shows_vm_unmoved(header.sender, &chunk, ran_here(port, me))
+                    }) =>
             {
                 port.arrival = None;
                 self.amend(owner, |old| {
@@ -288,4 +287,10 @@ fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusi
         doubt,
         ..own
     }
+}
+
+/// Whether one of a port's earlier bindings may have been on this host.
+fn ran_here(port: &super::ports::LocalPort, me: Option<meshgate_model::HostId>) -> bool {
+    let detail = port.config.as_ref().and_then(|config| config.detail.as_ref());
+    detail.is_none_or(|it| it.previous.iter().any(|binding| Some(binding.host.id) == me))
 }

@@ -246,7 +246,11 @@ impl Host {
         let (port, generation) = (port.custody.port, port.custody.holds);
         let seen = self.tenants.get(&port.tenant).map(|tenant| tenant.version).unwrap_or_default();
         self.outlet.stats.range_asks_sent += 1;
-        sink.ask_ranges(RangeAsk { port, generation, seen, need });
+        // On unconfirmed config every new spare counts as used before the reboot, so asking for
+        // one would never end. The request is repeated until the config is confirmed.
+        if self.is_current || !self.flows.witness.is_new() {
+            sink.ask_ranges(RangeAsk { port, generation, seen, need });
+        }
         self.now + gap
     }
 }

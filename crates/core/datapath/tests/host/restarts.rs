@@ -129,6 +129,30 @@ fn without_its_witness_a_host_confirms_nothing_about_the_ports_that_it_finds() {
 }
 
 #[test]
+fn after_a_reboot_on_old_config_a_vm_that_only_later_config_shows_has_lost_its_flows() {
+    for has_returned in [false, true] {
+        let mut world = World::without_recovery();
+        let earlier = world.vm(0, "10.0.0.6");
+        let old = world.hosts[0].copy_disk();
+        let vm = if has_returned { earlier } else { world.vm(0, "10.0.0.5") };
+        for host in [1, 0].into_iter().filter(|_| has_returned) {
+            world.edit(|cloud| cloud.bind(vm, host));
+            world.wait(3_000);
+        }
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.cut(0, true);
+        world.hosts[0].reboot_on(old, world.now);
+        world.wait(UDP_STREAM / 2);
+        world.cut(0, false);
+        world.wait(3_000);
+        assert!(world.send(vm, &stream.request).is_none());
+        world.hosts[0].confirm_config();
+        world.wait(3_000);
+        assert!(world.connect(vm, SERVER, TCP).is_some());
+    }
+}
+
+#[test]
 fn no_port_is_used_twice_over_repeated_losses() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");

@@ -185,6 +185,18 @@ impl Node {
         self.host = Some(host);
     }
 
+    /// With no witness, on an old config log that nothing has confirmed.
+    pub fn reboot_on(&mut self, old: Disk, now: Duration) {
+        self.kill();
+        self.witness = (0..self.witness.len()).map(|_| AtomicU64::new(0)).collect();
+        self.restart(old, now);
+        self.host.iter_mut().for_each(|host| host.set_current(false));
+    }
+
+    pub fn confirm_config(&mut self) {
+        self.host.iter_mut().for_each(|host| host.set_current(true));
+    }
+
     pub fn is_running(&self) -> bool {
         self.host.is_some() && self.backlog.is_none()
     }
