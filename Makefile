@@ -13,7 +13,7 @@ AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 AGENT_FLAGS += -C link-arg=-Wl,-T,$(CURDIR)/crates/services/agent/hot-code.ld
 endif
 
-.PHONY: build guest demo test lint explore mutants planted linearizability promises clients tempest terraform openstack rehearse clean help
+.PHONY: build guest demo test lint explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
@@ -50,6 +50,9 @@ mutants: $(if $(ARGS),,planted) ## Break each rule on purpose, and see which che
 
 planted: bin/etcd ## The part of `mutants` that tests the benchmark; ARGS='NAME...' for some bugs
 	python3 tests/mutants/planted.py $(ARGS)
+
+schema: ## Write docs/schema.proto again, after adding a field or a kind
+	MESHGATE_WRITE_SCHEMA=1 $(CARGO) test --profile $(PROFILE) -p meshgate-tidy the_schema_only_grows
 
 SEEDS ?= 1 2 3
 linearizability: build ## Record API histories under faults, and check them with Porcupine

@@ -6,4 +6,5 @@ mod alerts;
 mod cloud;
 mod faults;
 mod lifecycle;
+mod newer_release;
 mod tools;

@@ -8,7 +8,7 @@ use crate::cloud::{Cloud, eventually};
 
 /// `client` (10.0.0.10, host-0) may call port 80 of `web` (10.0.0.20, host-1), and the outside.
 /// Returns web's floating IP, and the rule that lets callers in.
-fn build_network(cloud: &Cloud) -> (String, String) {
+pub fn build_network(cloud: &Cloud) -> (String, String) {
     let public = cloud.manifest()["public_network"].clone();
     let network = cloud.create("network", json!({}));
     let subnet = json!({"network_id": network, "cidr": "10.0.0.0/24", "ip_version": 4});

@@ -58,7 +58,12 @@ fn start(vms: u32) -> Gateway {
         let frame = Frame { tenant: at.tenant, kind, version, entries: &entries };
         gateway.apply(&frame, NOW, &mut Count(0));
     };
-    let me = Host { name: "me".into(), tunnel: host().tunnel, role: HostRole::Gateway };
+    let me = Host {
+        name: "me".into(),
+        tunnel: host().tunnel,
+        role: HostRole::Gateway,
+        unknown: Default::default(),
+    };
     put(ObjectRef { tenant: TenantId::FLEET, id: Id(GATEWAY.0) }, Object::Host(me));
     for (port, public) in (0..vms).map(vm) {
         let (address, first, state) = ((*public.ip()).into(), public.port(), RangeState::Active);

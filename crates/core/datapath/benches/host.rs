@@ -89,7 +89,15 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
             _ => (random.random_range(100..60_000), Remote::Cidr(net.unwrap().into())),
         };
         let (protocol, port_min, port_max) = (Some(17), Some(port), Some(port));
-        let rule = Rule { group: GROUP, direction, protocol, port_min, port_max, remote };
+        let rule = Rule {
+            group: GROUP,
+            direction,
+            protocol,
+            port_min,
+            port_max,
+            remote,
+            unknown: Default::default(),
+        };
         put(100 + u64::from(index), Object::Rule(rule));
     }
     for (id, direction) in [(98, Direction::Ingress), (99, Direction::Egress)] {
@@ -102,7 +110,10 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
         let (address, mac) = station(index, 1);
         let port = Port { router: Some(Id(1)), ..port_at(address, mac) };
         let (network, cidr) = (port.network, Ipv4Net::new(address, 24).unwrap().into());
-        put(network.0, Object::Network(Network { up: true, mtu: 1400 }));
+        put(
+            network.0,
+            Object::Network(Network { up: true, mtu: 1400, unknown: Default::default() }),
+        );
         put(network.0 + 1, Object::Subnet(Subnet { network, cidr, ..Subnet::default() }));
         put(network.0 + 2, Object::Port(port));
     }
@@ -121,7 +132,12 @@ fn start(index: u32, [table, witness]: Files, entries: &[u8]) -> Host {
     let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
     let mut host = Host::new(settings, memory, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
     let (HostRef { id, tunnel }, mut fleet) = (host_ref(index), Vec::new());
-    let me = model::Host { name: "me".into(), tunnel, role: HostRole::Host };
+    let me = model::Host {
+        name: "me".into(),
+        tunnel,
+        role: HostRole::Host,
+        unknown: Default::default(),
+    };
     put_entry(&mut fleet, Id(id.0), Some(&Object::Host(me)));
     for (tenant, entries) in [(TenantId::FLEET, &fleet[..]), (TenantId(1), entries)] {
         let frame = Frame { tenant, kind: FrameKind::Snapshot, version: Version(1), entries };

@@ -39,6 +39,8 @@ reasons! {
     Replayed = "replayed",
     /// This agent does not hold the tenant.
     UnknownTenant = "unknown_tenant",
+    /// The tenant uses a feature that this agent is too old to understand. Upgrade it.
+    UnreadableConfig = "unreadable_config",
     /// The port is not bound here.
     NotHere = "not_here",
     /// The port that sent it is unknown, or has been deleted.

@@ -29,5 +29,6 @@ pub use chance::Chance;
 pub use follow::{Ledger, RelayState};
 pub use nova::{Delivery, EventName, Notifier, NovaEvent};
 pub use settings::Settings;
+pub use side::describe_side_keys;
 pub use view::{PoolUsage, Scene, View};
 pub use write::{ANSWER_TIME, Answer, Convoy, IdempotencyKey, Lane, Position, Step, Work, Write};

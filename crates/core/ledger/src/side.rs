@@ -2,10 +2,15 @@
 
 use std::{fmt, net::Ipv4Addr};
 
-use meshgate_model::{DecodeError, ObjectRef, Revision, SideWrite, TenantId, Version};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use meshgate_model::{
+    DecodeError, ObjectRef, Revision, SideWrite, TenantId, Version, decode_stored, encode_stored,
+};
+use meshgate_schema::{Field, Proto, Schema};
 
-use crate::{Position, nova::saved::SavedKey};
+use crate::{
+    Position,
+    nova::saved::{SavedEvent, SavedKey},
+};
 
 /// The name of a side key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,9 +58,11 @@ impl SideKey {
     }
 
     /// A write of `value`, or a guard that it is there.
-    pub fn holding<T: Serialize>(self, value: Option<&T>) -> SideWrite {
-        // Writing these types to a vector has no way to fail.
-        (self.to_string(), value.map(|value| postcard::to_stdvec(value).unwrap_or_default()))
+    ///
+    /// A guard compares bytes, and unknown fields are not kept here. So a value that is guarded
+    /// may gain a field only with a new [`Format`](meshgate_model::Format).
+    pub fn holding<T: for<'a> Field<'a> + Clone>(self, value: Option<&T>) -> SideWrite {
+        (self.to_string(), value.map(|value| encode_stored(&(value.clone(),))))
     }
 
     pub fn deleted(self) -> SideWrite {
@@ -78,12 +85,12 @@ impl fmt::Display for SideKey {
     }
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(value: Option<&[u8]>) -> Result<Option<T>, DecodeError> {
-    value.map(postcard::from_bytes).transpose().map_err(|_| DecodeError::Damaged)
+pub(crate) fn decode<T: for<'a> Field<'a>>(value: Option<&[u8]>) -> Result<Option<T>, DecodeError> {
+    value.map(|bytes| decode_stored(bytes).map(|(value,)| value)).transpose()
 }
 
 /// The state of a public address that has been used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub(crate) enum Claim {
     /// This router or floating IP has it.
     Held(ObjectRef),
@@ -104,7 +111,7 @@ impl Claim {
 }
 
 /// A server's request for the next turn at a tenant that others are writing too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub(crate) struct Ticket {
     pub tenant: TenantId,
     pub server: u64,
@@ -119,7 +126,7 @@ pub(crate) type KeyDigest = [u8; 16];
 pub(crate) type SavedReceipt = (Position, Receipt);
 
 /// The answer that a request with an `Idempotency-Key` got.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub(crate) struct Receipt {
     pub key: KeyDigest,
     /// A digest of the request, to catch a key that is used for another.
@@ -129,7 +136,7 @@ pub(crate) struct Receipt {
 }
 
 /// A resource's JSON is up to 50 times the size of its id, so a long body is kept as ids.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub(crate) enum KeptBody {
     Whole(Vec<u8>),
     /// The body's one member, and the resource in it.
@@ -138,46 +145,32 @@ pub(crate) enum KeptBody {
     Many(String, Vec<uuid::Uuid>),
 }
 
+/// Adds the values of the side keys to a `.proto` file. Each is stored as a message's first field.
+pub fn describe_side_keys(proto: &mut Proto) {
+    proto.add::<Claim>().add::<Ticket>().add::<Receipt>().add::<SavedEvent>();
+}
+
 #[cfg(test)]
 mod tests {
-    use meshgate_model::{Id, STORE_FORMAT};
+    use meshgate_model::Id;
 
     use super::*;
-    use crate::{EventName, nova::saved::SavedEvent};
 
     #[test]
-    fn an_event_for_nova_changes_only_with_the_format() {
-        let port = ObjectRef { tenant: TenantId(1), id: Id(2) };
-        let key = SideKey::NovaEvent((port, uuid::Uuid::from_u128(3)));
-        let saved = SavedEvent { name: EventName::Deleted, version: Version(4), writer: 5 };
-        let (name, value) = key.holding(Some(&saved));
-        assert_eq!((SideKey::parse(&name), value), (Some(key), Some(vec![3, 4, 5])));
-    }
-
-    #[test]
-    fn names_and_values_change_only_with_the_format() {
-        let (tenant, version, id) = (TenantId(1), Version(2), uuid::Uuid::from_u128(3));
-        let bodies = [
-            KeptBody::Whole(vec![4]),
-            KeptBody::One("a".into(), id),
-            KeptBody::Many("b".into(), vec![id]),
-        ];
-        let receipts =
-            bodies.map(|body| Receipt { key: [5; 16], request: [6; 8], status: 201, body });
-        let address = SideKey::Address(Ipv4Addr::new(198, 18, 0, 7));
-        let writes = [
-            address.holding(Some(&Claim::Held(ObjectRef { tenant, id: Id(8) }))),
-            address.holding(Some(&Claim::Released(tenant, version))),
-            address.holding(Some(&Claim::Rested(Revision(10)))),
-            SideKey::RestedEpoch.deleted(),
-            SideKey::Receipts(tenant, version).holding(Some(&receipts.to_vec())),
-            SideKey::Ticket.holding(Some(&Ticket { tenant, server: 9, since: version })),
-            SideKey::ConfirmedEpoch.deleted(),
-            SideKey::LastClaim.deleted(),
-            SideKey::LastPoolEdit.deleted(),
-        ];
-        let digest =
-            siphasher::sip::SipHasher13::new().hash(&postcard::to_stdvec(&writes).unwrap());
-        assert_eq!((STORE_FORMAT, format!("{digest:x}").as_str()), (2, "9e5c9c8f509908bf"));
+    fn the_names_of_the_keys_never_change() {
+        let (tenant, server) = (TenantId(1), uuid::Uuid::from_u128(3));
+        let port = ObjectRef { tenant, id: Id(2) };
+        for (key, name) in [
+            (SideKey::Address(Ipv4Addr::new(198, 18, 0, 7)), "address/198.18.0.7"),
+            (SideKey::Receipts(tenant, Version(26)), "receipts/000000000000001/1a"),
+            (SideKey::NovaEvent((port, server)), &format!("nova/{}/{server}", port.uuid())),
+            (SideKey::Ticket, "ticket"),
+            (SideKey::ConfirmedEpoch, "confirmed-epoch"),
+            (SideKey::RestedEpoch, "rested-epoch"),
+            (SideKey::LastClaim, "last-claim"),
+            (SideKey::LastPoolEdit, "last-pool-edit"),
+        ] {
+            assert_eq!((key.to_string().as_str(), SideKey::parse(name)), (name, Some(key)));
+        }
     }
 }

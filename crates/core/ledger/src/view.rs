@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use meshgate_model::{
-    Epoch, Host, HostId, HostRef, HostRole, Id, Object, ObjectRef, Revision, TenantId, Version,
+    Epoch, Format, Formats, Host, HostId, HostRef, HostRole, Id, Object, ObjectRef, Revision,
+    TenantId, Version,
 };
 use meshgate_neutron::{
     Cloud, Quotas, Tenant,
@@ -31,6 +32,8 @@ pub struct View {
     pub(crate) last_pool_edit: Option<u64>,
     pub(crate) confirmed_epoch: Epoch,
     pub(crate) rested_epoch: Epoch,
+    /// The newest format that all the relays and their clients support.
+    pub(crate) format: Format,
     pub(crate) receipts: OrdMap<(TenantId, KeyDigest), Arc<SavedReceipt>>,
     /// The events that are saved for Nova, each with the time that this server first saw it.
     pub(crate) nova_events: OrdMap<SavedKey, (SavedEvent, Duration)>,
@@ -265,6 +268,11 @@ impl Cloud for Scene<'_> {
 
     fn public_addresses(&self, tenant: TenantId) -> usize {
         self.view.pool.charged_to(tenant)
+    }
+
+    fn format(&self) -> Format {
+        // Until a relay has reported, only what every release supports may be used.
+        self.view.format.clamp(Formats::SUPPORTED.oldest, Formats::SUPPORTED.newest)
     }
 
     fn default_quotas(&self) -> Quotas {

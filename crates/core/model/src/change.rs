@@ -1,14 +1,15 @@
 //! What the store holds, and the unit in which it changes.
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use meshgate_schema::{Message, Schema, Unknown};
 
 use crate::{Epoch, Id, Object, TenantId, Version};
 
-/// The first byte of every stored value. Raise it when an encoding here changes.
-pub const STORE_FORMAT: u8 = 2;
+/// The first byte of every stored value: the rest is protobuf. It does not change when a field or
+/// a kind is added. 1 and 2 were encodings from before the first release.
+pub const STORE_FORMAT: u8 = 3;
 
 /// A tenant's counters. Every change is guarded by the old head and writes the new one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Head {
     /// The version of the tenant's latest change.
     pub version: Version,
@@ -18,6 +19,9 @@ pub struct Head {
     pub project: String,
     /// The API server that wrote it. Servers that compete for a tenant take turns by this.
     pub writer: u64,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 impl Head {
@@ -29,7 +33,7 @@ impl Head {
 }
 
 /// One stored object.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Record {
     /// The part that hosts need, if there is one.
     pub object: Option<Object>,
@@ -41,7 +45,7 @@ pub struct Record {
 }
 
 /// One step in a tenant's history: all of it happens, or none.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Change {
     /// Whose.
     pub tenant: TenantId,
@@ -54,35 +58,39 @@ pub struct Change {
 /// A stored value could not be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
-    /// Another release wrote it.
-    #[error("the store holds format {0} and this release reads {STORE_FORMAT}; upgrade Meshgate")]
+    /// It is in another encoding altogether.
+    #[error(
+        "the store holds encoding {0} and this release reads {STORE_FORMAT}; run the release that wrote it"
+    )]
     Format(u8),
+    /// A newer release wrote something that may not be ignored.
+    #[error("the store uses a feature that this release lacks: {0}")]
+    NotUnderstood(meshgate_schema::Error),
     /// It is damaged, or not Meshgate's.
     #[error("a stored value is damaged; check that nothing else writes under Meshgate's prefix")]
     Damaged,
 }
 
-macro_rules! stored {
-    ($($name:ident),*) => {$(
-        impl $name {
-            /// The value to store.
-            pub fn encode(&self) -> Vec<u8> {
-                // Writing these types to a vector has no way to fail.
-                postcard::to_extend(self, vec![STORE_FORMAT]).unwrap_or_default()
-            }
-
-            /// The inverse of [`encode`](Self::encode).
-            pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-                decode(bytes)
-            }
+impl From<meshgate_schema::Error> for DecodeError {
+    fn from(error: meshgate_schema::Error) -> Self {
+        match error {
+            meshgate_schema::Error::Damaged => Self::Damaged,
+            meshgate_schema::Error::NotUnderstood { .. } => Self::NotUnderstood(error),
         }
-    )*};
+    }
 }
-stored!(Head, Record);
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+/// A head, a record or a side key's value, as the store holds it.
+pub fn encode_stored<'a>(value: &impl Message<'a>) -> Vec<u8> {
+    let mut bytes = vec![STORE_FORMAT];
+    value.encode_to(&mut bytes);
+    bytes
+}
+
+/// The inverse of [`encode_stored`].
+pub fn decode_stored<'a, T: Message<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     match bytes.split_first() {
-        Some((&STORE_FORMAT, body)) => postcard::from_bytes(body).map_err(|_| DecodeError::Damaged),
+        Some((&STORE_FORMAT, body)) => Ok(T::decode(body)?),
         Some((&other, _)) => Err(DecodeError::Format(other)),
         None => Err(DecodeError::Damaged),
     }
@@ -102,9 +110,9 @@ mod tests {
 
     #[test]
     fn a_value_of_another_format_is_refused() {
-        let mut bytes = Head::default().encode();
-        assert_eq!(Head::decode(&bytes), Ok(Head::default()));
+        let mut bytes = encode_stored(&Head::default());
+        assert_eq!(decode_stored::<Head>(&bytes), Ok(Head::default()));
         bytes[0] += 1;
-        assert_eq!(Head::decode(&bytes), Err(DecodeError::Format(STORE_FORMAT + 1)));
+        assert_eq!(decode_stored::<Head>(&bytes), Err(DecodeError::Format(STORE_FORMAT + 1)));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use meshgate_schema::Schema;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use uuid::Uuid;
@@ -11,7 +12,18 @@ const TENANT_MASK: u64 = (1 << 58) - 1;
 
 /// A tenant, as hosts know it.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Schema,
+    Serialize,
+    Deserialize,
 )]
 pub struct TenantId(pub u64);
 
@@ -36,7 +48,18 @@ impl fmt::Display for TenantId {
 
 /// An object within its tenant, from [`Head::take_id`](crate::Head::take_id).
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Schema,
+    Serialize,
+    Deserialize,
 )]
 pub struct Id(pub u64);
 
@@ -47,7 +70,18 @@ impl Id {
 
 /// A host or gateway: the [`Id`] of its object in [`TenantId::FLEET`].
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Schema,
+    Serialize,
+    Deserialize,
 )]
 pub struct HostId(pub u64);
 
@@ -62,7 +96,18 @@ impl From<Id> for HostId {
 /// Its UUID is a reversible scramble of the two ids. So no table maps one to the other, any
 /// request finds its tenant from its path, and an agent can work out a port's TAP name.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Schema,
+    Serialize,
+    Deserialize,
 )]
 pub struct ObjectRef {
     /// The owner.

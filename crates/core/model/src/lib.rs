@@ -5,6 +5,7 @@
 //! stores, orders and distributes everything.
 
 mod change;
+mod format;
 mod ids;
 mod mac;
 mod object;
@@ -13,12 +14,12 @@ mod transaction;
 mod trust;
 mod version;
 
-pub use change::{Change, DecodeError, Head, Record, STORE_FORMAT};
+pub use change::{Change, DecodeError, Head, Record, STORE_FORMAT, decode_stored, encode_stored};
+pub use format::{Format, Formats};
 pub use ids::{HostId, Id, ObjectRef, TenantId};
 pub use mac::{Mac, ParseMacError};
-pub use object::{
-    Direction, Host, HostRole, Network, Object, Remote, Route, Router, Rule, Secret, Subnet,
-};
+pub use meshgate_schema::Unknown;
+pub use object::*;
 pub use port::{
     AddressPair, Binding, DhcpOption, FixedIp, Floating, Forward, HostRef, MAX_PREVIOUS_BINDINGS,
     NatRange, Port, PortDetail, RangeAsk, RangeNeed, RangeState,

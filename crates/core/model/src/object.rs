@@ -6,12 +6,13 @@ use std::{
 };
 
 use ipnet::IpNet;
+use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
 use crate::{Id, Port};
 
-/// One piece of a tenant's configuration. Add variants at the end: the order is the encoding.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// One piece of a tenant's configuration. Add variants at the end: they are numbered in order.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[allow(missing_docs, reason = "each variant is its type")]
 pub enum Object {
     Port(Port),
@@ -21,19 +22,53 @@ pub enum Object {
     Rule(Rule),
     Secret(Secret),
     Host(Host),
+    /// A kind from a newer release, which this one may pass on and otherwise ignore.
+    #[schema(unknown)]
+    Unknown(Unknown),
+}
+
+/// Who is sent an object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// Every host of its tenant.
+    Hosts,
+    /// Every host of its tenant, and every gateway.
+    HostsAndGateways,
+    /// Only the host that it describes.
+    Itself,
+}
+
+impl Object {
+    /// Who is sent it. Of a port, only its own hosts and the gateways get [`Port::detail`].
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn audience(&self) -> Audience {
+        let gateways_too = match self {
+            Self::Host(host) if host.role == HostRole::Host => return Audience::Itself,
+            Self::Port(port) => port.is_public(),
+            Self::Subnet(subnet) => subnet.public_pools.is_some(),
+            Self::Secret(_) => true,
+            Self::Network(_) | Self::Router(_) | Self::Rule(_) | Self::Host(_) => false,
+            // A newer agent of either role may have a use for it.
+            Self::Unknown(_) => true,
+        };
+        if gateways_too { Audience::HostsAndGateways } else { Audience::Hosts }
+    }
 }
 
 /// An Ethernet segment.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Network {
     /// A network that is down carries nothing.
     pub up: bool,
     /// The largest IP packet, which DHCP announces and routers enforce.
     pub mtu: u16,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// An address range on a network.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Subnet {
     /// The network that it is on.
     pub network: Id,
@@ -49,11 +84,21 @@ pub struct Subnet {
     pub host_routes: Vec<Route>,
     /// On an external network, the first and last address of each allocation pool. Gateways are
     /// sent such a subnet, and take no packet from the outside with a source in one of those.
-    pub public_pools: Option<Vec<(IpAddr, IpAddr)>>,
+    pub public_pools: Option<PublicPools>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+/// The allocation pools of an external subnet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct PublicPools {
+    /// The first and last address of each.
+    pub ranges: Vec<(IpAddr, IpAddr)>,
 }
 
 /// A router. Its interfaces are the ports that name it in [`Port::router`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Router {
     /// A router that is down forwards nothing.
     pub up: bool,
@@ -63,10 +108,13 @@ pub struct Router {
     pub snat: bool,
     /// Static routes. A next hop is a VM or another router, on a connected subnet.
     pub routes: Vec<Route>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A static route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema, Serialize)]
 pub struct Route {
     /// What it matches.
     pub destination: IpNet,
@@ -75,7 +123,7 @@ pub struct Route {
 }
 
 /// A security group rule. Rules only allow, and a group is no more than the id that they share.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Rule {
     /// The group whose ports it applies to.
     pub group: Id,
@@ -89,12 +137,13 @@ pub struct Rule {
     pub port_max: Option<u16>,
     /// The other end.
     pub remote: Remote,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// Which way a connection is opened, seen from a VM.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
 pub enum Direction {
     /// Towards the VM.
     #[default]
@@ -104,7 +153,7 @@ pub enum Direction {
 }
 
 /// The other end of a connection that a rule allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
 pub enum Remote {
     /// Any address in this range; `0.0.0.0/0` for anyone.
     Cidr(IpNet),
@@ -120,7 +169,7 @@ impl Default for Remote {
 }
 
 /// The key that authenticates a tenant's tunnel packets. Only its hosts and the gateways get it.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Schema)]
 pub struct Secret(pub [u8; 16]);
 
 impl fmt::Debug for Secret {
@@ -130,7 +179,7 @@ impl fmt::Debug for Secret {
 }
 
 /// An enrolled machine. An agent is sent its own entry and the gateways', never the whole fleet's.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema, Deserialize)]
 pub struct Host {
     /// The name in its certificate and in `binding:host_id`.
     pub name: String,
@@ -138,10 +187,14 @@ pub struct Host {
     pub tunnel: SocketAddr,
     /// What it does.
     pub role: HostRole,
+    /// What a newer release added.
+    #[schema(unknown)]
+    #[serde(skip)]
+    pub unknown: Unknown,
 }
 
 /// What an agent does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum HostRole {
     /// Runs VMs.

@@ -4,6 +4,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
+use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -14,7 +15,7 @@ use crate::{HostId, Id, Mac, ObjectRef, Version};
 pub const MAX_PREVIOUS_BINDINGS: usize = 256;
 
 /// Where a VM or a router meets a network.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Port {
     /// The network that it is on.
     pub network: Id,
@@ -39,6 +40,9 @@ pub struct Port {
     pub prepared: Option<Binding>,
     /// Present in the store; stripped for hosts that are not among [`Port::own_hosts`].
     pub detail: Option<Box<PortDetail>>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 impl Port {
@@ -69,7 +73,7 @@ impl Port {
 }
 
 /// An address of a port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
 pub struct FixedIp {
     /// The subnet that it came from.
     pub subnet: Id,
@@ -78,7 +82,7 @@ pub struct FixedIp {
 }
 
 /// A source that a port may use besides its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct AddressPair {
     /// The addresses.
     pub cidr: IpNet,
@@ -87,7 +91,9 @@ pub struct AddressPair {
 }
 
 /// A host with its address. Bindings carry both, so that no host needs a list of all hosts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema, Serialize, Deserialize,
+)]
 pub struct HostRef {
     /// Never reused, although the address may be.
     pub id: HostId,
@@ -96,7 +102,7 @@ pub struct HostRef {
 }
 
 /// One placement of a port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
 pub struct Binding {
     /// Where.
     pub host: HostRef,
@@ -112,7 +118,7 @@ impl Binding {
 }
 
 /// The part of a port that only its own hosts and the gateways are sent.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct PortDetail {
     /// Where it ran before, newest first. Empty for a VM that never moved.
     pub previous: Vec<Binding>,
@@ -127,10 +133,13 @@ pub struct PortDetail {
     pub forwards: Vec<Forward>,
     /// Further options that DHCP gives it.
     pub dhcp_options: Vec<DhcpOption>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A run of ports on a router's public address. It holds for TCP, UDP and ICMP identifiers alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct NatRange {
     /// Names this grant; a later grant of the same ports has another id.
     pub id: Id,
@@ -147,7 +156,7 @@ pub struct NatRange {
 }
 
 /// What a host may do with a range. Gateways treat all three alike.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum RangeState {
     /// New connections take ports from it.
     Active,
@@ -158,7 +167,7 @@ pub enum RangeState {
 }
 
 /// A host's request about a port's ranges. It repeats the request until it sees the result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct RangeAsk {
     /// The port.
     pub port: ObjectRef,
@@ -171,7 +180,7 @@ pub struct RangeAsk {
 }
 
 /// Each names the state that it starts from, so that a repeated request changes nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum RangeNeed {
     /// Bring the active ranges up to this many ports in all.
     Grow {
@@ -191,7 +200,7 @@ pub enum RangeNeed {
 }
 
 /// A floating IP: one public address for one private one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Floating {
     /// The router that it goes through.
     pub router: Id,
@@ -202,7 +211,7 @@ pub struct Floating {
 }
 
 /// Some ports of a floating IP that lead to a VM.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Forward {
     /// The addresses and the router.
     pub via: Floating,
@@ -215,7 +224,7 @@ pub struct Forward {
 }
 
 /// A DHCP option, ready for the wire.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct DhcpOption {
     /// Its number in RFC 2132.
     pub code: u8,

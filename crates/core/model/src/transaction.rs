@@ -1,6 +1,6 @@
 //! What is given to the store, and what comes back from it.
 
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 
 use crate::{Change, Revision, TenantId, Version};
 
@@ -63,7 +63,7 @@ pub enum Refusal {
 }
 
 /// The whole store at one revision.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Snapshot {
     /// The revision of the last transaction in it.
     pub revision: Revision,

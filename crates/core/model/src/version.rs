@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use meshgate_schema::Schema;
 use serde::{Deserialize, Serialize};
 
 const NUMBER_BITS: u32 = 40;
@@ -10,7 +11,18 @@ const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
 
 /// One life of the store. A new store is in epoch 0, and each restore starts a higher one.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Schema,
+    Serialize,
+    Deserialize,
 )]
 pub struct Epoch(pub u32);
 
@@ -26,7 +38,7 @@ impl Epoch {
 macro_rules! position {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema, Serialize, Deserialize)]
         pub struct $name(pub u64);
 
         impl $name {

@@ -2,7 +2,7 @@
 
 use std::{net::Ipv4Addr, time::Duration};
 
-use meshgate_model::{HostRef, ObjectRef, TenantId, Version};
+use meshgate_model::{Format, Formats, HostRef, ObjectRef, TenantId, Version};
 
 use crate::{
     ranges::RangeSizes,
@@ -36,6 +36,11 @@ pub trait Cloud {
     /// How many public addresses a tenant holds, or has released and that still rest.
     fn public_addresses(&self, _tenant: TenantId) -> usize {
         0
+    }
+
+    /// The newest format that every connected relay, agent and API server supports.
+    fn format(&self) -> Format {
+        Formats::SUPPORTED.newest
     }
 
     /// The limits of a tenant that has none of its own.

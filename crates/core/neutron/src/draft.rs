@@ -1,6 +1,6 @@
 //! Many writes to one tenant, which become one stored change.
 
-use meshgate_model::{Change, Epoch, Id, Object, Record, Secret, TenantId, Version};
+use meshgate_model::{Change, Epoch, Format, Id, Object, Record, Secret, TenantId, Version};
 
 use crate::{
     Claims, Cloud, Error, Request, Resource, Response, Tenant,
@@ -105,6 +105,19 @@ impl Edit<'_> {
     /// The version that this write will be part of.
     pub fn version(&self) -> Version {
         self.draft.version()
+    }
+
+    /// Refuses a feature until every connected process supports the format that brought it.
+    pub(crate) fn require_format(&self, since: Format, feature: &str) -> Result<(), Error> {
+        let common = self.cloud.format();
+        if since <= common {
+            return Ok(());
+        }
+        let message = format!(
+            "'{feature}' needs format {since}, and a relay, agent or API server supports only \
+             format {common}. Finish the upgrade, then try again."
+        );
+        Err(Error::new(409, "UpgradeInProgress", message))
     }
 
     /// An id that the tenant has never used.

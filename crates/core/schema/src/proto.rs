@@ -42,9 +42,9 @@ impl Proto {
         self.define("enum", name, body)
     }
 
-    pub(crate) fn pair(&mut self, first: &str, second: &str) -> String {
-        let name = format!("PairOf{}And{}", camel_case(first), camel_case(second));
-        self.message(name, &[(first.into(), "first", 1), (second.into(), "second", 2)])
+    pub(crate) fn tuple(&mut self, parts: &[Member]) -> String {
+        let types: Vec<_> = parts.iter().map(|(kind, ..)| camel_case(kind)).collect();
+        self.message(format!("TupleOf{}", types.join("And")), parts)
     }
 
     fn define(&mut self, keyword: &str, name: String, body: String) -> String {

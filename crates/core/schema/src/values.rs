@@ -1,4 +1,4 @@
-//! Numbers, text, bytes, addresses and pairs as the values of fields.
+//! Numbers, text, bytes, addresses and tuples as the values of fields.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -159,39 +159,45 @@ impl<'a, T: Value<'a>> Value<'a> for Box<T> {
     }
 }
 
-/// A pair is a message of two fields.
-impl<'a, A: Field<'a>, B: Field<'a>> Message<'a> for (A, B) {
-    fn encode_to(&self, out: &mut Vec<u8>) {
-        self.0.put_field(1, out);
-        self.1.put_field(2, out);
-    }
+/// A tuple is a message with a field for each of its parts.
+macro_rules! tuple {
+    ($($type:ident $part:ident $number:literal),+) => {
+        impl<'a, $($type: Field<'a>),+> Message<'a> for ($($type,)+) {
+            fn encode_to(&self, out: &mut Vec<u8>) {
+                let ($($part,)+) = self;
+                $($part.put_field($number, out);)+
+            }
 
-    #[inline]
-    fn decode(bytes: &'a [u8]) -> Result<Self, Error> {
-        let (mut first, mut second) = (None, None);
-        for field in Fields(bytes) {
-            let field = field?;
-            match field.number {
-                1 => A::merge(&mut first, field.value)?,
-                2 => B::merge(&mut second, field.value)?,
-                number => may_ignore("a pair", number)?,
+            #[inline]
+            fn decode(bytes: &'a [u8]) -> Result<Self, Error> {
+                $(let mut $part = None;)+
+                for field in Fields(bytes) {
+                    let field = field?;
+                    match field.number {
+                        $($number => $type::merge(&mut $part, field.value)?,)+
+                        number => may_ignore("a tuple", number)?,
+                    }
+                }
+                Ok(($($part.map_or_else($type::missing, Ok)?,)+))
             }
         }
-        Ok((first.map_or_else(A::missing, Ok)?, second.map_or_else(B::missing, Ok)?))
-    }
+
+        impl<'a, $($type: Field<'a>),+> Value<'a> for ($($type,)+) {
+            fn put(&self, number: u32, out: &mut Vec<u8>) {
+                put_delimited(number, out, |out| self.encode_to(out));
+            }
+
+            #[inline]
+            fn take(raw: Raw<'a>) -> Result<Self, Error> {
+                Self::decode(raw.bytes()?)
+            }
+
+            fn describe(proto: &mut Proto) -> String {
+                let parts = [$(($type::describe_field(proto), stringify!($part), $number)),+];
+                proto.tuple(&parts)
+            }
+        }
+    };
 }
-
-impl<'a, A: Field<'a>, B: Field<'a>> Value<'a> for (A, B) {
-    fn put(&self, number: u32, out: &mut Vec<u8>) {
-        put_delimited(number, out, |out| self.encode_to(out));
-    }
-
-    fn take(raw: Raw<'a>) -> Result<Self, Error> {
-        Self::decode(raw.bytes()?)
-    }
-
-    fn describe(proto: &mut Proto) -> String {
-        let (first, second) = (A::describe_field(proto), B::describe_field(proto));
-        proto.pair(&first, &second)
-    }
-}
+tuple!(A first 1);
+tuple!(A first 1, B second 2);

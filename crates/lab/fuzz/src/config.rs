@@ -48,7 +48,12 @@ pub fn entries(objects: impl IntoIterator<Item = (Id, Object)>) -> Vec<u8> {
 pub fn fleet() -> Vec<u8> {
     let host = |number: u8| {
         let role = if number == GATEWAY { HostRole::Gateway } else { HostRole::Host };
-        let host = Host { name: number.to_string(), tunnel: agent(number).tunnel, role };
+        let host = Host {
+            name: number.to_string(),
+            tunnel: agent(number).tunnel,
+            role,
+            unknown: Default::default(),
+        };
         (Id(number.into()), Object::Host(host))
     };
     entries((1..=GATEWAY).map(host).chain([(Id::SECRET, Object::Secret(secret(TenantId::FLEET)))]))
@@ -57,9 +62,23 @@ pub fn fleet() -> Vec<u8> {
 pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
     let rule = |direction, remote| {
         let (protocol, port_min, port_max) = (None, None, None);
-        Object::Rule(Rule { group: GROUP, direction, protocol, port_min, port_max, remote })
+        Object::Rule(Rule {
+            group: GROUP,
+            direction,
+            protocol,
+            port_min,
+            port_max,
+            remote,
+            unknown: Default::default(),
+        })
     };
-    let router = Router { up: true, external: true, snat: true, routes: Vec::new() };
+    let router = Router {
+        up: true,
+        external: true,
+        snat: true,
+        routes: Vec::new(),
+        unknown: Default::default(),
+    };
     let mut objects = vec![
         (Id::SECRET, Object::Secret(secret(tenant))),
         (ROUTER, Object::Router(router)),
@@ -84,10 +103,18 @@ fn network(n: u8) -> [(Id, Object); 3] {
         dns: Vec::new(),
         host_routes: Vec::new(),
         public_pools: None,
+        unknown: Default::default(),
     };
     [
         // The second is narrow, so that short inputs are fragmented.
-        (network, Object::Network(Network { up: true, mtu: if n == 1 { 1370 } else { 100 } })),
+        (
+            network,
+            Object::Network(Network {
+                up: true,
+                mtu: if n == 1 { 1370 } else { 100 },
+                unknown: Default::default(),
+            }),
+        ),
         (Id(network.0 + 2), Object::Subnet(subnet)),
         (interface, Object::Port(Port { router: Some(ROUTER), ..port(interface, n, 1) })),
     ]

@@ -2,7 +2,8 @@
 
 use std::hint::black_box;
 
-use meshgate_model::{Head, HostId, Mac, Record, Revision, Secret};
+use meshgate_model::{Head, HostId, Mac, Record, Revision, Secret, decode_stored};
+use meshgate_schema::Message;
 use meshgate_sync::follow::{
     Follower,
     log::{Replay, Witness, header, put_record},
@@ -15,7 +16,6 @@ use meshgate_wire::{
     tunnel::Sealed,
     vm::{Announcement, VmDatagram},
 };
-use serde::Deserialize;
 
 /// Makes the length and checksum of an IP header right, which a fuzzer would take ages to do.
 pub fn mend(bytes: &mut [u8]) {
@@ -66,7 +66,7 @@ pub fn datagram(input: &[u8]) {
 }
 
 pub fn stream(input: &[u8]) {
-    fn message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Option<T> {
+    fn message<'a, T: Message<'a>>(bytes: &'a [u8]) -> Option<T> {
         Some(take_message(bytes, 1 << 20).ok()??.0)
     }
     let framed = [&(input.len() as u32).to_le_bytes(), input].concat();
@@ -93,7 +93,7 @@ pub fn stream(input: &[u8]) {
 }
 
 pub fn stored(input: &[u8]) {
-    let _ = black_box((Head::decode(input), Record::decode(input)));
+    let _ = black_box((decode_stored::<Head>(input), decode_stored::<Record>(input)));
 }
 
 pub fn admin(input: &[u8]) {

@@ -28,7 +28,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         of(Target::Offload, &[&virtio[..], &packets[0]].concat()),
         of(Target::Datagram, &Header::default().seal(&Secret([0; 16]), HostId(0), &[])),
         of(Target::Stream, &batch()[PREFIX_BYTES..]),
-        of(Target::Stored, &Head::default().encode()),
+        of(Target::Stored, &meshgate_model::encode_stored(&Head::default())),
         of(Target::Admin, trace().as_bytes()),
     ];
     seeds.extend(packets.iter().map(|packet| of(Target::Packet, packet)));

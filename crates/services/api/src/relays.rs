@@ -4,11 +4,10 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use meshgate_ledger::{Work, Write};
+use meshgate_model::Formats;
 use meshgate_model::HostId;
 use meshgate_pki::{Credentials, control_name};
-use meshgate_wire::stream::{
-    FromApi, HostLag, MAX_DOWN_BYTES, STREAM_FORMAT, ToApi, put_message, take_message,
-};
+use meshgate_wire::stream::{FromApi, HostLag, MAX_DOWN_BYTES, ToApi, put_message, take_message};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -122,7 +121,7 @@ impl Link {
         let stream = TcpStream::connect(&self.address).await?;
         stream.set_nodelay(true)?;
         let mut stream = tls.connect(control_name(), stream).await?;
-        send(&mut stream, &FromApi::Hello { format: STREAM_FORMAT }).await?;
+        send(&mut stream, &FromApi::Hello { formats: Formats::SUPPORTED }).await?;
         Ok(stream)
     }
 
@@ -163,6 +162,7 @@ impl Link {
             ToApi::Progress(progress) => {
                 self.engine.events.send(Event::Progress(self.index, progress)).await?;
             }
+            ToApi::Unknown => {}
             ToApi::Ranges(host, ask) => {
                 self.engine.metrics.range_asks.inc();
                 let write = Write { work: Work::Ranges(host, ask), key: None, limited: true };

@@ -4,10 +4,10 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 
+use meshgate_schema::Message;
 use meshgate_wire::stream::{PREFIX_BYTES, put_message};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use rustls::{Connection, pki_types::CertificateDer};
-use serde::Serialize;
 
 /// A buffer that grew beyond this is freed once it is empty.
 const IDLE_BUFFER_BYTES: usize = 4096;
@@ -51,7 +51,7 @@ impl Channel {
     }
 
     /// Encodes and sends one message.
-    pub fn send<T: Serialize>(&mut self, message: &T) -> io::Result<()> {
+    pub fn send<'a>(&mut self, message: &impl Message<'a>) -> io::Result<()> {
         put_message(&mut self.outbox, message);
         self.flush()
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use meshgate_model::Format;
 use meshgate_sync::fanout::{Fanout, Presence, StreamId};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::{FromAgent, FromApi, Progress, ToAgent, ToApi, put_message};
@@ -50,7 +51,7 @@ impl Errands {
         now: Now,
     ) {
         match message {
-            FromAgent::Hello { .. } => {}
+            FromAgent::Hello { .. } | FromAgent::Unknown => {}
             FromAgent::Applied => fanout.applied(stream),
             FromAgent::Synced(revision) => fanout.synced(stream, revision),
             FromAgent::Devices(devices) => fanout.set_devices(stream, devices),
@@ -76,6 +77,7 @@ impl Errands {
     pub fn on_api(&mut self, fanout: &Fanout, api: StreamId, message: FromApi, now: Now) {
         match message {
             FromApi::Hello { .. } => drop(self.apis.insert(api, ApiServer::default())),
+            FromApi::Unknown => {}
             FromApi::Lags { id } => self.tell(api, &ToApi::Lags { id, hosts: fanout.lags(now) }),
             FromApi::Query { id: api_id, host, body } => {
                 let Some(agent) = fanout.stream_of(host) else {
@@ -94,10 +96,10 @@ impl Errands {
     }
 
     /// Tells each API server what changed.
-    pub fn report(&mut self, fanout: &Fanout, now: Now) {
+    pub fn report(&mut self, fanout: &Fanout, format: Format, now: Now) {
         let mut due = Vec::new();
         for (stream, api) in &mut self.apis {
-            let progress = fanout.progress(&mut api.presence, now);
+            let progress = Progress { format, ..fanout.progress(&mut api.presence, now) };
             let (presence, devices) = Default::default();
             let gist = Progress { stale_ms: 0, presence, devices, ..progress.clone() };
             if gist != api.told

@@ -276,7 +276,7 @@ impl Server {
         }
         if self.next_report <= now {
             self.next_report = now + REPORT_PERIOD;
-            self.errands.report(&self.fanout, now);
+            self.errands.report(&self.fanout, self.streams.common_format(), now);
         }
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP_PERIOD;

@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use meshgate_channel::Channel;
+use meshgate_model::{Format, Formats};
 use meshgate_pki::Peer;
 use meshgate_sync::{fanout::StreamId, timing::Now};
-use meshgate_wire::stream::{FromAgent, FromApi, MAX_UP_BYTES, STREAM_FORMAT, take_message};
+use meshgate_wire::stream::{FromAgent, FromApi, MAX_UP_BYTES, take_message};
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
 use rustls::{ServerConfig, ServerConnection};
-use serde::de::DeserializeOwned;
 use socket2::{Domain, SockRef, Socket, Type};
 
 /// A whole fleet may connect in the same moment.
@@ -30,7 +30,8 @@ pub(crate) struct Stream {
     pub channel: Channel,
     /// Known once the handshake is done.
     pub peer: Option<Peer>,
-    greeted: bool,
+    /// What was agreed on, once the client has said hello.
+    format: Option<Format>,
     /// Since when the relay has been waiting for it.
     waiting_since: Option<Now>,
 }
@@ -66,22 +67,29 @@ impl Stream {
 
     /// A stream has one hello, at its start.
     fn check_greeting(&mut self, message: &Message) -> io::Result<()> {
-        let format = match *message {
-            Message::Agent(FromAgent::Hello { format, .. })
-            | Message::Api(FromApi::Hello { format }) => Some(format),
+        let formats = match *message {
+            Message::Agent(FromAgent::Hello { formats, .. })
+            | Message::Api(FromApi::Hello { formats }) => Some(formats),
             _ => None,
         };
-        match (std::mem::replace(&mut self.greeted, true), format) {
-            (false, Some(STREAM_FORMAT)) | (true, None) => Ok(()),
-            (false, Some(other)) => Err(io::Error::other(format!(
-                "stream format {other} is not this relay's {STREAM_FORMAT}; run matching releases"
-            ))),
+        match (self.format, formats) {
+            (Some(_), None) => Ok(()),
+            (None, Some(theirs)) => {
+                let own = Formats::SUPPORTED;
+                self.format = Some(own.negotiate(theirs).ok_or_else(|| {
+                    io::Error::other(format!(
+                        "it speaks formats {theirs} and this relay {own}; \
+                         upgrade the older one, one release at a time"
+                    ))
+                })?);
+                Ok(())
+            }
             _ => Err(io::Error::other("a stream must begin with one hello")),
         }
     }
 }
 
-fn take<T: DeserializeOwned>(
+fn take<T: for<'a> meshgate_schema::Message<'a>>(
     bytes: &[u8],
     wrap: fn(T) -> Message,
 ) -> io::Result<Option<(Message, usize)>> {
@@ -122,6 +130,12 @@ impl Streams {
         })
     }
 
+    /// The newest format that this relay and all its clients support.
+    pub fn common_format(&self) -> Format {
+        let agreed = self.open.values().filter_map(|stream| stream.format);
+        agreed.min().unwrap_or(Formats::SUPPORTED.newest)
+    }
+
     /// Takes every connection that waits. After an error the rest wait for the next call.
     pub fn accept(&mut self, registry: &Registry, now: Now) -> io::Result<()> {
         loop {
@@ -135,7 +149,7 @@ impl Streams {
             let tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
             let channel =
                 Channel::open(socket, tls.into(), registry, Token(self.next_id as usize))?;
-            let stream = Stream { channel, peer: None, greeted: false, waiting_since: Some(now) };
+            let stream = Stream { channel, peer: None, format: None, waiting_since: Some(now) };
             self.open.insert(StreamId(self.next_id), stream);
             self.next_id += 1;
         }
@@ -158,7 +172,7 @@ impl Streams {
         self.backlog_bytes += stream.channel.backlog_bytes();
         let blocked = stream.channel.is_blocked();
         stream.waiting_since =
-            (blocked || !stream.greeted).then(|| stream.waiting_since.unwrap_or(now));
+            (blocked || stream.format.is_none()).then(|| stream.waiting_since.unwrap_or(now));
         result.map(|()| blocked)
     }
 

@@ -27,7 +27,8 @@ impl Fleet {
             let id = HostId::from(entry.id);
             self.gateways.remove(&id);
             self.me.take_if(|me| me.id == id);
-            match entry.object() {
+            // A machine whose record cannot be read is left out, which only stops traffic.
+            match entry.object().ok().flatten() {
                 Some(Object::Secret(secret)) if entry.id == Id::SECRET => {
                     self.secret = Some(secret)
                 }

@@ -10,6 +10,7 @@ mod rules;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 
 use std::net::{IpAddr, Ipv4Addr};
 
@@ -20,6 +21,7 @@ pub use ports::Neighbour;
 pub use routing::{Destination, Hop, Start, Stop, Trip, Walk};
 pub use rules::{Caller, Service};
 pub use tenant::{Tenant, Touched};
+pub use unreadable::Unreadable;
 
 /// The datapath is IPv4 for now. Whatever is IPv6 allows nothing.
 pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {

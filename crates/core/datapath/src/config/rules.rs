@@ -211,6 +211,7 @@ mod tests {
                 port_min,
                 port_max,
                 remote,
+                unknown: Default::default(),
             },
         )
     }

@@ -7,8 +7,8 @@ use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
 use meshgate_wire::stream::Frame;
 
 use super::{
-    Hosts, Interface, activity::Activity, interfaces::Interfaces, ports::Ports, prefixes::Prefixes,
-    routing::Router, rules::Rules, v4, v4_net,
+    Hosts, Interface, Unreadable, activity::Activity, interfaces::Interfaces, ports::Ports,
+    prefixes::Prefixes, routing::Router, rules::Rules, v4, v4_net,
 };
 use crate::table::Table;
 
@@ -18,6 +18,7 @@ pub struct Tenant {
     pub secret: Option<Secret>,
     /// The relay no longer sends it. Only its secret is kept, to finish a handoff.
     pub left: bool,
+    pub unreadable: Unreadable,
     pub activity: Activity,
     pub ports: Ports,
     pub rules: Rules,
@@ -52,6 +53,7 @@ impl Tenant {
             version: Version::ZERO,
             secret: None,
             left: false,
+            unreadable: Unreadable::default(),
             activity: Activity::default(),
             ports: Ports::new(seed),
             rules: Rules::default(),
@@ -74,7 +76,7 @@ impl Tenant {
         let mut interfaces = BTreeMap::new();
         for entry in frame.entries() {
             let id = entry.id;
-            match entry.object() {
+            match self.unreadable.read(&entry) {
                 Some(Object::Port(port)) if port.router.is_some() => {
                     if self.ports.remove(id) {
                         touched(id, Touched::Deleted);
@@ -151,6 +153,7 @@ impl Tenant {
         port.fixed_ips.iter().all(|ip| self.cidr(ip.subnet).is_some())
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn put(&mut self, id: Id, object: Object) {
         match object {
             Object::Network(network) => _ = self.networks.insert(id, network),
@@ -169,7 +172,7 @@ impl Tenant {
                 let whole = (!is_plain).then(|| Box::new(subnet));
                 self.subnets.insert(id, CompactSubnet { cidr, gateway, dhcp, is_private, whole });
             }
-            Object::Port(_) | Object::Secret(_) | Object::Host(_) => {}
+            Object::Port(_) | Object::Secret(_) | Object::Host(_) | Object::Unknown(_) => {}
         }
     }
 

@@ -58,7 +58,16 @@ fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
     let router = vec(route, 0..6).prop_map(|mut routes| {
         routes.sort();
         routes.dedup_by_key(|route| route.destination);
-        (ROUTER, Some(Object::Router(Router { up: true, external: true, snat: true, routes })))
+        (
+            ROUTER,
+            Some(Object::Router(Router {
+                up: true,
+                external: true,
+                snat: true,
+                routes,
+                unknown: Default::default(),
+            })),
+        )
     });
     prop_oneof![4 => vm, 2 => interface, 1 => router]
 }
@@ -97,7 +106,7 @@ proptest! {
             // Networks come last, as they may in a merged frame.
             let networks = (0..NETWORKS).flat_map(|n| {
                 let subnet = Subnet { cidr: Ipv4Net::new(address(n, 0), 24).unwrap().into(), ..Subnet::default() };
-                [(id(2, n), Object::Network(Network { up: true, mtu: 1400 })), (id(3, n), Object::Subnet(subnet))]
+                [(id(2, n), Object::Network(Network { up: true, mtu: 1400, unknown: Default::default() })), (id(3, n), Object::Subnet(subnet))]
             });
             let mut entries = Vec::new();
             for (id, object) in edits.into_iter().chain(networks.map(|(id, object)| (id, Some(object)))) {

@@ -20,7 +20,7 @@ use super::{
     pools::Pools,
     stay::Stay,
 };
-use crate::{DropReason, flows::Millis};
+use crate::{DropReason, config::Unreadable, flows::Millis};
 
 pub(super) struct Config {
     name: String,
@@ -40,6 +40,7 @@ struct Tenant {
     version: Version,
     secret: Option<Secret>,
     ports: BTreeMap<Id, PublicPort>,
+    unreadable: Unreadable,
 }
 
 pub(super) struct PublicPort {
@@ -78,7 +79,8 @@ impl Config {
         }
         tenant.version = frame.version;
         for entry in frame.entries() {
-            self.write(&mut tenant, object_ref(entry.id), entry.object(), now);
+            let object = tenant.unreadable.read(&entry);
+            self.write(&mut tenant, object_ref(entry.id), object, now);
         }
         self.tenants.insert(frame.tenant, tenant);
     }
@@ -95,7 +97,7 @@ impl Config {
             None if at.id == Id::SECRET => tenant.secret = None,
             Some(Object::Host(host)) if at.tenant == TenantId::FLEET => self.enrol(at.id, &host),
             Some(Object::Subnet(subnet)) => {
-                self.pools.set(at, subnet.public_pools.unwrap_or_default())
+                self.pools.set(at, subnet.public_pools.unwrap_or_default().ranges)
             }
             Some(Object::Port(port)) => {
                 let mut new = self.claim(at, &port);
@@ -111,7 +113,9 @@ impl Config {
                 }
                 tenant.ports.insert(at.id, new);
             }
-            _ => {}
+            Some(Object::Network(_) | Object::Router(_) | Object::Rule(_) | Object::Unknown(_))
+            | Some(Object::Secret(_) | Object::Host(_))
+            | None => {}
         }
     }
 
@@ -190,6 +194,9 @@ impl Config {
     /// A tenant's secret, with its version.
     pub fn secret(&self, tenant: TenantId) -> Result<(Secret, Version), DropReason> {
         let tenant = self.tenants.get(&tenant).ok_or(DropReason::UnknownTenant)?;
+        if !tenant.unreadable.is_empty() {
+            return Err(DropReason::UnreadableConfig);
+        }
         Ok((tenant.secret.ok_or(DropReason::UnknownTenant)?, tenant.version))
     }
 

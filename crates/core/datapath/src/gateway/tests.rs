@@ -129,6 +129,7 @@ impl Bench {
             name: "gateway".into(),
             tunnel: binding(100).host.tunnel,
             role: HostRole::Gateway,
+            unknown: Default::default(),
         };
         bench.write(
             ObjectRef { tenant: TenantId::FLEET, id: Id(100) },
@@ -279,7 +280,10 @@ fn the_outside_cannot_use_a_public_address_and_nothing_for_one_goes_out() {
     let mut bench = Bench::new();
     let pool = |first: u8, last: u8| ([198, 18, 0, first].into(), [198, 18, 0, last].into());
     let subnet = |pools| {
-        Some(Object::Subnet(meshgate_model::Subnet { public_pools: Some(pools), ..<_>::default() }))
+        Some(Object::Subnet(meshgate_model::Subnet {
+            public_pools: Some(meshgate_model::PublicPools { ranges: pools }),
+            ..<_>::default()
+        }))
     };
     let (first, second) = (ObjectRef { id: Id(30), ..LOW }, ObjectRef { id: Id(31), ..LOW });
     bench.write(first, 1, subnet(vec![pool(10, 30), pool(40, 50)]));
@@ -427,7 +431,12 @@ fn without_a_relay_it_draws_no_traffic_while_another_gateway_has_one() {
     let (mut bench, mut other) = (Bench::new(), Bench::new());
     let (fleet, tunnel) = (TenantId::FLEET, binding(101).host.tunnel);
     let host = |name: &str| {
-        Some(Object::Host(Host { name: name.into(), tunnel, role: HostRole::Gateway }))
+        Some(Object::Host(Host {
+            name: name.into(),
+            tunnel,
+            role: HostRole::Gateway,
+            unknown: Default::default(),
+        }))
     };
     bench.write(ObjectRef { tenant: fleet, id: Id(101) }, 2, host("other"));
     other.write(ObjectRef { tenant: fleet, id: Id(101) }, 2, host("gateway"));

@@ -177,6 +177,9 @@ impl Host {
     ) -> Result<View<'a>, DropReason> {
         let ObjectRef { tenant, id } = local.custody.port;
         let tenant = self.tenants.get(&tenant).ok_or(DropReason::UnknownTenant)?;
+        if !tenant.unreadable.is_empty() {
+            return Err(DropReason::UnreadableConfig);
+        }
         let port = local.config.as_ref().ok_or(DropReason::NotHere)?;
         if !port.up || tenant.mtu(port.network).is_none() {
             return Err(DropReason::AdminDown);

@@ -278,6 +278,7 @@ mod tests {
             dns: vec![[9; 4].into()],
             host_routes: vec![route],
             public_pools: None,
+            unknown: Default::default(),
         };
         let lease =
             Lease { address: [10, 0, 0, 5].into(), subnet: &subnet, mtu: 1370, options: own };

@@ -18,7 +18,15 @@ fn guarded() -> (World, ObjectRef, ObjectRef) {
 fn allow(world: &mut World, protocol: u8, port: u16, remote: Remote) -> Id {
     let (protocol, port_min, direction) = (Some(protocol), Some(port), Direction::Ingress);
     let port_max = port_min.filter(|_| protocol != Some(1));
-    let rule = Rule { group: WEB, direction, protocol, port_min, port_max, remote };
+    let rule = Rule {
+        group: WEB,
+        direction,
+        protocol,
+        port_min,
+        port_max,
+        remote,
+        unknown: Default::default(),
+    };
     world.edit(|cloud| cloud.add(0, Object::Rule(rule)))
 }
 
@@ -50,8 +58,15 @@ fn a_port_range_takes_in_both_its_ends_and_no_more() {
         for (number, protocol, other) in [(6, TCP, UDP), (17, UDP, TCP)] {
             let (mut world, open, guarded) = guarded();
             let (port_min, port_max, remote) = (Some(8000), Some(8010), Remote::default());
-            let rule =
-                Rule { group: WEB, direction, protocol: Some(number), port_min, port_max, remote };
+            let rule = Rule {
+                group: WEB,
+                direction,
+                protocol: Some(number),
+                port_min,
+                port_max,
+                remote,
+                unknown: Default::default(),
+            };
             world.edit(|cloud| cloud.add(0, Object::Rule(rule)));
             let (client, server) = match direction {
                 Direction::Ingress => (open, "10.0.1.5"),

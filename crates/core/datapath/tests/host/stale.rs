@@ -2,7 +2,8 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{Id, Object, Remote, Rule};
-use meshgate_wire::stream::Wanted;
+use meshgate_schema::Value;
+use meshgate_wire::stream::{Frame, FrameKind, Wanted, put_entry};
 
 use crate::world::*;
 
@@ -103,4 +104,32 @@ fn a_packet_is_passed_on_once_at_most() {
     world.edit(|cloud| cloud.bind(vm, 2));
     assert!(world.connect(client, "10.0.0.6:53", UDP).is_none());
     assert_eq!((world.count("passed_on"), world.drops(DropReason::AlreadyForwarded)), (1, 1));
+}
+
+#[test]
+fn an_object_that_must_be_understood_stops_its_tenant_until_it_is_deleted() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let apply = |world: &mut World, entries: &[u8]| {
+        let node = &mut world.hosts[0];
+        let host = node.host.as_mut().unwrap();
+        let (tenant, version) = host.versions().find(|held| held.0 == client.tenant).unwrap();
+        let frame = Frame { tenant, kind: FrameKind::Delta(version), version, entries };
+        host.apply(&frame, world.now, &mut node.outputs).unwrap();
+    };
+    let entry_of_kind = |number| {
+        let (mut object, mut entry) = (Vec::new(), Vec::new());
+        "from a newer release".put(number, &mut object);
+        (Id(999), object).put(1, &mut entry);
+        entry
+    };
+    apply(&mut world, &entry_of_kind(99));
+    assert!(world.connect(client, "10.0.0.6:80", TCP).is_some());
+    apply(&mut world, &entry_of_kind(1099));
+    assert!(world.connect(client, "10.0.0.6:80", TCP).is_none());
+    assert_eq!(world.drops(DropReason::UnreadableConfig), 1);
+    let mut delete = Vec::new();
+    put_entry(&mut delete, Id(999), None);
+    apply(&mut world, &delete);
+    assert!(world.connect(client, "10.0.0.6:80", TCP).is_some());
 }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{HostId, Revision};
+use meshgate_model::{Format, HostId, Revision};
 use meshgate_wire::stream::{Devices, Progress};
 
 use super::devices::DeviceLists;
@@ -45,6 +45,7 @@ struct Relay {
     stale_when_heard: Duration,
     revision: Revision,
     applied: Revision,
+    format: Format,
     agents: BTreeSet<HostId>,
     /// Agents that count as present once they have what the rest had when they came.
     arriving: BTreeMap<HostId, Revision>,
@@ -100,6 +101,7 @@ impl Relays {
         relay.heard = now;
         relay.stale_when_heard = Duration::from_millis(report.stale_ms.into());
         (relay.revision, relay.applied) = (report.revision, report.applied);
+        relay.format = report.format;
         for &(agent, came) in &report.presence {
             if !came {
                 relay.dismiss(view, agent, now);
@@ -117,6 +119,7 @@ impl Relays {
             let confirmed = self.confirmed.entry(gateway).or_default();
             *confirmed = revision.max(*confirmed);
         }
+        view.format = self.relays.values().map(|relay| relay.format).min().unwrap_or_default();
     }
 
     fn set_devices(&mut self, view: &mut View, host: HostId, relay: usize, list: Option<Devices>) {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use imbl::ordmap::DiffItem;
 use meshgate_model::{ObjectRef, Transaction};
 use meshgate_neutron::state::Port;
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 use uuid::Uuid;
 
 use self::{
@@ -31,7 +31,7 @@ use crate::View;
 const TAKEOVER_TIME: Duration = Duration::from_secs(2);
 
 /// The kinds of event that Nova takes from the network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum EventName {
     /// The VM may start, or its migration may.
     Plugged,

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::{Change, ObjectRef, SideWrite, Transaction, Version};
 use meshgate_neutron::{Tenant, state::Port};
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 use uuid::Uuid;
 
 use super::{EventName, server_of};
@@ -23,7 +23,7 @@ const MAX_DELETED: usize = 1000;
 /// A port, and the server that is to hear of it.
 pub(crate) type SavedKey = (ObjectRef, Uuid);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub(crate) struct SavedEvent {
     pub name: EventName,
     /// Tells it from a later event of the same port, which must not be deleted in its place.

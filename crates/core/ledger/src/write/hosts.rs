@@ -40,7 +40,7 @@ fn check(Host { name, tunnel, .. }: &Host) -> Result<(), Error> {
     Ok(())
 }
 
-fn differs(Host { name, tunnel, role }: &Host) -> Error {
+fn differs(Host { name, tunnel, role, .. }: &Host) -> Error {
     let message = format!("{name} is enrolled as a {role:?} at {tunnel}. Remove it first.");
     Error::conflict("HostExists", message)
 }

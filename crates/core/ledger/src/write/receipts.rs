@@ -116,7 +116,7 @@ mod tests {
         let digests = (u128::from_le_bytes(key.digest), u64::from_le_bytes(key.request));
         assert_eq!(
             (STORE_FORMAT, format!("{digests:x?}").as_str()),
-            (2, "(25f702293b3a292a356c28f464146c67, 8b529fdf21981de3)")
+            (3, "(25f702293b3a292a356c28f464146c67, 8b529fdf21981de3)")
         );
     }
 }

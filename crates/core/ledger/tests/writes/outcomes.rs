@@ -134,7 +134,7 @@ fn receipts_are_small_outlast_an_outage_and_then_go() {
     let stored = |rig: &Rig| -> usize {
         rig.store.side.iter().filter(|(k, _)| k.starts_with("receipts")).map(|(_, v)| v.len()).sum()
     };
-    assert!((1..100).contains(&stored(&rig)));
+    assert!((1..120).contains(&stored(&rig)));
     rig.now += Duration::from_secs(3600);
     rig.pass(290_000);
     rig.keep_up();

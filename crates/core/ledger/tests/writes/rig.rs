@@ -68,6 +68,7 @@ impl Rig {
             name: name.to_string(),
             tunnel: ([127, 0, 0, 1], port).into(),
             role: if name.starts_with("host") { HostRole::Host } else { HostRole::Gateway },
+            unknown: Default::default(),
         });
         assert_eq!(rig.run(0, plain(Work::Enrol(agents.collect()))).response.status, 200);
         rig.public = rig.create("admin", "network", json!({"router:external": true}));

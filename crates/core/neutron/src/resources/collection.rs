@@ -1,6 +1,6 @@
 //! The description of a kind of resource, from which `serve` provides its endpoints.
 
-use meshgate_model::{Id, ObjectRef};
+use meshgate_model::{Format, Id, ObjectRef};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
@@ -44,11 +44,22 @@ pub struct Collection {
     /// The attribute that names a resource of the same tenant, which tells an admin's create
     /// which tenant it is for.
     pub parent: Option<&'static str>,
+    /// The format that every process must support before one can be made.
+    pub since: Format,
+    /// For a collection whose path lies under another resource's.
+    pub nested: Option<Nested>,
     pub create: fn(&mut Edit<'_>, Id, Common, Call<'_>) -> Result<()>,
     pub update: Option<Update>,
     pub delete: fn(&mut Edit<'_>, Id, &Caller) -> Result<()>,
     /// All attributes but the standard ones.
     pub show: fn(View<'_>, Id) -> Option<Value>,
+}
+
+/// Where a collection such as `/floatingips/ID/port_forwardings` hangs.
+pub struct Nested {
+    pub under: Kind,
+    /// The resource that one of its members is under.
+    pub parent_of: fn(&Tenant, Id) -> Option<Id>,
 }
 
 /// One resource's part of a write.
@@ -85,11 +96,7 @@ impl Collection {
     }
 
     pub fn path(&self) -> String {
-        if self.kind == Kind::PortForwarding {
-            self.plural.into()
-        } else {
-            self.plural.replace('_', "-")
-        }
+        if self.nested.is_some() { self.plural.into() } else { self.plural.replace('_', "-") }
     }
 
     pub fn has_attribute(&self, name: &str) -> bool {

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{FixedIp, Floating, Id};
+use meshgate_model::{FixedIp, Floating, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
@@ -29,6 +29,8 @@ pub static FLOATING_IPS: Collection = Collection {
     editable: &["port_id", "fixed_ip_address"],
     computed: &["router_id", "status", "port_details", "port_forwardings"],
     parent: Some("port_id"),
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,
@@ -41,7 +43,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let external = External::named_by(edit, fields.require("floating_network_id")?)?;
     let wish = Wish { subnet: fields.given("subnet_id"), address };
     let public = external.claim(edit, call.caller, id, wish)?;
-    edit.put(id, FloatingIp { common, public, association: None });
+    edit.put(id, FloatingIp { common, public, association: None, unknown: Default::default() });
     update(edit, id, call)
 }
 

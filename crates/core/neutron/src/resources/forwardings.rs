@@ -1,9 +1,9 @@
 //! Port forwarding: some ports of a floating IP lead to one VM, and others to another.
 
-use meshgate_model::{Forward, Id};
+use meshgate_model::{Format, Forward, Id};
 use serde_json::{Value, json};
 
-use super::{Call, Collection, View, floating_ips, ports::PORTS};
+use super::{Call, Collection, Nested, View, floating_ips, ports::PORTS};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Fields, Result},
@@ -36,6 +36,11 @@ pub static FORWARDINGS: Collection = Collection {
     ],
     computed: &["floatingip_id"],
     parent: None,
+    since: Format::FIRST,
+    nested: Some(Nested {
+        under: Kind::FloatingIp,
+        parent_of: |tenant, id| Some(tenant.get::<PortForwarding>(id)?.floating_ip),
+    }),
     create,
     update: Some(update),
     delete,
@@ -45,7 +50,11 @@ pub static FORWARDINGS: Collection = Collection {
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let floating_ip = call.under.ok_or_else(Error::no_such_path)?;
     let (port, forward) = read(edit, floating_ip, None, call.fields)?;
-    add(edit, id, PortForwarding { common, floating_ip, port, forward })
+    add(
+        edit,
+        id,
+        PortForwarding { common, floating_ip, port, forward, unknown: Default::default() },
+    )
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {

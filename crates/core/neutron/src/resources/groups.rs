@@ -1,6 +1,6 @@
 //! Security groups.
 
-use meshgate_model::{Direction, Id, Remote};
+use meshgate_model::{Direction, Format, Id, Remote};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, rules::RULES};
@@ -23,6 +23,8 @@ pub static GROUPS: Collection = Collection {
     editable: &["name", "stateful"],
     computed: &["security_group_rules", "shared"],
     parent: None,
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,
@@ -45,7 +47,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     check(call.fields, false)?;
     let egress = founding::open_rule(id, Direction::Egress, Remote::default(), common.created_at);
     let rule = edit.take_id();
-    edit.put(id, Group { common, is_default: false });
+    edit.put(id, Group { common, is_default: false, unknown: Default::default() });
     edit.put(rule, egress);
     Ok(())
 }

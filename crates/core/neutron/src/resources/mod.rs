@@ -12,10 +12,10 @@ pub mod rules;
 pub mod subnet_pools;
 pub mod subnets;
 
-pub use collection::{Call, Collection, View};
+pub use collection::{Call, Collection, Nested, View};
 
-/// The collections directly under `/v2.0`.
-pub static COLLECTIONS: [&Collection; 8] = [
+/// Every collection.
+pub static COLLECTIONS: &[&Collection] = &[
     &networks::NETWORKS,
     &subnets::SUBNETS,
     &subnet_pools::SUBNET_POOLS,
@@ -24,4 +24,5 @@ pub static COLLECTIONS: [&Collection; 8] = [
     &groups::GROUPS,
     &rules::RULES,
     &floating_ips::FLOATING_IPS,
+    &forwardings::FORWARDINGS,
 ];

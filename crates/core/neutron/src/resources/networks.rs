@@ -1,6 +1,6 @@
 //! Networks. An external one is only a pool of public addresses: it has subnets but no ports.
 
-use meshgate_model::{self as model, Id};
+use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, subnets};
@@ -30,6 +30,8 @@ pub static NETWORKS: Collection = Collection {
     ],
     computed: &["status", "subnets"],
     parent: None,
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,
@@ -37,8 +39,20 @@ pub static NETWORKS: Collection = Collection {
 };
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
-    let object = model::Network { up: true, mtu: edit.cloud.tunnel_mtu() };
-    save(edit, id, Network { common, object, external: false, port_security: true }, call)
+    let object =
+        model::Network { up: true, mtu: edit.cloud.tunnel_mtu(), unknown: Default::default() };
+    save(
+        edit,
+        id,
+        Network {
+            common,
+            object,
+            external: false,
+            port_security: true,
+            unknown: Default::default(),
+        },
+        call,
+    )
 }
 
 fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {

@@ -1,6 +1,6 @@
 //! Security group rules.
 
-use meshgate_model::{self as model, Direction, Id, Remote};
+use meshgate_model::{self as model, Direction, Format, Id, Remote};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, groups::GROUPS};
@@ -53,6 +53,8 @@ pub static RULES: Collection = Collection {
     editable: &[],
     computed: &["normalized_cidr", "belongs_to_default_sg"],
     parent: Some("security_group_id"),
+    since: Format::FIRST,
+    nested: None,
     create,
     update: None,
     delete,
@@ -67,7 +69,15 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let (port_min, port_max) = read_ports(fields, protocol)?;
     let remote = read_remote(edit, fields)?;
     let group = GROUPS.find(edit, fields.require("security_group_id")?.str()?)?;
-    let object = model::Rule { group, direction, protocol, port_min, port_max, remote };
+    let object = model::Rule {
+        group,
+        direction,
+        protocol,
+        port_min,
+        port_max,
+        remote,
+        unknown: Default::default(),
+    };
     let twin = edit.find::<Rule>(Key::rule_like(&object)).find(|(_, rule)| rule.object == object);
     if let Some((twin, _)) = twin {
         let message =
@@ -76,7 +86,7 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     }
     let protocol = protocol.and(fields.given("protocol")).map(|f| f.shown().to_ascii_lowercase());
     let prefix = fields.given("remote_ip_prefix").map(Field::shown);
-    edit.put(id, Rule { common, object, protocol, prefix });
+    edit.put(id, Rule { common, object, protocol, prefix, unknown: Default::default() });
     edit.touch(group);
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::{IpNet, Ipv4Net};
-use meshgate_model::Id;
+use meshgate_model::{Format, Id};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View};
@@ -32,6 +32,8 @@ pub static SUBNET_POOLS: Collection = Collection {
     ],
     computed: &["ip_version", "address_scope_id", "default_quota"],
     parent: None,
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,
@@ -43,7 +45,14 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     // Neutron's defaults.
     let min_length = call.fields.optional("min_prefixlen", read_length)?.unwrap_or(8);
     let (default_length, max_length) = (min_length, 32);
-    let pool = SubnetPool { common, prefixes: Vec::new(), default_length, min_length, max_length };
+    let pool = SubnetPool {
+        common,
+        prefixes: Vec::new(),
+        default_length,
+        min_length,
+        max_length,
+        unknown: Default::default(),
+    };
     save(edit, id, pool, call.fields)
 }
 

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::Ipv4Net;
-use meshgate_model::{self as model, Id};
+use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
 use super::{
@@ -52,6 +52,8 @@ pub static SUBNETS: Collection = Collection {
     ],
     computed: &["ipv6_address_mode", "ipv6_ra_mode", "router:external", "shared"],
     parent: Some("network_id"),
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,
@@ -80,7 +82,8 @@ fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result
     let gateway = cidr.hosts().next().map(IpAddr::V4);
     let object =
         model::Subnet { network, cidr: cidr.into(), gateway, dhcp: true, ..Default::default() };
-    let mut subnet = Subnet { common, object, pools: Vec::new(), origin };
+    let mut subnet =
+        Subnet { common, object, pools: Vec::new(), origin, unknown: Default::default() };
     assign(&mut subnet, fields)?;
     if fields.given("allocation_pools").is_none() {
         subnet.pools = default_pools(cidr, subnet.object.gateway);
@@ -109,7 +112,8 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
 pub fn save(edit: &mut Edit<'_>, id: Id, mut subnet: Subnet) {
     let is_external = edit.get(subnet.object.network).is_some_and(|n: &Network| n.external);
     let pools = subnet.pools.iter().map(|pool| (pool.start.into(), pool.end.into()));
-    subnet.object.public_pools = is_external.then(|| pools.collect());
+    subnet.object.public_pools =
+        is_external.then(|| meshgate_model::PublicPools { ranges: pools.collect() });
     edit.put(id, subnet);
 }
 

@@ -111,8 +111,8 @@ pub fn write(request: &Request, edit: &mut Edit<'_>, project: &str) -> Result<Re
         if checked && (0..used).contains(&limit) {
             return Err(field.invalid(format_args!("{used} are in use; pass force to set it")));
         }
-        set.0.retain(|&(old, _)| old != kind);
-        set.0.push((kind, limit));
+        set.limits.retain(|(old, _)| old != name);
+        set.limits.push((name.into(), limit));
     }
     edit.put(id, set);
     Ok(Response::wrapping(200, "quota", limits(defaults.of(edit)).into()))

@@ -52,7 +52,8 @@ impl<'a> Reader<'a> {
                 "name": collection.singular,
             })
         };
-        Response::json(200, &json!({"resources": COLLECTIONS.map(describe)}))
+        let top = COLLECTIONS.iter().copied().filter(|collection| collection.nested.is_none());
+        Response::json(200, &json!({"resources": top.map(describe).collect::<Vec<_>>()}))
     }
 
     fn show(self, item: &Item, under: Option<&Item>) -> Result<Response> {

@@ -6,8 +6,8 @@ use percent_encoding::percent_decode_str;
 use crate::{
     Error, Tenant,
     http::Result,
-    resources::{COLLECTIONS, Collection, forwardings::FORWARDINGS},
-    state::{Kind, PortForwarding},
+    resources::{COLLECTIONS, Collection},
+    state::Kind,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,9 +95,9 @@ impl Route {
             ["quotas", project] => Self::Quotas(QuotaRoute::Limits(project.into())),
             ["quotas", project, "default"] => Self::Quotas(QuotaRoute::Defaults(project.into())),
             ["quotas", project, "details"] => Self::Quotas(QuotaRoute::Details(project.into())),
-            [name] => Self::Collection(collection(name)?, None),
+            [name] => Self::Collection(collection(name, None)?, None),
             [name, id, ref rest @ ..] => {
-                Self::below(Item { collection: collection(name)?, id: id.into() }, rest)?
+                Self::below(Item { collection: collection(name, None)?, id: id.into() }, rest)?
             }
         })
     }
@@ -105,15 +105,6 @@ impl Route {
     fn below(item: Item, segments: &[&str]) -> Option<Self> {
         let part = match (item.collection.kind, segments) {
             (_, []) => return Some(Self::Item(item, None)),
-            (Kind::FloatingIp, ["port_forwardings"]) => {
-                return Some(Self::Collection(&FORWARDINGS, Some(item)));
-            }
-            (Kind::FloatingIp, &["port_forwardings", id]) => {
-                return Some(Self::Item(
-                    Item { collection: &FORWARDINGS, id: id.into() },
-                    Some(item),
-                ));
-            }
             (_, ["tags"]) => Part::Tags,
             (_, &["tags", tag]) => Part::Tag(tag.into()),
             (Kind::Port, ["bindings"]) => Part::Bindings,
@@ -123,6 +114,13 @@ impl Route {
             (Kind::Router, ["remove_router_interface"]) => Part::RemoveInterface,
             (Kind::Router, ["add_extraroutes"]) => Part::AddRoutes,
             (Kind::Router, ["remove_extraroutes"]) => Part::RemoveRoutes,
+            (kind, &[name]) => {
+                return Some(Self::Collection(collection(name, Some(kind))?, Some(item)));
+            }
+            (kind, &[name, id]) => {
+                let nested = Item { collection: collection(name, Some(kind))?, id: id.into() };
+                return Some(Self::Item(nested, Some(item)));
+            }
             _ => return None,
         };
         Some(Self::Part(item, part))
@@ -141,11 +139,13 @@ impl Route {
 
 /// A nested resource is found only under its own parent.
 pub(super) fn require_under(tenant: &Tenant, item: &Item, id: Id, under: Option<Id>) -> Result<Id> {
-    let parent = tenant.get::<PortForwarding>(id).map(|forwarding| forwarding.floating_ip);
+    let parent = item.collection.nested.as_ref().and_then(|nested| (nested.parent_of)(tenant, id));
     if parent == under { Ok(id) } else { Err(item.collection.not_found(&item.id)) }
 }
 
-fn collection(name: &str) -> Option<&'static Collection> {
+/// The collection of this name under a kind of resource, or directly under `/v2.0`.
+fn collection(name: &str, under: Option<Kind>) -> Option<&'static Collection> {
     let name = name.replace('-', "_");
-    COLLECTIONS.into_iter().find(|collection| collection.plural == name)
+    let is_there = |it: &Collection| it.nested.as_ref().map(|nested| nested.under) == under;
+    COLLECTIONS.iter().copied().find(|it| it.plural == name && is_there(it))
 }

@@ -63,6 +63,7 @@ impl Request {
         of: &Collection,
         under: Option<Id>,
     ) -> Result<Response> {
+        edit.require_format(of.since, of.plural)?;
         let (items, bulk) = self.new_resources(of)?;
         let before = Tenant::clone(edit);
         let create = |fields| {

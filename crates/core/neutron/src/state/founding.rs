@@ -22,7 +22,7 @@ pub fn default_group([group, egress, ingress]: [Id; 3], now: u64) -> [(Id, Resou
         ..Common::new(now)
     };
     [
-        (group, Group { common, is_default: true }.into()),
+        (group, Group { common, is_default: true, unknown: Default::default() }.into()),
         (egress, open_rule(group, Direction::Egress, Remote::default(), now).into()),
         (ingress, open_rule(group, Direction::Ingress, Remote::Group(group), now).into()),
     ]

@@ -80,6 +80,7 @@ fn digest(value: impl Hash) -> u64 {
 }
 
 /// Every key that finds `resource`.
+#[deny(clippy::wildcard_enum_match_arm)]
 pub(super) fn keys(resource: &Resource) -> Keys {
     let kind = resource.kind();
     let names = |id| Key::Names(id, kind);
@@ -112,7 +113,13 @@ pub(super) fn keys(resource: &Resource) -> Keys {
             keys.extend([names(*router), Key::NatAddress(*router, public.address.into())]);
         }
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),
-        _ => {}
+        Resource::Bare(_)
+        | Resource::Network(_)
+        | Resource::Router(_)
+        | Resource::Group(_)
+        | Resource::Quota(_)
+        | Resource::SubnetPool(_)
+        | Resource::Unknown(_) => {}
     }
     keys
 }

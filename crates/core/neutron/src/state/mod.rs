@@ -17,8 +17,4 @@ pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use runs::Runs;
 pub use tenant::Tenant;
-pub use types::{
-    Association, Common, DhcpOption, FloatingIp, Group, HostBinding, NatAddress, Network, Pool,
-    Port, PortForwarding, PublicAddress, QuotaOverrides, RetiredRanges, Router, Rule, Subnet,
-    SubnetPool,
-};
+pub use types::*;

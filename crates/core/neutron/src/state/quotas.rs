@@ -54,8 +54,8 @@ impl Quotas {
 
     /// These defaults, with whatever an admin set for `tenant`.
     pub(crate) fn of(mut self, tenant: &Tenant) -> Self {
-        for &(kind, limit) in tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.0) {
-            self.0.iter_mut().filter(|entry| entry.0 == kind).for_each(|entry| entry.2 = limit);
+        for (name, limit) in tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits) {
+            self.0.iter_mut().filter(|entry| entry.1 == name).for_each(|entry| entry.2 = *limit);
         }
         self.filled_in(tenant.count(Kind::FloatingIp))
     }
@@ -73,9 +73,9 @@ impl Quotas {
 
     /// What limits the public addresses that `tenant` holds and has resting, given these defaults.
     pub(crate) fn public_addresses(self, tenant: &Tenant) -> ClaimLimits {
-        let mut overrides = tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.0);
+        let mut overrides = tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits);
         let is_set = self.limit(PUBLIC_ADDRESSES) != UNSET
-            || overrides.any(|(kind, _)| [Kind::FloatingIp, PUBLIC_ADDRESSES].contains(kind));
+            || overrides.any(|(name, _)| ["floatingip", "public_address"].contains(&name.as_str()));
         let for_vms = tenant.addresses_beyond_quota();
         let limit = usize::try_from(self.of(tenant).limit(PUBLIC_ADDRESSES)).ok();
         ClaimLimits {

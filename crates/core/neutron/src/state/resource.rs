@@ -1,7 +1,10 @@
 //! Any resource, and its stored form.
 
+// A new kind must fail to compile wherever it is not handled.
+#![deny(clippy::wildcard_enum_match_arm)]
+
 use meshgate_model::{DecodeError, Object, Record};
-use serde::{Deserialize, Serialize};
+use meshgate_schema::{Message, Schema, Unknown};
 
 use super::types::*;
 
@@ -17,24 +20,29 @@ pub trait Stored: Clone + Into<Resource> {
 macro_rules! resources {
     ($($variant:ident($type:ty),)*) => {
         /// Whatever a tenant holds under an id.
-        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, Schema)]
         #[allow(missing_docs, reason = "each variant is its type")]
         #[allow(clippy::large_enum_variant, reason = "most resources are the largest kind, ports")]
-        pub enum Resource { $($variant($type),)* }
+        pub enum Resource {
+            $($variant($type),)*
+            /// A kind from a newer release. It is left as it is, and no request finds it.
+            #[schema(unknown)]
+            Unknown(Unknown),
+        }
 
         /// The variants of [`Resource`].
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         #[allow(missing_docs, reason = "each variant is its type")]
-        pub enum Kind { $($variant,)* }
+        pub enum Kind { $($variant,)* Unknown }
 
         impl Kind {
-            pub(super) const COUNT: usize = [$(Self::$variant,)*].len();
+            pub(super) const COUNT: usize = [$(Self::$variant,)* Self::Unknown].len();
         }
 
         impl Resource {
             /// Which variant it is.
             pub fn kind(&self) -> Kind {
-                match self { $(Self::$variant(_) => Kind::$variant,)* }
+                match self { $(Self::$variant(_) => Kind::$variant,)* Self::Unknown(_) => Kind::Unknown }
             }
         }
 
@@ -56,7 +64,7 @@ macro_rules! resources {
     };
 }
 
-// Add variants at the end: the order is the encoding. `Bare` is an object with no `meta`.
+// Add variants at the end: they are numbered in order. `Bare` is an object with no `meta`.
 resources! {
     Bare(Object),
     Network(Network),
@@ -85,7 +93,11 @@ macro_rules! common {
             Resource::Rule(r) => Some($($borrow)+ r.common),
             Resource::FloatingIp(r) => Some($($borrow)+ r.common),
             Resource::PortForwarding(r) => Some($($borrow)+ r.common),
-            _ => None,
+            Resource::Bare(_)
+            | Resource::Quota(_)
+            | Resource::NatAddress(_)
+            | Resource::RetiredRanges(_)
+            | Resource::Unknown(_) => None,
         }
     };
 }
@@ -111,10 +123,16 @@ impl Resource {
             Self::Port(r) => Some(Object::Port(r.object.clone())),
             Self::Router(r) => Some(Object::Router(r.object.clone())),
             Self::Rule(r) => Some(Object::Rule(r.object.clone())),
-            _ => None,
+            Self::Group(_)
+            | Self::FloatingIp(_)
+            | Self::PortForwarding(_)
+            | Self::Quota(_)
+            | Self::NatAddress(_)
+            | Self::RetiredRanges(_)
+            | Self::SubnetPool(_)
+            | Self::Unknown(_) => None,
         };
-        // Writing these types to a vector has no way to fail.
-        Record { object, meta: postcard::to_stdvec(self).unwrap_or_default(), ..Record::default() }
+        Record { object, meta: self.encode(), ..Record::default() }
     }
 
     /// The inverse of [`to_record`](Self::to_record).
@@ -122,14 +140,14 @@ impl Resource {
         if record.meta.is_empty() {
             return record.object.clone().map(Self::Bare).ok_or(DecodeError::Damaged);
         }
-        let mut resource = postcard::from_bytes(&record.meta).map_err(|_| DecodeError::Damaged)?;
+        let mut resource = Self::decode(&record.meta)?;
         match (&mut resource, record.object.clone()) {
             (Self::Network(r), Some(Object::Network(object))) => r.object = object,
             (Self::Subnet(r), Some(Object::Subnet(object))) => r.object = object,
             (Self::Port(r), Some(Object::Port(object))) => r.object = object,
             (Self::Router(r), Some(Object::Router(object))) => r.object = object,
             (Self::Rule(r), Some(Object::Rule(object))) => r.object = object,
-            (_, None) => {}
+            (Self::Unknown(_), _) | (_, None) => {}
             (_, Some(_)) => return Err(DecodeError::Damaged),
         }
         Ok(resource)

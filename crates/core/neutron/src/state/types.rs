@@ -3,12 +3,11 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{self as model, Id, ObjectRef, Version};
-use serde::{Deserialize, Serialize};
-
-use super::Kind;
+use meshgate_schema::{Schema, Unknown};
+use serde::Serialize;
 
 /// Neutron's standard attributes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Common {
     /// Need not be unique.
     pub name: String,
@@ -32,31 +31,37 @@ impl Common {
 }
 
 /// A network.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Network {
     /// The standard attributes.
     pub common: Common,
     /// What hosts are sent.
-    #[serde(skip)]
+    #[schema(skip)]
     pub object: model::Network,
     /// Whether it is a pool of public addresses, which every tenant may see.
     pub external: bool,
     /// What its new ports start with.
     pub port_security: bool,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A subnet.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Subnet {
     /// The standard attributes.
     pub common: Common,
     /// What hosts are sent.
-    #[serde(skip)]
+    #[schema(skip)]
     pub object: model::Subnet,
     /// The addresses that are handed out unasked. They do not overlap.
     pub pools: Vec<Pool>,
     /// The subnet pool that its range was cut from.
     pub origin: Option<Id>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 impl Subnet {
@@ -68,7 +73,7 @@ impl Subnet {
 }
 
 /// Ranges from which subnets are cut. Hosts never hear of it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct SubnetPool {
     /// The standard attributes.
     pub common: Common,
@@ -80,10 +85,13 @@ pub struct SubnetPool {
     pub min_length: u8,
     /// The longest.
     pub max_length: u8,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A run of addresses, both ends included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema, Serialize)]
 pub struct Pool {
     /// The lowest.
     pub start: Ipv4Addr,
@@ -99,12 +107,12 @@ impl Pool {
 }
 
 /// A port.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Port {
     /// The standard attributes.
     pub common: Common,
     /// What hosts are sent.
-    #[serde(skip)]
+    #[schema(skip)]
     pub object: model::Port,
     /// The VM or router that uses it.
     pub device_id: String,
@@ -121,6 +129,9 @@ pub struct Port {
     pub pair_addresses: Vec<String>,
     /// Its DHCP options as they were given.
     pub dhcp_options: Vec<DhcpOption>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 impl Port {
@@ -136,7 +147,7 @@ impl Port {
 }
 
 /// A port's binding to a host, as Nova sees it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct HostBinding {
     /// The host's name.
     pub host: String,
@@ -145,7 +156,7 @@ pub struct HostBinding {
 }
 
 /// An extra DHCP option as it was given.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct DhcpOption {
     /// Its name or number.
     pub name: String,
@@ -154,19 +165,22 @@ pub struct DhcpOption {
 }
 
 /// A router.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Router {
     /// The standard attributes.
     pub common: Common,
     /// What hosts are sent.
-    #[serde(skip)]
+    #[schema(skip)]
     pub object: model::Router,
     /// Its address on an external network.
     pub gateway: Option<PublicAddress>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A claimed address on an external network.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct PublicAddress {
     /// The external network.
     pub network: ObjectRef,
@@ -177,30 +191,36 @@ pub struct PublicAddress {
 }
 
 /// A security group. Hosts know it only as an id.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Group {
     /// The standard attributes.
     pub common: Common,
     /// Whether ports that name no group join it.
     pub is_default: bool,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A security group rule.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Rule {
     /// The standard attributes.
     pub common: Common,
     /// What hosts are sent.
-    #[serde(skip)]
+    #[schema(skip)]
     pub object: model::Rule,
     /// The protocol as it was given, which clients expect back.
     pub protocol: Option<String>,
     /// The prefix as it was given.
     pub prefix: Option<String>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A floating IP. Hosts learn of it through the port that it leads to.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct FloatingIp {
     /// The standard attributes.
     pub common: Common,
@@ -208,10 +228,13 @@ pub struct FloatingIp {
     pub public: PublicAddress,
     /// Where it leads.
     pub association: Option<Association>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// The private side of a floating IP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Association {
     /// The port.
     pub port: Id,
@@ -222,7 +245,7 @@ pub struct Association {
 }
 
 /// Some ports of a floating IP that lead to a VM.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct PortForwarding {
     /// The standard attributes.
     pub common: Common,
@@ -232,10 +255,13 @@ pub struct PortForwarding {
     pub port: Id,
     /// The translation.
     pub forward: model::Forward,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// A further public address that a router took because its VMs needed more NAT ports.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct NatAddress {
     /// The router.
     pub router: Id,
@@ -244,7 +270,7 @@ pub struct NatAddress {
 }
 
 /// NAT ranges that a port gave up, and that a gateway may still send to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct RetiredRanges {
     /// The version that took them from the port.
     pub released: Version,
@@ -253,5 +279,8 @@ pub struct RetiredRanges {
 }
 
 /// The limits that an admin set for this tenant. A negative one is no limit.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct QuotaOverrides(pub Vec<(Kind, i64)>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct QuotaOverrides {
+    /// Each by its name in `/quotas`, so that one for a newer kind is kept too.
+    pub limits: Vec<(String, i64)>,
+}

@@ -2,12 +2,14 @@
 
 use std::{cell::Cell, collections::BTreeMap, net::Ipv4Addr};
 
-use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
+use meshgate_model::{Format, HostId, HostRef, ObjectRef, TenantId};
 use meshgate_neutron::{ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant, state::Port};
 
 #[derive(Default)]
 pub struct Memory {
     pub tenants: BTreeMap<TenantId, Tenant>,
+    /// Set while some process is too old for this release's features.
+    pub old_format: Option<Format>,
     draws: Cell<u128>,
 }
 
@@ -40,6 +42,10 @@ impl Cloud for Memory {
 
     fn is_active(&self, _: ObjectRef, _: &Port) -> bool {
         true
+    }
+
+    fn format(&self) -> Format {
+        self.old_format.unwrap_or(Format::FIRST)
     }
 
     fn default_quotas(&self) -> Quotas {

@@ -16,6 +16,15 @@ fn a_bulk_request_is_all_or_nothing() {
 }
 
 #[test]
+fn a_kind_is_refused_until_every_process_supports_it() {
+    let mut api = Api::new();
+    api.cloud.old_format = Some(meshgate_model::Format(0));
+    api.refused("POST networks", json!({"network": {}}), 409, "'networks' needs format 1");
+    api.cloud.old_format = None;
+    api.create("network", json!({}));
+}
+
+#[test]
 fn if_match_guards_against_a_lost_update() {
     let mut api = Api::new();
     let network = api.create("network", json!({}));

@@ -102,7 +102,7 @@ impl Fanout {
                 Wanted::Address(address) => !impact.addresses.contains(&address),
                 Wanted::Version(version) => tenant.version < version,
                 Wanted::Policy => true,
-                Wanted::Tenant => false,
+                Wanted::Tenant | Wanted::Unknown => false,
             });
             if reader.wants.len() < wants {
                 served.push((*stream, Lane::Own));
@@ -128,7 +128,7 @@ impl Fanout {
         };
         let here = match want.what {
             Wanted::Policy => false,
-            Wanted::Tenant => return,
+            Wanted::Tenant | Wanted::Unknown => return,
             Wanted::Version(version) if version <= held => return,
             Wanted::Version(version) => version <= tenant.version,
             Wanted::Address(address) => tenant.has_placed_since(held, address),

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{HostId, HostRole, Id, Object, Port, Subnet};
+use meshgate_model::{Audience, HostId, Id, Object, Port};
 use meshgate_wire::stream::{Entries, put_entry};
 use smallvec::SmallVec;
 
@@ -26,31 +26,24 @@ impl Encoded {
     pub fn new(id: Id, mut object: Object) -> Self {
         let mut encoded = Self::default();
         let whole = entry(id, &object);
-        match &mut object {
-            Object::Port(port) => {
-                encoded.owners = port.own_hosts().collect();
-                encoded.owners.sort_unstable();
-                encoded.owners.dedup();
-                encoded.placed_on = port.placed_on().collect();
-                encoded.public = port.is_public();
-                if port.router.is_none() {
-                    encoded.addresses = port.fixed_ips.iter().map(|ip| ip.address).collect();
-                }
-                port.detail = None;
-                encoded.common = entry(id, &object);
-                encoded.detailed = Some(whole);
+        let audience = object.audience();
+        encoded.public = audience == Audience::HostsAndGateways;
+        if let Object::Port(port) = &mut object {
+            encoded.owners = port.own_hosts().collect();
+            encoded.owners.sort_unstable();
+            encoded.owners.dedup();
+            encoded.placed_on = port.placed_on().collect();
+            if port.router.is_none() {
+                encoded.addresses = port.fixed_ips.iter().map(|ip| ip.address).collect();
             }
-            Object::Host(host) if host.role == HostRole::Host => {
-                encoded.owners.push(id.into());
-                encoded.detailed = Some(whole);
-            }
-            other => {
-                encoded.public = matches!(
-                    other,
-                    Object::Secret(_) | Object::Subnet(Subnet { public_pools: Some(_), .. })
-                );
-                encoded.common = whole;
-            }
+            port.detail = None;
+            encoded.common = entry(id, &object);
+            encoded.detailed = Some(whole);
+        } else if audience == Audience::Itself {
+            encoded.owners.push(id.into());
+            encoded.detailed = Some(whole);
+        } else {
+            encoded.common = whole;
         }
         encoded
     }
@@ -61,7 +54,7 @@ impl Encoded {
 
     /// The port of a VM, as every host sees it.
     fn vm_port(&self) -> Option<Port> {
-        match Entries::new(&self.common).next()?.object()? {
+        match Entries::new(&self.common).next()?.object().ok()?? {
             Object::Port(port) if port.router.is_none() => Some(port),
             _ => None,
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_model::{HostId, HostRole, Revision};
+use meshgate_model::{Formats, HostId, HostRole, Revision};
 use meshgate_wire::stream::{HostLag, Progress};
 
 use super::{Fanout, devices::SentDevices, reader::Reader};
@@ -30,6 +30,7 @@ impl Fanout {
             revision,
             stale_ms: self.stale_ms(now),
             applied: revision,
+            format: Formats::SUPPORTED.newest,
             ..Progress::default()
         };
         let mut present = Vec::with_capacity(self.readers.len());

@@ -2,10 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Revision, TenantId, Trust, Version};
-use meshgate_wire::stream::{
-    Batch, FrameKind, FromAgent, IdSet, MAX_UP_BYTES, Resume, STREAM_FORMAT,
-};
+use meshgate_model::{Formats, Revision, TenantId, Trust, Version};
+use meshgate_wire::stream::{Batch, FrameKind, FromAgent, IdSet, MAX_UP_BYTES, Resume};
 
 use super::log::{Stage, Witness};
 use crate::timing::whole_ms;
@@ -88,7 +86,7 @@ impl Follower {
         }
         let unconfirmed_ms = (!self.is_confirmed).then(|| whole_ms(uptime));
         let resume = Resume { revision: self.floor(), held, objects, unconfirmed_ms };
-        FromAgent::Hello { format: STREAM_FORMAT, resume }
+        FromAgent::Hello { formats: Formats::SUPPORTED, resume }
     }
 
     /// Whether the whole batch follows from what is held. Call it before logging or using any of it.

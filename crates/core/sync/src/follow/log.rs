@@ -8,13 +8,11 @@
 use std::collections::BTreeMap;
 
 use meshgate_model::{Id, Revision, TenantId, Version};
-use meshgate_wire::stream::{
-    Batch, Frame, FrameKind, MAX_DOWN_BYTES, STREAM_FORMAT, put_message, take_message,
-};
+use meshgate_wire::stream::{Batch, Frame, FrameKind, MAX_DOWN_BYTES, put_message, take_message};
 
 use super::Follower;
 
-const MAGIC: &[u8; 6] = b"MGLOG1";
+const MAGIC: &[u8; 6] = b"MGLOG2";
 
 /// A log is rewritten once it is twice its checkpoint plus this.
 const CHECKPOINT_SLACK_BYTES: usize = 1 << 20;
@@ -68,7 +66,7 @@ impl Witness {
 /// Why a log cannot be used. The agent then starts empty, and catches up before it forwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unusable {
-    /// Another agent, another life of this one, or another release wrote it.
+    /// Another agent, or another life of this one, wrote it.
     #[error("it is not the log that this agent last wrote")]
     Foreign,
     /// It ends before the witness says.
@@ -78,7 +76,7 @@ pub enum Unusable {
 
 /// How the log with this id begins.
 pub fn header(log: u64) -> Vec<u8> {
-    [&MAGIC[..], &STREAM_FORMAT.to_le_bytes(), &log.to_le_bytes()].concat()
+    [&MAGIC[..], &log.to_le_bytes()].concat()
 }
 
 /// Appends one batch.

@@ -74,7 +74,8 @@ fn any_port() -> impl Strategy<Value = Object> {
 }
 
 fn any_step() -> impl Strategy<Value = Step> {
-    let network = any::<u16>().prop_map(|mtu| Object::Network(Network { up: true, mtu }));
+    let network = any::<u16>()
+        .prop_map(|mtu| Object::Network(Network { up: true, mtu, unknown: Default::default() }));
     let object = proptest::option::weighted(0.8, prop_oneof![4 => any_port(), 1 => network]);
     prop_oneof![
         12 => (1..4u64, 1..5u64, object).prop_map(|(tenant, id, object)| Step::Write(tenant, id, object)),
@@ -157,7 +158,11 @@ fn policy_goes_to_all_at_once_until_it_is_a_storm_which_spares_other_tenants() {
     let mut rig = large_tenant();
     rig.write(TenantId(2), 1, Some(Object::Port(port(1, 2))));
     let edit = |rig: &mut Rig, tenant, mtu| {
-        rig.write(tenant, 200, Some(Object::Network(Network { up: true, mtu })))
+        rig.write(
+            tenant,
+            200,
+            Some(Object::Network(Network { up: true, mtu, unknown: Default::default() })),
+        )
     };
     edit(&mut rig, TENANT, 0);
     assert_eq!(rig.current(TENANT).len(), 49);
@@ -180,7 +185,11 @@ fn a_large_tenants_policy_reaches_busy_hosts_first_and_the_rest_at_the_relays_pa
         rig.pump();
     };
     busy(&mut rig, 40);
-    rig.write(TENANT, 200, Some(Object::Network(Network { up: true, mtu: 0 })));
+    rig.write(
+        TENANT,
+        200,
+        Some(Object::Network(Network { up: true, mtu: 0, unknown: Default::default() })),
+    );
     busy(&mut rig, 45);
     assert_eq!(rig.current(TENANT), [2, 3, 40, 45]);
 }

@@ -56,7 +56,7 @@ fn apply(objects: &mut Objects, batch: &Batch) {
             let tenant = objects.entry(frame.tenant).or_default();
             for entry in frame.entries() {
                 tenant.remove(&entry.id);
-                tenant.extend(entry.object().map(|object| (entry.id, object)));
+                tenant.extend(entry.object().unwrap().map(|object| (entry.id, object)));
             }
         }
     }
@@ -83,7 +83,12 @@ impl Rig {
             rig.write(
                 TenantId::FLEET,
                 n,
-                Some(Object::Host(Host { name: n.to_string(), tunnel: host(n).tunnel, role })),
+                Some(Object::Host(Host {
+                    name: n.to_string(),
+                    tunnel: host(n).tunnel,
+                    role,
+                    unknown: Default::default(),
+                })),
             );
             rig.connect(n);
         }

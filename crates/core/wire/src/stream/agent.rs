@@ -2,18 +2,18 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use meshgate_model::{RangeAsk, Revision, TenantId, Version};
-use serde::{Deserialize, Serialize};
+use meshgate_model::{Formats, RangeAsk, Revision, TenantId, Version};
+use meshgate_schema::Schema;
 
 use super::{Devices, Frame, IdSet};
 
 /// From an agent, which its certificate names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub enum FromAgent {
     /// Opens the stream, saying where to resume.
     Hello {
-        /// [`STREAM_FORMAT`](super::STREAM_FORMAT).
-        format: u16,
+        /// What the client can speak. The relay refuses it if they share none.
+        formats: Formats,
         /// What it has.
         resume: Resume,
     },
@@ -34,10 +34,13 @@ pub enum FromAgent {
     Devices(Devices),
     /// From a gateway: its config as of this revision would survive a power loss.
     Synced(Revision),
+    /// A message from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
 }
 
 /// What an agent has when it opens a stream.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Resume {
     /// The last batch applied, even if it has since been lost. A relay that is behind it sends
     /// nothing until it has caught up.
@@ -56,7 +59,7 @@ pub struct Resume {
 pub const WANT_LIFE: Duration = Duration::from_secs(1);
 
 /// A hint that puts a host in the fast lane for one thing. Nothing depends on an answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
 pub struct Want {
     /// In which tenant.
     pub tenant: TenantId,
@@ -65,7 +68,7 @@ pub struct Want {
 }
 
 /// What traffic is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
 pub enum Wanted {
     /// A VM here called this private address, and no bound port has it.
     Address(IpAddr),
@@ -77,13 +80,15 @@ pub enum Wanted {
     /// Another host asks for a VM's flows, and this one does not hold the tenant. It may have missed
     /// the VM's whole stay, but cannot say so without the tenant's secret.
     Tenant,
+    /// A hint from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
 }
 
 /// From a relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub enum ToAgent<'a> {
     /// Changes; with no frames, a heartbeat.
-    #[serde(borrow)]
     Batch(Batch<'a>),
     /// An operator's question.
     Query {
@@ -94,10 +99,13 @@ pub enum ToAgent<'a> {
     },
     /// Why the relay is closing the stream.
     Refused(&'a str),
+    /// A message from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
 }
 
 /// Everything that a host lacks, so that afterwards it is current as of one store revision.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct Batch<'a> {
     /// That revision.
     pub revision: Revision,
@@ -109,6 +117,5 @@ pub struct Batch<'a> {
     /// said it was unconfirmed, the leader has confirmed the relay's copy since that agent started.
     pub current: bool,
     /// At most one for each tenant.
-    #[serde(borrow)]
     pub frames: Vec<Frame<'a>>,
 }

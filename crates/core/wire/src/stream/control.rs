@@ -1,17 +1,17 @@
 //! Messages between a relay and an API server: who has applied what, and errands for agents.
 
-use meshgate_model::{HostId, RangeAsk, Revision};
-use serde::{Deserialize, Serialize};
+use meshgate_model::{Format, Formats, HostId, RangeAsk, Revision};
+use meshgate_schema::Schema;
 
 use super::Devices;
 
 /// From an API server.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub enum FromApi {
     /// Opens the stream.
     Hello {
-        /// [`STREAM_FORMAT`](super::STREAM_FORMAT).
-        format: u16,
+        /// What the client can speak. The relay refuses it if they share none.
+        formats: Formats,
     },
     /// Asks for [`ToApi::Lags`].
     Lags {
@@ -27,10 +27,13 @@ pub enum FromApi {
         /// JSON.
         body: String,
     },
+    /// A message from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
 }
 
 /// From a relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub enum ToApi {
     /// Sent when anything in it changes, and at least twice a second.
     Progress(Progress),
@@ -50,10 +53,13 @@ pub enum ToApi {
         /// JSON, or `None` if that agent is not on this relay.
         body: Option<String>,
     },
+    /// A message from a newer release, which may be ignored.
+    #[schema(unknown)]
+    Unknown,
 }
 
 /// How far a relay and its agents have got.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Progress {
     /// What the relay holds.
     pub revision: Revision,
@@ -67,10 +73,12 @@ pub struct Progress {
     pub presence: Vec<(HostId, bool)>,
     /// The devices of each host that came since the last message, or whose devices changed.
     pub devices: Vec<(HostId, Devices)>,
+    /// The newest format that the relay, its agents and its API servers all support.
+    pub format: Format,
 }
 
 /// How far one agent has got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct HostLag {
     /// Which.
     pub host: HostId,

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use meshgate_model::ObjectRef;
-use serde::{Deserialize, Serialize};
+use meshgate_schema::{Error, Proto, Raw, Schema, Value};
 
 /// A relay keeps this many devices per host. Any further ports of that host read `DOWN`.
 pub const MAX_DEVICES: usize = 16_384;
 
 /// The device of a port that is bound to a host, or prepared for it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Device {
     /// Whose.
     pub port: ObjectRef,
@@ -23,8 +23,7 @@ pub struct Device {
 }
 
 /// All the devices of one host, sorted by port. A clone is cheap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<Device>", into = "Vec<Device>")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Devices(Arc<[Device]>);
 
 impl Devices {
@@ -53,15 +52,30 @@ impl From<Vec<Device>> for Devices {
     }
 }
 
-impl From<Devices> for Vec<Device> {
-    fn from(devices: Devices) -> Self {
-        devices.0.to_vec()
+/// The form in which [`Devices`] are sent.
+#[derive(Schema)]
+struct DeviceList {
+    devices: Vec<Device>,
+}
+
+impl Value<'_> for Devices {
+    fn put(&self, number: u32, out: &mut Vec<u8>) {
+        DeviceList { devices: self.0.to_vec() }.put(number, out);
+    }
+
+    fn take(raw: Raw<'_>) -> Result<Self, Error> {
+        Ok(DeviceList::take(raw)?.devices.into())
+    }
+
+    fn describe(proto: &mut Proto) -> String {
+        DeviceList::describe(proto)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use meshgate_model::{Id, TenantId};
+    use meshgate_schema::Message;
 
     use super::*;
 
@@ -70,7 +84,8 @@ mod tests {
         let port = |id| ObjectRef { tenant: TenantId(1), id: Id(id) };
         let ids = (0..2 * MAX_DEVICES as u64).rev().chain([7]);
         let sent: Vec<_> = ids.map(|id| Device { port: port(id), ..Device::default() }).collect();
-        let devices: Devices = postcard::from_bytes(&postcard::to_stdvec(&sent).unwrap()).unwrap();
+        let sent = DeviceList { devices: sent }.encode();
+        let devices = Devices::take(Raw::Bytes(&sent)).unwrap();
         assert_eq!(devices.iter().count(), MAX_DEVICES);
         assert!((0..MAX_DEVICES as u64).all(|id| devices.get(port(id)).is_some()));
     }

@@ -4,12 +4,12 @@
 //! id. So a relay encodes an object once for all readers.
 
 use meshgate_model::{Id, Object, TenantId, Version};
-use serde::{Deserialize, Serialize, Serializer};
+use meshgate_schema::{Error, Fields, Message, RawField, Schema, Value, put_delimited};
 
 use super::Malformed;
 
 /// One tenant's step, applied whole: no packet sees the state between two entries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Frame<'a> {
     /// Whose.
     pub tenant: TenantId,
@@ -18,12 +18,11 @@ pub struct Frame<'a> {
     /// The tenant's version after it.
     pub version: Version,
     /// Entries, as [`put_entry`] writes them.
-    #[serde(serialize_with = "as_bytes")]
     pub entries: &'a [u8],
 }
 
 /// What a frame builds on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum FrameKind {
     /// Nothing: the entries replace all that the host holds of the tenant.
     Snapshot,
@@ -33,40 +32,44 @@ pub enum FrameKind {
     Leave,
 }
 
-fn as_bytes<S: Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
-}
-
 impl<'a> Frame<'a> {
     /// The entries, in the order in which they apply.
     pub fn entries(&self) -> Entries<'a> {
-        Entries(self.entries)
+        Entries::new(self.entries)
     }
 
     /// Checks that the entries are all complete.
     pub fn check(&self) -> Result<(), Malformed> {
-        let mut entries = self.entries();
-        entries.by_ref().for_each(drop);
-        if entries.0.is_empty() { Ok(()) } else { Err(Malformed) }
+        Fields(self.entries).try_for_each(|field| Entry::read(field?).map(drop)).map_err(Malformed)
     }
+}
+
+/// How the entries of a frame are encoded: as the fields of this message. Its entries are written
+/// one by one, and read without decoding their objects, so it serves only to describe them.
+#[derive(Debug, Schema)]
+pub struct EntryList {
+    /// Each id with its object, or with none to delete it.
+    pub entries: Vec<(Id, Option<Object>)>,
 }
 
 /// Appends an entry that writes an object, or deletes one.
 pub fn put_entry(out: &mut Vec<u8>, id: Id, object: Option<&Object>) {
-    // Writing these types to a vector has no way to fail.
-    let body = object.and_then(|object| postcard::to_stdvec(object).ok()).unwrap_or_default();
-    let _ = postcard::to_io(&(id, body.len()), &mut *out);
-    out.extend(body);
+    put_delimited(1, out, |out| {
+        id.put(1, out);
+        if let Some(object) = object {
+            object.put(2, out);
+        }
+    });
 }
 
 /// Walks the entries of a frame without decoding their objects.
 #[derive(Clone, Debug)]
-pub struct Entries<'a>(&'a [u8]);
+pub struct Entries<'a>(Fields<'a>);
 
 impl<'a> Entries<'a> {
     /// Over bytes that [`put_entry`] wrote.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self(bytes)
+        Self(Fields(bytes))
     }
 }
 
@@ -74,10 +77,7 @@ impl<'a> Iterator for Entries<'a> {
     type Item = Entry<'a>;
 
     fn next(&mut self) -> Option<Entry<'a>> {
-        let ((id, body), rest) = postcard::take_from_bytes::<(Id, &[u8])>(self.0).ok()?;
-        let (raw, _) = self.0.split_at(self.0.len() - rest.len());
-        self.0 = rest;
-        Some(Entry { id, raw, body })
+        self.0.next()?.and_then(Entry::read).ok()
     }
 }
 
@@ -88,18 +88,23 @@ pub struct Entry<'a> {
     pub id: Id,
     /// The whole entry, to copy into another frame.
     pub raw: &'a [u8],
-    body: &'a [u8],
+    body: Option<&'a [u8]>,
 }
 
-impl Entry<'_> {
-    /// Whether it deletes.
-    pub fn is_delete(&self) -> bool {
-        self.body.is_empty()
+impl<'a> Entry<'a> {
+    fn read(field: RawField<'a>) -> Result<Self, Error> {
+        let (id, body) = Value::take(field.value)?;
+        Ok(Self { id, raw: field.encoded, body })
     }
 
-    /// The object, or `None` to delete. One that cannot be read counts as deleted, which fails
-    /// closed because objects only ever allow traffic.
-    pub fn object(&self) -> Option<Object> {
-        postcard::from_bytes(self.body).ok()
+    /// Whether it deletes.
+    pub fn is_delete(&self) -> bool {
+        self.body.is_none()
+    }
+
+    /// The object, or `None` to delete. An object that cannot be read may be one that forbids
+    /// traffic, so the caller must not take it for a delete and carry on.
+    pub fn object(&self) -> Result<Option<Object>, Error> {
+        self.body.map(Object::decode).transpose()
     }
 }

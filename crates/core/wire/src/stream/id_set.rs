@@ -3,36 +3,38 @@
 use std::collections::BTreeMap;
 
 use meshgate_model::Id;
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 
 /// A sparse bitmap. A tenant hands out ids in sequence, so an object takes about a byte.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdSet(BTreeMap<u64, u64>);
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct IdSet {
+    words: BTreeMap<u64, u64>,
+}
 
 impl IdSet {
     /// The most that one word of the bitmap takes in a message.
-    const WORD_BYTES: usize = 20;
+    const WORD_BYTES: usize = 24;
 
     /// Adds the id, or removes it.
     pub fn set(&mut self, id: Id, present: bool) {
         let (index, bit) = locate(id);
-        let word = self.0.entry(index).or_default();
+        let word = self.words.entry(index).or_default();
         *word = if present { *word | bit } else { *word & !bit };
         if *word == 0 {
-            self.0.remove(&index);
+            self.words.remove(&index);
         }
     }
 
     /// Whether the id is in the set.
     pub fn contains(&self, id: Id) -> bool {
         let (index, bit) = locate(id);
-        self.0.get(&index).is_some_and(|word| word & bit != 0)
+        self.words.get(&index).is_some_and(|word| word & bit != 0)
     }
 
     /// The ids that are in this set and not in `other`, in order.
     pub fn difference<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Id> + 'a {
-        self.0.iter().flat_map(|(&index, word)| {
-            let mut left = word & !other.0.get(&index).unwrap_or(&0);
+        self.words.iter().flat_map(|(&index, word)| {
+            let mut left = word & !other.words.get(&index).unwrap_or(&0);
             std::iter::from_fn(move || {
                 let bit = (left != 0).then(|| left.trailing_zeros())?;
                 left &= left - 1;
@@ -43,7 +45,7 @@ impl IdSet {
 
     /// An upper bound on its size in a message.
     pub fn max_encoded_bytes(&self) -> usize {
-        (self.0.len() + 1) * Self::WORD_BYTES
+        (self.words.len() + 1) * Self::WORD_BYTES
     }
 }
 

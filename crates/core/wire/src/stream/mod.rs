@@ -1,7 +1,8 @@
 //! The streams that a relay serves: one to each agent, and one to each API server.
 //!
-//! A stream is a run of messages, each a little-endian `u32` length and a postcard body. The
-//! client speaks first, and its first message carries [`STREAM_FORMAT`].
+//! A stream is a run of messages, each a little-endian `u32` length and a protobuf body. The
+//! client speaks first, and its first message gives the [`Formats`](meshgate_model::Formats) that it
+//! supports. A message of an unknown kind is ignored, unless it is marked as one to understand.
 
 mod agent;
 mod beacon;
@@ -10,16 +11,14 @@ mod devices;
 mod frame;
 mod id_set;
 
+use meshgate_schema::Message;
+
 pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted};
 pub use beacon::Beacon;
 pub use control::{FromApi, HostLag, Progress, ToApi};
 pub use devices::{Device, Devices, MAX_DEVICES};
-pub use frame::{Entries, Entry, Frame, FrameKind, put_entry};
+pub use frame::{Entries, Entry, EntryList, Frame, FrameKind, put_entry};
 pub use id_set::IdSet;
-use serde::{Deserialize, Serialize};
-
-/// Raise it when any message changes. A relay refuses a client with another.
-pub const STREAM_FORMAT: u16 = 2;
 
 /// The longest message from a relay. A relay splits its batches far below this.
 pub const MAX_DOWN_BYTES: usize = 256 << 20;
@@ -30,31 +29,30 @@ pub const MAX_UP_BYTES: usize = 4 << 20;
 /// The bytes of a message's length.
 pub const PREFIX_BYTES: usize = 4;
 
-/// The peer sent something that is not a message. The stream cannot be trusted after it.
+/// The peer sent something that cannot be read. The stream cannot be trusted after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed stream message; check that both ends run compatible releases")]
-pub struct Malformed;
+#[error("malformed stream message: {0}")]
+pub struct Malformed(#[from] pub meshgate_schema::Error);
 
 /// Appends one message.
-pub fn put_message<T: Serialize>(out: &mut Vec<u8>, message: &T) {
+pub fn put_message<'a>(out: &mut Vec<u8>, message: &impl Message<'a>) {
     let start = out.len();
     out.extend([0; PREFIX_BYTES]);
-    // Writing these types to a vector has no way to fail.
-    let _ = postcard::to_io(message, &mut *out);
+    message.encode_to(out);
     let length = (out.len() - start - PREFIX_BYTES) as u32;
     out[start..start + PREFIX_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
 /// The first message of `bytes` and how many bytes it took, or `None` if it is still incomplete.
-pub fn take_message<'a, T: Deserialize<'a>>(
+pub fn take_message<'a, T: Message<'a>>(
     bytes: &'a [u8],
     max_bytes: usize,
 ) -> Result<Option<(T, usize)>, Malformed> {
     let Some((prefix, rest)) = bytes.split_first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
     let length = u32::from_le_bytes(*prefix) as usize;
     if length > max_bytes {
-        return Err(Malformed);
+        return Err(Malformed(meshgate_schema::Error::Damaged));
     }
     let Some(body) = rest.get(..length) else { return Ok(None) };
-    Ok(Some((postcard::from_bytes(body).map_err(|_| Malformed)?, PREFIX_BYTES + length)))
+    Ok(Some((T::decode(body)?, PREFIX_BYTES + length)))
 }

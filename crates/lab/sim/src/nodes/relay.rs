@@ -53,7 +53,7 @@ impl Relay {
                 let host = self.fanout.host_of(stream);
                 host.into_iter().for_each(|host| io.send(api, Message::Ranges(host, ask)));
             }
-            FromAgent::Answer { .. } => {}
+            FromAgent::Answer { .. } | FromAgent::Unknown => {}
         }
     }
 

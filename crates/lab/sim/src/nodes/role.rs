@@ -56,7 +56,8 @@ impl Role {
             }
         }
         let Frame { tenant, kind, version, .. } = *frame;
-        let entries = frame.entries().map(|entry| (entry.id, entry.object())).collect();
+        let entries =
+            frame.entries().map(|entry| (entry.id, entry.object().ok().flatten())).collect();
         out.io.show(Observation::Applied(AppliedFrame { tenant, kind, version, entries }));
     }
 

@@ -53,7 +53,12 @@ impl Fleet {
 
     pub fn enrolment(self, agent: usize) -> Host {
         let role = if self.is_gateway(agent) { HostRole::Gateway } else { HostRole::Host };
-        Host { name: Self::name(agent), tunnel: Self::tunnel(agent), role }
+        Host {
+            name: Self::name(agent),
+            tunnel: Self::tunnel(agent),
+            role,
+            unknown: Default::default(),
+        }
     }
 
     pub fn name(agent: usize) -> String {

@@ -1,109 +1,101 @@
-//! An encoding cannot change unless its format number does.
+//! Stored records and streams may grow, but what they hold already may not change its meaning.
 //!
-//! `formats/NAME-NUMBER.txt` has the bytes of some samples. A file there is never edited: raise the
-//! number, and add a file. Formats that are private to one crate have such a test beside them.
+//! `docs/schema.proto` is generated from the Rust types. `make schema` writes it again, and refuses
+//! unless the old file's fields all keep their numbers and types.
 
-use meshgate_model::{Head, Id, ObjectRef, RangeAsk, RangeNeed, Revision, STORE_FORMAT, Snapshot};
-use meshgate_model::{HostId, TenantId, Version};
+use std::{
+    collections::BTreeSet,
+    io::Write,
+    process::{Command, Stdio},
+};
+
+use meshgate_model::{
+    Host, HostRole, Id, Object, ObjectRef, Revision, Snapshot, TenantId, Unknown,
+};
+use meshgate_neutron::Resource;
+use meshgate_schema::{Message, Proto};
 use meshgate_sync::follow::log;
-use meshgate_wire::stream::*;
+use meshgate_wire::stream::{Batch, Beacon, EntryList, FromAgent, FromApi, ToAgent, ToApi};
 
-use crate::samples;
+use crate::tree::root;
 
-fn check(name: &str, format: u16, samples: impl IntoIterator<Item = Vec<u8>>) {
-    let found: String = samples.into_iter().map(|bytes| hex::encode(bytes) + "\n").collect();
-    let path = format!("{}/formats/{name}-{format}.txt", env!("CARGO_MANIFEST_DIR"));
-    match std::fs::read_to_string(&path) {
-        Ok(kept) => assert!(found == kept, "the {name} encoding changed; raise its format number"),
-        Err(_) => panic!("{name} format {format} is new; put this in {path}:\n{found}"),
+const FILE: &str = "docs/schema.proto";
+const HEADING: &str = "\
+// What Meshgate stores and streams. `make schema` generates this from the Rust types.
+// A reader that does not know a field above 1000 must refuse the message. It keeps or skips any other.
+
+";
+
+fn generated() -> String {
+    let mut proto = Proto::default();
+    proto.add::<Snapshot>().add::<Resource>().add::<EntryList>();
+    proto.add::<FromAgent>().add::<ToAgent>().add::<FromApi>().add::<ToApi>();
+    meshgate_ledger::describe_side_keys(&mut proto);
+    format!("{HEADING}{proto}")
+}
+
+/// Each field or variant, after the first line of its message or enum.
+fn members(schema: &str) -> BTreeSet<(&str, &str)> {
+    let definitions = schema.split("\n\n").filter_map(|text| text.split_once('\n'));
+    let members = definitions.flat_map(|(name, body)| body.lines().map(move |line| (name, line)));
+    members.filter(|(_, line)| line.contains(" = ")).collect()
+}
+
+#[test]
+fn the_schema_only_grows() {
+    let (path, new) = (root().join(FILE), generated());
+    let old = std::fs::read_to_string(&path).unwrap_or_default();
+    let lost: Vec<_> = members(&old).difference(&members(&new)).copied().collect();
+    assert!(
+        lost.is_empty(),
+        "these would no longer be read as they were written: {lost:#?}\n\
+         Add fields and variants at the end. If you only renamed one, rename it in {FILE} too."
+    );
+    if std::env::var_os("MESHGATE_WRITE_SCHEMA").is_some() {
+        return std::fs::write(path, new).unwrap();
     }
-}
-
-macro_rules! messages {
-    ($($message:expr),* $(,)?) => {
-        [$({
-            let mut bytes = Vec::new();
-            put_message(&mut bytes, &$message);
-            bytes
-        }),*]
-    };
+    assert!(old == new, "the schema has grown; run `make schema`");
 }
 
 #[test]
-fn the_store_and_its_backups() {
-    let head = Head { version: Version(1), last_id: Id(2), project: "red".into(), writer: 3 };
-    let records: Vec<_> = samples::resources().iter().map(|found| found.to_record()).collect();
-    let whole = meshgate_model::Change {
-        tenant: TenantId::of_project("red"),
-        head: head.clone(),
-        records: vec![(Id(4), records.first().cloned())],
-    };
-    // Clients keep these, so they are as lasting as anything stored.
-    let uuid = ObjectRef { tenant: whole.tenant, id: Id(4) }.uuid().as_bytes().to_vec();
-    let side = vec![("a".into(), vec![5])];
-    let [backup] = messages![Snapshot { revision: Revision(6), tenants: vec![whole], side }];
-    let records = records.iter().map(|record| record.encode());
-    check("store", STORE_FORMAT.into(), [head.encode(), uuid, backup].into_iter().chain(records));
+fn a_field_that_moves_is_noticed() {
+    let (old, moved) = ("message A {\n  bool up = 1;\n}\n", "message A {\n  bool up = 2;\n}\n");
+    assert!(!members(old).is_subset(&members(moved)));
+    assert!(members(&generated()).contains(&("message ModelNetwork {", "  uint32 mtu = 2;")));
 }
 
 #[test]
-fn the_streams_and_an_agents_log() {
-    let (tenant, version, revision, host) = (TenantId(1), Version(2), Revision(3), HostId(4));
-    let mut entries = Vec::new();
-    samples::objects().iter().for_each(|object| put_entry(&mut entries, Id(5), Some(object)));
-    put_entry(&mut entries, Id(6), None);
-    let frames = [
-        (FrameKind::Snapshot, &entries[..]),
-        (FrameKind::Delta(Version(7)), &[]),
-        (FrameKind::Leave, &[]),
-    ];
-    let frames = frames.map(|(kind, entries)| Frame { tenant, kind, version, entries }).into();
-    let batch = Batch { revision, stale_ms: 8, confirm: true, current: false, frames };
+fn protoc_reads_a_record_by_the_published_schema() {
+    let (tunnel, role) = (([65, 66, 67, 68], 0x4546).into(), HostRole::Gateway);
+    let host = Object::Host(Host { name: "gw".into(), tunnel, role, unknown: Unknown::NONE });
+    let mut protoc = Command::new("protoc");
+    protoc.args(["--decode=meshgate.ModelRecord", FILE]).current_dir(root());
+    let Ok(mut protoc) = protoc.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn() else {
+        return eprintln!("SKIPPED: install protobuf-compiler");
+    };
+    protoc.stdin.take().unwrap().write_all(&Resource::from(host).to_record().encode()).unwrap();
+    let text = String::from_utf8(protoc.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(
+        text.split_whitespace().collect::<Vec<_>>().join(" "),
+        r#"object { Host { name: "gw" tunnel: "ABCDEF" role: ModelHostRole_Gateway } }"#
+    );
+}
+
+/// Clients keep ids, and agents of two releases share beacons and logs.
+#[test]
+fn what_has_no_schema_never_changes() {
+    let uuid = ObjectRef { tenant: TenantId::of_project("red"), id: Id(4) }.uuid();
+    let beacon = Beacon { nonce: 5, revision: Revision(3), stale_ms: 6 }.encode();
     let mut logged = log::header(9);
-    log::put_record(&mut logged, &batch);
-
-    let ask = |need| RangeAsk {
-        port: ObjectRef { tenant, id: Id(5) },
-        generation: 6,
-        seen: version,
-        need,
+    let batch = Batch {
+        revision: Revision(3),
+        stale_ms: 8,
+        confirm: true,
+        current: false,
+        frames: Vec::new(),
     };
-    let (gateways, presence) = (vec![(host, revision)], vec![(host, true)]);
-    let lag = HostLag { host, applied: revision, lag_ms: 5, tenants: 6 };
-    let mut ids = IdSet::default();
-    ids.set(Id(70), true);
-    let (held, objects) = (vec![(tenant, version)], vec![(tenant, ids)]);
-    let resume = Resume { revision, held, objects, unconfirmed_ms: Some(8) };
-    let port = ObjectRef { tenant, id: Id(5) };
-    let devices = Devices::from(vec![Device { port, ifindex: 6, carrier: true, since: 7 }]);
-    let messages = messages![
-        FromAgent::Hello { format: 9, resume },
-        FromAgent::Applied,
-        FromAgent::Synced(revision),
-        FromAgent::Want(Want { tenant, what: Wanted::Address([5; 4].into()) }),
-        FromAgent::Want(Want { tenant, what: Wanted::Version(version) }),
-        FromAgent::Ranges(ask(RangeNeed::Grow { ports: 7 })),
-        FromAgent::Ranges(ask(RangeNeed::Rotate { spare: Id(7) })),
-        FromAgent::Answer { id: 5, body: "a".into() },
-        FromAgent::Devices(devices.clone()),
-        ToAgent::Batch(batch),
-        ToAgent::Query { id: 5, body: "a" },
-        ToAgent::Refused("a"),
-        FromApi::Hello { format: 9 },
-        FromApi::Lags { id: 5 },
-        FromApi::Query { id: 5, host, body: "a".into() },
-        ToApi::Progress(Progress {
-            revision,
-            stale_ms: 5,
-            applied: Revision(6),
-            gateways,
-            presence,
-            devices: vec![(host, devices)],
-        }),
-        ToApi::Ranges(host, ask(RangeNeed::Release { range: Id(7) })),
-        ToApi::Lags { id: 5, hosts: vec![lag] },
-        ToApi::Answer { id: 5, body: Some("a".into()) },
-    ];
-    let beacon = Beacon { nonce: 5, revision, stale_ms: 6 }.encode();
-    check("stream", STREAM_FORMAT, messages.into_iter().chain([beacon, logged]));
+    log::put_record(&mut logged, &batch);
+    assert_eq!(uuid.to_string(), "fc9d4cc3-bb0e-8408-b506-1366d65a89e1");
+    assert_eq!(hex::encode(beacon), "4d4742310500000000000000030000000000000006000000");
+    assert_eq!(hex::encode(logged), "4d474c4f47320900000000000000060000000803100818017e924afa");
 }

@@ -8,7 +8,7 @@ use crate::tree::{files, root};
 const FLOORS: [&str; 4] = ["core", "services", "lab", "cli"];
 
 /// The libraries that a core may use. Add one only if it does no I/O and reads no clock unasked.
-const PURE_LIBRARIES: [&str; 17] = [
+const PURE_LIBRARIES: &[&str] = &[
     "crc32c",
     "foldhash",
     "form_urlencoded",
@@ -19,10 +19,13 @@ const PURE_LIBRARIES: [&str; 17] = [
     "jiff",
     "percent-encoding",
     "postcard",
+    "proc-macro2",
+    "quote",
     "serde",
     "serde_json",
     "siphasher",
     "smallvec",
+    "syn",
     "thiserror",
     "uuid",
     "zerocopy",

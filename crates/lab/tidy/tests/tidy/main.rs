@@ -5,5 +5,4 @@
 mod documents;
 mod formats;
 mod layering;
-mod samples;
 mod tree;

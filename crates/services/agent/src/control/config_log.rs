@@ -233,7 +233,8 @@ fn read_witness(bytes: &[u8], owner: &[u8]) -> Option<Witness> {
 
 #[cfg(test)]
 mod tests {
-    use meshgate_model::{HostRole, TenantId, Trust, Version};
+    use meshgate_model::{HostRole, Id, Object, Secret, TenantId, Trust, Version};
+    use meshgate_wire::stream::put_entry;
 
     use super::*;
 
@@ -312,7 +313,9 @@ mod tests {
     fn rewriting_one_object_keeps_the_log_small() {
         let root = tempfile::tempdir().unwrap();
         let (mut log, _) = open(root.path());
-        let entry = [&[1, 100][..], &[7; 100]].concat().repeat(100);
+        let mut entry = Vec::new();
+        put_entry(&mut entry, Id(1), Some(&Object::Secret(Secret([7; 16]))));
+        let entry = entry.repeat(400);
         (1..=1000).for_each(|n| append(&mut log, n, &entry));
         assert!(fs::metadata(&log.path).unwrap().len() < 2 << 20);
         assert_eq!(open(root.path()).1, Revision(1000));

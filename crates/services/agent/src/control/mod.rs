@@ -184,6 +184,7 @@ impl Control {
                 ToAgent::Query { id, body } => {
                     replies.push(FromAgent::Answer { id, body: listener.answer(body) })
                 }
+                ToAgent::Unknown => {}
                 ToAgent::Refused(why) => {
                     return Err(io::Error::other(format!("the relay refused: {why}")));
                 }

@@ -40,7 +40,7 @@ async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>
                 input.drain(..size);
                 let hosts = vec![HostLag { host: agent, applied, lag_ms: 0, tenants: 1 }];
                 match message {
-                    FromApi::Hello { .. } => {}
+                    FromApi::Hello { .. } | FromApi::Unknown => {}
                     FromApi::Lags { id } => put_message(&mut output, &ToApi::Lags { id, hosts }),
                     FromApi::Query { id, host, body } => {
                         let body = Some(body).filter(|_| host == agent);

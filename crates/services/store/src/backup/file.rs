@@ -5,14 +5,14 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use meshgate_model::{DecodeError, STORE_FORMAT, Snapshot};
+use meshgate_model::{Snapshot, decode_stored, encode_stored};
 use tempfile::NamedTempFile;
 
 const MAGIC: &[u8] = b"meshgate backup 1\n";
 
 /// Replaces the file in one step, so a failure leaves the last backup whole.
 pub(super) fn write(path: &Path, snapshot: &Snapshot) -> anyhow::Result<()> {
-    let mut bytes = postcard::to_extend(snapshot, [MAGIC, &[STORE_FORMAT]].concat())?;
+    let mut bytes = [MAGIC, &encode_stored(snapshot)].concat();
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
     let dir = path.parent().filter(|dir| *dir != Path::new("")).unwrap_or(Path::new("."));
     let mut draft = NamedTempFile::new_in(dir)?;
@@ -28,10 +28,7 @@ pub(super) fn read(path: &Path) -> anyhow::Result<Snapshot> {
     ensure!(bytes.starts_with(MAGIC), "it is not a file that `meshgate backup` wrote");
     let (checked, crc) = bytes.split_last_chunk().context(DAMAGED)?;
     ensure!(crc32c::crc32c(checked) == u32::from_le_bytes(*crc), DAMAGED);
-    let rest = checked.strip_prefix(MAGIC).and_then(<[u8]>::split_first);
-    let (&format, body) = rest.context(DAMAGED)?;
-    ensure!(format == STORE_FORMAT, DecodeError::Format(format));
-    postcard::from_bytes(body).context(DAMAGED)
+    Ok(decode_stored(checked.strip_prefix(MAGIC).context(DAMAGED)?)?)
 }
 
 #[cfg(test)]

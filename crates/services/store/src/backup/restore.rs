@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::{Epoch, Head, Record, Snapshot, Version};
+use meshgate_model::{Epoch, Head, Snapshot, Version, encode_stored};
 use prost::Message;
 use tokio::time::{Instant, sleep};
 
@@ -153,7 +153,7 @@ fn batches(snapshot: &Snapshot, keys: &EpochKeys, epoch: Epoch) -> Vec<(Compare,
     let tenants = snapshot.tenants.iter().flat_map(|all| {
         let head = Head { version: Version::new(epoch, 1), ..all.head.clone() };
         let records = all.records.iter().filter_map(|(id, record)| {
-            Some((keys.record(all.tenant, *id), Record::encode(record.as_ref()?)))
+            Some((keys.record(all.tenant, *id), encode_stored(record.as_ref()?)))
         });
         [(keys.head(all.tenant), encode_head(&head, Token::default()))].into_iter().chain(records)
     });

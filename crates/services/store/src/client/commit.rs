@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use meshgate_model::{
-    Change, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Record, Refusal, Revision,
-    Transaction,
+    Change, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, Revision, Transaction,
+    encode_stored,
 };
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -119,7 +119,7 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
         guards.push(Compare::put_times(keys.head(*tenant), before.ok_or(Outcome::Conflict)?));
         writes.push(Op::put(keys.head(*tenant), encode_head(head, token)));
         writes.extend(records.iter().map(|(id, record)| {
-            Op::write(keys.record(*tenant, *id), record.as_ref().map(Record::encode))
+            Op::write(keys.record(*tenant, *id), record.as_ref().map(encode_stored))
         }));
     }
     for &(tenant, version) in &transaction.unchanged {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{Change, Commit, DecodeError, Record, Revision, Snapshot, TenantId, Version};
+use meshgate_model::{
+    Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version, decode_stored,
+};
 
 use super::keys::{EpochKeys, Key, Keys, Tip, decode_head};
 use crate::etcd::kv::Event;
@@ -89,7 +91,7 @@ impl History {
                 }
                 Some(Key::Record(tenant, id)) => {
                     let change = commit.changes.last_mut().filter(|last| last.tenant == tenant);
-                    let record = value.map(Record::decode).transpose()?;
+                    let record = value.map(decode_stored).transpose()?;
                     change.ok_or(Break::TenantGap(tenant))?.records.push((id, record));
                 }
                 Some(Key::Side(name)) => commit.side.push((name.into(), value.map(Vec::from))),

@@ -12,7 +12,9 @@
 //! a missed transaction. Each epoch has its own keys, so a restore takes effect in one write.
 
 use bytes::Bytes;
-use meshgate_model::{DecodeError, Epoch, Head, Id, Revision, TenantId};
+use meshgate_model::{
+    DecodeError, Epoch, Head, Id, Revision, TenantId, decode_stored, encode_stored,
+};
 
 use crate::etcd::kv::KeyValue;
 
@@ -135,12 +137,12 @@ impl Tip {
 pub(crate) type Token = [u8; 8];
 
 pub(crate) fn encode_head(head: &Head, token: Token) -> Vec<u8> {
-    [head.encode().as_slice(), &token].concat()
+    [encode_stored(head).as_slice(), &token].concat()
 }
 
 pub(crate) fn decode_head(value: &[u8]) -> Result<(Head, Token), DecodeError> {
     let (head, token) = value.split_last_chunk().ok_or(DecodeError::Damaged)?;
-    Ok((Head::decode(head)?, *token))
+    Ok((decode_stored(head)?, *token))
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::{Change, DecodeError, Epoch, Record, Snapshot};
+use meshgate_model::{Change, DecodeError, Epoch, Snapshot, decode_stored};
 use tokio::time::Instant;
 
 use super::keys::{EpochKeys, Key, Span, Tip, decode_head};
@@ -80,7 +80,7 @@ fn add(snapshot: &mut Snapshot, keys: &EpochKeys, entry: &KeyValue) -> Result<()
         }
         Some(Key::Record(tenant, id)) => {
             let owner = snapshot.tenants.last_mut().filter(|last| last.tenant == tenant);
-            let record = Record::decode(&entry.value)?;
+            let record = decode_stored(&entry.value)?;
             owner.ok_or(DecodeError::Damaged)?.records.push((id, Some(record)));
         }
         Some(Key::Side(name)) => snapshot.side.push((name.into(), entry.value.to_vec())),

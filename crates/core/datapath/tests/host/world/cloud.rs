@@ -45,12 +45,19 @@ impl Cloud {
         for index in 0..HOSTS + 2 {
             let HostRef { id, tunnel } = host_ref(index);
             let role = if index < HOSTS { HostRole::Host } else { HostRole::Gateway };
-            let host = Host { name: format!("agent-{index}"), tunnel, role };
+            let host =
+                Host { name: format!("agent-{index}"), tunnel, role, unknown: Default::default() };
             cloud.objects(TenantId::FLEET).insert(Id(id.0), Object::Host(host));
         }
         for tenant in 0..2 {
             cloud.put(tenant, Id::SECRET, Object::Secret(Secret([tenant as u8; 16])));
-            let router = Router { up: true, external: true, snat: true, routes: Vec::new() };
+            let router = Router {
+                up: true,
+                external: true,
+                snat: true,
+                routes: Vec::new(),
+                unknown: Default::default(),
+            };
             cloud.put(tenant, ROUTER, Object::Router(router));
             for (id, direction) in
                 [(Self::INGRESS, Direction::Ingress), (Self::EGRESS, Direction::Egress)]
@@ -88,7 +95,11 @@ impl Cloud {
             dhcp: true,
             ..Subnet::default()
         };
-        self.put(tenant, network, Object::Network(Network { up: true, mtu }));
+        self.put(
+            tenant,
+            network,
+            Object::Network(Network { up: true, mtu, unknown: Default::default() }),
+        );
         self.put(tenant, Id(network.0 + 1), Object::Subnet(subnet));
     }
 

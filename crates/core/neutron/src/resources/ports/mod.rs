@@ -6,7 +6,7 @@ mod dhcp;
 mod placement;
 mod security;
 
-use meshgate_model::{self as model, Id};
+use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, floating_ips, networks::NETWORKS, public};
@@ -44,6 +44,8 @@ pub static PORTS: Collection = Collection {
     ],
     computed: &["status", "binding:vif_type", "binding:vif_details"],
     parent: Some("network_id"),
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,

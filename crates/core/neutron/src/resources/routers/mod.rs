@@ -4,7 +4,7 @@ mod gateway;
 pub mod interfaces;
 pub mod routes;
 
-use meshgate_model::{self as model, Id};
+use meshgate_model::{self as model, Format, Id};
 use serde_json::{Value, json};
 
 use super::{Call, Collection, View, ports};
@@ -24,6 +24,8 @@ pub static ROUTERS: Collection = Collection {
     editable: &["name", "admin_state_up", "external_gateway_info", "routes"],
     computed: &["status"],
     parent: None,
+    since: Format::FIRST,
+    nested: None,
     create,
     update: Some(update),
     delete,
@@ -32,7 +34,7 @@ pub static ROUTERS: Collection = Collection {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     let object = model::Router { up: true, ..Default::default() };
-    edit.put(id, Router { common, object, gateway: None });
+    edit.put(id, Router { common, object, gateway: None, unknown: Default::default() });
     update(edit, id, call)
 }
 

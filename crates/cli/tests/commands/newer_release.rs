@@ -1,0 +1,107 @@
+//! This release's processes, beside the records that a newer one writes.
+
+use meshgate_client::Request;
+use meshgate_model::{Change, Id, Object, Outcome, Record, Transaction};
+use meshgate_schema::{Fields, Message, Value, put_delimited};
+use meshgate_store::{Store, StoreArgs};
+use serde_json::json;
+
+use crate::cloud::Cloud;
+use crate::tools::build_network;
+
+/// The number of a field, and of a kind, that this release lacks.
+const NEW: u32 = 99;
+
+/// The store, as the first relay is told to reach it.
+async fn store_of(cloud: &Cloud) -> Store {
+    let command: Vec<String> =
+        serde_json::from_value(cloud.process("relay-0")["command"].clone()).unwrap();
+    let flag = |name: &str| &command[command.iter().position(|word| word == name).unwrap() + 1];
+    let args = StoreArgs {
+        store: flag("--store").split(',').map(Into::into).collect(),
+        store_credentials: Some(flag("--store-credentials").into()),
+        store_prefix: "/meshgate/".into(),
+    };
+    Store::connect(&args).await.unwrap()
+}
+
+/// The encoding of an enum, with a new field in the variant that it holds.
+fn with_new_field(encoded: &[u8]) -> Vec<u8> {
+    let (variant, mut grown) = (Fields(encoded).next().unwrap().unwrap(), Vec::new());
+    put_delimited(variant.number, &mut grown, |out| {
+        out.extend(variant.value.bytes().unwrap());
+        "new field".put(NEW, out);
+    });
+    grown
+}
+
+fn new_kind() -> Vec<u8> {
+    let mut encoded = Vec::new();
+    (String::from("new kind"),).put(NEW, &mut encoded);
+    encoded
+}
+
+/// Adds a field to every record of the tenant with VMs, and gives it a record of a new kind.
+/// Returns how many halves of records were written.
+async fn write_as_a_newer_release(store: &Store) -> usize {
+    let snapshot = store.snapshot().await.unwrap();
+    let has_vm = |(_, record): &(Id, Option<Record>)| {
+        let object = record.as_ref().and_then(|record| record.object.as_ref());
+        matches!(object, Some(Object::Port(port)) if port.binding.is_some())
+    };
+    let mut change: Change =
+        snapshot.tenants.into_iter().find(|tenant| tenant.records.iter().any(has_vm)).unwrap();
+    let epoch = snapshot.revision.epoch();
+    change.head.version = change.head.version.next(epoch);
+    change.records.retain(|(_, record)| record.as_ref().is_some_and(|it| !it.meta.is_empty()));
+    for record in change.records.iter_mut().filter_map(|(_, record)| record.as_mut()) {
+        record.meta = with_new_field(&record.meta);
+        let object = record.object.as_ref().map(|object| with_new_field(&object.encode()));
+        record.object = object.map(|bytes| Object::decode(&bytes).unwrap());
+        record.written = change.head.version;
+    }
+    let object = Some(Object::decode(&new_kind()).unwrap());
+    let record = Record { object, meta: new_kind(), written: change.head.version };
+    change.records.push((change.head.take_id(epoch), Some(record)));
+    let written = count_new(&change.encode());
+    let transaction =
+        Transaction { basis: snapshot.revision, changes: vec![change], ..Transaction::default() };
+    assert!(matches!(store.commit(&transaction).await, Outcome::Saved(_)));
+    written
+}
+
+fn count_new(encoded: &[u8]) -> usize {
+    encoded.windows(8).filter(|bytes| [&b"new fiel"[..], b"new kind"].contains(bytes)).count()
+}
+
+#[test]
+fn a_new_field_and_a_new_kind_break_nothing_and_are_not_lost() {
+    let cloud = Cloud::up("--hosts 3 --store-replicas 1");
+    build_network(&cloud);
+    cloud.attach("client", "host-0");
+    cloud.attach("web", "host-1");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let store = runtime.block_on(store_of(&cloud));
+    let written = runtime.block_on(write_as_a_newer_release(&store));
+    assert!(written > 10);
+
+    // Edit and move a port, and rename the rest, as an older API server does during an upgrade.
+    let web = cloud.call(Request::get("/v2.0/ports?name=web"))["ports"][0].clone();
+    let path = format!("/v2.0/ports/{}", web["id"].as_str().unwrap());
+    let edit = json!({"port": {"description": "moved", "binding:host_id": "host-2"}});
+    cloud.call(Request::put(path, &edit));
+    for kind in ["network", "subnet", "router", "security_group", "floatingip"] {
+        let path = format!("/v2.0/{}s", kind.replace('_', "-"));
+        for found in cloud.call(Request::get(&path))[format!("{kind}s")].as_array().unwrap() {
+            let path = format!("{path}/{}", found["id"].as_str().unwrap());
+            cloud.call(Request::put(path, &json!({kind: {"description": "edited"}})));
+        }
+    }
+    cloud.attach("web", "host-2");
+    cloud.run("wait --timeout 60").expect(0, &["is live"]);
+    cloud.run("trace client web --tcp 80").expect(0, &["host-2", "Delivered"]);
+    cloud.run("trace 203.0.113.1 web --tcp 80").expect(0, &["Delivered"]);
+
+    // A backup is this same snapshot.
+    assert_eq!(count_new(&runtime.block_on(store.snapshot()).unwrap().encode()), written);
+}
