@@ -42,8 +42,12 @@ lived through the restore knows most of them, but cannot prove that it saw the l
 addresses rest, and for 20 minutes nobody gets a new one. Ranges are granted as soon as the gateways
 have confirmed the restore, since otherwise no VM that boots would reach the outside.
 
-What a restore still does: an address that the backup gives to one tenant, and that another has had
-since, goes back at once. So does a range, inside its tenant.
+At first, an address that the backup gives to one tenant, and that another has had since, went back at
+once. Nothing in a restored store can say which addresses those are, and resting them all would cut the
+whole cloud off for 20 minutes. But gateways keep running through a restore, and see the address change
+tenants. So each gateway remembers every address's last user, and carries nothing for such an address
+until its hold-down is over. A gateway that has lost its config as well cannot know. A NAT range still
+goes back at once, inside its tenant.
 
 ## One quota
 

@@ -77,7 +77,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
         agent_faults: args.allow_faults,
         apply_logs: args.apply_logs,
         capture_sample: args.capture_sample,
-        api_flags: args.hold_down_ms.iter().map(|ms| format!("--hold-down-ms={ms}")).collect(),
+        hold_down_ms: args.hold_down_ms,
         ..Options::new(layout, &dir, Secret::load_or_create(&dir.join(SECRET_FILE))?)?
     };
     tokio::select! {

@@ -113,6 +113,11 @@ pub struct Args {
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
     pub protect: Vec<IpNet>,
 
+    /// How long a public address carries nothing after a restore has taken it from another tenant;
+    /// give the API servers' value
+    #[arg(long, help_heading = "Gateway", value_name = "MS", default_value_t = 1_200_000)]
+    pub hold_down_ms: u32,
+
     /// Take offers of shared-memory rings, a short cut for the peers of --vm-listen or
     /// --outside-listen, on this Unix socket
     #[arg(long, value_name = "PATH")]

@@ -17,6 +17,7 @@ use meshgate_wire::{
 use super::{
     claims::{Claim, Claims},
     coverage::PortIds,
+    hold_down::HoldDown,
     pools::Pools,
     stay::Stay,
 };
@@ -27,6 +28,7 @@ pub(super) struct Config {
     id: Option<HostId>,
     tenants: BTreeMap<TenantId, Tenant>,
     pub claims: Claims,
+    pub hold_down: HoldDown,
     pub pools: Pools,
     /// This one too.
     pub gateways: BTreeMap<HostId, SocketAddr>,
@@ -56,17 +58,18 @@ pub(super) struct PublicPort {
 }
 
 impl Config {
-    pub fn new(name: String, protected: Vec<IpNet>) -> Self {
+    pub fn new(name: String, protected: Vec<IpNet>, hold_down: HoldDown) -> Self {
         let (tenants, claims, pools, gateways, underlay) = Default::default();
-        Self { name, id: None, tenants, claims, pools, gateways, protected, underlay }
+        Self { name, id: None, tenants, claims, hold_down, pools, gateways, protected, underlay }
     }
 
     pub fn apply(&mut self, frame: &Frame<'_>, now: Millis) {
         let mut tenant = self.tenants.remove(&frame.tenant).unwrap_or_default();
         let object_ref = |id| ObjectRef { tenant: frame.tenant, id };
+        let is_restored = tenant.version.epoch() < frame.version.epoch();
         if !matches!(frame.kind, FrameKind::Delta(_)) {
             for (id, port) in std::mem::take(&mut tenant).ports {
-                self.release(object_ref(id), &port);
+                self.release(object_ref(id), &port, now);
             }
             self.pools.remove_tenant(frame.tenant);
             if frame.tenant == TenantId::FLEET {
@@ -81,12 +84,16 @@ impl Config {
         for entry in frame.entries() {
             let object = tenant.unreadable.read(&entry);
             self.write(&mut tenant, object_ref(entry.id), object, now);
+            for claim in tenant.ports.get(&entry.id).iter().flat_map(|port| &port.claims) {
+                let epoch = frame.version.epoch();
+                self.hold_down.claim(claim.address, frame.tenant, epoch, is_restored, now);
+            }
         }
         self.tenants.insert(frame.tenant, tenant);
     }
 
     fn write(&mut self, tenant: &mut Tenant, at: ObjectRef, object: Option<Object>, now: Millis) {
-        let old = tenant.ports.remove(&at.id).inspect(|port| self.release(at, port));
+        let old = tenant.ports.remove(&at.id).inspect(|port| self.release(at, port, now));
         self.pools.remove(at);
         if at.tenant == TenantId::FLEET {
             self.id = self.id.filter(|&id| id != at.id.into());
@@ -145,8 +152,11 @@ impl Config {
         }
     }
 
-    fn release(&mut self, owner: ObjectRef, port: &PublicPort) {
-        port.claims.iter().for_each(|&claim| self.claims.remove(claim, owner));
+    fn release(&mut self, owner: ObjectRef, port: &PublicPort, now: Millis) {
+        for &claim in &port.claims {
+            self.claims.remove(claim, owner);
+            self.hold_down.release(claim.address, owner.tenant, now);
+        }
     }
 
     /// Follows a VM to the host that has just spoken for it, if this gateway has yet to hear of

@@ -127,6 +127,7 @@ impl Gateway {
     ) -> Result<Claim, DropReason> {
         let port = self.config.port(port).ok_or(DropReason::UnknownSource)?;
         let claim = port.claims.iter().copied().find(entitles).ok_or(DropReason::NotOwner)?;
+        self.config.hold_down.check(claim.address)?;
         if port.up { Ok(claim) } else { Err(DropReason::AdminDown) }
     }
 
@@ -164,6 +165,7 @@ impl Gateway {
         let Some((claim, owner)) = self.config.claims.owner(end) else {
             return self.hold_reply(end, packet, now);
         };
+        self.config.hold_down.check(claim.address)?;
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.tenure != Tenure::Floating {
             let datagram = Datagram::of(packet);

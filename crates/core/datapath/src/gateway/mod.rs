@@ -12,6 +12,7 @@ mod forward;
 mod fragments;
 mod health;
 mod hold;
+mod hold_down;
 mod identification;
 mod lease;
 mod nat_record;
@@ -41,7 +42,7 @@ pub use self::health::{UplinkState, Withdrawal};
 use self::lease::{LEASE_MARK, Lease, Position};
 use self::{
     claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
-    health::Health, hold::Hold, nat_record::NatRecord,
+    health::Health, hold::Hold, hold_down::HoldDown, nat_record::NatRecord,
 };
 use crate::{DropCounts, DropReason, Words};
 
@@ -69,6 +70,8 @@ pub struct GatewaySettings {
     pub protected: Vec<IpNet>,
     /// For how long before this start no process of this gateway can have run. Zero if unknown.
     pub downtime: Duration,
+    /// How long a public address carries nothing after a restore has taken it from another tenant.
+    pub hold_down: Duration,
 }
 
 /// Counts since the start.
@@ -112,7 +115,11 @@ impl Gateway {
     /// Starts out of service.
     pub fn new(settings: GatewaySettings, peers: Peers) -> Self {
         Self {
-            config: Config::new(settings.name, settings.protected),
+            config: Config::new(
+                settings.name,
+                settings.protected,
+                HoldDown::new(recovery::millis(settings.hold_down)),
+            ),
             lease: Lease::new(settings.seed),
             health: Health::default(),
             marks: 0,
@@ -205,6 +212,7 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) {
+        self.config.hold_down.expire(recovery::millis(now));
         self.lease.expire(now);
         let result = self.authenticate(from, datagram, sink).and_then(|header| {
             let payload = &datagram[HEADER_BYTES..];
@@ -237,6 +245,7 @@ impl Gateway {
 
     /// An IP packet from the outside.
     pub fn from_outside(&mut self, packet: &[u8], now: Duration, sink: &mut impl GatewaySink) {
+        self.config.hold_down.expire(recovery::millis(now));
         self.update_marks(now);
         self.lease.expire(now);
         let result = self.serving_as().and_then(|_| self.inbound(packet, now, sink));

@@ -17,6 +17,7 @@ use meshgate_wire::{
 use super::*;
 
 const GATEWAY: HostId = HostId(100);
+const HOLD_DOWN: Duration = Duration::from_secs(1200);
 const SERVER: &str = "203.0.113.1:53";
 
 /// Two VMs of one tenant that share 198.18.0.1, and another tenant's with a floating IP.
@@ -121,7 +122,12 @@ fn reaches(port: ObjectRef, host: u64) -> Outcome {
 impl Bench {
     fn new() -> Self {
         let protected = vec!["172.16.0.0/12".parse().unwrap()];
-        let settings = GatewaySettings { name: "gateway".into(), protected, ..Default::default() };
+        let settings = GatewaySettings {
+            name: "gateway".into(),
+            protected,
+            hold_down: HOLD_DOWN,
+            ..Default::default()
+        };
         let gateway = Gateway::new(settings, Peers::in_memory(8, 0));
         let mut bench =
             Self { gateway, now: Duration::ZERO, host: 1, version: Version(1), sequence: 0 };
@@ -466,5 +472,27 @@ fn without_a_relay_it_draws_no_traffic_while_another_gateway_has_one() {
     for (connected, other_connected) in [(true, Some(true)), (false, Some(false)), (false, None)] {
         assert!(!answers(false, Some(true)));
         assert!(answers(connected, other_connected));
+    }
+}
+
+#[test]
+fn an_address_that_a_restore_takes_from_another_tenant_rests() {
+    let restored = Version::new(meshgate_model::Epoch(1), 1).0;
+    let (call, reply) = (udp("198.18.0.2:5000", SERVER), udp(SERVER, "198.18.0.2:5000"));
+    // The backup gives the address to LOW. Its last user may be told of the restore first, or last.
+    for is_released_first in [true, false] {
+        let mut bench = Bench::new();
+        if is_released_first {
+            bench.write(FLOATING, restored, None);
+        }
+        bench.write(LOW, restored, port(1, floating()));
+        bench.write(FLOATING, restored, None);
+        bench.write(HIGH, restored, port(1, range(1100)));
+        bench.now += HOLD_DOWN - Duration::from_millis(1);
+        assert_eq!(bench.inbound(&reply), Err(DropReason::HoldDown));
+        assert_eq!(bench.outbound(LOW, &call), Err(DropReason::HoldDown));
+        assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.1:1100")), reaches(HIGH, 1));
+        bench.now += Duration::from_millis(1);
+        assert_eq!(bench.inbound(&reply), reaches(LOW, 1));
     }
 }

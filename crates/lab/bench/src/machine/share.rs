@@ -32,10 +32,10 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         capture_sample: Some(capture_sample(&site.plan)),
         agent_faults: !site.plan.faults.is_empty(),
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
+        hold_down_ms: Some(site.plan.spec.fleet.hold_down_ms),
         api_flags: vec![
             // As an operator would for tenants of this size.
             "--default-quotas=public_address=-1".to_owned(),
-            format!("--hold-down-ms={}", site.plan.spec.fleet.hold_down_ms),
         ],
         ..Options::new(site.layout.clone(), dir, site.secret())?
     };

@@ -136,6 +136,9 @@ impl Launch {
             Role::Relay => launch.relay(place, options, folders),
             Role::Gateway | Role::Host => launch.agent(place, options, folders),
         }
+        if matches!(id.role, Role::Api | Role::Gateway) {
+            launch.command.extend(options.hold_down_ms.map(|ms| format!("--hold-down-ms={ms}")));
+        }
         if options.agent_metrics || !id.role.is_agent() {
             launch.address("metrics", "--metrics-listen", place.metrics());
         }

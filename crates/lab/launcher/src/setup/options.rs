@@ -76,6 +76,8 @@ pub struct Options {
     pub control_cuts: bool,
     /// Further flags for every API server.
     pub api_flags: Vec<String>,
+    /// How long a public address rests between tenants, if not for the default time.
+    pub hold_down_ms: Option<u32>,
 }
 
 impl Options {
@@ -98,6 +100,7 @@ impl Options {
             agent_faults: false,
             control_cuts: false,
             api_flags: Vec::new(),
+            hold_down_ms: None,
         })
     }
 

@@ -37,7 +37,13 @@ impl Role {
         if fleet.is_gateway(agent) {
             // Nothing ran before the run began.
             let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED) } else { Now::ZERO };
-            let settings = GatewaySettings { name, seed, protected: Vec::new(), downtime };
+            let settings = GatewaySettings {
+                name,
+                seed,
+                protected: Vec::new(),
+                downtime,
+                hold_down: super::HOLD_DOWN,
+            };
             let fences = Words::Heap(disk.fences.clone());
             return Self::Gateway(Gateway::new(settings, peers).with_fences(fences).into());
         }

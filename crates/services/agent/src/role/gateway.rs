@@ -60,7 +60,8 @@ impl GatewayShell {
         tracing::info!(?protected, "tenants cannot reach these; --protect sets them");
         let downtime = if folders.has_rebooted() { clock::now() } else { Duration::ZERO };
         let (name, seed) = (args.name.clone(), rand::random());
-        let settings = GatewaySettings { name, seed, protected, downtime };
+        let hold_down = Duration::from_millis(args.hold_down_ms.into());
+        let settings = GatewaySettings { name, seed, protected, downtime, hold_down };
         let outside = Outside::open(args, folders, registry)?;
         let tun = args.outside_tun.as_ref().filter(|_| !args.no_uplink_check);
         let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();
