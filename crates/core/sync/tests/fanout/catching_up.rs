@@ -48,7 +48,8 @@ fn a_host_that_was_away_gets_a_toggled_router_once() {
     let mut rig = large_tenant();
     rig.disconnect(3);
     (0..200).for_each(|n| rig.write(TENANT, 200, router(4096, n % 2 == 0)));
-    assert!(catch_up(&mut rig).0 < 50_000);
+    // A route takes 15 bytes.
+    assert!(catch_up(&mut rig).0 < 4096 * 15 + 1000);
 }
 
 #[test]
