@@ -124,7 +124,7 @@ groups:
         annotations:
           summary: "A VM on {{ $labels.instance }} has run out of NAT ports."
       - alert: MeshgateConnectionStateLost
-        expr: increase(meshgate_agent_handoffs_overdue_total[10m]) > 0 or rate(meshgate_agent_drops_total{reason="unconfirmed"}[2m]) > 0
+        expr: increase(meshgate_agent_migrations_overdue_total[10m]) > 0 or rate(meshgate_agent_drops_total{reason="unconfirmed"}[2m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} drops connections whose state it cannot confirm."

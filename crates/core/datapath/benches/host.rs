@@ -13,7 +13,7 @@ use std::{
 
 use etherparse::{PacketBuilder, TcpHeader};
 use ipnet::Ipv4Net;
-use meshgate_datapath::{FlowMemory, Host, Settings, Sink, Words};
+use meshgate_datapath::{FlowMemory, Host, PersistentMemory, Settings, Sink};
 use meshgate_model::{self as model, *};
 use meshgate_wire::{
     stream::{Frame, FrameKind, Want, put_entry},
@@ -124,11 +124,12 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
 type Files = [Arc<[AtomicU64]>; 2];
 
 fn files() -> Files {
-    [16 << 20, FlowMemory::WITNESS_BYTES].map(FlowMemory::heap_words)
+    [16 << 20, FlowMemory::GUARD_BYTES].map(FlowMemory::heap_words)
 }
 
-fn start(index: u32, [table, witness]: Files, entries: &[u8]) -> Host {
-    let memory = FlowMemory { table: Words::Heap(table), witness: Words::Heap(witness) };
+fn start(index: u32, [table, guard]: Files, entries: &[u8]) -> Host {
+    let memory =
+        FlowMemory { table: PersistentMemory::Heap(table), guard: PersistentMemory::Heap(guard) };
     let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
     let mut host = Host::new(settings, memory, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
     let (HostRef { id, tunnel }, mut fleet) = (host_ref(index), Vec::new());

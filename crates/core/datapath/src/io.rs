@@ -31,14 +31,14 @@ pub trait Sink {
 ///
 /// The words are atomic so that stores reach memory whole and in program order, which is what
 /// keeps the table valid if the process is killed between any two of them.
-pub enum Words {
+pub enum PersistentMemory {
     /// A shared mapping of a file.
     Mapped(&'static [AtomicU64]),
     /// Stands in for one in a test.
     Heap(Arc<[AtomicU64]>),
 }
 
-impl Deref for Words {
+impl Deref for PersistentMemory {
     type Target = [AtomicU64];
 
     fn deref(&self) -> &[AtomicU64] {
@@ -53,18 +53,18 @@ impl Deref for Words {
 /// are touched from the start, as they are needed.
 pub struct FlowMemory {
     /// In the data folder. Its size bounds the number of flows.
-    pub table: Words,
+    pub table: PersistentMemory,
     /// In a folder that is emptied at boot, and is never restored from a copy.
-    pub witness: Words,
+    pub guard: PersistentMemory,
 }
 
 impl FlowMemory {
     /// The usual size of the table.
     pub const TABLE_BYTES: usize = 64 << 20;
 
-    /// The size of the witness that goes with it. A seventeenth holds the local ports, at 320 bytes
+    /// The size of the rollback guard that goes with it. A seventeenth holds the local ports, at 320 bytes
     /// each, and the rest has 16 bytes for each flow.
-    pub const WITNESS_BYTES: usize = 17 << 20;
+    pub const GUARD_BYTES: usize = 17 << 20;
 
     /// Zeroed words on the heap. Keep a clone to restart a host on them.
     pub fn heap_words(bytes: usize) -> Arc<[AtomicU64]> {

@@ -14,7 +14,7 @@ use std::{
 };
 
 use meshgate_datapath::{
-    FlowMemory, Host, Settings, Sink, Words,
+    FlowMemory, Host, PersistentMemory, Settings, Sink,
     gateway::{Gateway, GatewaySettings, GatewaySink},
 };
 use meshgate_model::{ObjectRef, RangeAsk, TenantId, Version};
@@ -146,10 +146,10 @@ impl World {
     }
 
     fn start_host(&mut self, index: usize) -> Host {
-        let [table, witness] = self.memories[index].clone().map(Words::Heap);
+        let [table, guard] = self.memories[index].clone().map(PersistentMemory::Heap);
         let settings = Settings { name: (index + 1).to_string(), seed: index as u64 };
         let peers = Peers::in_memory(8, self.now.as_nanos() as u64);
-        let mut host = Host::new(settings, FlowMemory { table, witness }, peers, self.now);
+        let mut host = Host::new(settings, FlowMemory { table, guard }, peers, self.now);
         for (tenant, entries) in self.snapshots() {
             let frame = Frame {
                 tenant,

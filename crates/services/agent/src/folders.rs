@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use meshgate_datapath::{FlowMemory, Words, gateway::FENCE_BYTES};
+use meshgate_datapath::{FlowMemory, PersistentMemory, gateway::FENCE_BYTES};
 use meshgate_sys::{MappedBytes, MappedWords};
 use meshgate_wire::tunnel::Peers;
 
@@ -60,16 +60,16 @@ impl Folders {
             map(path, bytes, |file| MappedWords::new(&file)).map(|words| &**forever(words))
         };
         Ok(FlowMemory {
-            table: Words::Mapped(words(&self.data.join("flows.table"), table_bytes)?),
-            witness: Words::Mapped(words(&witness, FlowMemory::WITNESS_BYTES as u64)?),
+            table: PersistentMemory::Mapped(words(&self.data.join("flows.table"), table_bytes)?),
+            guard: PersistentMemory::Mapped(words(&witness, FlowMemory::GUARD_BYTES as u64)?),
         })
     }
 
     /// Where a gateway notes which hosts have been replaced.
-    pub fn fences(&self) -> anyhow::Result<Words> {
+    pub fn fences(&self) -> anyhow::Result<PersistentMemory> {
         let path = self.runtime_file("fences.table");
         let words = map(&path, FENCE_BYTES as u64, |file| MappedWords::new(&file))?;
-        Ok(Words::Mapped(forever(words)))
+        Ok(PersistentMemory::Mapped(forever(words)))
     }
 
     /// Sequence numbers and replay windows.

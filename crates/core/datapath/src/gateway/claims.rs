@@ -13,7 +13,7 @@ const LAST_OWNER: ObjectRef = ObjectRef { tenant: TenantId(u64::MAX), id: Id(u64
 
 /// How a VM comes to have some of a public address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Tenure {
+pub(super) enum ClaimKind {
     /// A floating IP: every protocol and port.
     Floating,
     /// A port forward, for one protocol.
@@ -26,7 +26,7 @@ pub(super) enum Tenure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Claim {
     pub address: IpAddr,
-    pub tenure: Tenure,
+    pub kind: ClaimKind,
     pub first: u16,
     pub last: u16,
     /// It is a range that its port keeps for after a loss of state.
@@ -55,23 +55,27 @@ impl Claim {
     /// All that a port has.
     pub fn all(detail: &PortDetail) -> impl Iterator<Item = Self> + '_ {
         let claim =
-            |address, tenure, (first, last)| Self { address, tenure, first, last, is_spare: false };
-        let floating =
-            detail.floating.iter().map(move |f| claim(f.public, Tenure::Floating, (0, u16::MAX)));
+            |address, kind, (first, last)| Self { address, kind, first, last, is_spare: false };
+        let floating = detail
+            .floating
+            .iter()
+            .map(move |f| claim(f.public, ClaimKind::Floating, (0, u16::MAX)));
         let forwards = (detail.forwards.iter())
-            .map(move |f| claim(f.via.public, Tenure::Forward(f.protocol), f.public_ports));
+            .map(move |f| claim(f.via.public, ClaimKind::Forward(f.protocol), f.public_ports));
         let ranges = detail.ranges.iter().map(move |r| Self {
             is_spare: r.state == RangeState::Spare,
-            ..claim(r.address, Tenure::Range, (r.first, r.last))
+            ..claim(r.address, ClaimKind::Range, (r.first, r.last))
         });
         floating.chain(forwards).chain(ranges)
     }
 
     pub fn covers(&self, end: Endpoint) -> bool {
-        let protocol_fits = match self.tenure {
-            Tenure::Floating => true,
-            Tenure::Forward(protocol) => protocol == end.protocol,
-            Tenure::Range => [protocol::TCP, protocol::UDP, protocol::ICMP].contains(&end.protocol),
+        let protocol_fits = match self.kind {
+            ClaimKind::Floating => true,
+            ClaimKind::Forward(protocol) => protocol == end.protocol,
+            ClaimKind::Range => {
+                [protocol::TCP, protocol::UDP, protocol::ICMP].contains(&end.protocol)
+            }
         };
         protocol_fits && self.address == end.address && (self.first..=self.last).contains(&end.port)
     }
@@ -99,10 +103,10 @@ impl Claims {
 
     /// The claim that covers `end`, and whose it is.
     pub fn owner(&self, end: Endpoint) -> Option<(Claim, ObjectRef)> {
-        let below = |tenure| {
+        let below = |kind| {
             let probe = Claim {
                 address: end.address.into(),
-                tenure,
+                kind,
                 first: end.port,
                 last: u16::MAX,
                 is_spare: true,
@@ -110,15 +114,15 @@ impl Claims {
             self.0.range(..=(probe, LAST_OWNER)).next_back().copied()
         };
         // An address usually has one kind of claim, and then the first search finds it.
-        [Tenure::Range, Tenure::Forward(end.protocol), Tenure::Floating]
+        [ClaimKind::Range, ClaimKind::Forward(end.protocol), ClaimKind::Floating]
             .into_iter()
-            .find_map(|tenure| below(tenure).filter(|(claim, _)| claim.covers(end)))
+            .find_map(|kind| below(kind).filter(|(claim, _)| claim.covers(end)))
     }
 
     /// How many claims on its address come before this one, and how many there are. It reads them
     /// all, and the API allows an address 1,024 forwards.
     pub fn rank(&self, claim: Claim, owner: ObjectRef) -> (usize, usize) {
-        let probe = Claim { tenure: Tenure::Floating, first: 0, last: 0, ..claim };
+        let probe = Claim { kind: ClaimKind::Floating, first: 0, last: 0, ..claim };
         let all = self.0.range((probe, FIRST_OWNER)..);
         all.take_while(|(other, _)| other.address == claim.address)
             .fold((0, 0), |(rank, total), other| {
@@ -130,7 +134,7 @@ impl Claims {
     pub fn first_on(&self, address: Ipv4Addr) -> Option<(Claim, ObjectRef)> {
         let probe = Claim {
             address: address.into(),
-            tenure: Tenure::Floating,
+            kind: ClaimKind::Floating,
             first: 0,
             last: 0,
             is_spare: false,

@@ -21,7 +21,7 @@ use super::{
     pools::Pools,
     stay::Stay,
 };
-use crate::{DropReason, config::Unreadable, flows::Millis};
+use crate::{DropReason, conntrack::Millis, tables::Unreadable};
 
 pub(super) struct Config {
     name: String,

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use meshgate_model::{Epoch, Id, MAX_PREVIOUS_BINDINGS, Port, RangeState, TenantId, Version};
 
 use super::nat_record::lifetime;
-use crate::flows::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
+use crate::conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
 
 /// The ids that date a port.
 #[derive(Clone, Copy, Default)]

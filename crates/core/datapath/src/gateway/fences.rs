@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId};
 
-use crate::Words;
+use crate::PersistentMemory;
 
 /// The usual size: 16,384 slots. A port overwrites any other that has its slot.
 pub const FENCE_BYTES: usize = 512 << 10;
@@ -16,7 +16,7 @@ pub const FENCE_BYTES: usize = 512 << 10;
 const SLOT_WORDS: usize = 4;
 
 #[derive(Default)]
-pub(super) struct SavedFences(pub Option<Words>);
+pub(super) struct SavedFences(pub Option<PersistentMemory>);
 
 impl SavedFences {
     pub fn save(&self, port: ObjectRef, (epoch, generation): (Epoch, u64)) {

@@ -11,7 +11,7 @@ use meshgate_wire::{
 
 use super::{
     Gateway, GatewaySink,
-    claims::{Claim, Claims, Endpoint, Tenure},
+    claims::{Claim, ClaimKind, Claims, Endpoint},
     fragments::Datagram,
     identification::{self, Share},
 };
@@ -27,30 +27,30 @@ pub(super) struct Outbound {
 impl Gateway {
     pub(super) fn data(
         &mut self,
-        trip: Outbound,
+        origin: Outbound,
         frame: &[u8],
         now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         // Such a packet is for a VM, and so for a host.
-        if trip.header.forwarded || trip.header.destination.port != End::OUTSIDE.port {
+        if origin.header.forwarded || origin.header.destination.port != End::OUTSIDE.port {
             return Err(DropReason::NotHere);
         }
         if Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?.ether_type != EtherType::IPV4
         {
             return Err(DropReason::Unsupported);
         }
-        self.outbound(trip, parse(&frame[ETHERNET_BYTES..])?, now, sink)
+        self.outbound(origin, parse(&frame[ETHERNET_BYTES..])?, now, sink)
     }
 
     pub(super) fn outbound(
         &mut self,
-        trip: Outbound,
+        origin: Outbound,
         packet: Ipv4<&[u8]>,
         now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
-        let Header { tenant, source, sender, version, .. } = trip.header;
+        let Header { tenant, source, sender, version, .. } = origin.header;
         let port = ObjectRef { tenant, id: source.port };
         let claim = self.check_sender(port, packet);
         if let Err(reason) = claim {
@@ -58,14 +58,14 @@ impl Gateway {
             if self.config.secret(tenant)?.1 >= version {
                 return Err(reason);
             }
-            if self.early.push(tenant, trip, packet.bytes(), now)? {
+            if self.early.push(tenant, origin, packet.bytes(), now)? {
                 sink.want(Want { tenant, what: Wanted::Version(version) });
             }
             self.stats.held += 1;
             return Ok(());
         }
-        self.track(&trip.header, claim?, packet, now)?;
-        let host = HostRef { id: sender, tunnel: trip.from };
+        self.track(&origin.header, claim?, packet, now)?;
+        let host = HostRef { id: sender, tunnel: origin.from };
         self.config.follow_move(port, source.generation);
         self.config.learn(port, Binding { host, generation: source.generation }, version);
 
@@ -96,7 +96,7 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         if self.config.is_public(packet.destination()) {
-            self.stats.turned_round += 1;
+            self.stats.hairpinned += 1;
             return self.deliver(packet, now, sink);
         }
         if self.config.is_protected(packet.destination()) {
@@ -167,7 +167,7 @@ impl Gateway {
         };
         self.config.hold_down.check(claim.address)?;
         self.send(owner, packet.bytes(), sink)?;
-        if packet.fragment().is_some() && claim.tenure != Tenure::Floating {
+        if packet.fragment().is_some() && claim.kind != ClaimKind::Floating {
             let datagram = Datagram::of(packet);
             self.fragments.remember(datagram, owner, now);
             for ((), later) in self.fragments.early.take(datagram, |()| true) {
@@ -192,7 +192,7 @@ impl Gateway {
             _ => false,
         };
         let shared = self.config.claims.first_on(end.address);
-        let shared = shared.filter(|(claim, _)| is_reply && claim.tenure == Tenure::Range);
+        let shared = shared.filter(|(claim, _)| is_reply && claim.kind == ClaimKind::Range);
         let (_, neighbour) = shared.ok_or(DropReason::NoSuchAddress)?;
         let held = self.early_replies.push(neighbour.tenant, end, packet.bytes(), now);
         held.map(|_| self.stats.held += 1).map_err(|_| DropReason::NoSuchAddress)
@@ -201,7 +201,7 @@ impl Gateway {
     /// Delivers the replies that were waiting for the ranges which `tenant` now has.
     pub(super) fn release_replies(&mut self, tenant: TenantId, sink: &mut impl GatewaySink) {
         let owner_of = |claims: &Claims, end| {
-            let is_range = |claim: &Claim| claim.tenure == Tenure::Range;
+            let is_range = |claim: &Claim| claim.kind == ClaimKind::Range;
             claims.owner(end).filter(|(claim, owner)| is_range(claim) && owner.tenant == tenant)
         };
         let has_owner = |&end: &Endpoint| owner_of(&self.config.claims, end).is_some();
@@ -221,7 +221,7 @@ impl Gateway {
         let (address, datagram) = (packet.destination(), Datagram::of(packet));
         let (claim, owner) =
             self.config.claims.first_on(address).ok_or(DropReason::NoSuchAddress)?;
-        if claim.tenure == Tenure::Floating {
+        if claim.kind == ClaimKind::Floating {
             return self.send(owner, packet.bytes(), sink);
         }
         let Some(owner) = self.fragments.owner(datagram, now) else {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, net::IpAddr};
 
 use meshgate_model::{Epoch, TenantId};
 
-use crate::{DropReason, flows::Millis};
+use crate::{DropReason, conntrack::Millis};
 
 /// The tenant that last used an address.
 #[derive(Clone, Copy, Debug)]

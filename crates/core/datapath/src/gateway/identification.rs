@@ -8,7 +8,7 @@
 use meshgate_model::ObjectRef;
 use meshgate_wire::packet::Ipv4;
 
-use super::claims::{Claim, Claims, Tenure};
+use super::claims::{Claim, ClaimKind, Claims};
 
 const IDENTIFICATIONS: usize = 1 << 16;
 
@@ -22,15 +22,15 @@ pub(super) struct Share {
 impl Share {
     /// `claim` is the owner's first on its address. `None` if it has the address to itself.
     pub fn of(claim: Claim, owner: ObjectRef, claims: &Claims) -> Option<Self> {
-        match claim.tenure {
-            Tenure::Floating => None,
+        match claim.kind {
+            ClaimKind::Floating => None,
             // No other VM has these ports, so none has these numbers.
-            Tenure::Range => Some(Self {
+            ClaimKind::Range => Some(Self {
                 first: claim.first.into(),
                 count: usize::from(claim.last.saturating_sub(claim.first)) + 1,
             }),
             // A forward may have one port, which is too few. All on the address get equal parts.
-            Tenure::Forward(_) => {
+            ClaimKind::Forward(_) => {
                 let (rank, total) = claims.rank(claim, owner);
                 let count = (IDENTIFICATIONS / total.max(1)).max(1);
                 Some(Self { first: rank * count, count })

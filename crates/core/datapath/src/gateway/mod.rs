@@ -44,7 +44,7 @@ use self::{
     claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
     health::Health, hold::Hold, hold_down::HoldDown, nat_record::NatRecord,
 };
-use crate::{DropCounts, DropReason, Words};
+use crate::{DropCounts, DropReason, PersistentMemory};
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
@@ -80,7 +80,7 @@ struct Stats {
     drops: DropCounts,
     inbound: u64,
     outbound: u64,
-    turned_round: u64,
+    hairpinned: u64,
     probes_answered: u64,
     held: u64,
 }
@@ -139,7 +139,7 @@ impl Gateway {
 
     /// Lends it [`FENCE_BYTES`] of memory that outlives the process, and is all zeroes at first.
     #[must_use]
-    pub fn with_fences(mut self, words: Words) -> Self {
+    pub fn with_fences(mut self, words: PersistentMemory) -> Self {
         self.record.keep_fences_in(fences::SavedFences(Some(words)));
         self
     }
@@ -148,10 +148,10 @@ impl Gateway {
     pub fn apply(&mut self, frame: &Frame<'_>, now: Duration, sink: &mut impl GatewaySink) {
         self.configure(frame, now);
         self.expire(now);
-        let caught_up = |trip: &Outbound| trip.header.version <= frame.version;
-        for (trip, packet) in self.early.take(frame.tenant, caught_up) {
+        let caught_up = |origin: &Outbound| origin.header.version <= frame.version;
+        for (origin, packet) in self.early.take(frame.tenant, caught_up) {
             let packet = Ipv4::parse(&packet[..]).map_err(|_| DropReason::Malformed);
-            let result = packet.and_then(|packet| self.outbound(trip, packet, now, sink));
+            let result = packet.and_then(|packet| self.outbound(origin, packet, now, sink));
             self.count(result);
         }
         self.release_replies(frame.tenant, sink);
@@ -237,7 +237,7 @@ impl Gateway {
                 Kind::Probe if self.withdrawal(now).is_some() => Ok(()),
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
                 Kind::Resync | Kind::ProbeReply => Ok(()),
-                Kind::State => self.hear(&header, from, payload, now, sink),
+                Kind::State => self.handle_state_message(&header, from, payload, now, sink),
             }
         });
         self.count(result);
@@ -309,12 +309,11 @@ impl Gateway {
 
     /// Counters and sizes.
     pub fn counters(&self) -> Counters {
-        let Stats { ref drops, inbound, outbound, turned_round, probes_answered, held } =
-            self.stats;
+        let Stats { ref drops, inbound, outbound, hairpinned, probes_answered, held } = self.stats;
         let totals = [
             ("inbound", inbound),
             ("outbound", outbound),
-            ("turned_round", turned_round),
+            ("hairpinned", hairpinned),
             ("probes_answered", probes_answered),
             ("held", held),
             ("nat_record_overflows", self.record.overflows),

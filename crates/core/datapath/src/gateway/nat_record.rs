@@ -13,7 +13,7 @@ use meshgate_wire::tunnel::Header;
 
 use super::{coverage::Covered, fences::SavedFences};
 use crate::{
-    flows::{DATAGRAM_IDLE, Millis, NatKind},
+    conntrack::{DATAGRAM_IDLE, Millis, NatKind},
     recovery::{FlowKey, Query, Report, Translation},
 };
 
@@ -379,7 +379,7 @@ mod tests {
             unused_spare: Some(Id(max)),
             gateways: max,
         };
-        let bytes = crate::handoff::Message::Report(report).encode().len();
+        let bytes = crate::migration::Message::Report(report).encode().len();
         assert!(bytes + meshgate_wire::tunnel::OVERHEAD_BYTES <= 1_500, "{bytes}");
     }
 }

@@ -41,7 +41,7 @@ impl Pools {
     }
 
     pub fn first(&self) -> Option<Ipv4Addr> {
-        self.merged.first().and_then(|&(first, _)| crate::config::v4(first))
+        self.merged.first().and_then(|&(first, _)| crate::tables::v4(first))
     }
 
     fn merge(&mut self) {

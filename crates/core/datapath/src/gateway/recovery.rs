@@ -11,13 +11,13 @@ use meshgate_wire::{
 
 use super::{
     Gateway, GatewaySink,
-    claims::{Claim, Endpoint, Tenure},
+    claims::{Claim, ClaimKind, Endpoint},
     coverage::Coverage,
 };
 use crate::{
     DropReason,
-    flows::{Millis, NatKind},
-    handoff::Message,
+    conntrack::{Millis, NatKind},
+    migration::Message,
     recovery::{Translation, digest_of},
 };
 
@@ -43,7 +43,7 @@ impl Gateway {
         });
         let is_syn = matches!(packet.transport(), Transport::Tcp(tcp) if tcp.flags.is_opening());
         let now = millis(now);
-        if (flow.is_some() || is_syn && claim.tenure == Tenure::Range)
+        if (flow.is_some() || is_syn && claim.kind == ClaimKind::Range)
             && (self.config.has_replaced(port, header, now) || self.record.is_fenced(port, header))
             && !flow.is_some_and(|flow| self.record.has(port, &flow, now))
         {
@@ -94,7 +94,7 @@ impl Gateway {
     }
 
     /// A state message from a host.
-    pub(super) fn hear(
+    pub(super) fn handle_state_message(
         &mut self,
         header: &Header,
         from: SocketAddr,
@@ -151,9 +151,9 @@ impl Gateway {
 }
 
 fn kind_of(claim: Claim) -> NatKind {
-    match claim.tenure {
-        Tenure::Floating => NatKind::Floating,
-        Tenure::Forward(_) => NatKind::Forward,
-        Tenure::Range => NatKind::Source,
+    match claim.kind {
+        ClaimKind::Floating => NatKind::Floating,
+        ClaimKind::Forward(_) => NatKind::Forward,
+        ClaimKind::Range => NatKind::Source,
     }
 }

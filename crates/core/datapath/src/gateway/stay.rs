@@ -2,7 +2,7 @@
 
 use meshgate_model::Port;
 
-use crate::flows::Millis;
+use crate::conntrack::Millis;
 
 /// How long after a move the old host may still open connections, for what the VM sent before it
 /// left. The new host waits longer than this before it goes on without the old one's flows.

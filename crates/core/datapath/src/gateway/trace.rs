@@ -10,7 +10,7 @@ use meshgate_wire::{
 
 use super::{
     Gateway,
-    claims::{Claim, Endpoint, Tenure},
+    claims::{Claim, ClaimKind, Endpoint},
 };
 use crate::DropReason;
 
@@ -66,11 +66,11 @@ fn tuple(query: &TraceQuery) -> Option<Tuple> {
 }
 
 fn step(stage: &str, claim: Claim, port: ObjectRef) -> TraceStep {
-    let Claim { address, tenure, first, last, .. } = claim;
-    let detail = match tenure {
-        Tenure::Floating => format!("{address} is the port's floating IP"),
-        Tenure::Forward(_) => format!("{address}:{first}-{last} is forwarded to the port"),
-        Tenure::Range => format!("{address}:{first}-{last} is one of the port's NAT ranges"),
+    let Claim { address, kind, first, last, .. } = claim;
+    let detail = match kind {
+        ClaimKind::Floating => format!("{address} is the port's floating IP"),
+        ClaimKind::Forward(_) => format!("{address}:{first}-{last} is forwarded to the port"),
+        ClaimKind::Range => format!("{address}:{first}-{last} is one of the port's NAT ranges"),
     };
     TraceStep { stage: stage.into(), detail, object: Some(port.uuid()) }
 }

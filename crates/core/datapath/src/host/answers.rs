@@ -12,15 +12,15 @@ use meshgate_wire::{
 use super::{
     Host,
     gateways::Expectation,
-    hold::{Halt, Wait},
+    hold::{DropOrDefer, Wait},
     send::Sender,
 };
 use crate::{
     DropReason, Sink,
-    config::v4,
-    flows::Owner,
-    local::{self, IcmpError, dhcp},
+    conntrack::PortIndex,
     pipeline::View,
+    services::{self, IcmpError, dhcp},
+    tables::v4,
 };
 
 /// Answers DHCP on a network without a router. Locally administered, and outside Neutron's prefix.
@@ -44,7 +44,7 @@ impl Host {
         link: Ethernet,
         payload: &[u8],
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let arp = Arp::parse(payload).map_err(|_| DropReason::Malformed)?;
         let view = self.view_of(sender)?;
         let is_probe = arp.sender_ip.is_unspecified();
@@ -58,15 +58,15 @@ impl Host {
             return Ok(());
         }
         let Some(mac) = resolve(&view, arp.target_ip) else {
-            self.outlet.want(
+            self.output.want(
                 sender.id.tenant,
                 Wanted::Address(arp.target_ip.into()),
                 self.now,
                 sink,
             );
-            return Err(Halt::wait(DropReason::NoSuchAddress, Wait::News, sender.id));
+            return Err(DropOrDefer::wait(DropReason::NoSuchAddress, Wait::Config, sender.id));
         };
-        self.outlet.deliver(sender.id, &local::arp_reply(&arp, mac), sink);
+        self.output.deliver(sender.id, &services::arp_reply(&arp, mac), sink);
         Ok(())
     }
 
@@ -92,7 +92,7 @@ impl Host {
         let lease = dhcp::Lease { address, subnet: &subnet, mtu, options };
         let mut reply = Vec::new();
         if request.reply(&mut reply, resolve(&view, lease.server()).unwrap_or(DHCP_MAC), &lease) {
-            self.outlet.deliver(sender.id, &reply, sink);
+            self.output.deliver(sender.id, &reply, sink);
         }
         Ok(())
     }
@@ -106,8 +106,8 @@ impl Host {
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
         let mut reply = Vec::new();
-        let is_answered = if local::echo_reply(&mut reply, backwards(link), packet) {
-            self.outlet.deliver(port, &reply, sink);
+        let is_answered = if services::echo_reply(&mut reply, backwards(link), packet) {
+            self.output.deliver(port, &reply, sink);
             true
         } else {
             matches!(packet.transport(), Transport::Udp | Transport::Tcp(_))
@@ -134,9 +134,9 @@ impl Host {
         sink: &mut dyn Sink,
     ) -> bool {
         let mut report = Vec::new();
-        let is_sent = local::icmp_error(&mut report, backwards(link), from, error, cause);
+        let is_sent = services::icmp_error(&mut report, backwards(link), from, error, cause);
         if is_sent {
-            self.outlet.deliver(port, &report, sink);
+            self.output.deliver(port, &report, sink);
         }
         is_sent
     }
@@ -144,7 +144,7 @@ impl Host {
     /// `cause` came from the outside under `header`, and has not been translated.
     pub(super) fn report_outside(
         &mut self,
-        owner: Owner,
+        port_index: PortIndex,
         header: &Header,
         from: Ipv4Addr,
         error: IcmpError,
@@ -152,8 +152,8 @@ impl Host {
         sink: &mut dyn Sink,
     ) {
         let (mut report, link) = (Vec::new(), Ethernet::ipv4(Mac::default(), Mac::default()));
-        if let Some((port, sender)) = self.ports.get(owner).zip(self.id())
-            && local::icmp_error(&mut report, link, from, error, cause)
+        if let Some((port, sender)) = self.ports.get(port_index).zip(self.id())
+            && services::icmp_error(&mut report, link, from, error, cause)
             && let Some(gateway) = self.gateways.choose(Expectation::None, self.now)
         {
             let (source, destination) = (port.end(), End::OUTSIDE);
@@ -163,7 +163,7 @@ impl Host {
     }
 
     fn view_of(&self, sender: Sender) -> Result<View<'_>, DropReason> {
-        self.view(sender.owner, self.ports.get(sender.owner).ok_or(DropReason::NotHere)?)
+        self.view(sender.port_index, self.ports.get(sender.port_index).ok_or(DropReason::NotHere)?)
     }
 }
 

@@ -8,8 +8,8 @@ use meshgate_wire::stream::{Frame, FrameKind};
 use super::Host;
 use crate::{
     Sink,
-    config::{Tenant, Touched},
-    flows::{Custody, Owner},
+    conntrack::{Ownership, PortIndex},
+    tables::{Tenant, Touched},
 };
 
 /// A frame was refused, and changed nothing.
@@ -37,17 +37,17 @@ impl Host {
         self.set_time(now);
         let touched = if frame.tenant == TenantId::FLEET {
             self.fleet.apply(frame, &self.settings.name);
-            if self.flows.witness.is_new() {
-                self.has_suspects = true;
+            if self.flows.guard.is_new() {
+                self.needs_initial_reconcile = true;
                 self.wake_ports_at(self.now);
             }
             self.gateways.replace(&self.fleet.gateways);
-            self.ports.iter().map(|(owner, _)| owner).collect()
+            self.ports.iter().map(|(port_index, _)| port_index).collect()
         } else {
             self.apply_tenant(frame)
         };
         if self.started {
-            touched.into_iter().for_each(|owner| self.tend(owner, sink));
+            touched.into_iter().for_each(|port_index| self.reconcile(port_index, sink));
             self.retry_tenant(frame.tenant, sink);
         }
         Ok(())
@@ -68,10 +68,10 @@ impl Host {
     }
 
     /// Returns the local ports that it changed.
-    fn apply_tenant(&mut self, frame: &Frame<'_>) -> Vec<Owner> {
+    fn apply_tenant(&mut self, frame: &Frame<'_>) -> Vec<PortIndex> {
         let is_delta = matches!(frame.kind, FrameKind::Delta(_));
         let mut touched = if is_delta { Vec::new() } else { self.clear_tenant(frame) };
-        let (me, seed) = (self.id(), self.next_serial());
+        let (me, seed) = (self.id(), self.next_nonce());
         let Some(tenant) = self.tenants.get_mut(&frame.tenant).filter(|t| !t.left) else {
             return touched;
         };
@@ -87,31 +87,32 @@ impl Host {
                 Some(me) => config.placed_on().any(|host| host == me),
                 None => config.detail.is_some(),
             });
-            let custody = Custody { port, known_at: frame.version, ..Custody::default() };
-            let unwitnessed = config.as_ref().zip(me).filter(|_| flows.witness.is_new());
-            let owner = match unwitnessed.and_then(|(config, me)| as_if_lost(custody, config, me)) {
-                Some(lost) => {
-                    losses.extend(ports.owner_of(port).map(|owner| (owner, lost)));
-                    ports.adopt(lost, flows, seed)
-                }
-                None if is_mine => ports.adopt(custody, flows, seed),
-                None => ports.owner_of(port),
-            };
-            if let Some((owner, local)) =
-                owner.and_then(|owner| Some((owner, ports.get_mut(owner)?)))
+            let ownership = Ownership { port, known_at: frame.version, ..Ownership::default() };
+            let unguarded = config.as_ref().zip(me).filter(|_| flows.guard.is_new());
+            let port_index =
+                match unguarded.and_then(|(config, me)| as_if_lost(ownership, config, me)) {
+                    Some(lost) => {
+                        losses.extend(ports.index_of(port).map(|port_index| (port_index, lost)));
+                        ports.adopt(lost, flows, seed)
+                    }
+                    None if is_mine => ports.adopt(ownership, flows, seed),
+                    None => ports.index_of(port),
+                };
+            if let Some((port_index, local)) =
+                port_index.and_then(|port_index| Some((port_index, ports.get_mut(port_index)?)))
             {
                 local.config = config;
-                touched.push(owner);
+                touched.push(port_index);
             }
         });
         if !is_delta {
             tenant.ports.shrink_to_fit();
         }
-        for (owner, lost) in losses {
-            let Some(port) = self.ports.get_mut(owner) else { continue };
-            if let Some(custody) = after_later_loss(port.custody, lost) {
-                port.arrival = None;
-                self.amend(owner, |known| *known = custody);
+        for (port_index, lost) in losses {
+            let Some(port) = self.ports.get_mut(port_index) else { continue };
+            if let Some(ownership) = after_later_loss(port.ownership, lost) {
+                port.import = None;
+                self.update_ownership(port_index, |known| *known = ownership);
             }
         }
         touched.sort_unstable();
@@ -120,53 +121,53 @@ impl Host {
     }
 
     /// Empties a tenant for a snapshot or for good. Its ports keep their flows.
-    fn clear_tenant(&mut self, frame: &Frame<'_>) -> Vec<Owner> {
-        let owners: Vec<_> = self.ports.of_tenant(frame.tenant).collect();
-        for &owner in &owners {
-            if let Some(port) = self.ports.get_mut(owner) {
+    fn clear_tenant(&mut self, frame: &Frame<'_>) -> Vec<PortIndex> {
+        let port_indexes: Vec<_> = self.ports.of_tenant(frame.tenant).collect();
+        for &port_index in &port_indexes {
+            if let Some(port) = self.ports.get_mut(port_index) {
                 port.config = None;
             }
         }
         let old = self.tenants.remove(&frame.tenant).map(|old| (old.version, old.secret));
         let mut tenant = Box::new(Tenant::new(self.settings.seed));
         match (frame.kind, old) {
-            (FrameKind::Leave, Some(old)) if !owners.is_empty() => {
+            (FrameKind::Leave, Some(old)) if !port_indexes.is_empty() => {
                 (tenant.version, tenant.secret, tenant.left) = (old.0, old.1, true);
             }
-            (FrameKind::Leave, _) => return owners,
+            (FrameKind::Leave, _) => return port_indexes,
             _ => tenant.ports.reserve(frame.entries().count()),
         }
         self.tenants.insert(frame.tenant, tenant);
-        owners
+        port_indexes
     }
 }
 
-/// For a port in a new witness's first config, which may have run here under a witness that was
+/// For a port in a new rollback guard's first config, which may have run here under a rollback guard that was
 /// lost. To say that it never did would make this host or a later one trust an older copy.
-fn as_if_lost(custody: Custody, config: &Port, me: HostId) -> Option<Custody> {
+fn as_if_lost(ownership: Ownership, config: &Port, me: HostId) -> Option<Ownership> {
     let detail = config.detail.as_ref();
-    let pending = config.pending_move(custody.known_at);
+    let pending = config.pending_move(ownership.known_at);
     let previous = detail.into_iter().flat_map(|detail| &detail.previous);
     let mut bindings = pending.iter().chain(&config.binding).chain(previous);
     let holds = bindings.find(|binding| binding.host.id == me)?.generation;
-    let mut custody = Custody { holds, settled: true, translated: true, ..custody };
-    custody.doubt.lose_state(true);
-    custody.unknown_move = pending.map_or(0, |to| to.generation);
+    let mut ownership = Ownership { holds, settled: true, translated: true, ..ownership };
+    ownership.state_loss.lose_state(true);
+    ownership.unknown_move = pending.map_or(0, |to| to.generation);
     // It may have turned to the spare as well.
     let ranges = detail.into_iter().flat_map(|detail| &detail.ranges);
     let spares = ranges.filter(|range| range.state == RangeState::Spare);
-    custody.doubt.spare = spares.map(|range| range.id).max().unwrap_or_default();
-    Some(custody)
+    ownership.state_loss.spare = spares.map(|range| range.id).max().unwrap_or_default();
+    Some(ownership)
 }
 
 /// For a port that unconfirmed config had shown already. Newer config may show a later stay here, or
-/// a later spare range, and the host may have used either before it lost its witness.
-fn after_later_loss(known: Custody, lost: Custody) -> Option<Custody> {
-    (lost.holds > known.holds || lost.doubt.spare > known.doubt.spare).then(|| {
-        let Custody { successor, floor, known_at, .. } = known;
-        let mut custody = Custody { successor, floor, known_at, ..lost };
-        custody.holds = lost.holds.max(known.holds);
-        custody.doubt.spare = lost.doubt.spare.max(known.doubt.spare);
-        custody
+/// a later spare range, and the host may have used either before it lost its rollback guard.
+fn after_later_loss(known: Ownership, lost: Ownership) -> Option<Ownership> {
+    (lost.holds > known.holds || lost.state_loss.spare > known.state_loss.spare).then(|| {
+        let Ownership { successor, floor, known_at, .. } = known;
+        let mut ownership = Ownership { successor, floor, known_at, ..lost };
+        ownership.holds = lost.holds.max(known.holds);
+        ownership.state_loss.spare = lost.state_loss.spare.max(known.state_loss.spare);
+        ownership
     })
 }

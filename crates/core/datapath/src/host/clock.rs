@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use crate::flows::{FlowTable, Millis};
+use crate::conntrack::{FlowTable, Millis};
 
 /// Where a new host's clock starts, so that any age that another host reports is in its past.
 const START: Millis = 1 << 32;
 
-/// How often the time is written to the witness.
+/// How often the time is written to the rollback guard.
 const SAVE_GAP: Millis = 1_000;
 
 /// The longest sleep while a pause would matter.
@@ -26,8 +26,8 @@ pub struct Clock {
 impl Clock {
     /// Goes on from where the last process stopped.
     pub fn resume(flows: &FlowTable, now: Duration) -> (Self, Millis) {
-        let time = (flows.witness.clock() + SAVE_GAP).max(START);
-        flows.witness.set_clock(time);
+        let time = (flows.guard.clock() + SAVE_GAP).max(START);
+        flows.guard.set_clock(time);
         (Self { origin: (now, time), saved: time }, time)
     }
 
@@ -42,7 +42,7 @@ impl Clock {
         }
         if time >= self.saved + SAVE_GAP {
             self.saved = time;
-            flows.witness.set_clock(time);
+            flows.guard.set_clock(time);
         }
         time
     }

@@ -12,7 +12,7 @@ use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
 use meshgate_wire::tunnel::{Header, Kind};
 
 use super::{Host, hold::Wait};
-use crate::{Sink, flows::Millis};
+use crate::{Sink, conntrack::Millis};
 
 /// A gateway that has been without proof for this long gives way to one with later proof.
 const SILENCE: Millis = 100;
@@ -314,7 +314,7 @@ impl Host {
         let Some((secret, sender)) = self.fleet.secret.zip(self.id()) else { return };
         let header =
             Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
-        self.outlet.stats.gateway_probes_sent += 1;
-        self.outlet.tunnel(gateway, header, &secret, &[], sink);
+        self.output.stats.gateway_probes_sent += 1;
+        self.output.tunnel(gateway, header, &secret, &[], sink);
     }
 }

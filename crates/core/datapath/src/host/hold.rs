@@ -9,7 +9,7 @@ use meshgate_model::{ObjectRef, TenantId};
 use meshgate_wire::tunnel::Header;
 
 use super::Host;
-use crate::{DropCounts, DropReason, Sink, flows::Millis};
+use crate::{DropCounts, DropReason, Sink, conntrack::Millis};
 
 const MAX_HELD_BYTES: usize = 4 << 20;
 
@@ -28,9 +28,9 @@ pub enum Entry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {
     /// Config, or its first fragment. A guest sends again after about this long.
-    News,
-    /// Its port's activation and flows. A handoff waits 500 ms for a silent host.
-    Handoff,
+    Config,
+    /// Its port's activation and flows. A migration waits 500 ms for a silent host.
+    Migration,
     /// A gateway's answer to a probe or a query. That wait may follow one of the others.
     Gateway,
 }
@@ -38,32 +38,32 @@ pub enum Wait {
 impl Wait {
     fn limit(self) -> Millis {
         match self {
-            Self::News => 200,
-            Self::Handoff => 700,
+            Self::Config => 200,
+            Self::Migration => 700,
             Self::Gateway => 900,
         }
     }
 
     fn packets_per_port(self) -> u32 {
-        if self == Self::News { 256 } else { 4_096 }
+        if self == Self::Config { 256 } else { 4_096 }
     }
 }
 
 /// Why a packet has not gone on.
 #[derive(Clone, Copy, Debug)]
-pub struct Halt {
+pub struct DropOrDefer {
     pub reason: DropReason,
     /// With the port whose allowance it uses.
     pub wait: Option<(Wait, ObjectRef)>,
 }
 
-impl Halt {
+impl DropOrDefer {
     pub fn wait(reason: DropReason, wait: Wait, port: ObjectRef) -> Self {
         Self { reason, wait: Some((wait, port)) }
     }
 }
 
-impl From<DropReason> for Halt {
+impl From<DropReason> for DropOrDefer {
     fn from(reason: DropReason) -> Self {
         Self { reason, wait: None }
     }
@@ -114,8 +114,8 @@ impl Held {
     }
 
     pub fn has_room(&self, account: (Wait, ObjectRef)) -> bool {
-        // The rest leave room for handoffs, which carry established connections.
-        let room = if account.0 == Wait::Handoff { MAX_HELD_BYTES } else { MAX_HELD_BYTES / 4 };
+        // The rest leave room for migrations, which carry established connections.
+        let room = if account.0 == Wait::Migration { MAX_HELD_BYTES } else { MAX_HELD_BYTES / 4 };
         self.bytes < room && self.counts.get(&account) < Some(&account.0.packets_per_port())
     }
 
@@ -150,14 +150,14 @@ impl Host {
             Entry::Sealed { from } => self.open(from, bytes, came, sink),
             Entry::Opened { header, from } => self.receive(&header, from, bytes, sink),
         };
-        let Err(Halt { reason, wait }) = outcome else { return };
-        let stats = &mut self.outlet.stats;
+        let Err(DropOrDefer { reason, wait }) = outcome else { return };
+        let stats = &mut self.output.stats;
         match wait {
             Some(account) if self.held.has_room(account) => {
                 stats.held += u64::from(came == self.now && account.0 != Wait::Gateway);
                 self.held.push(Packet { entry, bytes: bytes.to_vec(), reason, account, came });
             }
-            Some((Wait::Handoff, _)) => stats.drops.count(DropReason::HoldFull),
+            Some((Wait::Migration, _)) => stats.drops.count(DropReason::HoldFull),
             _ => stats.drops.count(reason),
         }
     }

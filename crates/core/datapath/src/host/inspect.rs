@@ -7,14 +7,14 @@ use meshgate_wire::admin;
 
 use super::{Host, Stats, ports::Phase};
 use crate::{
-    flows::{Flow, Millis, NatKind, Side, State},
-    pipeline::Pool,
+    conntrack::{Flow, Millis, NatKind, Side, State},
+    pipeline::SnatPool,
 };
 
 impl Host {
     /// Counters since the start.
     pub fn stats(&self) -> &Stats {
-        &self.outlet.stats
+        &self.output.stats
     }
 
     /// Counters and levels, by name. It reads every flow.
@@ -27,15 +27,15 @@ impl Host {
             ("vm_sent", stats.delivered),
             ("tunnel_received", stats.from_tunnels),
             ("tunnel_sent", stats.tunnelled),
-            ("passed_on", stats.passed_on),
+            ("redirected", stats.redirected),
             ("held", stats.held),
             ("wants_sent", stats.wants_sent),
             ("behind_hints_sent", stats.behind_hints_sent),
             ("gateway_probes_sent", stats.gateway_probes_sent),
             ("range_asks_sent", stats.range_asks_sent),
             ("state_messages_sent", stats.state_messages_sent),
-            ("handoffs_completed", stats.handoffs_completed),
-            ("handoffs_overdue", stats.handoffs_overdue),
+            ("migrations_completed", stats.migrations_completed),
+            ("migrations_overdue", stats.migrations_overdue),
             ("moves_started_by_guests", stats.moves_started_by_guests),
             ("flows_recovered", stats.flows_recovered),
             ("flows_opened", self.flows.opened),
@@ -51,8 +51,12 @@ impl Host {
     /// A port's connections, up to `limit` of them.
     pub fn flows(&self, port: ObjectRef, limit: usize, now: Duration) -> admin::Flows {
         let now = self.clock_at(now);
-        let all =
-            || self.ports.owner_of(port).into_iter().flat_map(|owner| self.flows.of(owner, now));
+        let all = || {
+            self.ports
+                .index_of(port)
+                .into_iter()
+                .flat_map(|port_index| self.flows.of(port_index, now))
+        };
         admin::Flows {
             total: all().count(),
             flows: all().take(limit).map(|flow| describe(&flow, now)).collect(),
@@ -72,7 +76,7 @@ impl Host {
             ("flows", flows),
             ("flow_capacity", self.flows.capacity()),
             ("nat_flows", nat_flows),
-            ("nat_ports", ranges.map(|range| Pool::size(range) as usize).sum()),
+            ("nat_ports", ranges.map(|range| SnatPool::size(range) as usize).sum()),
             ("local_ports", active().count()),
             ("known_ports", self.tenants.values().map(|tenant| tenant.ports.len()).sum()),
             ("tenants", self.tenants.values().filter(|tenant| !tenant.left).count()),
@@ -90,7 +94,7 @@ fn named<C: FromIterator<(String, u64)>>(
 fn describe(flow: &Flow, now: Millis) -> admin::Flow {
     let state = match flow.state() {
         _ if flow.is_block() => "unconfirmed",
-        _ if flow.progress.is_cut() => "cut",
+        _ if flow.proto.is_cut() => "cut",
         State::HalfOpen => "half_open",
         State::Established => "established",
         State::HalfClosed => "half_closed",
@@ -106,6 +110,6 @@ fn describe(flow: &Flow, now: Millis) -> admin::Flow {
         outbound: flow.opener == Side::Vm,
         state: state.to_owned(),
         idle_ms: now.saturating_sub(flow.seen),
-        version: flow.judged,
+        version: flow.validated,
     }
 }

@@ -8,7 +8,7 @@ mod hold;
 mod inspect;
 mod lifecycle;
 mod moves;
-mod outlet;
+mod output;
 mod ports;
 mod ranges;
 mod receive;
@@ -23,20 +23,20 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 pub use apply::ApplyError;
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Peers;
-pub use outlet::Stats;
+pub use output::Stats;
 
 use self::{
     clock::Clock,
     gateways::Gateways,
     hold::{Entry, Held},
-    outlet::Outlet,
+    output::Output,
     ports::LocalPorts,
 };
 use crate::{
     FlowMemory, Sink,
-    config::{Fleet, Hosts, Tenant},
-    flows::{FlowTable, Millis},
+    conntrack::{FlowTable, Millis},
     pipeline::Fragments,
+    tables::{Fleet, Hosts, Tenant},
 };
 
 /// What a host is told when it starts.
@@ -62,19 +62,19 @@ pub struct Host {
     fragments: Fragments,
     held: Held,
     gateways: Gateways,
-    outlet: Outlet,
+    output: Output,
     clock: Clock,
     now: Millis,
-    /// Until the first packet or timer, frames are history from the log, and start no handoff.
+    /// Until the first packet or timer, frames are history from the log, and start no migration.
     started: bool,
     /// No port needs attention before this.
     ports_due: Millis,
-    /// The first config has come to a new witness, and the ports in it have yet to be tended.
-    has_suspects: bool,
-    /// The config is no older than any that this host held before its witness was new.
+    /// The first config has come to a new rollback guard, and the ports in it have yet to be reconciled.
+    needs_initial_reconcile: bool,
+    /// The config is no older than any that this host held before its rollback guard was new.
     is_current: bool,
     /// A number that no earlier life of this host has used.
-    serial: u64,
+    nonce: u64,
 }
 
 impl Host {
@@ -91,24 +91,24 @@ impl Host {
             fragments: Fragments::default(),
             held: Held::default(),
             gateways: Gateways::new(settings.seed),
-            outlet: Outlet::new(peers),
+            output: Output::new(peers),
             clock,
             now,
             started: false,
             ports_due: now,
-            has_suspects: false,
+            needs_initial_reconcile: false,
             is_current: true,
-            serial: settings.seed,
+            nonce: settings.seed,
             settings,
         }
     }
 
     /// Says whether the config is known to be no older than any that this host has held. Until it is,
-    /// a host without a witness must assume that later config shows VMs which already ran here.
+    /// a host without a rollback guard must assume that later config shows VMs which already ran here.
     pub fn set_current(&mut self, is_current: bool) {
         let was_current = std::mem::replace(&mut self.is_current, is_current);
-        if is_current && !was_current && self.flows.witness.is_new() {
-            self.has_suspects = true;
+        if is_current && !was_current && self.flows.guard.is_new() {
+            self.needs_initial_reconcile = true;
             self.wake_ports_at(self.now);
         }
     }
@@ -122,7 +122,7 @@ impl Host {
         sink: &mut impl Sink,
     ) {
         self.wake(now, sink);
-        self.outlet.stats.from_vms += 1;
+        self.output.stats.from_vms += 1;
         self.process(Entry::Vm { port, relayed: false }, frame, self.now, sink);
     }
 
@@ -135,7 +135,7 @@ impl Host {
         sink: &mut impl Sink,
     ) {
         self.wake(now, sink);
-        self.outlet.stats.from_tunnels += 1;
+        self.output.stats.from_tunnels += 1;
         self.process(Entry::Sealed { from }, datagram, self.now, sink);
         self.end_gateway_check(sink);
     }
@@ -144,7 +144,7 @@ impl Host {
     pub fn on_timer(&mut self, now: Duration, sink: &mut impl Sink) {
         self.wake(now, sink);
         if self.now >= self.ports_due {
-            self.tend_all(sink);
+            self.reconcile_all(sink);
         }
         self.end_gateway_check(sink);
         self.probe_gateways(sink);
@@ -169,27 +169,27 @@ impl Host {
 
     fn wake(&mut self, now: Duration, sink: &mut dyn Sink) {
         self.set_time(now);
-        if !self.started || self.has_suspects {
+        if !self.started || self.needs_initial_reconcile {
             self.started = true;
-            self.tend_all(sink);
-            if std::mem::take(&mut self.has_suspects) && self.is_current {
-                self.flows.witness.set_seasoned();
+            self.reconcile_all(sink);
+            if std::mem::take(&mut self.needs_initial_reconcile) && self.is_current {
+                self.flows.guard.set_initialized();
             }
         }
     }
 
     fn set_time(&mut self, now: Duration) {
         self.now = self.now.max(self.clock.advance(&self.flows, now));
-        self.held.expire(self.now, &mut self.outlet.stats.drops);
+        self.held.expire(self.now, &mut self.output.stats.drops);
     }
 
     fn clock_at(&self, now: Duration) -> Millis {
         self.now.max(self.clock.read(&self.flows, now))
     }
 
-    /// Far enough from the last that the rounds of one handoff can count up from it.
-    fn next_serial(&mut self) -> u64 {
-        self.serial = self.serial.wrapping_add(1 << 32);
-        self.serial
+    /// Far enough from the last that the rounds of one migration can count up from it.
+    fn next_nonce(&mut self) -> u64 {
+        self.nonce = self.nonce.wrapping_add(1 << 32);
+        self.nonce
     }
 }

@@ -1,4 +1,4 @@
-//! The host's part in a handoff: it sends and answers state messages, and takes the flows in.
+//! The host's part in a migration: it sends and answers state messages, and takes the flows in.
 
 use std::net::SocketAddr;
 
@@ -11,19 +11,19 @@ use meshgate_wire::{
 use super::{Host, hold::Entry, ports::Phase};
 use crate::{
     DropReason, Sink,
-    config::Tenant,
-    flows::{Cover, Custody, Flow, Millis, Owner, Rotation, Side},
-    handoff::{self, Arrival, Conclusion, Holding, Mark, Message, Pull, Switchover},
+    conntrack::{Flow, Millis, Ownership, PortIndex, Rotation, Side, Superseded},
+    migration::{self, BindingStatus, Cursor, Import, Message, Outcome, Pull, Switchover},
+    tables::Tenant,
 };
 
 /// How long after a freeze the old host still serves what the VM sent before it left.
-pub const STRAGGLER_TIME: Millis = 1_000;
+pub const IN_FLIGHT_TIME: Millis = 1_000;
 
 /// The most flows that are kept, from after the freeze, until the rest have come.
-const MAX_LATE_FLOWS: usize = 4_096;
+const MAX_POST_FREEZE_UPDATES: usize = 4_096;
 
 impl Host {
-    pub(super) fn tell(
+    pub(super) fn send_state_message(
         &mut self,
         to: HostRef,
         port: ObjectRef,
@@ -40,15 +40,15 @@ impl Host {
             version: tenant.version,
             ..Header::default()
         };
-        let stats = &mut self.outlet.stats;
+        let stats = &mut self.output.stats;
         match message {
             Message::Behind => stats.behind_hints_sent += 1,
             _ => stats.state_messages_sent += 1,
         }
-        self.outlet.tunnel(to, header, secret, &message.encode(), sink);
+        self.output.tunnel(to, header, secret, &message.encode(), sink);
     }
 
-    pub(super) fn hear(
+    pub(super) fn handle_state_message(
         &mut self,
         header: &Header,
         payload: &[u8],
@@ -56,47 +56,52 @@ impl Host {
     ) -> Result<(), DropReason> {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let (now, is_behind, me) = (self.now, self.is_behind(header), self.id());
-        let local =
-            self.ports.owner_of(id).and_then(|owner| Some((owner, self.ports.get_mut(owner)?)));
+        let local = self
+            .ports
+            .index_of(id)
+            .and_then(|port_index| Some((port_index, self.ports.get_mut(port_index)?)));
         match (Message::decode(payload).ok_or(DropReason::MalformedTunnel)?, local) {
             (Message::Pull(pull), _) => self.answer_pull(header, id, &pull, sink),
             // This host has rebooted, and now knows that the prepared binding never ran here.
-            (Message::Chunk(chunk), Some((owner, port)))
-                if port.custody.unknown_move != 0
-                    && port.custody.unknown_move == port.custody.holds
-                    && port.arrival.as_ref().is_some_and(|a| {
+            (Message::Chunk(chunk), Some((port_index, port)))
+                if port.ownership.unknown_move != 0
+                    && port.ownership.unknown_move == port.ownership.holds
+                    && port.import.as_ref().is_some_and(|a| {
                         a.shows_vm_unmoved(header.sender, &chunk, ran_here(port, me))
                     }) =>
             {
-                port.arrival = None;
-                self.amend(owner, |old| {
-                    *old = Custody { port: id, known_at: old.known_at, ..Custody::default() };
+                port.import = None;
+                self.update_ownership(port_index, |old| {
+                    *old = Ownership { port: id, known_at: old.known_at, ..Ownership::default() };
                 });
-                self.tend(owner, sink);
+                self.reconcile(port_index, sink);
             }
-            (Message::Chunk(chunk), Some((owner, port))) => {
-                if let Some(arrival) = &mut port.arrival {
-                    arrival.receive(header.sender, &chunk, owner, &mut self.flows, now);
+            (Message::Chunk(chunk), Some((port_index, port))) => {
+                if let Some(import) = &mut port.import {
+                    import.receive(header.sender, &chunk, port_index, &mut self.flows, now);
                 }
-                self.tend(owner, sink);
+                self.reconcile(port_index, sink);
             }
-            (Message::Done { generation }, Some((owner, port))) => {
-                port.handed_over |= port.custody.holds == generation && port.successor().is_some();
-                self.tend(owner, sink);
+            (Message::Done { generation }, Some((port_index, port))) => {
+                port.handed_over |=
+                    port.ownership.holds == generation && port.successor().is_some();
+                self.reconcile(port_index, sink);
             }
-            (Message::Late(record), Some((owner, _))) => self.take_late(record.flow(owner, now)),
-            (Message::Straggler(mut frame), _) => {
+            (Message::PostFreezeUpdate(record), Some((port_index, _))) => {
+                self.apply_post_freeze_update(record.flow(port_index, now))
+            }
+            (Message::InFlightPacket(mut frame), _) => {
                 self.process(Entry::Vm { port: id, relayed: true }, &mut frame, now, sink);
             }
-            (Message::Moved { generation }, _) => self.hear_of_move(id, generation, sink),
-            (Message::Report(report), Some((owner, port))) => {
+            (Message::Moved { generation }, _) => self.handle_moved(id, generation, sink),
+            (Message::Report(report), Some((port_index, port))) => {
                 if let Some(recovery) = &mut port.recovery {
                     recovery.receive(header.sender, report, now);
                 }
-                self.tend(owner, sink);
+                self.reconcile(port_index, sink);
             }
             (Message::Behind, _) if is_behind => {
-                self.outlet.want(header.tenant, Wanted::Version(header.version), now, sink);
+                self.output.want(header.tenant, Wanted::Version(header.version), now, sink);
             }
             _ => {}
         }
@@ -104,20 +109,30 @@ impl Host {
     }
 
     /// Tells a sender that it named a port that is no longer there.
-    pub(super) fn tell_behind(&mut self, header: &Header, from: SocketAddr, sink: &mut dyn Sink) {
-        let hint = super::outlet::Hint::Behind(header.sender, header.tenant);
+    pub(super) fn send_behind_hint(
+        &mut self,
+        header: &Header,
+        from: SocketAddr,
+        sink: &mut dyn Sink,
+    ) {
+        let hint = super::output::Hint::Behind(header.sender, header.tenant);
         let is_ahead = self.tenants.get(&header.tenant).is_some_and(|t| t.version > header.version);
         let is_from_host = !header.forwarded && header.source != End::OUTSIDE;
-        if is_ahead && is_from_host && self.outlet.may_hint(hint, self.now) {
+        if is_ahead && is_from_host && self.output.may_hint(hint, self.now) {
             let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
-            self.tell(HostRef { id: header.sender, tunnel: from }, port, &Message::Behind, sink);
+            self.send_state_message(
+                HostRef { id: header.sender, tunnel: from },
+                port,
+                &Message::Behind,
+                sink,
+            );
         }
     }
 
     fn answer_pull(&mut self, header: &Header, id: ObjectRef, pull: &Pull, sink: &mut dyn Sink) {
         // Having no flows would pass for proof that the binding never ran here. But config from
         // before a reboot may not show a binding that did.
-        if !self.is_current && self.flows.witness.is_new() && self.is_behind(header) {
+        if !self.is_current && self.flows.guard.is_new() && self.is_behind(header) {
             return;
         }
         // A deleted port's flows are gone, and "none" would tell the asker that its VM never ran here.
@@ -129,37 +144,43 @@ impl Host {
         }
         if let Some(successor) = pull.successor() {
             // The port may be bound here in config that has yet to come, so the freeze is kept.
-            let custody = Custody { port: id, known_at: header.version, ..Custody::default() };
-            let seed = self.next_serial();
-            let Some(owner) = self.ports.adopt(custody, &self.flows, seed) else { return };
-            let Some(port) = self.ports.get(owner) else { return };
-            let own = port.arrival.as_ref().and_then(|arrival| arrival.generation);
+            let ownership =
+                Ownership { port: id, known_at: header.version, ..Ownership::default() };
+            let seed = self.next_nonce();
+            let Some(port_index) = self.ports.adopt(ownership, &self.flows, seed) else { return };
+            let Some(port) = self.ports.get(port_index) else { return };
+            let own = port.import.as_ref().and_then(|import| import.generation);
             // An asker that has been overtaken gets no answer, lest it think it has the last word.
-            if successor.generation < port.custody.fence().max(own.unwrap_or(0)) {
+            if successor.generation < port.ownership.fence().max(own.unwrap_or(0)) {
                 return;
             }
-            self.note_epoch(owner, header.version);
-            self.amend(owner, |custody| custody.yield_to(successor));
-            self.tend(owner, sink);
+            self.note_epoch(port_index, header.version);
+            self.update_ownership(port_index, |ownership| ownership.yield_to(successor));
+            self.reconcile(port_index, sink);
         }
         let port = self.ports.find(id).filter(|(_, port)| port.answers_for(pull.generation));
-        let mark = Mark { era: port.map_or(0, |(_, port)| port.era), time: self.now };
-        let held = port.map(|(owner, port)| (owner, Holding::of(&port.custody)));
-        for chunk in handoff::answer(pull, held, &self.flows, mark) {
-            self.tell(pull.asker, id, &Message::Chunk(chunk), sink);
+        let cursor =
+            Cursor { sync_epoch: port.map_or(0, |(_, port)| port.sync_epoch), time: self.now };
+        let held = port.map(|(port_index, port)| (port_index, BindingStatus::of(&port.ownership)));
+        for chunk in migration::answer(pull, held, &self.flows, cursor) {
+            self.send_state_message(pull.asker, id, &Message::Chunk(chunk), sink);
         }
     }
 
-    fn take_late(&mut self, flow: Flow) {
-        let Some(port) = self.ports.get_mut(flow.owner) else { return };
-        match &mut port.arrival {
-            Some(arrival) if port.phase != Phase::Active => {
-                arrival.late.extend((arrival.late.len() < MAX_LATE_FLOWS).then_some(flow));
+    fn apply_post_freeze_update(&mut self, flow: Flow) {
+        let Some(port) = self.ports.get_mut(flow.port_index) else { return };
+        match &mut port.import {
+            Some(import) if port.phase != Phase::Active => {
+                import
+                    .post_freeze
+                    .extend((import.post_freeze.len() < MAX_POST_FREEZE_UPDATES).then_some(flow));
             }
-            _ if port.custody.holds != 0 => {
-                self.amend(flow.owner, |custody| custody.translated |= flow.nat.is_some());
+            _ if port.ownership.holds != 0 => {
+                self.update_ownership(flow.port_index, |ownership| {
+                    ownership.translated |= flow.nat.is_some()
+                });
                 if self.loses_translation(&Flow { changed: self.now, ..flow }) {
-                    self.amend(flow.owner, Custody::lose_imports);
+                    self.update_ownership(flow.port_index, Ownership::lose_imports);
                     self.wake_ports_at(self.now);
                 }
             }
@@ -168,123 +189,131 @@ impl Host {
     }
 
     /// Sends the pulls that are due, and takes the flows in once they have come or are overdue.
-    pub(super) fn pursue_arrival(&mut self, owner: Owner, sink: &mut dyn Sink) {
-        let Some(port) = self.ports.get_mut(owner) else { return };
-        let Some(mut arrival) = port.arrival.take() else { return };
-        let (id, is_waiting) = (port.custody.port, port.phase == Phase::Arriving);
-        let conclusion = arrival.conclusion(self.now);
-        match conclusion {
+    pub(super) fn poll_import(&mut self, port_index: PortIndex, sink: &mut dyn Sink) {
+        let Some(port) = self.ports.get_mut(port_index) else { return };
+        let Some(mut import) = port.import.take() else { return };
+        let (id, is_waiting) = (port.ownership.port, port.phase == Phase::Importing);
+        let outcome = import.outcome(self.now);
+        match outcome {
             // The VM may have run here before a reboot, so earlier hosts' flows may be out of date.
-            _ if arrival.generation == Some(port.custody.unknown_move)
-                && !arrival.lacks_consent() =>
+            _ if import.generation == Some(port.ownership.unknown_move)
+                && !import.lacks_consent() =>
             {
                 port.phase = Phase::Active;
-                return self.amend(owner, |custody| custody.unknown_move = 0);
+                return self.update_ownership(port_index, |ownership| ownership.unknown_move = 0);
             }
-            Conclusion::Complete(_) | Conclusion::Lost => {
-                self.install(owner, &arrival, conclusion);
-                self.outlet.stats.handoffs_completed += 1;
+            Outcome::Complete(_) | Outcome::Lost => {
+                self.install(port_index, &import, outcome);
+                self.output.stats.migrations_completed += 1;
                 let me = self.id();
-                for (from, _) in arrival.holdings().filter(|(from, _)| Some(from.host.id) != me) {
-                    self.tell(from.host, id, &Message::Done { generation: from.generation }, sink);
+                for (from, _) in import.statuses().filter(|(from, _)| Some(from.host.id) != me) {
+                    self.send_state_message(
+                        from.host,
+                        id,
+                        &Message::Done { generation: from.generation },
+                        sink,
+                    );
                 }
                 return;
             }
-            Conclusion::Overdue if is_waiting => {
-                self.install(owner, &arrival, conclusion);
-                arrival.leave_table();
-                self.outlet.stats.handoffs_overdue += 1;
+            Outcome::Overdue if is_waiting => {
+                self.install(port_index, &import, outcome);
+                import.leave_table();
+                self.output.stats.migrations_overdue += 1;
             }
-            Conclusion::Overdue | Conclusion::Waiting => {}
+            Outcome::Overdue | Outcome::Waiting => {}
         }
-        let due = arrival.poll(self.now, |to, pull| self.tell(to, id, &Message::Pull(pull), sink));
+        let due = import
+            .poll(self.now, |to, pull| self.send_state_message(to, id, &Message::Pull(pull), sink));
         self.wake_ports_at(due);
-        if let Some(port) = self.ports.get_mut(owner) {
-            port.arrival = Some(arrival);
+        if let Some(port) = self.ports.get_mut(port_index) {
+            port.import = Some(import);
         }
     }
 
-    /// Puts what has come into the table and makes the port active. Until the custody is written,
+    /// Puts what has come into the table and makes the port active. Until the ownership record is written,
     /// last, a restart would only pull it all again.
-    fn install(&mut self, owner: Owner, arrival: &Arrival, conclusion: Conclusion) {
-        let (era, me) = (self.next_serial(), self.id());
-        let is_unrecorded = self.switchover(owner).and_then(Switchover::unrecorded).is_some();
-        let Some(port) = self.ports.get_mut(owner) else { return };
-        let is_first = port.phase == Phase::Arriving;
-        (port.phase, port.era) = (Phase::Active, era);
+    fn install(&mut self, port_index: PortIndex, import: &Import, outcome: Outcome) {
+        let (sync_epoch, me) = (self.next_nonce(), self.id());
+        let is_unrecorded = self.switchover(port_index).and_then(Switchover::unrecorded).is_some();
+        let Some(port) = self.ports.get_mut(port_index) else { return };
+        let is_first = port.phase == Phase::Importing;
+        (port.phase, port.sync_epoch) = (Phase::Active, sync_epoch);
         let ranges = port.config.iter().flat_map(|c| &c.detail).flat_map(|detail| &detail.ranges);
         let spare = ranges.filter(|range| range.state == RangeState::Spare).map(|r| r.id).max();
-        let mut custody = inherit(port.custody, is_first, arrival, conclusion);
-        if is_first && !matches!(conclusion, Conclusion::Complete(_)) {
+        let mut ownership = inherit(port.ownership, is_first, import, outcome);
+        if is_first && !matches!(outcome, Outcome::Complete(_)) {
             // A host that cannot be heard may have turned to the spare as well.
-            custody.doubt.lose_state(true);
-            custody.doubt.spare = custody.doubt.spare.max(spare.unwrap_or_default());
+            ownership.state_loss.lose_state(true);
+            ownership.state_loss.spare = ownership.state_loss.spare.max(spare.unwrap_or_default());
         }
         if is_unrecorded {
             // The old host's config may be newer than this one's.
-            custody.doubt.recheck_rotation();
+            ownership.state_loss.recheck_rotation();
         }
-        let version = self.tenants.get(&custody.port.tenant).map(|tenant| tenant.version);
-        if version.is_some_and(|v| arrival.misses_nothing(v)) {
+        let version = self.tenants.get(&ownership.port.tenant).map(|tenant| tenant.version);
+        if version.is_some_and(|v| import.misses_nothing(v)) {
             // The ranges still turn over, since TCP outlasts the time that an old host keeps flows.
-            custody.doubt.is_blind = false;
+            ownership.state_loss.tuples_unknown = false;
         }
         let is_wanted =
-            arrival.fills_table() || arrival.holdings().any(|(from, _)| Some(from.host.id) == me);
+            import.fills_table() || import.statuses().any(|(from, _)| Some(from.host.id) == me);
         if is_first && !is_wanted {
-            self.amend(owner, |old| old.holds = 0);
+            self.update_ownership(port_index, |old| old.holds = 0);
             // If the VM has yet to answer such a flow, no gateway could report it.
             let is_kept = |flow: &Flow| flow.is_translated_datagram() && flow.opener == Side::Peer;
-            custody.translated |= self.flows.retain(owner, is_kept);
+            ownership.translated |= self.flows.retain(port_index, is_kept);
         }
-        self.amend(owner, |old| old.translated |= custody.translated);
-        self.flows.reserve(arrival.flows().count());
-        if arrival.flows().filter(|flow| self.loses_translation(flow)).count() > 0 {
-            custody.lose_imports();
+        self.update_ownership(port_index, |old| old.translated |= ownership.translated);
+        self.flows.reserve(import.flows().count());
+        if import.flows().filter(|flow| self.loses_translation(flow)).count() > 0 {
+            ownership.lose_imports();
         }
 
-        self.amend(owner, |old| *old = custody);
+        self.update_ownership(port_index, |old| *old = ownership);
     }
 
     /// Imports a flow. Returns whether it was a translated one that found no room, which is lost
     /// state like any other: its NAT port is still in use, and its tuple must not get another.
     fn loses_translation(&mut self, flow: &Flow) -> bool {
         let failure = self.flows.import(flow).err();
-        failure.into_iter().for_each(|reason| self.outlet.stats.drops.count(reason));
+        failure.into_iter().for_each(|reason| self.output.stats.drops.count(reason));
         failure.is_some() && flow.nat.is_some()
     }
 }
 
-/// The custody that follows from what earlier hosts have said. Unless this `is_first`, the port
+/// The ownership record that follows from what earlier hosts have said. Unless this `is_first`, the port
 /// has been active on part of that, and `own` counts as the word of one more host.
-fn inherit(own: Custody, is_first: bool, arrival: &Arrival, conclusion: Conclusion) -> Custody {
-    let earlier = arrival.holdings().map(|(_, holding)| holding);
-    let holdings: Vec<_> = earlier.chain((!is_first).then(|| Holding::of(&own))).collect();
-    let mut doubt = own.doubt;
-    if let Conclusion::Complete(last) = conclusion {
+fn inherit(own: Ownership, is_first: bool, import: &Import, outcome: Outcome) -> Ownership {
+    let earlier = import.statuses().map(|(_, status)| status);
+    let statuses: Vec<_> = earlier.chain((!is_first).then(|| BindingStatus::of(&own))).collect();
+    let mut state_loss = own.state_loss;
+    if let Outcome::Complete(last) = outcome {
         // The doubts of hosts that were only waiting are over, but a spare in use is spent.
-        doubt = last.doubt;
-        if !is_first && doubt.is_blind {
+        state_loss = last.state_loss;
+        if !is_first && state_loss.tuples_unknown {
             // It knows no more than this host, whose wait or recovery already covers those flows.
-            (doubt.since, doubt.is_blind) = (own.doubt.since, own.doubt.is_blind);
+            (state_loss.since, state_loss.tuples_unknown) =
+                (own.state_loss.since, own.state_loss.tuples_unknown);
         }
-        if holdings.iter().any(|h| !h.settled && h.doubt.rotation == Rotation::UsingSpare) {
-            doubt.rotation = Rotation::UsingSpare;
+        if statuses.iter().any(|h| !h.settled && h.state_loss.rotation == Rotation::UsingSpare) {
+            state_loss.rotation = Rotation::UsingSpare;
         }
     }
-    doubt.spare = holdings.iter().map(|holding| holding.doubt.spare).fold(doubt.spare, Ord::max);
-    let settled = arrival.holdings().find(|(_, holding)| holding.settled);
-    let covers = settled.map(|(from, holding)| Cover {
+    state_loss.spare =
+        statuses.iter().map(|status| status.state_loss.spare).fold(state_loss.spare, Ord::max);
+    let settled = import.statuses().find(|(_, status)| status.settled);
+    let superseded = settled.map(|(from, status)| Superseded {
         generation: from.generation,
-        doubted: holding.doubt.extent(),
+        loss_extent: status.state_loss.extent(),
     });
-    Custody {
-        holds: arrival.generation.unwrap_or_default(),
-        settled: conclusion != Conclusion::Overdue,
-        covers: covers.filter(|_| conclusion == Conclusion::Overdue),
-        translated: holdings.iter().any(|holding| holding.translated) || arrival.is_translated(),
+    Ownership {
+        holds: import.generation.unwrap_or_default(),
+        settled: outcome != Outcome::Overdue,
+        superseded: superseded.filter(|_| outcome == Outcome::Overdue),
+        translated: statuses.iter().any(|status| status.translated) || import.is_translated(),
         retiring: own.retiring.filter(|_| !is_first),
-        doubt,
+        state_loss,
         ..own
     }
 }

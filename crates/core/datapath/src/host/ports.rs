@@ -5,12 +5,12 @@ use hashbrown::HashMap;
 use meshgate_model::{Binding, ObjectRef, Port, TenantId};
 use meshgate_wire::tunnel::End;
 
-use super::{Host, ranges::Demand};
+use super::{Host, ranges::SnatDemand};
 use crate::{
     DropReason,
-    flows::{Custody, FlowTable, Millis, Owner},
-    handoff::{Announcer, Arrival, Switchover},
-    pipeline::{Pool, View},
+    conntrack::{FlowTable, Millis, Ownership, PortIndex},
+    migration::{Announcer, Import, Switchover},
+    pipeline::{SnatPool, View},
     recovery::Recovery,
 };
 
@@ -19,7 +19,7 @@ pub enum Phase {
     /// It is bound here, with its flows.
     Active,
     /// It is bound here, and its flows are on their way.
-    Arriving,
+    Importing,
     /// It is not bound here, and has not been since this time.
     Away(Millis),
 }
@@ -27,19 +27,19 @@ pub enum Phase {
 #[derive(Debug)]
 pub struct LocalPort {
     pub phase: Phase,
-    /// As in the witness. Change it with [`Host::amend`].
-    pub custody: Custody,
+    /// As in the rollback guard. Change it with [`Host::update_ownership`].
+    pub ownership: Ownership,
     /// `None` while the config has no such port.
     pub config: Option<Port>,
-    pub demand: Demand,
-    pub arrival: Option<Box<Arrival>>,
+    pub demand: SnatDemand,
+    pub import: Option<Box<Import>>,
     pub announcer: Announcer,
     /// Only while it is active, after a loss of state.
     pub recovery: Option<Box<Recovery>>,
     /// The generation that it already had here when this process first met it, or zero.
     pub found_at: u64,
-    /// See [`Mark::era`](crate::handoff::Mark::era).
-    pub era: u64,
+    /// See [`Cursor::sync_epoch`](crate::migration::Cursor::sync_epoch).
+    pub sync_epoch: u64,
     /// Its flows are safe on a later host.
     pub handed_over: bool,
     /// What the shell was last told.
@@ -47,17 +47,17 @@ pub struct LocalPort {
 }
 
 impl LocalPort {
-    fn new(custody: Custody, seed: u64) -> Self {
+    fn new(ownership: Ownership, seed: u64) -> Self {
         Self {
             phase: Phase::Away(0),
-            custody,
+            ownership,
             config: None,
-            demand: Demand::new(seed),
-            arrival: None,
+            demand: SnatDemand::new(seed),
+            import: None,
             announcer: Announcer::default(),
             recovery: None,
-            found_at: custody.holds,
-            era: seed,
+            found_at: ownership.holds,
+            sync_epoch: seed,
             handed_over: false,
             present: false,
         }
@@ -65,34 +65,34 @@ impl LocalPort {
 
     /// The later binding that this host's flows are frozen for.
     pub fn successor(&self) -> Option<Binding> {
-        self.custody.successor.filter(|binding| binding.generation > self.custody.holds)
+        self.ownership.successor.filter(|binding| binding.generation > self.ownership.holds)
     }
 
     /// Where the VM went, if this host still has the config and flows to serve its last frames.
     pub fn left_for(&self) -> Option<Binding> {
-        self.successor().filter(|_| self.config.is_some() && self.custody.holds != 0)
+        self.successor().filter(|_| self.config.is_some() && self.ownership.holds != 0)
     }
 
-    /// Whether what it holds stands for that binding. A host without its witness claims its newest
+    /// Whether what it holds stands for that binding. A host without its rollback guard claims its newest
     /// one. If that was rolled back nobody may ask for it, so it stands for the earlier ones too.
     pub fn answers_for(&self, generation: u64) -> bool {
-        let Custody { holds, settled, .. } = self.custody;
+        let Ownership { holds, settled, .. } = self.ownership;
         let mut details = self.config.iter().flat_map(|config| &config.detail);
         holds == generation
             || holds > generation && settled && details.any(|it| it.abandoned.contains(&holds))
     }
 
     pub fn end(&self) -> End {
-        End { port: self.custody.port.id, generation: self.custody.holds }
+        End { port: self.ownership.port.id, generation: self.ownership.holds }
     }
 
-    pub fn pool(&self) -> Pool {
-        let (Custody { doubt, retiring, .. }, demand) = (self.custody, &self.demand);
+    pub fn pool(&self) -> SnatPool {
+        let (Ownership { state_loss, retiring, .. }, demand) = (self.ownership, &self.demand);
         // An earlier host that is silent may still be giving out ports from the active ranges.
         let knows_datagrams =
-            self.custody.settled && self.recovery.as_ref().is_some_and(|it| it.knows_datagrams());
-        Pool {
-            doubt,
+            self.ownership.settled && self.recovery.as_ref().is_some_and(|it| it.knows_datagrams());
+        SnatPool {
+            state_loss,
             knows_datagrams,
             retiring,
             draining: demand.draining,
@@ -103,68 +103,74 @@ impl LocalPort {
 
 #[derive(Debug, Default)]
 pub struct LocalPorts {
-    by_owner: Vec<Option<Box<LocalPort>>>,
-    owners: HashMap<ObjectRef, Owner, FixedState>,
+    by_index: Vec<Option<Box<LocalPort>>>,
+    port_indexes: HashMap<ObjectRef, PortIndex, FixedState>,
 }
 
 impl LocalPorts {
     pub fn restore(flows: &FlowTable, seed: u64) -> Self {
         let mut ports = Self::default();
-        for (owner, custody) in flows.witness.custodies() {
-            ports.insert(owner, custody, seed);
+        for (port_index, ownership) in flows.guard.ownerships() {
+            ports.insert(port_index, ownership, seed);
         }
         ports
     }
 
-    pub fn owner_of(&self, port: ObjectRef) -> Option<Owner> {
-        self.owners.get(&port).copied()
+    pub fn index_of(&self, port: ObjectRef) -> Option<PortIndex> {
+        self.port_indexes.get(&port).copied()
     }
 
-    pub fn find(&self, port: ObjectRef) -> Option<(Owner, &LocalPort)> {
-        self.owner_of(port).and_then(|owner| Some((owner, self.get(owner)?)))
+    pub fn find(&self, port: ObjectRef) -> Option<(PortIndex, &LocalPort)> {
+        self.index_of(port).and_then(|port_index| Some((port_index, self.get(port_index)?)))
     }
 
-    pub fn get(&self, owner: Owner) -> Option<&LocalPort> {
-        self.by_owner.get(owner.index())?.as_deref()
+    pub fn get(&self, port_index: PortIndex) -> Option<&LocalPort> {
+        self.by_index.get(port_index.as_usize())?.as_deref()
     }
 
-    pub fn get_mut(&mut self, owner: Owner) -> Option<&mut LocalPort> {
-        self.by_owner.get_mut(owner.index())?.as_deref_mut()
+    pub fn get_mut(&mut self, port_index: PortIndex) -> Option<&mut LocalPort> {
+        self.by_index.get_mut(port_index.as_usize())?.as_deref_mut()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (Owner, &LocalPort)> {
+    pub fn iter(&self) -> impl Iterator<Item = (PortIndex, &LocalPort)> {
         (0..)
-            .map(Owner)
-            .zip(&self.by_owner)
-            .filter_map(|(owner, port)| Some((owner, port.as_deref()?)))
+            .map(PortIndex)
+            .zip(&self.by_index)
+            .filter_map(|(port_index, port)| Some((port_index, port.as_deref()?)))
     }
 
-    pub fn of_tenant(&self, tenant: TenantId) -> impl Iterator<Item = Owner> {
+    pub fn of_tenant(&self, tenant: TenantId) -> impl Iterator<Item = PortIndex> {
         self.iter()
-            .filter(move |(_, port)| port.custody.port.tenant == tenant)
-            .map(|(owner, _)| owner)
+            .filter(move |(_, port)| port.ownership.port.tenant == tenant)
+            .map(|(port_index, _)| port_index)
     }
 
-    /// The port's number, which it is given if it has none. `None` if the witness is full.
-    pub fn adopt(&mut self, custody: Custody, flows: &FlowTable, seed: u64) -> Option<Owner> {
-        self.owner_of(custody.port).or_else(|| {
-            let custody = Custody { floor: flows.witness.last_fence(custody.port), ..custody };
-            let owner = flows.witness.add(&custody)?;
-            self.insert(owner, custody, seed);
-            Some(owner)
+    /// The port's number, which it is given if it has none. `None` if the rollback guard is full.
+    pub fn adopt(
+        &mut self,
+        ownership: Ownership,
+        flows: &FlowTable,
+        seed: u64,
+    ) -> Option<PortIndex> {
+        self.index_of(ownership.port).or_else(|| {
+            let ownership =
+                Ownership { floor: flows.guard.last_fence(ownership.port), ..ownership };
+            let port_index = flows.guard.add(&ownership)?;
+            self.insert(port_index, ownership, seed);
+            Some(port_index)
         })
     }
 
-    pub fn remove(&mut self, owner: Owner) -> Option<Box<LocalPort>> {
-        let port = self.by_owner.get_mut(owner.index())?.take()?;
-        self.owners.remove(&port.custody.port);
+    pub fn remove(&mut self, port_index: PortIndex) -> Option<Box<LocalPort>> {
+        let port = self.by_index.get_mut(port_index.as_usize())?.take()?;
+        self.port_indexes.remove(&port.ownership.port);
         Some(port)
     }
 
-    fn insert(&mut self, owner: Owner, custody: Custody, seed: u64) {
-        self.by_owner.resize_with(self.by_owner.len().max(owner.index() + 1), || None);
-        self.by_owner[owner.index()] = Some(Box::new(LocalPort::new(custody, seed)));
-        self.owners.insert(custody.port, owner);
+    fn insert(&mut self, port_index: PortIndex, ownership: Ownership, seed: u64) {
+        self.by_index.resize_with(self.by_index.len().max(port_index.as_usize() + 1), || None);
+        self.by_index[port_index.as_usize()] = Some(Box::new(LocalPort::new(ownership, seed)));
+        self.port_indexes.insert(ownership.port, port_index);
     }
 }
 
@@ -172,10 +178,10 @@ impl Host {
     /// What the pipeline reads of a port that is up.
     pub(super) fn view<'a>(
         &'a self,
-        owner: Owner,
+        port_index: PortIndex,
         local: &'a LocalPort,
     ) -> Result<View<'a>, DropReason> {
-        let ObjectRef { tenant, id } = local.custody.port;
+        let ObjectRef { tenant, id } = local.ownership.port;
         let tenant = self.tenants.get(&tenant).ok_or(DropReason::UnknownTenant)?;
         if !tenant.unreadable.is_empty() {
             return Err(DropReason::UnreadableConfig);
@@ -186,23 +192,27 @@ impl Host {
         }
         let (flows, fragments) = (&self.flows, &self.fragments);
         let (pool, port_order) = (local.pool(), &local.demand.order);
-        Ok(View { tenant, port, id, owner, pool, port_order, flows, fragments, now: self.now })
+        Ok(View { tenant, port, id, port_index, pool, port_order, flows, fragments, now: self.now })
     }
 
     /// `None` until the config has both this host and the port.
-    pub(super) fn switchover(&self, owner: Owner) -> Option<Switchover<'_>> {
-        let LocalPort { config, custody, .. } = self.ports.get(owner)?;
-        let version = self.tenants.get(&custody.port.tenant)?.version;
-        Some(Switchover { me: self.id()?, port: config.as_ref()?, version, custody })
+    pub(super) fn switchover(&self, port_index: PortIndex) -> Option<Switchover<'_>> {
+        let LocalPort { config, ownership, .. } = self.ports.get(port_index)?;
+        let version = self.tenants.get(&ownership.port.tenant)?.version;
+        Some(Switchover { me: self.id()?, port: config.as_ref()?, version, ownership })
     }
 
-    /// Changes a port's custody, in the witness too.
-    pub(super) fn amend(&mut self, owner: Owner, change: impl FnOnce(&mut Custody)) {
-        let Some(port) = self.ports.get_mut(owner) else { return };
-        let before = port.custody;
-        change(&mut port.custody);
-        if port.custody != before {
-            self.flows.witness.write(owner, &port.custody);
+    /// Changes a port's ownership record, in the rollback guard too.
+    pub(super) fn update_ownership(
+        &mut self,
+        port_index: PortIndex,
+        change: impl FnOnce(&mut Ownership),
+    ) {
+        let Some(port) = self.ports.get_mut(port_index) else { return };
+        let before = port.ownership;
+        change(&mut port.ownership);
+        if port.ownership != before {
+            self.flows.guard.write(port_index, &port.ownership);
         }
     }
 }

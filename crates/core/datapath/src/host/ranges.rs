@@ -6,9 +6,9 @@ use meshgate_wire::packet::Tuple;
 use super::{Host, ports::LocalPort};
 use crate::{
     Sink,
-    config::Interface,
-    flows::{ESTABLISHED_IDLE, Flow, Millis, NatKind, Owner, Rotation},
-    pipeline::{Pool, PortOrder},
+    conntrack::{ESTABLISHED_IDLE, Flow, Millis, NatKind, PortIndex, Rotation},
+    pipeline::{PortOrder, SnatPool},
+    tables::Interface,
 };
 
 /// The least that a port asks for.
@@ -30,13 +30,13 @@ const REVIEW_GAP: Millis = 10_000;
 
 /// What a port knows of its own need for NAT ports. None of it matters after a restart.
 #[derive(Debug)]
-pub struct Demand {
+pub struct SnatDemand {
     pub order: PortOrder,
-    /// See [`Pool::draining`].
+    /// See [`SnatPool::draining`].
     pub draining: Option<Id>,
     /// The most ports in use towards one destination since the last review.
     peak: u32,
-    /// See [`Pool::is_starved`].
+    /// See [`SnatPool::is_starved`].
     pub is_starved: bool,
     review_at: Option<Millis>,
     /// A connection that found ports short, and when to look at its destination again.
@@ -45,7 +45,7 @@ pub struct Demand {
     asked: Option<(RangeNeed, Millis, Millis)>,
 }
 
-impl Demand {
+impl SnatDemand {
     pub fn new(seed: u64) -> Self {
         let order = PortOrder::new(seed);
         let (draining, review_at, shortage, asked) = (None, None, None, None);
@@ -67,49 +67,49 @@ fn ranges(port: &LocalPort) -> impl Iterator<Item = &NatRange> + Clone {
 }
 
 fn usable_ports(port: &LocalPort) -> u32 {
-    port.config.iter().flat_map(|config| port.pool().ranges(config)).map(Pool::size).sum()
+    port.config.iter().flat_map(|config| port.pool().ranges(config)).map(SnatPool::size).sum()
 }
 
 impl Host {
     /// A connection to this tuple's destination took a NAT port, or found none if `is_exhausted`.
     pub(super) fn note_demand(
         &mut self,
-        owner: Owner,
+        port_index: PortIndex,
         tuple: Tuple,
         is_exhausted: bool,
         sink: &mut dyn Sink,
     ) {
-        let Some(port) = self.ports.get_mut(owner) else { return };
+        let Some(port) = self.ports.get_mut(port_index) else { return };
         let usable = usable_ports(port);
-        if self.flows.nat_ports_towards(owner, tuple) * 2 >= usable {
+        if self.flows.nat_ports_towards(port_index, tuple) * 2 >= usable {
             self.flows.sweep_all(self.now);
         }
         let demand = &mut port.demand;
         let resting = demand.order.recently_taken(tuple, self.now).min(MAX_PORTS_FOR_REST / 2 - 1);
-        let used = self.flows.nat_ports_towards(owner, tuple).max(resting);
+        let used = self.flows.nat_ports_towards(port_index, tuple).max(resting);
         demand.peak = demand.peak.max(used);
         let is_short = is_exhausted || used * 2 >= usable;
         // Any request makes good a missing spare, without which no rotation can end.
-        let may_grow = port.custody.doubt.rotation == Rotation::Done
+        let may_grow = port.ownership.state_loss.rotation == Rotation::Done
             || ranges(port).all(|range| range.state != RangeState::Spare);
         if is_short && port.demand.draining.take().is_none() && may_grow {
             let active = ranges(port).filter(|range| range.state == RangeState::Active);
-            let ports = active.map(Pool::size).sum::<u32>() + usable.max(LEAST_GROWTH);
-            let again = self.ask(owner, RangeNeed::Grow { ports }, sink);
-            let demand = self.ports.get_mut(owner).map(|port| &mut port.demand);
+            let ports = active.map(SnatPool::size).sum::<u32>() + usable.max(LEAST_GROWTH);
+            let again = self.ask(port_index, RangeNeed::Grow { ports }, sink);
+            let demand = self.ports.get_mut(port_index).map(|port| &mut port.demand);
             demand.into_iter().for_each(|demand| demand.shortage = Some((tuple, again)));
             self.wake_ports_at(again);
         }
     }
 
     /// Puts a range that was draining back to use. Returns whether there was one.
-    pub(super) fn stop_draining(&mut self, owner: Owner) -> bool {
-        self.ports.get_mut(owner).is_some_and(|port| port.demand.draining.take().is_some())
+    pub(super) fn stop_draining(&mut self, port_index: PortIndex) -> bool {
+        self.ports.get_mut(port_index).is_some_and(|port| port.demand.draining.take().is_some())
     }
 
     /// A request can be lost, and the next connection should not be the one to find that out.
-    fn follow_up_shortage(&mut self, owner: Owner, sink: &mut dyn Sink) {
-        let Some(port) = self.ports.get_mut(owner) else { return };
+    fn follow_up_shortage(&mut self, port_index: PortIndex, sink: &mut dyn Sink) {
+        let Some(port) = self.ports.get_mut(port_index) else { return };
         let Some((tuple, again)) = port.demand.shortage else {
             return port.demand.is_starved = false;
         };
@@ -117,54 +117,56 @@ impl Host {
             return self.wake_ports_at(again);
         }
         port.demand.shortage = None;
-        self.note_demand(owner, tuple, false, sink);
-        if let Some(port) = self.ports.get_mut(owner) {
+        self.note_demand(port_index, tuple, false, sink);
+        if let Some(port) = self.ports.get_mut(port_index) {
             port.demand.is_starved &= port.demand.shortage.is_some();
         }
     }
 
     /// For an active port.
-    pub(super) fn tend_ranges(&mut self, owner: Owner, sink: &mut dyn Sink) {
-        let Some(port) = self.ports.get(owner) else { return };
-        let mut doubt = port.custody.doubt;
+    pub(super) fn reconcile_ranges(&mut self, port_index: PortIndex, sink: &mut dyn Sink) {
+        let Some(port) = self.ports.get(port_index) else { return };
+        let mut state_loss = port.ownership.state_loss;
         let spares = ranges(port).filter(|range| range.state == RangeState::Spare);
         let spare = spares.map(|range| range.id).max();
         if let Some(fresh) =
-            spare.filter(|&id| doubt.rotation == Rotation::NeedsSpare && id > doubt.spare)
+            spare.filter(|&id| state_loss.rotation == Rotation::NeedsSpare && id > state_loss.spare)
         {
-            (doubt.rotation, doubt.spare) = (Rotation::UsingSpare, fresh);
+            (state_loss.rotation, state_loss.spare) = (Rotation::UsingSpare, fresh);
         }
         // Config from an old disk may have neither that spare nor anything after it.
-        let has_rotated = ranges(port).any(|range| range.id >= doubt.spare)
+        let has_rotated = ranges(port).any(|range| range.id >= state_loss.spare)
             && !ranges(port)
-                .any(|range| range.id == doubt.spare && range.state == RangeState::Spare);
-        if doubt.rotation == Rotation::UsingSpare && has_rotated {
-            doubt.rotation = Rotation::Done;
+                .any(|range| range.id == state_loss.spare && range.state == RangeState::Spare);
+        if state_loss.rotation == Rotation::UsingSpare && has_rotated {
+            state_loss.rotation = Rotation::Done;
         }
-        self.amend(owner, |custody| custody.doubt = doubt);
-        match (doubt.rotation, spare) {
-            (Rotation::Done, _) => self.review(owner, sink),
+        self.update_ownership(port_index, |ownership| ownership.state_loss = state_loss);
+        match (state_loss.rotation, spare) {
+            (Rotation::Done, _) => self.review(port_index, sink),
             (_, Some(spare)) => {
-                let again = self.ask(owner, RangeNeed::Rotate { spare }, sink);
+                let again = self.ask(port_index, RangeNeed::Rotate { spare }, sink);
                 self.wake_ports_at(again);
             }
             (_, None) => {}
         }
         // Nothing is granted just after a restore, and the store may be down when the VM first calls.
-        if (doubt.rotation == Rotation::Done || spare.is_none()) && self.lacks_ports(owner) {
-            let again = self.ask(owner, RangeNeed::Grow { ports: LEAST_GROWTH }, sink);
+        if (state_loss.rotation == Rotation::Done || spare.is_none())
+            && self.lacks_ports(port_index)
+        {
+            let again = self.ask(port_index, RangeNeed::Grow { ports: LEAST_GROWTH }, sink);
             self.wake_ports_at(again);
-        } else if doubt.rotation == Rotation::Done {
-            self.follow_up_shortage(owner, sink);
+        } else if state_loss.rotation == Rotation::Done {
+            self.follow_up_shortage(port_index, sink);
         }
     }
 
     /// Whether it has no NAT port that it may use, though a router on its subnet offers source NAT.
-    fn lacks_ports(&self, owner: Owner) -> bool {
-        let Some(port) = self.ports.get(owner).filter(|port| usable_ports(port) == 0) else {
+    fn lacks_ports(&self, port_index: PortIndex) -> bool {
+        let Some(port) = self.ports.get(port_index).filter(|port| usable_ports(port) == 0) else {
             return false;
         };
-        let tenant = self.tenants.get(&port.custody.port.tenant);
+        let tenant = self.tenants.get(&port.ownership.port.tenant);
         let Some((config, tenant)) = port.config.as_ref().zip(tenant) else { return false };
         let mut subnets = config.fixed_ips.iter().filter_map(|ip| tenant.cidr(ip.subnet));
         subnets.any(|cidr| {
@@ -176,9 +178,9 @@ impl Host {
     }
 
     /// Gives back one range at a time, and never the oldest active one.
-    fn review(&mut self, owner: Owner, sink: &mut dyn Sink) {
+    fn review(&mut self, port_index: PortIndex, sink: &mut dyn Sink) {
         let now = self.now;
-        let Some(port) = self.ports.get_mut(owner) else { return };
+        let Some(port) = self.ports.get_mut(port_index) else { return };
         if ranges(port).filter(|range| range.state != RangeState::Spare).count() <= 1 {
             (port.demand.review_at, port.demand.draining) = (None, None);
             return;
@@ -189,14 +191,15 @@ impl Host {
         }
         (port.demand.review_at, port.demand.draining) = (Some(now + REVIEW_GAP), None);
         let peak = std::mem::take(&mut port.demand.peak);
-        let pending = port.custody.retiring.filter(|&id| ranges(port).any(|range| range.id == id));
+        let pending =
+            port.ownership.retiring.filter(|&id| ranges(port).any(|range| range.id == id));
         self.wake_ports_at(now + REVIEW_GAP);
-        match pending.map(|range| (0, range)).or_else(|| self.least_used(owner, peak)) {
+        match pending.map(|range| (0, range)).or_else(|| self.least_used(port_index, peak)) {
             Some((0, range)) => {
-                self.amend(owner, |custody| custody.retiring = Some(range));
-                self.ask(owner, RangeNeed::Release { range }, sink);
+                self.update_ownership(port_index, |ownership| ownership.retiring = Some(range));
+                self.ask(port_index, RangeNeed::Release { range }, sink);
             }
-            Some((_, range)) => self.ports.get_mut(owner).into_iter().for_each(|port| {
+            Some((_, range)) => self.ports.get_mut(port_index).into_iter().for_each(|port| {
                 port.demand.draining = Some(range);
             }),
             None => {}
@@ -204,26 +207,27 @@ impl Host {
     }
 
     /// Of the ranges that the port could do without, the one with fewest flows, and how many.
-    fn least_used(&self, owner: Owner, peak: u32) -> Option<(usize, Id)> {
-        let port = self.ports.get(owner)?;
+    fn least_used(&self, port_index: PortIndex, peak: u32) -> Option<(usize, Id)> {
+        let port = self.ports.get(port_index)?;
         let usable = usable_ports(port);
-        let since = port.custody.doubt.since;
-        let has_rested = port.custody.settled
+        let since = port.ownership.state_loss.since;
+        let has_rested = port.ownership.settled
             && since.is_none_or(|since| self.now.saturating_sub(since) > ESTABLISHED_IDLE);
         let active = ranges(port).filter(|range| range.state == RangeState::Active);
         let oldest = active.map(|range| range.id).min();
         let spared = ranges(port).filter(|range| match range.state {
             RangeState::Active => {
-                Some(range.id) != oldest && usable.saturating_sub(Pool::size(range)) >= peak * 4
+                Some(range.id) != oldest && usable.saturating_sub(SnatPool::size(range)) >= peak * 4
             }
             RangeState::Resting => has_rested,
             RangeState::Spare => false,
         });
         let mut counts: Vec<_> = spared.map(|range| (0, range)).collect();
         if !counts.is_empty() {
-            let nats = self.flows.of(owner, self.now).filter_map(|flow| flow.nat);
+            let nats = self.flows.of(port_index, self.now).filter_map(|flow| flow.nat);
             for nat in nats.filter(|nat| nat.kind == NatKind::Source) {
-                let holder = counts.iter_mut().find(|(_, range)| Pool::holds(range, nat.public));
+                let holder =
+                    counts.iter_mut().find(|(_, range)| SnatPool::holds(range, nat.public));
                 holder.into_iter().for_each(|(count, _)| *count += 1);
             }
         }
@@ -231,8 +235,8 @@ impl Host {
     }
 
     /// Asks, unless the same was asked a moment ago. Returns when it may be asked again.
-    fn ask(&mut self, owner: Owner, need: RangeNeed, sink: &mut dyn Sink) -> Millis {
-        let Some(port) = self.ports.get_mut(owner) else { return Millis::MAX };
+    fn ask(&mut self, port_index: PortIndex, need: RangeNeed, sink: &mut dyn Sink) -> Millis {
+        let Some(port) = self.ports.get_mut(port_index) else { return Millis::MAX };
         let (gap, again) = match port.demand.asked {
             Some((asked, again, gap)) if asked == need && self.now < again => (gap, Some(again)),
             Some((asked, _, gap)) if asked == need => ((gap * 2).min(LAST_REPEAT), None),
@@ -243,12 +247,12 @@ impl Host {
             return again;
         }
         port.demand.asked = Some((need, self.now + gap, gap));
-        let (port, generation) = (port.custody.port, port.custody.holds);
+        let (port, generation) = (port.ownership.port, port.ownership.holds);
         let seen = self.tenants.get(&port.tenant).map(|tenant| tenant.version).unwrap_or_default();
-        self.outlet.stats.range_asks_sent += 1;
+        self.output.stats.range_asks_sent += 1;
         // On unconfirmed config every new spare counts as used before the reboot, so asking for
         // one would never end. The request is repeated until the config is confirmed.
-        if self.is_current || !self.flows.witness.is_new() {
+        if self.is_current || !self.flows.guard.is_new() {
             sink.ask_ranges(RangeAsk { port, generation, seen, need });
         }
         self.now + gap

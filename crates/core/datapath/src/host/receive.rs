@@ -11,14 +11,14 @@ use meshgate_wire::{
 
 use super::{
     Host,
-    hold::{Entry, Halt, Wait},
+    hold::{DropOrDefer, Entry, Wait},
     ports::Phase,
-    record::{Passage, is_first_fragment},
+    record::{FlowUpdate, is_first_fragment},
 };
 use crate::{
     DropReason, Sink,
-    flows::{Millis, Owner, Side},
-    pipeline::{Refusal, Remedy, Rewrite},
+    conntrack::{Millis, PortIndex, Side},
+    pipeline::{FollowUp, Rejection, Rewrite},
 };
 
 impl Host {
@@ -29,22 +29,23 @@ impl Host {
         datagram: &mut [u8],
         came: Millis,
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let sealed = Sealed::parse(datagram).map_err(|_| DropReason::MalformedTunnel)?;
         let secret = match sealed.claimed().tenant {
             TenantId::FLEET => self.fleet.secret,
             tenant => self.tenants.get(&tenant).and_then(|tenant| tenant.secret),
         };
         if secret.is_none() && sealed.claimed().kind == Kind::State {
-            self.outlet.want(sealed.claimed().tenant, Wanted::Tenant, self.now, sink);
+            self.output.want(sealed.claimed().tenant, Wanted::Tenant, self.now, sink);
         }
         // Nothing vouches for it yet, so all such datagrams share one allowance.
-        let unknown = Halt::wait(DropReason::UnknownTenant, Wait::News, ObjectRef::default());
+        let unknown =
+            DropOrDefer::wait(DropReason::UnknownTenant, Wait::Config, ObjectRef::default());
         let (secret, me) = secret.zip(self.id()).ok_or(unknown)?;
         let header = sealed.verify(&secret, me).map_err(|_| DropReason::Forged)?;
         let reply =
             |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
-        if !self.outlet.peers.accept(&header, me, reply) {
+        if !self.output.peers.accept(&header, me, reply) {
             return Err(DropReason::Replayed.into());
         }
         let payload = &mut datagram[HEADER_BYTES..];
@@ -53,7 +54,9 @@ impl Host {
                 self.learn_from(&header);
                 self.process(Entry::Opened { header, from }, payload, came, sink);
             }
-            Kind::State if header.tenant != TenantId::FLEET => self.hear(&header, payload, sink)?,
+            Kind::State if header.tenant != TenantId::FLEET => {
+                self.handle_state_message(&header, payload, sink)?
+            }
             Kind::ProbeReply if header.marks & Header::WITHDRAWN != 0 => {
                 self.gateways.withdrawn(header.sender, self.now);
             }
@@ -70,21 +73,21 @@ impl Host {
         from: SocketAddr,
         frame: &mut [u8],
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let named = header.destination.generation;
         match self.ports.find(id) {
-            Some((_, port)) if port.phase == Phase::Arriving => {
-                Err(Halt::wait(DropReason::NotHere, Wait::Handoff, id))
+            Some((_, port)) if port.phase == Phase::Importing => {
+                Err(DropOrDefer::wait(DropReason::NotHere, Wait::Migration, id))
             }
-            Some((owner, port))
+            Some((port_index, port))
                 if port.phase == Phase::Active
-                    && (named <= port.custody.holds
-                        || self.switchover(owner).is_some_and(|it| it.is_rollback(named))) =>
+                    && (named <= port.ownership.holds
+                        || self.switchover(port_index).is_some_and(|it| it.is_rollback(named))) =>
             {
-                self.deliver(owner, header, frame, sink)
+                self.deliver(port_index, header, frame, sink)
             }
-            _ => self.pass_on(header, from, frame, sink),
+            _ => self.redirect_packet(header, from, frame, sink),
         }
     }
 
@@ -118,11 +121,11 @@ impl Host {
 
     fn deliver(
         &mut self,
-        owner: Owner,
+        port_index: PortIndex,
         header: &Header,
         frame: &mut [u8],
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let link = Ethernet::parse(frame).ok().filter(|link| link.ether_type == EtherType::IPV4);
         let packet = link.and_then(|_| Ipv4::parse(&mut frame[ETHERNET_BYTES..]).ok());
@@ -137,31 +140,37 @@ impl Host {
         }
         if is_stranger {
             // The VM's answer will need that port, whatever becomes of this packet.
-            self.outlet.want(id.tenant, Wanted::Version(header.version), self.now, sink);
+            self.output.want(id.tenant, Wanted::Version(header.version), self.now, sink);
         }
-        let verdict = self.admit(owner, header, &packet.view());
-        if verdict.as_ref().map_or(true, |(passage, _)| passage.is_new()) {
+        let verdict = self.admit(port_index, header, &packet.view());
+        if verdict.as_ref().map_or(true, |(update, _)| update.is_new()) {
             self.note_verdict(id.tenant, sink);
         }
-        let (passage, rewrite) = match verdict {
+        let (update, rewrite) = match verdict {
             Ok(admitted) => admitted,
-            Err(refusal) => {
-                return Err(self.turn_away(owner, header, packet.view(), refusal, sink));
+            Err(rejection) => {
+                return Err(self.reject_inbound(
+                    port_index,
+                    header,
+                    packet.view(),
+                    rejection,
+                    sink,
+                ));
             }
         };
-        let changed = self.record(passage, &packet.view(), sink)?;
-        if header.source == End::OUTSIDE && !header.forwarded && passage.is_first_answer(changed) {
+        let changed = self.record(update, &packet.view(), sink)?;
+        if header.source == End::OUTSIDE && !header.forwarded && update.is_first_answer(changed) {
             self.gateways.answered(self.now);
         }
         if let Some(flow) = changed
-            && passage.outlasts_record(self.now)
+            && update.outlasts_record(self.now)
         {
             self.renew_record(id, &flow, sink);
         }
         let is_first = is_first_fragment(&packet.view());
         rewrite.translate(&mut packet, Side::Peer);
         let length = ETHERNET_BYTES + packet.bytes().len();
-        rewrite.emit(&mut frame[..length], |frame| self.outlet.deliver(id, frame, sink));
+        rewrite.emit(&mut frame[..length], |frame| self.output.deliver(id, frame, sink));
         if is_first {
             self.retry_fragments(id, sink);
         }
@@ -170,48 +179,49 @@ impl Host {
 
     fn admit(
         &self,
-        owner: Owner,
+        port_index: PortIndex,
         header: &Header,
         packet: &Ipv4<&[u8]>,
-    ) -> Result<(Passage, Rewrite), Refusal> {
-        let view = self.view(owner, self.ports.get(owner).ok_or(DropReason::NotHere)?)?;
+    ) -> Result<(FlowUpdate, Rewrite), Rejection> {
+        let view = self.view(port_index, self.ports.get(port_index).ok_or(DropReason::NotHere)?)?;
         let (peer, version) = (header.source.port, view.tenant.version);
         let plan = view.ingress(peer, packet)?;
-        let passage = Passage { owner, side: Side::Peer, peer, admission: plan.admission, version };
-        Ok((passage, plan.rewrite()))
+        let update =
+            FlowUpdate { port_index, side: Side::Peer, peer, ct_state: plan.ct_state, version };
+        Ok((update, plan.rewrite()))
     }
 
-    fn turn_away(
+    fn reject_inbound(
         &mut self,
-        owner: Owner,
+        port_index: PortIndex,
         header: &Header,
         packet: Ipv4<&[u8]>,
-        Refusal { reason, remedy }: Refusal,
+        Rejection { reason, follow_up }: Rejection,
         sink: &mut dyn Sink,
-    ) -> Halt {
+    ) -> DropOrDefer {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
-        match remedy {
-            Remedy::Report(from, error) => {
-                self.report_outside(owner, header, from, error, packet, sink)
+        match follow_up {
+            FollowUp::Report(from, error) => {
+                self.report_outside(port_index, header, from, error, packet, sink)
             }
             // Rules, routes and a port's own addresses are on their way without being asked for.
             _ if reason == DropReason::OrphanFragment || self.is_behind(header) => {
-                return Halt::wait(reason, Wait::News, id);
+                return DropOrDefer::wait(reason, Wait::Config, id);
             }
-            Remedy::Cut(found) => self.cut(found, Side::Peer),
+            FollowUp::Cut(found) => self.cut(found, Side::Peer),
             _ => {}
         }
         reason.into()
     }
 
     /// The port is not active here at the generation that the sender named.
-    fn pass_on(
+    fn redirect_packet(
         &mut self,
         header: &Header,
         from: SocketAddr,
         frame: &mut [u8],
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let me = self.id().ok_or(DropReason::NotHere)?;
         let later = self.whereabouts(id).filter(|binding| {
@@ -219,14 +229,14 @@ impl Host {
         });
         let Some(later @ Binding { host, generation }) = later else {
             if header.forwarded || self.is_behind(header) {
-                self.outlet.want(id.tenant, Wanted::Version(header.version), self.now, sink);
-                return Err(Halt::wait(DropReason::NotHere, Wait::Handoff, id));
+                self.output.want(id.tenant, Wanted::Version(header.version), self.now, sink);
+                return Err(DropOrDefer::wait(DropReason::NotHere, Wait::Migration, id));
             }
-            self.tell_behind(header, from, sink);
+            self.send_behind_hint(header, from, sink);
             return Err(DropReason::NotHere.into());
         };
         if !header.forwarded && header.sender != me {
-            self.redirect(header, from, later, sink);
+            self.send_redirect(header, from, later, sink);
         }
         if header.forwarded || host.id == header.sender {
             return Err(DropReason::AlreadyForwarded.into());
@@ -234,7 +244,7 @@ impl Host {
         // A frame from a VM on this host has yet to cross a tunnel.
         let forwarded = header.sender != me;
         let destination = End { port: id.id, generation };
-        self.outlet.stats.passed_on += u64::from(forwarded);
+        self.output.stats.redirected += u64::from(forwarded);
         self.dispatch(host, Header { forwarded, destination, sender: me, ..*header }, frame, sink);
         Ok(())
     }

@@ -10,33 +10,33 @@ use meshgate_wire::{
 use super::{
     Host,
     gateways::Expectation,
-    hold::{Entry, Halt, Wait},
-    moves::STRAGGLER_TIME,
+    hold::{DropOrDefer, Entry, Wait},
+    moves::IN_FLIGHT_TIME,
     ports::{LocalPort, Phase},
-    record::{Passage, is_first_fragment},
+    record::{FlowUpdate, is_first_fragment},
 };
 use crate::{
     DropReason, Sink,
-    config::Destination,
-    flows::{Flow, Found, Millis, Owner, Side},
-    handoff::{Message, Record},
-    local::dhcp,
-    pipeline::{Admission, Refusal, Remedy, Rewrite},
+    conntrack::{Flow, Found, Millis, PortIndex, Side},
+    migration::{Message, Record},
+    pipeline::{CtState, FollowUp, Rejection, Rewrite},
     recovery::{Sign, private_source},
+    services::dhcp,
+    tables::Destination,
 };
 
 /// The port that a frame came from.
 #[derive(Clone, Copy)]
 pub struct Sender {
     pub id: ObjectRef,
-    pub owner: Owner,
+    pub port_index: PortIndex,
     /// Where it has gone, if it is frozen and the frame was sent before it left.
     successor: Option<Binding>,
 }
 
 /// A decision that no longer borrows the tables.
 struct Departure {
-    passage: Passage,
+    update: FlowUpdate,
     rewrite: Rewrite,
     header: Header,
     /// `None` for a gateway.
@@ -51,7 +51,7 @@ impl Host {
         frame: &mut [u8],
         came: Millis,
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
         let is_announcement = !relayed && link.ether_type == EtherType::RARP;
         if is_announcement {
@@ -62,8 +62,8 @@ impl Host {
             }
         }
         // The VM may be here before its binding or its flows are.
-        let early = Halt::wait(DropReason::NotHere, Wait::Handoff, id);
-        let (owner, local) = self.ports.find(id).ok_or(early)?;
+        let early = DropOrDefer::wait(DropReason::NotHere, Wait::Migration, id);
+        let (port_index, local) = self.ports.find(id).ok_or(early)?;
         let successor = match local.phase {
             Phase::Active => None,
             Phase::Away(_) if !relayed && self.is_expected(local) => {
@@ -74,17 +74,17 @@ impl Host {
                     Err(early)
                 };
             }
-            Phase::Away(since) if !relayed && self.now < since + STRAGGLER_TIME => {
+            Phase::Away(since) if !relayed && self.now < since + IN_FLIGHT_TIME => {
                 Some(local.left_for().ok_or(early)?)
             }
-            Phase::Away(_) | Phase::Arriving => return Err(early),
+            Phase::Away(_) | Phase::Importing => return Err(early),
         };
         if local.recovery.as_ref().is_some_and(|recovery| recovery.awaits_guest())
             && let Some(sign) = Sign::of(link, frame)
         {
-            self.observe_guest(owner, sign);
+            self.observe_guest(port_index, sign);
         }
-        let sender = Sender { id, owner, successor };
+        let sender = Sender { id, port_index, successor };
         match link.ether_type {
             EtherType::IPV4 => self.send_ipv4(sender, link, frame, sink),
             EtherType::ARP => self.answer_arp(sender, link, &frame[ETHERNET_BYTES..], sink),
@@ -105,7 +105,7 @@ impl Host {
         link: Ethernet,
         frame: &mut [u8],
         sink: &mut dyn Sink,
-    ) -> Result<(), Halt> {
+    ) -> Result<(), DropOrDefer> {
         let mut packet =
             Ipv4::parse(&mut frame[ETHERNET_BYTES..]).map_err(|_| DropReason::Malformed)?;
         if let Some(request) = dhcp::Request::parse(&packet) {
@@ -114,34 +114,41 @@ impl Host {
         let decision = self.decide(sender, link, &packet.view());
         if let Some(successor) = sender.successor.filter(|_| is_for_successor(&decision, self.now))
         {
-            self.tell(successor.host, sender.id, &Message::Straggler(frame.to_vec()), sink);
+            self.send_state_message(
+                successor.host,
+                sender.id,
+                &Message::InFlightPacket(frame.to_vec()),
+                sink,
+            );
             return Ok(());
         }
-        if decision
-            .as_ref()
-            .map_or(true, |sent| sent.as_ref().is_some_and(|it| it.passage.is_new()))
+        if decision.as_ref().map_or(true, |sent| sent.as_ref().is_some_and(|it| it.update.is_new()))
         {
             self.note_verdict(sender.id.tenant, sink);
         }
-        let Departure { passage, rewrite, header, to } = match decision {
+        let Departure { update, rewrite, header, to } = match decision {
             Ok(Some(departure)) => departure,
             Ok(None) => return Ok(self.answer_for_router(sender.id, link, packet.view(), sink)?),
-            Err(Refusal { remedy: Remedy::Grow, .. }) if self.stop_draining(sender.owner) => {
+            Err(Rejection { follow_up: FollowUp::Grow, .. })
+                if self.stop_draining(sender.port_index) =>
+            {
                 return self.send_ipv4(sender, link, frame, sink);
             }
-            Err(refusal) => return Err(self.refuse(sender, link, packet.view(), refusal, sink)),
+            Err(rejection) => {
+                return Err(self.refuse(sender, link, packet.view(), rejection, sink));
+            }
         };
         if to.is_none() && sender.successor.is_none() && self.checks_gateway(sender.id, sink) {
-            return Err(Halt::wait(DropReason::NoGateway, Wait::Gateway, sender.id));
+            return Err(DropOrDefer::wait(DropReason::NoGateway, Wait::Gateway, sender.id));
         }
-        let gateway = || self.gateways.choose(expectation(passage, &packet.view()), self.now);
+        let gateway = || self.gateways.choose(expectation(update, &packet.view()), self.now);
         let to = to.or_else(gateway).ok_or(DropReason::NoGateway)?;
-        let changed = self.record(passage, &packet.view(), sink)?;
+        let changed = self.record(update, &packet.view(), sink)?;
         if let Some((successor, flow)) = sender.successor.zip(changed) {
-            self.tell(
+            self.send_state_message(
                 successor.host,
                 sender.id,
-                &Message::Late(Record::new(&flow, self.now)),
+                &Message::PostFreezeUpdate(Record::new(&flow, self.now)),
                 sink,
             );
         }
@@ -161,13 +168,14 @@ impl Host {
         sender: Sender,
         link: Ethernet,
         packet: &Ipv4<&[u8]>,
-    ) -> Result<Option<Departure>, Refusal> {
-        let (local, me) = self.ports.get(sender.owner).zip(self.id()).ok_or(DropReason::NotHere)?;
-        let view = self.view(sender.owner, local)?;
+    ) -> Result<Option<Departure>, Rejection> {
+        let (local, me) =
+            self.ports.get(sender.port_index).zip(self.id()).ok_or(DropReason::NotHere)?;
+        let view = self.view(sender.port_index, local)?;
         let plan = view.egress(link, packet)?;
-        let (to, destination) = match plan.trip.destination {
+        let (to, destination) = match plan.path.destination {
             Destination::Router => return Ok(None),
-            Destination::Outside { .. } => (None, outside_for(plan.admission, packet, self.now)),
+            Destination::Outside { .. } => (None, outside_for(plan.ct_state, packet, self.now)),
             Destination::Port(port) => {
                 let Binding { host, generation } =
                     port.binding(&self.hosts).ok_or(DropReason::NoSuchAddress)?;
@@ -175,12 +183,12 @@ impl Host {
             }
         };
         let (tenant, version, source) = (sender.id.tenant, view.tenant.version, local.end());
-        let (owner, peer, admission) = (sender.owner, destination.port, plan.admission);
+        let (port_index, peer, ct_state) = (sender.port_index, destination.port, plan.ct_state);
         // The newer version wins a merge of two translations, and that must be the later host's.
-        let is_straggler = sender.successor.is_some() && to.is_none();
-        let judged = if is_straggler { Version::ZERO } else { version };
+        let is_in_flight = sender.successor.is_some() && to.is_none();
+        let validated = if is_in_flight { Version::ZERO } else { version };
         Ok(Some(Departure {
-            passage: Passage { owner, side: Side::Vm, peer, admission, version: judged },
+            update: FlowUpdate { port_index, side: Side::Vm, peer, ct_state, version: validated },
             rewrite: plan.rewrite(),
             header: Header {
                 tenant,
@@ -199,31 +207,31 @@ impl Host {
         sender: Sender,
         link: Ethernet,
         packet: Ipv4<&[u8]>,
-        Refusal { reason, remedy }: Refusal,
+        Rejection { reason, follow_up }: Rejection,
         sink: &mut dyn Sink,
-    ) -> Halt {
-        match remedy {
-            Remedy::Find(address) => {
-                self.outlet.want(sender.id.tenant, Wanted::Address(address.into()), self.now, sink);
+    ) -> DropOrDefer {
+        match follow_up {
+            FollowUp::Find(address) => {
+                self.output.want(sender.id.tenant, Wanted::Address(address.into()), self.now, sink);
             }
-            Remedy::Grow => self.note_demand(sender.owner, packet.tuple(), true, sink),
-            Remedy::Cut(found) => self.cut(found, Side::Vm),
-            Remedy::Forget(found) => self.flows.remove(found),
-            Remedy::Recover if self.wait_for_recovery(sender.owner) => {
-                return Halt::wait(reason, Wait::Gateway, sender.id);
+            FollowUp::Grow => self.note_demand(sender.port_index, packet.tuple(), true, sink),
+            FollowUp::Cut(found) => self.cut(found, Side::Vm),
+            FollowUp::Forget(found) => self.flows.remove(found),
+            FollowUp::Recover if self.wait_for_recovery(sender.port_index) => {
+                return DropOrDefer::wait(reason, Wait::Gateway, sender.id);
             }
-            Remedy::Report(from, error) => {
+            FollowUp::Report(from, error) => {
                 _ = self.report_to_vm(sender.id, link, from, error, packet, sink)
             }
-            Remedy::Recover | Remedy::None => {}
+            FollowUp::Recover | FollowUp::None => {}
         }
         match reason {
             DropReason::NoSuchAddress | DropReason::NatExhausted | DropReason::OrphanFragment => {
-                Halt::wait(reason, Wait::News, sender.id)
+                DropOrDefer::wait(reason, Wait::Config, sender.id)
             }
             // The VM may have come back already, with connections that it opened elsewhere.
             DropReason::NoFlow if sender.successor.is_some() => {
-                Halt::wait(reason, Wait::Handoff, sender.id)
+                DropOrDefer::wait(reason, Wait::Migration, sender.id)
             }
             _ => reason.into(),
         }
@@ -241,44 +249,45 @@ impl Host {
             return self.process(Entry::Opened { header, from: to.tunnel }, frame, self.now, sink);
         }
         match self.tenants.get(&header.tenant).and_then(|tenant| tenant.secret.as_ref()) {
-            Some(secret) => self.outlet.tunnel(to, header, secret, frame, sink),
-            None => self.outlet.stats.drops.count(DropReason::UnknownTenant),
+            Some(secret) => self.output.tunnel(to, header, secret, frame, sink),
+            None => self.output.stats.drops.count(DropReason::UnknownTenant),
         }
     }
 }
 
 /// Whether a frozen host must not serve a packet itself. Only the new host may make a translation,
 /// or renew a datagram flow: word of that could be lost, and the flow would expire while in use.
-fn is_for_successor(decision: &Result<Option<Departure>, Refusal>, now: Millis) -> bool {
+fn is_for_successor(decision: &Result<Option<Departure>, Rejection>, now: Millis) -> bool {
     match decision {
         Ok(Some(Departure {
-            passage: Passage { admission: Admission::Known(found), .. }, ..
+            update: FlowUpdate { ct_state: CtState::Established(found), .. },
+            ..
         })) => {
             let flow = found.flow;
-            flow.tuple.protocol != protocol::TCP && flow.is_due(flow.progress, now)
+            flow.tuple.protocol != protocol::TCP && flow.is_due(flow.proto, now)
         }
-        Ok(Some(Departure {
-            passage: Passage { admission: Admission::New(flow), .. }, ..
-        })) => flow.nat.is_some(),
-        Err(refusal) => matches!(refusal.remedy, Remedy::Grow | Remedy::Recover),
+        Ok(Some(Departure { update: FlowUpdate { ct_state: CtState::New(flow), .. }, .. })) => {
+            flow.nat.is_some()
+        }
+        Err(rejection) => matches!(rejection.follow_up, FollowUp::Grow | FollowUp::Recover),
         Ok(_) => false,
     }
 }
 
 /// The destination of a packet for a gateway, with what that needs for its record of the flow.
-fn outside_for(admission: Admission, packet: &Ipv4<&[u8]>, now: Millis) -> End {
-    let source = match admission {
-        Admission::New(flow) => private_source(&flow),
-        Admission::Known(Found { flow, .. }) if flow.tuple.protocol != protocol::TCP => {
-            let progress = flow.progress_after(Side::Vm, packet.transport(), now);
-            private_source(&Flow { progress, ..flow })
+fn outside_for(ct_state: CtState, packet: &Ipv4<&[u8]>, now: Millis) -> End {
+    let source = match ct_state {
+        CtState::New(flow) => private_source(&flow),
+        CtState::Established(Found { flow, .. }) if flow.tuple.protocol != protocol::TCP => {
+            let proto = flow.proto_after(Side::Vm, packet.transport(), now);
+            private_source(&Flow { proto, ..flow })
         }
         _ => None,
     };
     source.map_or(End::OUTSIDE, End::outside_from)
 }
 
-fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {
+fn expectation(update: FlowUpdate, packet: &Ipv4<&[u8]>) -> Expectation {
     let is_bare = match packet.transport() {
         Transport::Tcp(tcp) => {
             tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN)
@@ -286,9 +295,9 @@ fn expectation(passage: Passage, packet: &Ipv4<&[u8]>) -> Expectation {
         Transport::IcmpError { .. } | Transport::LaterFragment => true,
         Transport::Udp | Transport::Icmp { .. } | Transport::Other => false,
     };
-    match passage.admission.flow() {
+    match update.ct_state.flow() {
         _ if is_bare => Expectation::None,
-        Some(flow) if !flow.progress.has_answered(Side::Peer) => Expectation::Proof,
+        Some(flow) if !flow.proto.has_answered(Side::Peer) => Expectation::Proof,
         Some(flow) if flow.opener == Side::Vm => Expectation::Strong,
         _ => Expectation::Weak,
     }

@@ -13,15 +13,15 @@ use meshgate_wire::{
 use super::{Host, answers::resolve, ports::Phase};
 use crate::{
     DropReason,
-    config::{Destination, Hop, Start, Walk, v4},
-    flows::{NatKind, Side},
-    pipeline::{Admission, Plan, Refusal, View},
+    conntrack::{NatKind, Side},
+    pipeline::{CtState, Plan, Rejection, View},
+    tables::{Destination, Hop, RouteLookup, Start, v4},
 };
 
 const TTL: u8 = 64;
 
 /// The steps so far, for one port.
-struct Story {
+struct TraceLog {
     port: ObjectRef,
     steps: Vec<TraceStep>,
 }
@@ -35,12 +35,12 @@ impl Host {
             TraceEntry::Outside => (None, None),
         };
         let port = port.and_then(ObjectRef::from_uuid).unwrap_or_default();
-        let mut story = Story { port, steps: Vec::new() };
+        let mut log = TraceLog { port, steps: Vec::new() };
         let outcome = match (query.entry, source.map(ObjectRef::from_uuid)) {
-            (TraceEntry::Vm { .. }, _) => self.trace_egress(query, now, &mut story),
-            (_, None) => self.trace_ingress(query, End::OUTSIDE.port, now, &mut story),
+            (TraceEntry::Vm { .. }, _) => self.trace_egress(query, now, &mut log),
+            (_, None) => self.trace_ingress(query, End::OUTSIDE.port, now, &mut log),
             (_, Some(Some(source))) if source.tenant == port.tenant => {
-                self.trace_ingress(query, source.id, now, &mut story)
+                self.trace_ingress(query, source.id, now, &mut log)
             }
             _ => Err(DropReason::UnknownSource),
         };
@@ -48,40 +48,40 @@ impl Host {
             |reason: DropReason| TraceOutcome::Dropped { reason: reason.name().to_owned() };
         Trace {
             version: self.versions().find(|&(tenant, _)| tenant == port.tenant).map(|held| held.1),
-            steps: story.steps,
+            steps: log.steps,
             outcome: outcome.unwrap_or_else(dropped),
         }
     }
 
     fn active_view(&self, port: ObjectRef, now: Duration) -> Result<View<'_>, DropReason> {
         let active = self.ports.find(port).filter(|(_, port)| port.phase == Phase::Active);
-        let (owner, local) = active.ok_or(DropReason::NotHere)?;
-        Ok(View { now: self.clock_at(now), ..self.view(owner, local)? })
+        let (port_index, local) = active.ok_or(DropReason::NotHere)?;
+        Ok(View { now: self.clock_at(now), ..self.view(port_index, local)? })
     }
 
     fn trace_egress(
         &self,
         query: &TraceQuery,
         now: Duration,
-        story: &mut Story,
+        log: &mut TraceLog,
     ) -> Result<TraceOutcome, DropReason> {
-        let view = self.active_view(story.port, now)?;
+        let view = self.active_view(log.port, now)?;
         let own = view.port.fixed_ips.first().map(|ip| ip.address);
-        let mut bytes = imagine(&TraceQuery { source: query.source.or(own), ..*query })?;
+        let mut bytes = synthesize(&TraceQuery { source: query.source.or(own), ..*query })?;
         let mut packet = Ipv4::parse(&mut bytes[..]).map_err(|_| DropReason::Malformed)?;
-        let link = Ethernet::ipv4(view.port.mac, story.first_hop(&view, packet.destination())?);
+        let link = Ethernet::ipv4(view.port.mac, log.first_hop(&view, packet.destination())?);
         let start = Start::Network(view.port.network, link.destination);
-        story.routes(&view, Walk { start, destination: packet.destination(), ttl: TTL });
-        let plan = story.verdict(&view, Side::Vm, view.egress(link, &packet.view()))?;
+        log.routes(&view, RouteLookup { start, destination: packet.destination(), ttl: TTL });
+        let plan = log.verdict(&view, Side::Vm, view.egress(link, &packet.view()))?;
         plan.rewrite().translate(&mut packet, Side::Vm);
-        let (host, destination) = match plan.trip.destination {
+        let (host, destination) = match plan.path.destination {
             Destination::Router => return Ok(TraceOutcome::Answered),
             Destination::Outside { .. } => {
                 (self.gateways.peek(view.now).ok_or(DropReason::NoGateway)?, None)
             }
             Destination::Port(port) => {
-                let id = ObjectRef { id: port.id(), ..story.port };
-                story.add(
+                let id = ObjectRef { id: port.id(), ..log.port };
+                log.add(
                     "switch",
                     format!("the port with MAC {} takes it", port.mac()),
                     Some(id.id),
@@ -92,7 +92,7 @@ impl Host {
         let Tuple { protocol, source, source_port, destination: to, destination_port } =
             packet.tuple();
         let entry = TraceEntry::Tunnel {
-            source: Some(story.port.uuid()),
+            source: Some(log.port.uuid()),
             destination: destination.map(ObjectRef::uuid),
         };
         let (source, to) = (Some(source.into()), to.into());
@@ -100,8 +100,8 @@ impl Host {
             TraceQuery { entry, protocol, source, source_port, destination: to, destination_port };
         match destination.filter(|_| Some(host.id) == self.id()) {
             Some(port) => {
-                story.port = port;
-                self.trace_ingress(&next, view.id, now, story)
+                log.port = port;
+                self.trace_ingress(&next, view.id, now, log)
             }
             None => Ok(TraceOutcome::Tunnelled { host: host.id, next }),
         }
@@ -112,22 +112,22 @@ impl Host {
         query: &TraceQuery,
         source: Id,
         now: Duration,
-        story: &mut Story,
+        log: &mut TraceLog,
     ) -> Result<TraceOutcome, DropReason> {
-        let moved = self.whereabouts(story.port).filter(|b| Some(b.host.id) != self.id());
+        let moved = self.whereabouts(log.port).filter(|b| Some(b.host.id) != self.id());
         if let Some(Binding { host, .. }) = moved {
-            story.add("pass on", "the port has moved".to_owned(), Some(story.port.id));
+            log.add("pass on", "the port has moved".to_owned(), Some(log.port.id));
             return Ok(TraceOutcome::Tunnelled { host: host.id, next: *query });
         }
-        let view = self.active_view(story.port, now)?;
-        let bytes = imagine(query)?;
+        let view = self.active_view(log.port, now)?;
+        let bytes = synthesize(query)?;
         let packet = Ipv4::parse(&bytes[..]).map_err(|_| DropReason::Malformed)?;
-        story.verdict(&view, Side::Peer, view.ingress(source, &packet))?;
-        Ok(TraceOutcome::Delivered { port: story.port.uuid() })
+        log.verdict(&view, Side::Peer, view.ingress(source, &packet))?;
+        Ok(TraceOutcome::Delivered { port: log.port.uuid() })
     }
 }
 
-impl Story {
+impl TraceLog {
     fn add(&mut self, stage: &str, detail: String, object: Option<Id>) {
         let object = object.map(|id| ObjectRef { id, ..self.port }.uuid());
         self.steps.push(TraceStep { stage: stage.to_owned(), detail, object });
@@ -155,11 +155,11 @@ impl Story {
         mac.ok_or(DropReason::NoSuchAddress)
     }
 
-    fn routes(&mut self, view: &View<'_>, walk: Walk) {
-        let _ = view.tenant.walk(walk, &mut |Hop { router, route }| {
-            let net = |length| Ipv4Net::new(walk.destination, length).unwrap_or_default().trunc();
+    fn routes(&mut self, view: &View<'_>, lookup: RouteLookup) {
+        let _ = view.tenant.lookup_route(lookup, &mut |Hop { router, route }| {
+            let net = |length| Ipv4Net::new(lookup.destination, length).unwrap_or_default().trunc();
             let detail = match route {
-                Some((length, next)) if next == walk.destination => {
+                Some((length, next)) if next == lookup.destination => {
                     format!("{} is connected", net(length))
                 }
                 Some((length, next)) => format!("{} via {next}", net(length)),
@@ -176,10 +176,10 @@ impl Story {
         &mut self,
         view: &View<'_>,
         side: Side,
-        decision: Result<Plan<'a>, Refusal>,
+        decision: Result<Plan<'a>, Rejection>,
     ) -> Result<Plan<'a>, DropReason> {
         let stage = if side == Side::Vm { "egress" } else { "ingress" };
-        let plan = decision.map_err(|refusal| refusal.reason).inspect_err(|reason| {
+        let plan = decision.map_err(|rejection| rejection.reason).inspect_err(|reason| {
             if matches!(reason, DropReason::EgressDenied | DropReason::IngressDenied) {
                 self.add(stage, "no rule of the port's groups allows it".to_owned(), Some(view.id));
             } else if *reason == DropReason::InsideSource {
@@ -188,11 +188,11 @@ impl Story {
                 self.add(stage, detail.to_owned(), None);
             }
         })?;
-        let flow = plan.admission.flow();
+        let flow = plan.ct_state.flow();
         let rule = flow.and_then(|flow| view.rule_for(&flow));
-        let (detail, object) = match plan.admission {
+        let (detail, object) = match plan.ct_state {
             _ if !view.port.port_security => ("port security is off", Some(view.id)),
-            Admission::Known(_) => ("it belongs to a connection that a rule allows", rule),
+            CtState::Established(_) => ("it belongs to a connection that a rule allows", rule),
             _ => ("a rule allows it", rule),
         };
         self.add(stage, detail.to_owned(), object);
@@ -209,15 +209,17 @@ impl Story {
                 None,
             );
         }
-        match plan.admission {
-            Admission::New(flow) => view.flows.check_quota(flow.owner, flow.opener).map(|()| plan),
+        match plan.ct_state {
+            CtState::New(flow) => {
+                view.flows.check_quota(flow.port_index, flow.opener).map(|()| plan)
+            }
             _ => Ok(plan),
         }
     }
 }
 
 /// The packet that a query describes. Nothing reads a transport checksum, so it has none.
-fn imagine(query: &TraceQuery) -> Result<Vec<u8>, DropReason> {
+fn synthesize(query: &TraceQuery) -> Result<Vec<u8>, DropReason> {
     let addresses = query.source.and_then(v4).zip(v4(query.destination));
     let (source, destination) = addresses.ok_or(DropReason::Unsupported)?;
     let ([a, b], [c, d]) = (query.source_port.to_be_bytes(), query.destination_port.to_be_bytes());

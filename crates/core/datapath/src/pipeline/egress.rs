@@ -5,22 +5,22 @@ use std::net::{IpAddr, Ipv4Addr};
 use meshgate_model::Mac;
 use meshgate_wire::packet::{Ethernet, Ipv4, Transport, protocol};
 
-use super::{Admission, Plan, Refusal, Remedy, View, check_mtu, tracking::Sighting};
+use super::{CtState, FollowUp, Plan, Rejection, View, check_mtu, tracking::PacketMeta};
 use crate::{
     DropReason,
-    config::{Destination, Start, Stop, Trip, Walk},
-    flows::{Flow, Found, Side},
+    conntrack::{Flow, Found, Side},
+    tables::{Destination, RouteError, RouteLookup, RoutePath, Start},
 };
 
 impl<'a> View<'a> {
-    pub fn egress(&self, link: Ethernet, packet: &Ipv4<&[u8]>) -> Result<Plan<'a>, Refusal> {
-        self.egress_as_addressed(link, packet).or_else(|refusal| {
-            let is_for_nobody = refusal.reason == DropReason::NoSuchAddress;
+    pub fn egress(&self, link: Ethernet, packet: &Ipv4<&[u8]>) -> Result<Plan<'a>, Rejection> {
+        self.egress_as_addressed(link, packet).or_else(|rejection| {
+            let is_for_nobody = rejection.reason == DropReason::NoSuchAddress;
             let corrected =
                 is_for_nobody.then(|| self.correct_stale_mac(link, packet.destination()));
-            let link = corrected.flatten().ok_or(refusal)?;
+            let link = corrected.flatten().ok_or(rejection)?;
             let plan = self.egress_as_addressed(link, packet)?;
-            Ok(Plan { trip: Trip { link: Some(link), ..plan.trip }, ..plan })
+            Ok(Plan { path: RoutePath { link: Some(link), ..plan.path }, ..plan })
         })
     }
 
@@ -39,7 +39,7 @@ impl<'a> View<'a> {
         &self,
         link: Ethernet,
         packet: &Ipv4<&[u8]>,
-    ) -> Result<Plan<'a>, Refusal> {
+    ) -> Result<Plan<'a>, Rejection> {
         let destination = packet.destination();
         if !link.destination.is_unicast()
             || destination.is_multicast()
@@ -51,16 +51,16 @@ impl<'a> View<'a> {
             return Err(DropReason::Spoofed.into());
         }
         let start = Start::Network(self.port.network, link.destination);
-        let walk = Walk { start, destination, ttl: packet.ttl() };
-        let (trip, admission) = if packet.transport() == Transport::LaterFragment {
-            self.egress_fragment(walk, packet)?
+        let lookup = RouteLookup { start, destination, ttl: packet.ttl() };
+        let (path, ct_state) = if packet.transport() == Transport::LaterFragment {
+            self.egress_fragment(lookup, packet)?
         } else {
-            self.egress_whole(walk, Sighting::of(Side::Vm, packet)?)?
+            self.egress_whole(lookup, PacketMeta::of(Side::Vm, packet)?)?
         };
-        if packet.bytes().len() > trip.mtu.into() {
-            check_mtu(packet, trip.mtu, self.first_router(link))?;
+        if packet.bytes().len() > path.mtu.into() {
+            check_mtu(packet, path.mtu, self.first_router(link))?;
         }
-        Ok(Plan { admission, trip })
+        Ok(Plan { ct_state, path })
     }
 
     /// Whether the port may use these source addresses together.
@@ -73,51 +73,51 @@ impl<'a> View<'a> {
 
     fn egress_whole(
         &self,
-        walk: Walk,
-        mut seen: Sighting<'a>,
-    ) -> Result<(Trip<'a>, Admission), Refusal> {
-        let earlier = self.flows.find(self.owner, seen.tuple, self.now);
-        let found = earlier.filter(|found| !seen.reopens(&found.flow));
+        lookup: RouteLookup,
+        mut meta: PacketMeta<'a>,
+    ) -> Result<(RoutePath<'a>, CtState), Rejection> {
+        let earlier = self.flows.find(self.port_index, meta.tuple, self.now);
+        let found = earlier.filter(|found| !meta.reopens(&found.flow));
         // A TCP connection cannot follow a new route to another peer, but a datagram can.
-        let trip = match found.filter(|_| seen.tuple.protocol == protocol::TCP && !seen.can_open())
+        let path = match found.filter(|_| meta.tuple.protocol == protocol::TCP && !meta.can_open())
         {
-            Some(found) => self.tenant.walk_to(walk, found.flow.peer),
-            None => self.tenant.walk(walk, &mut |_| ()),
+            Some(found) => self.tenant.lookup_route_to(lookup, found.flow.peer),
+            None => self.tenant.lookup_route(lookup, &mut |_| ()),
         };
-        let trip = trip.map_err(|stop| self.stopped(stop, found, &seen))?;
-        match trip.destination {
+        let path = path.map_err(|failure| self.unroutable(failure, found, &meta))?;
+        match path.destination {
             Destination::Port(_) if !self.port.port_security => {
-                return Ok((trip, Admission::Untracked));
+                return Ok((path, CtState::Untracked));
             }
-            Destination::Port(port) => (seen.peer, seen.groups) = (port.id(), port.groups()),
+            Destination::Port(port) => (meta.peer, meta.groups) = (port.id(), port.groups()),
             Destination::Router => {
-                self.propose(&seen)?;
-                return Ok((trip, Admission::Untracked));
+                self.new_flow(&meta)?;
+                return Ok((path, CtState::Untracked));
             }
             Destination::Outside { .. } => {}
         }
-        let admission = match found {
-            Some(found) if found.flow.peer == seen.peer || !seen.can_open() => {
-                self.resume(found, &seen)?
+        let ct_state = match found {
+            Some(found) if found.flow.peer == meta.peer || !meta.can_open() => {
+                self.revalidate(found, &meta)?
             }
-            _ => Admission::New(self.open(&seen, earlier, trip.destination)?),
+            _ => CtState::New(self.open(&meta, earlier, path.destination)?),
         };
-        Ok((trip, admission))
+        Ok((path, ct_state))
     }
 
     fn open(
         &self,
-        seen: &Sighting,
+        meta: &PacketMeta,
         earlier: Option<Found>,
         destination: Destination,
-    ) -> Result<Flow, Refusal> {
-        let mut flow = self.propose(seen)?;
+    ) -> Result<Flow, Rejection> {
+        let mut flow = self.new_flow(meta)?;
         if earlier.is_some_and(|found| found.flow.needs_another_port()) {
-            flow.progress.skip_retry();
+            flow.proto.skip_retry();
         }
         // A late copy of a SYN cannot be told from a quick reuse of its port. Either may keep its
         // translation, and the copy must.
-        let keeps_port = |earlier: &Flow| seen.repeats(earlier) && !earlier.needs_another_port();
+        let keeps_port = |earlier: &Flow| meta.repeats(earlier) && !earlier.needs_another_port();
         let earlier = earlier.map(|found| found.flow).filter(keeps_port);
         match destination {
             Destination::Outside { router, .. }
@@ -125,38 +125,41 @@ impl<'a> View<'a> {
             {
                 Ok(Flow { nat: earlier.and_then(|it| it.nat), ..flow })
             }
-            Destination::Outside { router, snat } => {
-                self.translate(flow, seen.transport, router, snat)
-            }
+            Destination::Outside { router, snat } => self.snat(flow, meta.transport, router, snat),
             _ => Ok(flow),
         }
     }
 
     fn egress_fragment(
         &self,
-        walk: Walk,
+        lookup: RouteLookup,
         packet: &Ipv4<&[u8]>,
-    ) -> Result<(Trip<'a>, Admission), Refusal> {
-        let Some(first) = self.fragments.find(self.owner, Side::Vm, packet, self.now) else {
+    ) -> Result<(RoutePath<'a>, CtState), Rejection> {
+        let Some(first) = self.fragments.find(self.port_index, Side::Vm, packet, self.now) else {
             return Err(DropReason::OrphanFragment.into());
         };
-        let trip = self.tenant.walk_to(walk, first.peer).map_err(Stop::reason)?;
-        if trip.destination.peer() != Some(first.peer) {
+        let path = self.tenant.lookup_route_to(lookup, first.peer).map_err(RouteError::reason)?;
+        if path.destination.peer() != Some(first.peer) {
             return Err(DropReason::FlowCut.into());
         }
-        Ok((trip, Admission::Fragment(first.address)))
+        Ok((path, CtState::Fragment(first.address)))
     }
 
-    fn stopped(&self, stop: Stop, found: Option<Found>, seen: &Sighting) -> Refusal {
+    fn unroutable(
+        &self,
+        failure: RouteError,
+        found: Option<Found>,
+        meta: &PacketMeta,
+    ) -> Rejection {
         // A router answers only what the firewall would have let out.
         let is_allowed =
-            || found.is_some() || !self.port.port_security || self.propose(seen).is_ok();
-        let remedy = match (stop, stop.report()) {
-            (Stop::Nobody(address), _) => Remedy::Find(address),
-            (_, Some((from, error))) if is_allowed() => Remedy::Report(from, error),
-            _ => Remedy::None,
+            || found.is_some() || !self.port.port_security || self.new_flow(meta).is_ok();
+        let follow_up = match (failure, failure.report()) {
+            (RouteError::Nobody(address), _) => FollowUp::Find(address),
+            (_, Some((from, error))) if is_allowed() => FollowUp::Report(from, error),
+            _ => FollowUp::None,
         };
-        Refusal { reason: stop.reason(), remedy }
+        Rejection { reason: failure.reason(), follow_up }
     }
 
     fn first_router(&self, link: Ethernet) -> Ipv4Addr {

@@ -8,7 +8,7 @@ use std::{
 use meshgate_model::Id;
 use meshgate_wire::packet::Ipv4;
 
-use crate::flows::{Millis, Owner, Side};
+use crate::conntrack::{Millis, PortIndex, Side};
 
 /// The most datagrams remembered. One more replaces the oldest.
 const MAX_DATAGRAMS: usize = 1_024;
@@ -16,7 +16,7 @@ const MAX_DATAGRAMS: usize = 1_024;
 /// How long after its first fragment a datagram's others may come.
 const FRAGMENT_LIFE: Millis = 2_000;
 
-type Key = (Owner, bool, Ipv4Addr, Ipv4Addr, u8, u16);
+type Key = (PortIndex, bool, Ipv4Addr, Ipv4Addr, u8, u16);
 
 /// What was decided for a first fragment.
 #[derive(Clone, Copy, Debug)]
@@ -37,12 +37,12 @@ impl Fragments {
     /// `packet` is not yet translated, and `address` is what the VM's address will become.
     pub fn remember(
         &mut self,
-        (owner, side): (Owner, Side),
+        (port_index, side): (PortIndex, Side),
         packet: &Ipv4<&[u8]>,
         (peer, address): (Id, Ipv4Addr),
         now: Millis,
     ) {
-        let key = key(owner, side, packet);
+        let key = key(port_index, side, packet);
         if self.firsts.insert(key, First { peer, address, at: now }).is_none() {
             self.order.push_back(key);
         }
@@ -55,23 +55,23 @@ impl Fragments {
 
     pub fn find(
         &self,
-        owner: Owner,
+        port_index: PortIndex,
         side: Side,
         packet: &Ipv4<&[u8]>,
         now: Millis,
     ) -> Option<First> {
-        let first = self.firsts.get(&key(owner, side, packet));
+        let first = self.firsts.get(&key(port_index, side, packet));
         first.filter(|first| now <= first.at + FRAGMENT_LIFE).copied()
     }
 
     /// Before an owner's number goes to another port.
-    pub fn forget(&mut self, owner: Owner) {
-        self.firsts.retain(|key, _| key.0 != owner);
-        self.order.retain(|key| key.0 != owner);
+    pub fn forget(&mut self, port_index: PortIndex) {
+        self.firsts.retain(|key, _| key.0 != port_index);
+        self.order.retain(|key| key.0 != port_index);
     }
 }
 
-fn key(owner: Owner, side: Side, packet: &Ipv4<&[u8]>) -> Key {
+fn key(port_index: PortIndex, side: Side, packet: &Ipv4<&[u8]>) -> Key {
     let (source, destination) = (packet.source(), packet.destination());
-    (owner, side == Side::Vm, source, destination, packet.protocol(), packet.identification())
+    (port_index, side == Side::Vm, source, destination, packet.protocol(), packet.identification())
 }

@@ -15,16 +15,16 @@ use std::net::Ipv4Addr;
 pub use fragments::Fragments;
 use meshgate_model::{Id, Port};
 use meshgate_wire::packet::Ipv4;
-pub use nat::Pool;
+pub use nat::SnatPool;
 pub use port_order::PortOrder;
 pub use rewrite::Rewrite;
-pub use tracking::Admission;
+pub use tracking::CtState;
 
 use crate::{
     DropReason,
-    config::{Tenant, Trip},
-    flows::{FlowTable, Found, Millis, Owner},
-    local::IcmpError,
+    conntrack::{FlowTable, Found, Millis, PortIndex},
+    services::IcmpError,
+    tables::{RoutePath, Tenant},
 };
 
 /// A local port at one instant, with all that a decision reads.
@@ -33,8 +33,8 @@ pub struct View<'a> {
     pub tenant: &'a Tenant,
     pub port: &'a Port,
     pub id: Id,
-    pub owner: Owner,
-    pub pool: Pool,
+    pub port_index: PortIndex,
+    pub pool: SnatPool,
     pub port_order: &'a PortOrder,
     pub flows: &'a FlowTable,
     pub fragments: &'a Fragments,
@@ -44,19 +44,19 @@ pub struct View<'a> {
 /// How a packet goes on.
 #[derive(Clone, Copy, Debug)]
 pub struct Plan<'a> {
-    pub admission: Admission,
-    pub trip: Trip<'a>,
+    pub ct_state: CtState,
+    pub path: RoutePath<'a>,
 }
 
 /// Why it does not, and what to do about that.
 #[derive(Clone, Copy, Debug)]
-pub struct Refusal {
+pub struct Rejection {
     pub reason: DropReason,
-    pub remedy: Remedy,
+    pub follow_up: FollowUp,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub enum Remedy {
+pub enum FollowUp {
     None,
     /// Newer config may have a port with this address.
     Find(Ipv4Addr),
@@ -72,17 +72,17 @@ pub enum Remedy {
     Report(Ipv4Addr, IcmpError),
 }
 
-impl From<DropReason> for Refusal {
+impl From<DropReason> for Rejection {
     fn from(reason: DropReason) -> Self {
-        Self { reason, remedy: Remedy::None }
+        Self { reason, follow_up: FollowUp::None }
     }
 }
 
 /// The refusal of a packet that is too long for its trip and may not be split.
-fn check_mtu(packet: &Ipv4<&[u8]>, mtu: u16, from: Ipv4Addr) -> Result<(), Refusal> {
+fn check_mtu(packet: &Ipv4<&[u8]>, mtu: u16, from: Ipv4Addr) -> Result<(), Rejection> {
     if packet.bytes().len() > mtu.into() && packet.dont_fragment() {
-        let remedy = Remedy::Report(from, IcmpError::TooBig { mtu });
-        return Err(Refusal { reason: DropReason::TooBig, remedy });
+        let follow_up = FollowUp::Report(from, IcmpError::TooBig { mtu });
+        return Err(Rejection { reason: DropReason::TooBig, follow_up });
     }
     Ok(())
 }

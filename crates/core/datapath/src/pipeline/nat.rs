@@ -5,17 +5,17 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use meshgate_model::{Floating, Forward, Id, NatRange, Port, RangeState};
 use meshgate_wire::packet::{Transport, Tuple, icmp, protocol};
 
-use super::{Refusal, Remedy, View};
+use super::{FollowUp, Rejection, View};
 use crate::{
     DropReason,
-    config::v4,
-    flows::{Doubt, Flow, Nat, NatKind, Rotation},
+    conntrack::{Flow, Nat, NatKind, Rotation, StateLoss},
+    tables::v4,
 };
 
 /// The source NAT ports that a VM's new connections may take.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Pool {
-    pub doubt: Doubt,
+pub struct SnatPool {
+    pub state_loss: StateLoss,
     /// Whatever else was lost, the table has every live translation that is not TCP.
     pub knows_datagrams: bool,
     /// A range that is being given back to the router.
@@ -26,14 +26,14 @@ pub struct Pool {
     pub is_starved: bool,
 }
 
-impl Pool {
+impl SnatPool {
     pub fn ranges(self, port: &Port) -> impl Iterator<Item = &NatRange> + Clone {
         let ranges = port.detail.iter().flat_map(|detail| &detail.ranges);
-        ranges.filter(move |range| match self.doubt.rotation {
+        ranges.filter(move |range| match self.state_loss.rotation {
             _ if [self.retiring, self.draining].contains(&Some(range.id)) => false,
             _ if range.first > range.last => false,
             Rotation::Done => range.state == RangeState::Active,
-            Rotation::UsingSpare => range.id == self.doubt.spare,
+            Rotation::UsingSpare => range.id == self.state_loss.spare,
             Rotation::NeedsSpare => false,
         })
     }
@@ -41,7 +41,7 @@ impl Pool {
     /// Ranges that may carry forgotten TCP connections can still be safe for other protocols.
     fn for_protocol(mut self, protocol: u8) -> Self {
         if self.knows_datagrams && protocol != protocol::TCP {
-            self.doubt.rotation = Rotation::Done;
+            self.state_loss.rotation = Rotation::Done;
         }
         self
     }
@@ -66,20 +66,23 @@ impl Pool {
 
 impl View<'_> {
     /// Gives a new flow that leaves by `router` its translation.
-    pub(super) fn translate(
+    pub(super) fn snat(
         &self,
         flow: Flow,
         transport: Transport,
         router: Id,
         snat: bool,
-    ) -> Result<Flow, Refusal> {
+    ) -> Result<Flow, Rejection> {
         let tuple = flow.tuple;
         let floating = self.floating().find(|f| f.router == router && f.private == tuple.source);
         if floating.is_none() && !snat {
             return Err(DropReason::NoPublicAddress.into());
         }
-        if tuple.protocol != protocol::TCP && self.pool.doubt.bars_datagrams(self.now) {
-            return Err(Refusal { reason: DropReason::Unconfirmed, remedy: Remedy::Recover });
+        if tuple.protocol != protocol::TCP && self.pool.state_loss.quarantines_datagrams(self.now) {
+            return Err(Rejection {
+                reason: DropReason::Unconfirmed,
+                follow_up: FollowUp::Recover,
+            });
         }
         let nat = match (floating.and_then(|floating| v4(floating.public)), transport) {
             (Some(address), _) => Nat {
@@ -92,7 +95,8 @@ impl View<'_> {
                 | Transport::Udp
                 | Transport::Icmp { kind: icmp::ECHO_REQUEST, .. },
             ) => {
-                let exhausted = Refusal { reason: DropReason::NatExhausted, remedy: Remedy::Grow };
+                let exhausted =
+                    Rejection { reason: DropReason::NatExhausted, follow_up: FollowUp::Grow };
                 self.free_port(tuple, router).ok_or(exhausted)?
             }
             _ => return Err(DropReason::Unsupported.into()),
@@ -101,7 +105,7 @@ impl View<'_> {
     }
 
     /// The private tuple and the translation of a connection that the outside opens.
-    pub(super) fn invitation(&self, public: Tuple) -> Option<(Tuple, Nat)> {
+    pub(super) fn dnat_lookup(&self, public: Tuple) -> Option<(Tuple, Nat)> {
         let forwarded = self.forwards().find_map(|forward| {
             Some((&forward.via, forwarded_port(forward, public)?, NatKind::Forward))
         });
@@ -118,7 +122,9 @@ impl View<'_> {
         let (nat, private) = (flow.nat?, flow.tuple);
         let maps = |via: &Floating| via.public == *nat.public.ip() && via.private == private.source;
         let router = match nat.kind {
-            NatKind::Source => self.ranges().find(|range| Pool::holds(range, nat.public))?.router,
+            NatKind::Source => {
+                self.ranges().find(|range| SnatPool::holds(range, nat.public))?.router
+            }
             NatKind::Floating => self.floating().find(|via| maps(via))?.router,
             NatKind::Forward => {
                 let port = |forward| forwarded_port(forward, nat.apply(private));
@@ -143,11 +149,11 @@ impl View<'_> {
     fn free_port(&self, tuple: Tuple, router: Id) -> Option<Nat> {
         let pool = self.pool.for_protocol(tuple.protocol);
         let ranges = pool.ranges(self.port).filter(|range| range.router == router);
-        let total = ranges.clone().map(Pool::size).sum();
+        let total = ranges.clone().map(SnatPool::size).sum();
         let positions = self.port_order.candidates(tuple, total);
         let nat = |public| Nat { kind: NatKind::Source, public };
         let candidates = positions.filter_map(|at| nth_port(ranges.clone(), at)).map(nat);
-        let user = |nat: Nat| self.flows.find_public(self.owner, nat.apply(tuple), self.now);
+        let user = |nat: Nat| self.flows.find_public(self.port_index, nat.apply(tuple), self.now);
 
         let mut preferred = self.mapped_port(tuple, router).map(nat).into_iter();
         let is_free = |nat: &Nat| user(*nat).is_none();
@@ -161,10 +167,12 @@ impl View<'_> {
 
     /// The port that the same UDP socket has towards other destinations, if it may still be used.
     fn mapped_port(&self, tuple: Tuple, router: Id) -> Option<SocketAddrV4> {
-        let public = self.flows.mappings.get(self.owner, tuple)?;
-        let pool = Pool { draining: None, ..self.pool.for_protocol(tuple.protocol) };
+        let public = self.flows.mappings.get(self.port_index, tuple)?;
+        let pool = SnatPool { draining: None, ..self.pool.for_protocol(tuple.protocol) };
         let mut ranges = pool.ranges(self.port);
-        ranges.any(|range| range.router == router && Pool::holds(range, public)).then_some(public)
+        ranges
+            .any(|range| range.router == router && SnatPool::holds(range, public))
+            .then_some(public)
     }
 
     fn ranges(&self) -> impl Iterator<Item = &NatRange> {
@@ -182,7 +190,7 @@ impl View<'_> {
 
 fn nth_port<'a>(ranges: impl Iterator<Item = &'a NatRange>, mut n: u32) -> Option<SocketAddrV4> {
     for range in ranges {
-        match n.checked_sub(Pool::size(range)) {
+        match n.checked_sub(SnatPool::size(range)) {
             Some(rest) => n = rest,
             None => return Some(SocketAddrV4::new(v4(range.address)?, range.first + n as u16)),
         }

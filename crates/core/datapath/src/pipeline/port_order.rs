@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use meshgate_wire::packet::{Tuple, protocol};
 
-use crate::flows::Millis;
+use crate::conntrack::Millis;
 
 /// How many ports a new connection tries. At nine tenths full, all fail once in 10^9 times.
 const MAX_PROBES: u64 = 256;

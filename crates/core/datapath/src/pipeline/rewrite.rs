@@ -2,12 +2,12 @@
 
 use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, Ipv4, Transport, Tuple};
 
-use super::{Admission, Plan};
-use crate::flows::Side;
+use super::{CtState, Plan};
+use crate::conntrack::Side;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Rewrite {
-    admission: Admission,
+    ct_state: CtState,
     link: Option<Ethernet>,
     hops: u8,
     mtu: u16,
@@ -15,8 +15,8 @@ pub struct Rewrite {
 
 impl Plan<'_> {
     pub fn rewrite(&self) -> Rewrite {
-        let Self { admission, trip } = *self;
-        Rewrite { admission, link: trip.link, hops: trip.hops, mtu: trip.mtu }
+        let Self { ct_state, path } = *self;
+        Rewrite { ct_state, link: path.link, hops: path.hops, mtu: path.mtu }
     }
 }
 
@@ -31,10 +31,10 @@ impl Rewrite {
             Side::Vm => Tuple { source: address, ..own },
             Side::Peer => Tuple { destination: address, ..own },
         };
-        if let Admission::Fragment(address) = self.admission {
+        if let CtState::Fragment(address) = self.ct_state {
             return packet.set_tuple(with_vm_address(address));
         }
-        let Some(flow) = self.admission.flow() else { return };
+        let Some(flow) = self.ct_state.flow() else { return };
         let Some(public) = flow.public_tuple() else { return };
         let (address, tuple) = match side {
             Side::Vm => (public.source, public),

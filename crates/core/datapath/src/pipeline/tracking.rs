@@ -8,19 +8,19 @@ use meshgate_wire::{
     tunnel::End,
 };
 
-use super::{Refusal, Remedy, View};
+use super::{FollowUp, Rejection, View};
 use crate::{
     DropReason,
-    config::Caller,
-    flows::{Flow, Found, NatKind, Progress, Side, State},
+    conntrack::{Flow, Found, NatKind, ProtoState, Side, State},
+    tables::RemoteEndpoint,
 };
 
 /// On what grounds a packet passes.
 #[derive(Clone, Copy, Debug)]
-pub enum Admission {
+pub enum CtState {
     /// Nothing about it needs remembering.
     Untracked,
-    Known(Found),
+    Established(Found),
     /// It opens this flow, which must be recorded before it leaves.
     New(Flow),
     /// It is an ICMP error about this flow.
@@ -29,10 +29,12 @@ pub enum Admission {
     Fragment(Ipv4Addr),
 }
 
-impl Admission {
+impl CtState {
     pub fn flow(self) -> Option<Flow> {
         match self {
-            Self::Known(Found { flow, .. }) | Self::New(flow) | Self::Related(flow) => Some(flow),
+            Self::Established(Found { flow, .. }) | Self::New(flow) | Self::Related(flow) => {
+                Some(flow)
+            }
             Self::Untracked | Self::Fragment(_) => None,
         }
     }
@@ -40,7 +42,7 @@ impl Admission {
 
 /// A packet, as the firewall of one port sees it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Sighting<'a> {
+pub(super) struct PacketMeta<'a> {
     pub side: Side,
     /// Of its connection, as the VM sends it.
     pub tuple: Tuple,
@@ -50,7 +52,7 @@ pub(super) struct Sighting<'a> {
     pub groups: &'a [Id],
 }
 
-impl Sighting<'_> {
+impl PacketMeta<'_> {
     /// With the outside as its peer, until the caller knows better.
     pub fn of(side: Side, packet: &Ipv4<&[u8]>) -> Result<Self, DropReason> {
         let transport = packet.transport();
@@ -78,9 +80,9 @@ impl Sighting<'_> {
     pub fn reopens(&self, flow: &Flow) -> bool {
         match self.transport {
             Transport::Tcp(tcp) if tcp.flags.is_opening() => {
-                let is_over = flow.state() == State::Closed || flow.progress.is_cut();
+                let is_over = flow.state() == State::Closed || flow.proto.is_cut();
                 // Only the VM is believed when it says that its own connection is gone.
-                let is_gone = || !self.repeats(flow) || flow.progress.vm_has_finished();
+                let is_gone = || !self.repeats(flow) || flow.proto.vm_has_finished();
                 is_over || self.side == Side::Vm && (is_gone() || flow.needs_another_port())
             }
             Transport::Icmp { .. } if !flow.is_block() => {
@@ -106,46 +108,49 @@ impl Sighting<'_> {
 
 impl View<'_> {
     /// Lets a packet go on with its flow, if all that the flow relies on is still there.
-    pub(super) fn resume(&self, found: Found, seen: &Sighting) -> Result<Admission, Refusal> {
+    pub(super) fn revalidate(&self, found: Found, meta: &PacketMeta) -> Result<CtState, Rejection> {
         let flow = found.flow;
-        let is_error = matches!(seen.transport, Transport::IcmpError { .. });
+        let is_error = matches!(meta.transport, Transport::IcmpError { .. });
         let verdict = match flow.nat {
             // Another port with the same address is no news about this connection.
-            _ if flow.peer != seen.peer => return Err(DropReason::FlowCut.into()),
-            _ if self.is_stray(&flow, seen) => return Err(DropReason::NoFlow.into()),
-            _ if self.is_mistaken(&flow, seen) => {
-                let remedy = Remedy::Forget(found);
-                return Err(Refusal { reason: DropReason::Unconfirmed, remedy });
+            _ if flow.peer != meta.peer => return Err(DropReason::FlowCut.into()),
+            _ if self.is_stray(&flow, meta) => return Err(DropReason::NoFlow.into()),
+            _ if self.is_mistaken(&flow, meta) => {
+                let follow_up = FollowUp::Forget(found);
+                return Err(Rejection { reason: DropReason::Unconfirmed, follow_up });
             }
-            _ if flow.is_block() || self.is_unproven(&flow, seen) => {
-                return Err(Refusal { reason: DropReason::Unconfirmed, remedy: Remedy::Recover });
+            _ if flow.is_block() || self.is_unproven(&flow, meta) => {
+                return Err(Rejection {
+                    reason: DropReason::Unconfirmed,
+                    follow_up: FollowUp::Recover,
+                });
             }
             // The VM has just come from a host with newer config, which may have had another range.
-            Some(_) if flow.judged > self.tenant.version && self.router_of(&flow).is_none() => {
+            Some(_) if flow.validated > self.tenant.version && self.router_of(&flow).is_none() => {
                 return Err(DropReason::FlowCut.into());
             }
             Some(_) if self.router_of(&flow).is_none() => Err(DropReason::FlowCut),
-            _ if flow.judged < self.tenant.version => self.judge(&flow, seen.groups),
+            _ if flow.validated < self.tenant.version => self.evaluate_acl(&flow, meta.groups),
             _ => Ok(()),
         };
         match verdict {
-            Ok(()) if is_error => Ok(Admission::Related(flow)),
-            Ok(()) => Ok(self.follow_reopening(found, seen)?),
-            Err(reason) => Err(Refusal { reason, remedy: Remedy::Cut(found) }),
+            Ok(()) if is_error => Ok(CtState::Related(flow)),
+            Ok(()) => Ok(self.follow_reopening(found, meta)?),
+            Err(reason) => Err(Rejection { reason, follow_up: FollowUp::Cut(found) }),
         }
     }
 
     /// A peer's SYN may be forged, so it replaces a live flow only once the VM has answered it. The
     /// rules must allow the new connection all the same.
-    fn follow_reopening(&self, found: Found, seen: &Sighting) -> Result<Admission, DropReason> {
-        let (old, known) = (found.flow, Admission::Known(found));
-        let tcp = match seen.transport {
+    fn follow_reopening(&self, found: Found, meta: &PacketMeta) -> Result<CtState, DropReason> {
+        let (old, known) = (found.flow, CtState::Established(found));
+        let tcp = match meta.transport {
             Transport::Tcp(tcp) if tcp.flags.has(TcpFlags::SYN) => tcp,
             _ => return Ok(known),
         };
-        let is_news = match seen.side {
-            Side::Peer => tcp.flags.is_opening() && old.progress.has_answered(Side::Peer),
-            Side::Vm => tcp.flags.has(TcpFlags::ACK) && old.progress.peer_has_reopened(),
+        let is_news = match meta.side {
+            Side::Peer => tcp.flags.is_opening() && old.proto.has_answered(Side::Peer),
+            Side::Vm => tcp.flags.has(TcpFlags::ACK) && old.proto.peer_has_reopened(),
         };
         if !is_news {
             return Ok(known);
@@ -156,58 +161,58 @@ impl View<'_> {
         let mut new = Flow {
             opener: Side::Peer,
             opening: (tcp.acknowledgement.wrapping_sub(1) >> 16) as u16,
-            judged: self.tenant.version,
+            validated: self.tenant.version,
             changed: self.now,
             seen: self.now,
-            progress: Progress::default(),
+            proto: ProtoState::default(),
             ..old
         };
-        self.judge(&new, seen.groups)?;
-        new.progress.advance(seen.side, Side::Peer, seen.transport);
-        Ok(if seen.side == Side::Vm { Admission::New(new) } else { known })
+        self.evaluate_acl(&new, meta.groups)?;
+        new.proto.advance(meta.side, Side::Peer, meta.transport);
+        Ok(if meta.side == Side::Vm { CtState::New(new) } else { known })
     }
 
     /// The flow that a packet opens, without its translation, if the rules allow it.
-    pub(super) fn propose(&self, seen: &Sighting) -> Result<Flow, DropReason> {
-        if !seen.can_open() {
+    pub(super) fn new_flow(&self, meta: &PacketMeta) -> Result<Flow, DropReason> {
+        if !meta.can_open() {
             return Err(DropReason::NoFlow);
         }
-        let mut progress = Progress::default();
-        progress.advance(seen.side, seen.side, seen.transport);
+        let mut proto = ProtoState::default();
+        proto.advance(meta.side, meta.side, meta.transport);
         let flow = Flow {
-            owner: self.owner,
-            tuple: seen.tuple,
-            peer: seen.peer,
-            opener: seen.side,
-            opening: seen.opening(),
+            port_index: self.port_index,
+            tuple: meta.tuple,
+            peer: meta.peer,
+            opener: meta.side,
+            opening: meta.opening(),
             nat: None,
-            judged: self.tenant.version,
+            validated: self.tenant.version,
             changed: self.now,
             seen: self.now,
-            progress,
+            proto,
         };
-        self.judge(&flow, seen.groups).map(|()| flow)
+        self.evaluate_acl(&flow, meta.groups).map(|()| flow)
     }
 
     /// The rule that allows a flow, for `trace`.
     pub fn rule_for(&self, flow: &Flow) -> Option<Id> {
         let groups = self.tenant.ports.get(flow.peer).map_or(&[][..], |peer| peer.groups());
         let (direction, service) = flow.asked_for();
-        let other = Caller { address: flow.tuple.destination, groups };
+        let other = RemoteEndpoint { address: flow.tuple.destination, groups };
         self.tenant.rules.explain(&self.port.groups, direction, other, service)
     }
 
     /// A copy from before a loss may not know how far its flow has got.
     fn is_current(&self, flow: &Flow) -> bool {
-        self.pool.doubt.since.is_none_or(|since| flow.changed >= since)
+        self.pool.state_loss.since.is_none_or(|since| flow.changed >= since)
     }
 
     /// The VM acknowledges an answer that this flow never carried. It came through an earlier flow
     /// for the same SYN, so the peer knows the connection by another port.
-    fn is_mistaken(&self, flow: &Flow, seen: &Sighting) -> bool {
-        let Transport::Tcp(tcp) = seen.transport else { return false };
-        !flow.progress.has_answered(Side::Peer)
-            && seen.side == Side::Vm
+    fn is_mistaken(&self, flow: &Flow, meta: &PacketMeta) -> bool {
+        let Transport::Tcp(tcp) = meta.transport else { return false };
+        !flow.proto.has_answered(Side::Peer)
+            && meta.side == Side::Vm
             && tcp.flags.has(TcpFlags::ACK)
             && !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST)
             && flow.nat_kind() == Some(NatKind::Source)
@@ -216,20 +221,20 @@ impl View<'_> {
 
     /// This host may have opened the flow while it was behind. Then gateways have refused all its
     /// packets, and the peer may know the connection by a translation that another host made.
-    fn is_unproven(&self, flow: &Flow, seen: &Sighting) -> bool {
-        self.pool.doubt.bars_datagrams(self.now)
+    fn is_unproven(&self, flow: &Flow, meta: &PacketMeta) -> bool {
+        self.pool.state_loss.quarantines_datagrams(self.now)
             && flow.is_translated_datagram()
-            && seen.side == Side::Vm
-            && !flow.progress.has_answered(Side::Peer)
+            && meta.side == Side::Vm
+            && !flow.proto.has_answered(Side::Peer)
     }
 
-    fn is_stray(&self, flow: &Flow, seen: &Sighting) -> bool {
-        matches!(seen.transport, Transport::Tcp(tcp) if seen.side == Side::Peer && self.is_current(flow) && flow.is_stray(tcp))
+    fn is_stray(&self, flow: &Flow, meta: &PacketMeta) -> bool {
+        matches!(meta.transport, Transport::Tcp(tcp) if meta.side == Side::Peer && self.is_current(flow) && flow.is_stray(tcp))
     }
 
-    fn judge(&self, flow: &Flow, groups: &[Id]) -> Result<(), DropReason> {
+    fn evaluate_acl(&self, flow: &Flow, groups: &[Id]) -> Result<(), DropReason> {
         let (direction, service) = flow.asked_for();
-        let other = Caller { address: flow.tuple.destination, groups };
+        let other = RemoteEndpoint { address: flow.tuple.destination, groups };
         let rules = &self.tenant.rules;
         if !self.port.port_security || rules.allow(&self.port.groups, direction, other, service) {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use meshgate_wire::packet::{Arp, ETHERNET_BYTES, EtherType, Ethernet, Ipv4};
 
-use crate::local::dhcp;
+use crate::services::dhcp;
 
 /// What shows whether a guest can have connections from before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

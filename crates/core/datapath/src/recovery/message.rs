@@ -9,7 +9,7 @@ use meshgate_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::flows::{Flow, Millis, Nat, NatKind, Owner, Side};
+use crate::conntrack::{Flow, Millis, Nat, NatKind, PortIndex, Side};
 use crate::timeouts;
 
 /// Asks a gateway for its record of a port. From then on the gateway lets no earlier binding of
@@ -88,7 +88,12 @@ impl Translation {
 
     /// Of a flow that has just had a packet. `None` for TCP, and for a flow that is not translated.
     pub fn of(flow: &Flow) -> Option<Self> {
-        Some(Self::seen(private_source(flow)?, flow.public_tuple()?, flow.nat_kind()?, flow.judged))
+        Some(Self::seen(
+            private_source(flow)?,
+            flow.public_tuple()?,
+            flow.nat_kind()?,
+            flow.validated,
+        ))
     }
 
     /// Until it is this old, its host cannot have let it expire and given the tuple another.
@@ -106,11 +111,11 @@ impl Translation {
     }
 
     /// The flow to resume. It is judged again on its next packet, if the config has changed since.
-    pub fn flow(&self, owner: Owner, now: Millis) -> Flow {
+    pub fn flow(&self, port_index: PortIndex, now: Millis) -> Flow {
         let FlowKey { private, remote, protocol } = self.key;
         let (changed, is_ping) = (now.saturating_sub(self.age), protocol == protocol::ICMP);
         Flow {
-            owner,
+            port_index,
             tuple: Tuple {
                 protocol,
                 source: *private.ip(),
@@ -122,10 +127,10 @@ impl Translation {
             opener: if self.is_inbound { Side::Peer } else { Side::Vm },
             opening: if is_ping { u16::from_be_bytes([icmp::ECHO_REQUEST, 0]) } else { 0 },
             nat: Some(Nat { kind: self.kind, public: self.public }),
-            judged: self.version,
+            validated: self.version,
             changed,
             seen: changed,
-            progress: Flow::resumed_progress(self.longest_idle_limit()),
+            proto: Flow::resumed_proto(self.longest_idle_limit()),
         }
     }
 }
@@ -136,7 +141,7 @@ pub fn private_source(flow: &Flow) -> Option<PrivateSource> {
     (protocol != protocol::TCP && flow.nat.is_some()).then(|| PrivateSource {
         address: SocketAddrV4::new(source, source_port),
         is_inbound: flow.opener == Side::Peer,
-        idle_s: flow.progress.idle_limit(protocol).div_ceil(1000) as u16,
+        idle_s: flow.proto.idle_limit(protocol).div_ceil(1000) as u16,
     })
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use meshgate_model::{Epoch, HostId, HostRef, Id};
 
 use super::{FlowKey, Query, Report, Sign, Translation, digest_of, guest::Guest};
-use crate::flows::{Custody, DATAGRAM_IDLE, Doubt, Flow, Millis, Owner, Rotation};
+use crate::conntrack::{DATAGRAM_IDLE, Flow, Millis, Ownership, PortIndex, Rotation, StateLoss};
 
 /// After this long without a report, the port goes on with what the other gateways have said.
 const REPORT_TIMEOUT: Millis = 150;
@@ -45,9 +45,9 @@ struct Loss {
 }
 
 impl Loss {
-    fn of(custody: &Custody) -> Option<Self> {
-        let since = custody.doubt.since.filter(|&since| since != Doubt::NOT_YET)?;
-        Some(Self { generation: custody.holds, epoch: custody.known_at.epoch(), since })
+    fn of(ownership: &Ownership) -> Option<Self> {
+        let since = ownership.state_loss.since.filter(|&since| since != StateLoss::NOT_YET)?;
+        Some(Self { generation: ownership.holds, epoch: ownership.known_at.epoch(), since })
     }
 }
 
@@ -74,32 +74,35 @@ impl Recovery {
     /// from that of any earlier one.
     pub fn needed(
         current: Option<Box<Self>>,
-        custody: &Custody,
+        ownership: &Ownership,
         has_blocks: bool,
         seed: u64,
         now: Millis,
     ) -> Option<Box<Self>> {
-        let loss = Loss::of(custody)?;
+        let loss = Loss::of(ownership)?;
         if current.as_ref().is_some_and(|current| current.loss == loss) {
             return current;
         }
         // A guest that booted here has been nowhere else, unless it moved or a restore hides a move.
         let is_same_stay = |earlier: Loss| Loss { since: loss.since, ..earlier } == loss;
         let guest = current.filter(|it| is_same_stay(it.loss)).map(|it| it.guest);
-        let doubt = custody.doubt;
-        (doubt.bars_datagrams(now) || doubt.rotation != Rotation::Done || has_blocks).then(|| {
-            Box::new(Self {
-                loss,
-                round: seed,
-                guest: guest.unwrap_or(Guest::Silent { has_new_device: false }),
-                began: None,
-                last_report: 0,
-                gateways: BTreeMap::new(),
-                reported: Vec::new(),
-                incomplete_until: 0,
-                knows_datagrams: false,
+        let state_loss = ownership.state_loss;
+        (state_loss.quarantines_datagrams(now)
+            || state_loss.rotation != Rotation::Done
+            || has_blocks)
+            .then(|| {
+                Box::new(Self {
+                    loss,
+                    round: seed,
+                    guest: guest.unwrap_or(Guest::Silent { has_new_device: false }),
+                    began: None,
+                    last_report: 0,
+                    gateways: BTreeMap::new(),
+                    reported: Vec::new(),
+                    incomplete_until: 0,
+                    knows_datagrams: false,
+                })
             })
-        })
     }
 
     /// Starts asking, and returns whether that is new. Call [`poll`](Self::poll) if so.
@@ -163,7 +166,7 @@ impl Recovery {
 
     pub fn poll(
         &mut self,
-        owner: Owner,
+        port_index: PortIndex,
         fleet: &BTreeMap<HostId, SocketAddr>,
         now: Millis,
     ) -> Effects {
@@ -191,35 +194,36 @@ impl Recovery {
             let is_usable =
                 |(it, _): &mut (Translation, _)| is_complete || it.age < it.idle_limit();
             let usable = self.reported.extract_if(.., is_usable);
-            effects.flows.extend(usable.map(|(it, came)| it.flow(owner, came)));
+            effects.flows.extend(usable.map(|(it, came)| it.flow(port_index, came)));
         }
         effects
     }
 
     /// Lifts the restrictions on a port that what is now known makes needless. `spare` is the range
     /// that is its spare in the config.
-    pub fn conclude(&mut self, custody: &Custody, spare: Option<Id>, now: Millis) -> Doubt {
-        let mut doubt = custody.doubt;
+    pub fn conclude(&mut self, ownership: &Ownership, spare: Option<Id>, now: Millis) -> StateLoss {
+        let mut state_loss = ownership.state_loss;
         let has_booted = self.guest == Guest::Booted && self.has_waited(now);
         self.knows_datagrams |= has_booted || self.is_complete(now) || now >= self.timeout();
-        doubt.is_blind &= !self.knows_datagrams;
+        state_loss.tuples_unknown &= !self.knows_datagrams;
         if self.knows_datagrams {
             // Any later report is of flows that are over, and their ports may be given out again.
             self.reported = Vec::new();
         }
-        if doubt.rotation == Rotation::NeedsSpare {
+        if state_loss.rotation == Rotation::NeedsSpare {
             let is_unused = |&spare: &Id| {
                 self.is_answered()
                     && self.gateways.values().all(|it| it.unused_spare == Some(spare))
             };
             // An earlier host that is silent may still be giving out ports from the active ranges.
-            if has_booted && custody.settled {
-                doubt.rotation = Rotation::Done;
-            } else if let Some(spare) = spare.filter(|&id| id == doubt.spare).filter(is_unused) {
-                (doubt.rotation, doubt.spare) = (Rotation::UsingSpare, spare);
+            if has_booted && ownership.settled {
+                state_loss.rotation = Rotation::Done;
+            } else if let Some(spare) = spare.filter(|&id| id == state_loss.spare).filter(is_unused)
+            {
+                (state_loss.rotation, state_loss.spare) = (Rotation::UsingSpare, spare);
             }
         }
-        doubt
+        state_loss
     }
 
     /// When to poll again.

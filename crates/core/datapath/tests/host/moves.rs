@@ -68,7 +68,7 @@ fn an_old_host_that_is_cut_off_is_frozen_by_the_new_and_stays_so() {
         world.settle();
         assert_eq!(world.arrived.drain(..).map(|(_, host, _)| host).collect::<Vec<_>>(), [1]);
     }
-    assert_eq!(world.count("passed_on"), 4);
+    assert_eq!(world.count("redirected"), 4);
     assert_intact(&mut world, vm, &all);
 }
 
@@ -127,7 +127,7 @@ fn moves_may_outrun_their_handoffs() {
             world.publish();
             world.wait(100);
             assert_intact(&mut world, vm, &all);
-            assert_eq!(world.count("handoffs_overdue"), 0);
+            assert_eq!(world.count("migrations_overdue"), 0);
         }
     }
 }
@@ -205,7 +205,7 @@ fn without_the_old_host_every_datagram_tuple_is_in_doubt_for_one_idle_time() {
     assert!(world.send(vm, &all[1].request).is_some());
     world.wait(220_000);
     assert!(world.connect(vm, SERVER, UDP).is_some());
-    assert_eq!(world.count("handoffs_completed"), 1, "it still asks");
+    assert_eq!(world.count("migrations_completed"), 1, "it still asks");
 }
 
 #[test]

@@ -242,7 +242,7 @@ fn the_wait_does_not_begin_again_when_a_dead_host_comes_back_empty() {
     world.wait(10_000);
     world.restart(0, Disk::Blank);
     world.wait(2_000);
-    assert_eq!(world.count("handoffs_completed"), 1);
+    assert_eq!(world.count("migrations_completed"), 1);
     assert!(world.connect(vm, RESOLVER, UDP).is_some());
 }
 

@@ -103,7 +103,7 @@ fn a_packet_is_passed_on_once_at_most() {
     world.cut(0, true);
     world.edit(|cloud| cloud.bind(vm, 2));
     assert!(world.connect(client, "10.0.0.6:53", UDP).is_none());
-    assert_eq!((world.count("passed_on"), world.drops(DropReason::AlreadyForwarded)), (1, 1));
+    assert_eq!((world.count("redirected"), world.drops(DropReason::AlreadyForwarded)), (1, 1));
 }
 
 #[test]

@@ -49,7 +49,7 @@ fn a_move_needs_no_store_and_outlasts_restarts_of_every_agent() {
     world.store_down = false;
     world.edit(|cloud| cloud.bind(vm, 1));
     assert_intact(&mut world, vm, &all);
-    assert_eq!(world.count("handoffs_completed"), 0, "the activation began another handoff");
+    assert_eq!(world.count("migrations_completed"), 0, "the activation began another handoff");
 }
 
 #[test]
@@ -57,7 +57,7 @@ fn peers_and_gateways_stop_going_through_the_old_host() {
     let (mut world, vm, all) = prepared();
     resume(&mut world, vm, 1);
     assert_eq!(deliverers(&mut world, &all[..3]), [1; 3]);
-    assert_eq!(world.count("passed_on"), 1, "only the neighbour's first packet");
+    assert_eq!(world.count("redirected"), 1, "only the neighbour's first packet");
     world.hosts[0].kill();
     assert_eq!(deliverers(&mut world, &all), [1; 4]);
 

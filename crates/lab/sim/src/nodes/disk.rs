@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use meshgate_datapath::{FlowMemory, Words};
+use meshgate_datapath::{FlowMemory, PersistentMemory};
 use meshgate_sync::follow::log::Witness;
 use meshgate_wire::tunnel::Peers;
 use parking_lot::Mutex;
@@ -70,7 +70,10 @@ impl Disk {
             }),
             witness: FlowMemory::heap_words(WITNESS_BYTES),
         });
-        FlowMemory { table: Words::Heap(table.clone()), witness: Words::Heap(witness.clone()) }
+        FlowMemory {
+            table: PersistentMemory::Heap(table.clone()),
+            guard: PersistentMemory::Heap(witness.clone()),
+        }
     }
 
     pub fn peers(&self, floor: u64) -> Peers {

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, net::SocketAddr, rc::Rc};
 
 use meshgate_datapath::{
-    Host, Settings, Sink, Words,
+    Host, PersistentMemory, Settings, Sink,
     gateway::{Gateway, GatewaySettings, GatewaySink},
     timeouts,
 };
@@ -44,7 +44,7 @@ impl Role {
                 downtime,
                 hold_down: super::HOLD_DOWN,
             };
-            let fences = Words::Heap(disk.fences.clone());
+            let fences = PersistentMemory::Heap(disk.fences.clone());
             return Self::Gateway(Gateway::new(settings, peers).with_fences(fences).into());
         }
         let memory = disk.flow_memory(fleet.is_cramped);

@@ -61,11 +61,11 @@ fn help(key: &str) -> &'static str {
         "flows_opened" => "Flows opened",
         "flows_recovered" => "Lost flows that a gateway's record gave back",
         "gateway_probes_sent" => "Probes sent for want of proof that a gateway can be reached",
-        "handoffs_completed" => "Moves to this host that have stopped waiting for flows",
+        "migrations_completed" => "Moves to this host that have stopped waiting for flows",
         "moves_started_by_guests" => {
             "Moves to this host that began when the guest spoke here, before any activation"
         }
-        "handoffs_overdue" => "Moves to this host that went on without word from the old one",
+        "migrations_overdue" => "Moves to this host that went on without word from the old one",
         "healthy" => "1 while /healthz answers 200",
         "held" => "Packets that waited for config, a move or a first fragment",
         "held_packets" => "Packets that are waiting now",
@@ -77,7 +77,7 @@ fn help(key: &str) -> &'static str {
         "nat_record_flows" => "Translated flows in the record that hosts may ask for",
         "nat_record_overflows" => "Flows that the record had no room for",
         "outbound" => "Packets sent on from a host to the outside",
-        "passed_on" => "Packets passed on to a VM's new host",
+        "redirected" => "Packets passed on to a VM's new host",
         "probes_answered" => "Probes from hosts that were answered",
         "public_claims" => "Floating IPs, port forwardings and NAT ranges known",
         "range_asks_sent" => "Requests to grow, rotate or release NAT ranges",
@@ -87,7 +87,7 @@ fn help(key: &str) -> &'static str {
         "tenants" => "Tenants held",
         "tunnel_received" => "Datagrams from other agents",
         "tunnel_sent" => "Tenants' packets sent to other agents",
-        "turned_round" => "Packets from a VM to a public address of this cloud",
+        "hairpinned" => "Packets from a VM to a public address of this cloud",
         "underlay_sent" => "Datagrams of every kind sent to other agents",
         "underlay_sent_bytes" => "Bytes of those datagrams",
         "vm_received" => "Frames from VMs",

@@ -12,7 +12,7 @@ use std::{
 };
 
 use meshgate_datapath::{
-    FlowMemory, Host, Settings, Sink, Words,
+    FlowMemory, Host, PersistentMemory, Settings, Sink,
     gateway::{Gateway, GatewaySettings, GatewaySink},
 };
 use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeAsk, TenantId, Version};
@@ -109,7 +109,7 @@ impl Log {
 pub enum Disk {
     Kept,
     Empty,
-    /// Empty, and the witness is lost as well.
+    /// Empty, and the rollback guard is lost as well.
     Blank,
     Copy(Log, Vec<u64>),
 }
@@ -124,7 +124,7 @@ pub struct Node {
     lives: u64,
     log: Log,
     table: Arc<[AtomicU64]>,
-    witness: Arc<[AtomicU64]>,
+    guard: Arc<[AtomicU64]>,
 }
 
 impl Node {
@@ -138,7 +138,7 @@ impl Node {
             lives: 0,
             log: Log::default(),
             table: FlowMemory::heap_words(table_bytes),
-            witness: FlowMemory::heap_words((table_bytes / 64).max(4 << 10) * 17),
+            guard: FlowMemory::heap_words((table_bytes / 64).max(4 << 10) * 17),
         };
         node.restart(Disk::Kept, Duration::ZERO);
         node
@@ -165,7 +165,7 @@ impl Node {
     pub fn restart(&mut self, disk: Disk, now: Duration) {
         self.kill();
         if matches!(disk, Disk::Blank) {
-            self.witness = (0..self.witness.len()).map(|_| AtomicU64::new(0)).collect();
+            self.guard = (0..self.guard.len()).map(|_| AtomicU64::new(0)).collect();
         }
         let replacement = match disk {
             Disk::Kept => None,
@@ -178,17 +178,20 @@ impl Node {
         self.lives += 1;
         let seed = (self.lives << 8 | self.index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let settings = Settings { name: format!("agent-{}", self.index), seed };
-        let (table, witness) = (Words::Heap(self.table.clone()), Words::Heap(self.witness.clone()));
+        let (table, guard) = (
+            PersistentMemory::Heap(self.table.clone()),
+            PersistentMemory::Heap(self.guard.clone()),
+        );
         let peers = Peers::in_memory(16, self.lives << 32);
-        let mut host = Host::new(settings, FlowMemory { table, witness }, peers, now);
+        let mut host = Host::new(settings, FlowMemory { table, guard }, peers, now);
         self.log.from(0).for_each(|frame| host.apply(&frame, now, &mut self.outputs).unwrap());
         self.host = Some(host);
     }
 
-    /// With no witness, on an old config log that nothing has confirmed.
+    /// With no rollback guard, on an old config log that nothing has confirmed.
     pub fn reboot_on(&mut self, old: Disk, now: Duration) {
         self.kill();
-        self.witness = (0..self.witness.len()).map(|_| AtomicU64::new(0)).collect();
+        self.guard = (0..self.guard.len()).map(|_| AtomicU64::new(0)).collect();
         self.restart(old, now);
         self.host.iter_mut().for_each(|host| host.set_current(false));
     }
@@ -285,7 +288,7 @@ impl GatewayNode {
     fn start(index: usize, lives: u64, fences: &Arc<[AtomicU64]>) -> Gateway {
         let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
         Gateway::new(settings, Peers::in_memory(16, lives << 32 | 1))
-            .with_fences(Words::Heap(fences.clone()))
+            .with_fences(PersistentMemory::Heap(fences.clone()))
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 use meshgate_model::{HostId, HostRef, HostRole, Id, Object, Secret, Version};
 use meshgate_wire::stream::{Frame, FrameKind};
 
-use crate::table::{Slot, Table};
+use crate::slab::{Slot, Table};
 
 /// This host's view of the fleet's own tenant.
 #[derive(Debug, Default)]

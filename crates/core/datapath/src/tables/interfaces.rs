@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use meshgate_model::{Id, Mac};
 
 use super::prefix;
-use crate::table::{Index, Slab};
+use crate::slab::{Index, Slab};
 
 /// One address of a router's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

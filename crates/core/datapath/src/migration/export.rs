@@ -3,10 +3,10 @@
 use std::mem;
 
 use super::{
-    Holding, Mark, Pull, Record,
+    BindingStatus, Cursor, Pull, Record,
     message::{Chunk, Run},
 };
-use crate::flows::{FlowTable, Found, Owner};
+use crate::conntrack::{FlowTable, Found, PortIndex};
 
 /// The most chunks for one pull. They fit in the asker's socket buffer.
 const BURST_CHUNKS: usize = 48;
@@ -19,21 +19,26 @@ const UNCHANGED_BYTES: usize = 8;
 /// `held` is the port's number and holding, if this host has the binding that `pull` asks for.
 pub fn answer(
     pull: &Pull,
-    held: Option<(Owner, Holding)>,
+    held: Option<(PortIndex, BindingStatus)>,
     flows: &FlowTable,
-    mark: Mark,
+    cursor: Cursor,
 ) -> Vec<Chunk> {
-    let now = mark.time;
-    let since = pull.since.filter(|since| since.era == mark.era).map_or(0, |since| since.time);
-    let holding = held.map(|(_, holding)| holding.flipped(now));
+    let now = cursor.time;
+    let since = pull
+        .since
+        .filter(|since| since.sync_epoch == cursor.sync_epoch)
+        .map_or(0, |since| since.time);
+    let status = held.map(|(_, status)| status.flipped(now));
     let start =
-        |slots| Chunk { round: pull.round, mark, holding, slots, runs: Vec::new(), pause: false };
+        |slots| Chunk { round: pull.round, cursor, status, slots, runs: Vec::new(), pause: false };
     let mut chunks = Vec::new();
     'burst: for wanted in pull.slots.iter().take(BURST_CHUNKS) {
         let (mut chunk, mut bytes) = (start(wanted.clone()), 0);
-        let within = held.iter().flat_map(|&(owner, _)| {
+        let within = held.iter().flat_map(|&(port_index, _)| {
             let within = flows.iter_from(wanted.start).take_while(|found| found.slot < wanted.end);
-            within.filter(move |found| found.flow.owner == owner && !found.flow.is_expired(now))
+            within.filter(move |found| {
+                found.flow.port_index == port_index && !found.flow.is_expired(now)
+            })
         });
         for Found { slot, flow } in within {
             if bytes >= RUNS_BYTES {

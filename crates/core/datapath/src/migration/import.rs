@@ -6,14 +6,16 @@
 use meshgate_model::{Binding, HostId, HostRef, MAX_PREVIOUS_BINDINGS, Version};
 
 use super::{
-    Holding, Pull,
+    BindingStatus, Pull,
     message::Chunk,
     source::{SLOW_RETRY, Source},
 };
-use crate::flows::{Cover, Custody, Doubt, Doubted, Flow, FlowTable, Millis, Owner};
+use crate::conntrack::{
+    Flow, FlowTable, LossExtent, Millis, Ownership, PortIndex, StateLoss, Superseded,
+};
 
 /// With no news for this long, the port goes on with what was copied.
-pub const PATIENCE: Millis = 500;
+pub const IMPORT_TIMEOUT: Millis = 500;
 
 /// After this long the missing flows are given up.
 const GIVE_UP: Millis = 300_000;
@@ -25,7 +27,7 @@ const TURN: Millis = 50;
 const URGENT_RETRY: Millis = 40;
 
 #[derive(Debug)]
-pub struct Arrival {
+pub struct Import {
     me: HostRef,
     /// This host's own, once it is active. Until then the flows are copied ahead.
     pub generation: Option<u64>,
@@ -37,13 +39,13 @@ pub struct Arrival {
     /// The store has not activated the binding, so only the old host's answer can end the wait.
     pub needs_consent: bool,
     /// Flows that changed after the freeze.
-    pub late: Vec<Flow>,
+    pub post_freeze: Vec<Flow>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Conclusion {
+pub enum Outcome {
     /// Every flow has come, with this from the last host that had them all.
-    Complete(Holding),
+    Complete(BindingStatus),
     /// No more will come.
     Lost,
     /// Some host is silent.
@@ -51,11 +53,11 @@ pub enum Conclusion {
     Waiting,
 }
 
-impl Arrival {
+impl Import {
     /// Copies from the host that runs the VM, and straight into the table if the port has no flows
     /// of its own there. `seed` must differ from any earlier arrival's.
     pub fn ahead(me: HostRef, from: Binding, into_table: bool, seed: u64, now: Millis) -> Self {
-        let (sources, late) = (vec![Source::new(from, into_table)], Vec::new());
+        let (sources, post_freeze) = (vec![Source::new(from, into_table)], Vec::new());
         let (began, last_news, needs_consent) = (now, now, false);
         Self {
             me,
@@ -65,7 +67,7 @@ impl Arrival {
             last_news,
             next_round: seed,
             needs_consent,
-            late,
+            post_freeze,
         }
     }
 
@@ -88,7 +90,7 @@ impl Arrival {
     pub fn last(
         binding: Binding,
         previous: &[Binding],
-        custody: &Custody,
+        ownership: &Ownership,
         earlier: Option<Self>,
         seed: u64,
         now: Millis,
@@ -96,25 +98,24 @@ impl Arrival {
         let mut sources: Vec<_> = previous.iter().map(|&from| Source::new(from, false)).collect();
         for source in sources.iter_mut().filter(|source| source.binding.host.id == binding.host.id)
         {
-            let is_held = custody.holds == source.binding.generation;
-            source.answer = Some(is_held.then(|| Holding::of(custody)));
+            let is_held = ownership.holds == source.binding.generation;
+            source.answer = Some(is_held.then(|| BindingStatus::of(ownership)));
         }
         // A copy of any but the latest binding may have been overtaken.
         if let Some(latest) = sources.first_mut()
-            && let Some(copy) = earlier.and_then(|arrival| arrival.sources.into_iter().next())
+            && let Some(copy) = earlier.and_then(|import| import.sources.into_iter().next())
             && copy.binding == latest.binding
         {
             latest.resume(copy);
         }
         let (me, generation) = (binding.host, Some(binding.generation));
-        let mut arrival =
-            Self { generation, sources, ..Self::ahead(me, binding, false, seed, now) };
-        let is_own = custody.holds == binding.generation
-            || previous.iter().any(|from| from.generation == custody.holds);
+        let mut import = Self { generation, sources, ..Self::ahead(me, binding, false, seed, now) };
+        let is_own = ownership.holds == binding.generation
+            || previous.iter().any(|from| from.generation == ownership.holds);
         if is_own {
-            arrival.cover(Holding::of(custody));
+            import.supersede(BindingStatus::of(ownership));
         }
-        arrival
+        import
     }
 
     /// These bindings are known never to have run, so their hosts are not asked.
@@ -125,8 +126,8 @@ impl Arrival {
 
     /// Sends the pulls that are due, and says when to call again.
     pub fn poll(&mut self, now: Millis, mut send: impl FnMut(HostRef, Pull)) -> Millis {
-        let is_urgent = self.generation.is_some() && now < self.last_news + PATIENCE;
-        let mut due = if is_urgent { self.last_news + PATIENCE } else { now + SLOW_RETRY };
+        let is_urgent = self.generation.is_some() && now < self.last_news + IMPORT_TIMEOUT;
+        let mut due = if is_urgent { self.last_news + IMPORT_TIMEOUT } else { now + SLOW_RETRY };
         let relevant = self.relevant().len();
         for source in self.sources[..relevant].iter_mut().filter(|source| source.answer.is_none()) {
             if now >= source.pull_at {
@@ -148,8 +149,8 @@ impl Arrival {
         self.generation.is_none()
             && self.sources.iter().any(|s| s.binding.host.id == from && s.awaits(chunk))
             && chunk
-                .holding
-                .is_some_and(|holding| holding.never_stopped && (holding.settled || !ran_here))
+                .status
+                .is_some_and(|status| status.never_stopped && (status.settled || !ran_here))
     }
 
     /// Takes a chunk in. Call [`poll`](Self::poll) next.
@@ -157,7 +158,7 @@ impl Arrival {
         &mut self,
         from: HostId,
         chunk: &Chunk,
-        owner: Owner,
+        port_index: PortIndex,
         flows: &mut FlowTable,
         now: Millis,
     ) {
@@ -170,11 +171,11 @@ impl Arrival {
         if source.starts_over(chunk, now) {
             return;
         }
-        source.stage(chunk, owner, flows, now);
+        source.stage(chunk, port_index, flows, now);
         if source.advance(chunk, now) && self.generation.is_some() {
-            let holding = chunk.holding.map(|holding| holding.flipped(now));
-            source.answer = Some(holding);
-            holding.into_iter().for_each(|holding| self.cover(holding));
+            let status = chunk.status.map(|status| status.flipped(now));
+            source.answer = Some(status);
+            status.into_iter().for_each(|status| self.supersede(status));
         }
     }
 
@@ -182,15 +183,15 @@ impl Arrival {
         self.needs_consent && self.sources.first().is_some_and(|old| old.answer.is_none())
     }
 
-    pub fn conclusion(&self, now: Millis) -> Conclusion {
+    pub fn outcome(&self, now: Millis) -> Outcome {
         let relevant = self.relevant();
         let is_answered = relevant.iter().all(|source| source.answer.is_some());
         match relevant.last().and_then(Source::settled) {
-            _ if self.generation.is_none() || self.lacks_consent() => Conclusion::Waiting,
-            Some(holding) if is_answered => Conclusion::Complete(holding),
-            _ if is_answered || now >= self.began + GIVE_UP => Conclusion::Lost,
-            _ if now >= self.last_news + PATIENCE => Conclusion::Overdue,
-            _ => Conclusion::Waiting,
+            _ if self.generation.is_none() || self.lacks_consent() => Outcome::Waiting,
+            Some(status) if is_answered => Outcome::Complete(status),
+            _ if is_answered || now >= self.began + GIVE_UP => Outcome::Lost,
+            _ if now >= self.last_news + IMPORT_TIMEOUT => Outcome::Overdue,
+            _ => Outcome::Waiting,
         }
     }
 
@@ -200,7 +201,7 @@ impl Arrival {
     /// move, or the oldest bindings are forgotten.
     pub fn misses_nothing(&self, version: Version) -> bool {
         let has_given_all = |source: &Source| {
-            source.answer.is_some_and(|holding| holding.is_none_or(|holding| !holding.settled))
+            source.answer.is_some_and(|status| status.is_none_or(|status| !status.settled))
                 && Version(source.binding.generation).epoch() >= version.epoch()
         };
         self.sources.len() < MAX_PREVIOUS_BINDINGS && self.sources.iter().all(has_given_all)
@@ -209,31 +210,32 @@ impl Arrival {
     /// All that has come and is not yet in the table, oldest host first.
     pub fn flows(&self) -> impl Iterator<Item = &Flow> {
         let apart = self.relevant().iter().rev().filter(|source| !source.is_in_table);
-        apart.flat_map(Source::flows).chain(&self.late)
+        apart.flat_map(Source::flows).chain(&self.post_freeze)
     }
 
     /// Whether any flow that has come is translated.
     pub fn is_translated(&self) -> bool {
         let flows = self.relevant().iter().flat_map(Source::flows);
-        flows.chain(&self.late).any(|flow| flow.nat.is_some())
+        flows.chain(&self.post_freeze).any(|flow| flow.nat.is_some())
     }
 
     /// The bindings that turned out to have run, with what each holds.
-    pub fn holdings(&self) -> impl Iterator<Item = (Binding, Holding)> {
+    pub fn statuses(&self) -> impl Iterator<Item = (Binding, BindingStatus)> {
         self.relevant().iter().filter_map(|source| Some((source.binding, source.answer??)))
     }
 
     /// A later host has passed on an earlier binding's flows, so that one's host need not be asked.
-    fn cover(&mut self, later: Holding) {
-        let Some(Cover { generation, doubted }) = later.covers else { return };
-        let doubt = match doubted {
-            Doubted::Nothing => Doubt::default(),
-            Doubted::Everything => later.doubt,
-            Doubted::Ranges => Doubt { is_blind: false, ..later.doubt },
+    fn supersede(&mut self, later: BindingStatus) {
+        let Some(Superseded { generation, loss_extent }) = later.superseded else { return };
+        let state_loss = match loss_extent {
+            LossExtent::Nothing => StateLoss::default(),
+            LossExtent::Everything => later.state_loss,
+            LossExtent::Ranges => StateLoss { tuples_unknown: false, ..later.state_loss },
         };
         if let Some(source) = self.sources.iter_mut().find(|s| s.binding.generation == generation) {
             *source = Source::new(source.binding, false);
-            source.answer = Some(Some(Holding { settled: true, doubt, ..Holding::default() }));
+            source.answer =
+                Some(Some(BindingStatus { settled: true, state_loss, ..BindingStatus::default() }));
         }
     }
 

@@ -7,7 +7,7 @@ use super::{DATAGRAM_IDLE, Millis};
 
 /// Whose turn it is to hold a port's connections, as far as this host knows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Custody {
+pub struct Ownership {
     pub port: ObjectRef,
     /// The port existed at this version, so a later one without it means that it was deleted.
     /// Its epoch is the latest restore that the rest allows for.
@@ -17,7 +17,7 @@ pub struct Custody {
     /// No earlier host has anything to add to them.
     pub settled: bool,
     /// Until then, an earlier binding that was settled, and whose flows are among them.
-    pub covers: Option<Cover>,
+    pub superseded: Option<Superseded>,
     /// Some of them were translated, so losing them is not harmless.
     pub translated: bool,
     /// The newest binding on another host. No older one may become active here: this is the freeze.
@@ -28,12 +28,12 @@ pub struct Custody {
     /// The generation of a move that was already prepared when this record began, after a reboot.
     /// This host cannot know whether it had stopped the port for that move, or taken it over.
     pub unknown_move: u64,
-    pub doubt: Doubt,
+    pub state_loss: StateLoss,
     /// A range that is being given back, and must not be used again.
     pub retiring: Option<Id>,
 }
 
-impl Custody {
+impl Ownership {
     /// Notes a later binding on another host.
     pub fn yield_to(&mut self, later: Binding) {
         // A restore may have erased the last one, and the VM's newest flows went there.
@@ -42,7 +42,7 @@ impl Custody {
                 && Version(last.generation).epoch() < Version(later.generation).epoch()
         };
         if self.holds != 0 && self.successor.is_some_and(is_erased) {
-            self.doubt.lose_state(true);
+            self.state_loss.lose_state(true);
         }
         self.successor = Some(later);
     }
@@ -50,14 +50,18 @@ impl Custody {
     /// A restore may have erased a move that this host never heard of. The host that had the VM
     /// meanwhile got no answer from here and so kept off these ranges, but its tuples are unknown.
     pub fn suspect_erased_move(&mut self) {
-        (self.doubt.since, self.doubt.is_blind) = (Some(Doubt::NOT_YET), true);
-        self.covers.iter_mut().for_each(|cover| cover.doubted = Doubted::Everything);
+        (self.state_loss.since, self.state_loss.tuples_unknown) = (Some(StateLoss::NOT_YET), true);
+        self.superseded
+            .iter_mut()
+            .for_each(|supersede| supersede.loss_extent = LossExtent::Everything);
     }
 
     /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.
     pub fn lose_imports(&mut self) {
-        self.doubt.lose_state(true);
-        self.covers.iter_mut().for_each(|cover| cover.doubted = Doubted::Everything);
+        self.state_loss.lose_state(true);
+        self.superseded
+            .iter_mut()
+            .for_each(|supersede| supersede.loss_extent = LossExtent::Everything);
     }
 
     /// The least generation that may be active here.
@@ -69,14 +73,14 @@ impl Custody {
 /// A host that the VM comes back to has nothing left under the old generation. A later asker would
 /// take that for a binding that never ran, and trust a still older copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cover {
+pub struct Superseded {
     pub generation: u64,
-    pub doubted: Doubted,
+    pub loss_extent: LossExtent,
 }
 
 /// How much of the covering host's doubt would remain if the covered binding could be asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Doubted {
+pub enum LossExtent {
     Nothing,
     Everything,
     /// It had lost state, but knew every datagram tuple.
@@ -85,11 +89,11 @@ pub enum Doubted {
 
 /// What follows from lost state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubt {
-    /// When packets first came again after the loss, or [`Doubt::NOT_YET`].
+pub struct StateLoss {
+    /// When packets first came again after the loss, or [`StateLoss::NOT_YET`].
     pub since: Option<Millis>,
     /// Not even the tuples of the lost flows are known.
-    pub is_blind: bool,
+    pub tuples_unknown: bool,
     pub rotation: Rotation,
     /// The newest spare range that may ever have carried a connection.
     pub spare: Id,
@@ -101,19 +105,23 @@ pub enum Rotation {
     /// The active ranges are safe.
     #[default]
     Done,
-    /// Only [`Doubt::spare`] is safe, until the config shows it active.
+    /// Only [`StateLoss::spare`] is safe, until the config shows it active.
     UsingSpare,
-    /// Nothing is safe but a spare that is newer than [`Doubt::spare`].
+    /// Nothing is safe but a spare that is newer than [`StateLoss::spare`].
     NeedsSpare,
 }
 
-impl Doubt {
+impl StateLoss {
     /// The port has not been active since, so no tuple could be seen.
     pub const NOT_YET: Millis = Millis::MAX;
 
-    pub fn lose_state(&mut self, is_blind: bool) {
-        *self =
-            Self { since: Some(Self::NOT_YET), is_blind, rotation: Rotation::NeedsSpare, ..*self };
+    pub fn lose_state(&mut self, tuples_unknown: bool) {
+        *self = Self {
+            since: Some(Self::NOT_YET),
+            tuples_unknown,
+            rotation: Rotation::NeedsSpare,
+            ..*self
+        };
     }
 
     /// Keeps off the active ranges until this host's own config shows the last rotation as done.
@@ -123,17 +131,18 @@ impl Doubt {
         }
     }
 
-    pub fn extent(&self) -> Doubted {
-        match (self.since, self.is_blind) {
-            (None, _) => Doubted::Nothing,
-            (Some(_), true) => Doubted::Everything,
-            (Some(_), false) => Doubted::Ranges,
+    pub fn extent(&self) -> LossExtent {
+        match (self.since, self.tuples_unknown) {
+            (None, _) => LossExtent::Nothing,
+            (Some(_), true) => LossExtent::Everything,
+            (Some(_), false) => LossExtent::Ranges,
         }
     }
 
     /// Whether a datagram with no flow may belong to a connection that was forgotten.
-    pub fn bars_datagrams(&self, now: Millis) -> bool {
-        self.is_blind && self.since.is_some_and(|since| now.saturating_sub(since) <= DATAGRAM_IDLE)
+    pub fn quarantines_datagrams(&self, now: Millis) -> bool {
+        self.tuples_unknown
+            && self.since.is_some_and(|since| now.saturating_sub(since) <= DATAGRAM_IDLE)
     }
 }
 
@@ -143,9 +152,12 @@ mod tests {
 
     #[test]
     fn a_host_that_dropped_imported_flows_does_not_vouch_for_the_binding_that_they_came_from() {
-        let covers = Some(Cover { generation: 1, doubted: Doubted::Nothing });
-        let mut custody = Custody { covers, ..Custody::default() };
-        custody.lose_imports();
-        assert_eq!(custody.covers, Some(Cover { generation: 1, doubted: Doubted::Everything }));
+        let superseded = Some(Superseded { generation: 1, loss_extent: LossExtent::Nothing });
+        let mut ownership = Ownership { superseded, ..Ownership::default() };
+        ownership.lose_imports();
+        assert_eq!(
+            ownership.superseded,
+            Some(Superseded { generation: 1, loss_extent: LossExtent::Everything })
+        );
     }
 }

@@ -13,7 +13,7 @@ use meshgate_model::{Binding, Id, Mac, Port};
 use smallvec::SmallVec;
 
 use super::{Hosts, v4, v4_net};
-use crate::table::{Index, Slab, Slot, Table};
+use crate::slab::{Index, Slab, Slot, Table};
 
 const UNBOUND: Slot = Slot::MAX;
 
@@ -48,12 +48,12 @@ struct Extras {
 
 /// A port, as the other ports of its tenant see it.
 #[derive(Clone, Copy, Debug)]
-pub struct Neighbour<'a> {
+pub struct PortEntry<'a> {
     row: &'a Row,
     class: &'a Class,
 }
 
-impl<'a> Neighbour<'a> {
+impl<'a> PortEntry<'a> {
     pub fn id(self) -> Id {
         Id(join(self.class.id_high, self.row.id_low))
     }
@@ -125,12 +125,12 @@ impl Ports {
         self.rows.len()
     }
 
-    pub fn get(&self, id: Id) -> Option<Neighbour<'_>> {
+    pub fn get(&self, id: Id) -> Option<PortEntry<'_>> {
         self.slot_of(id).map(|slot| self.at(slot))
     }
 
     /// The bound port whose fixed IP this is.
-    pub fn with_address(&self, network: Id, address: Ipv4Addr) -> Option<Neighbour<'_>> {
+    pub fn with_address(&self, network: Id, address: Ipv4Addr) -> Option<PortEntry<'_>> {
         let is_first = |slot| self.rows[slot].address == address && self.is_on(slot, network);
         let slot = self.by_address.find(address_key(network.0 as u32, address), is_first);
         let slot = slot.or_else(|| {
@@ -147,7 +147,7 @@ impl Ports {
         network: Id,
         address: Ipv4Addr,
         subnet_length: u8,
-    ) -> Option<(Neighbour<'_>, Mac)> {
+    ) -> Option<(PortEntry<'_>, Mac)> {
         if let Some(port) = self.with_address(network, address) {
             return Some((port, port.mac()));
         }
@@ -159,7 +159,7 @@ impl Ports {
     }
 
     /// The bound port that takes a frame with these destinations.
-    pub fn switch(&self, network: Id, mac: Mac, address: Ipv4Addr) -> Option<Neighbour<'_>> {
+    pub fn switch(&self, network: Id, mac: Mac, address: Ipv4Addr) -> Option<PortEntry<'_>> {
         self.with_address(network, address).filter(|port| port.mac() == mac).or_else(|| {
             let sharing = self.by_mac.range((network, mac, 0)..=(network, mac, Slot::MAX));
             let sharing = sharing.map(|&(.., slot)| self.at(slot));
@@ -301,9 +301,9 @@ impl Ports {
         self.at(slot).network() == network
     }
 
-    fn at(&self, slot: Slot) -> Neighbour<'_> {
+    fn at(&self, slot: Slot) -> PortEntry<'_> {
         let row = &self.rows[slot];
-        Neighbour { row, class: &self.classes.at(row.class).0 }
+        PortEntry { row, class: &self.classes.at(row.class).0 }
     }
 }
 

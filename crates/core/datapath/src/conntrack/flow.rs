@@ -9,8 +9,8 @@ use meshgate_model::{Direction, Id, Version};
 use meshgate_wire::packet::{Tcp, TcpFlags, Transport, Tuple, protocol};
 use serde::{Deserialize, Serialize};
 
-use super::{Millis, Owner, Progress, Side, State, progress::flag, witness::Shadow};
-use crate::{config::Service, timeouts};
+use super::{Millis, PortIndex, ProtoState, Side, State, guard::Tombstone, proto_state::flag};
+use crate::{tables::Service, timeouts};
 
 /// A flow in the table and in a state message. Changing the layout changes both formats.
 ///
@@ -39,15 +39,15 @@ const TIME_BITS: u32 = 40;
 const MAX_QUIET_S: u64 = (1 << (64 - TIME_BITS - flag::COUNT)) - 1;
 const _: () = assert!(timeouts::TCP_ESTABLISHED / 16 < MAX_QUIET_S * 1000);
 
-/// Set in a shadow's second word if its flow is a stream.
-const SHADOW_STREAM: u64 = 1 << 7;
+/// Set in a tombstone's second word if its flow is a stream.
+const TOMBSTONE_STREAM: u64 = 1 << 7;
 
 /// A flow is young until its opener's sequence numbers have left their first two blocks.
 const YOUNG_BLOCKS: u16 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Flow {
-    pub owner: Owner,
+    pub port_index: PortIndex,
     /// As the VM sends it.
     pub tuple: Tuple,
     /// The port at the other end, or the outside's.
@@ -56,13 +56,13 @@ pub struct Flow {
     /// Of its first packet: the ICMP type and code, or the high half of the TCP sequence number.
     pub opening: u16,
     pub nat: Option<Nat>,
-    pub judged: Version,
+    pub validated: Version,
     /// When its progress last changed, or its timer was last renewed. A move copies again only
     /// what has changed, so a packet renews the timer only once a sixteenth of it has run.
     pub changed: Millis,
     /// When its last packet came, to the second.
     pub seen: Millis,
-    pub progress: Progress,
+    pub proto: ProtoState,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,28 +96,28 @@ impl Flow {
     /// The time of a lost flow until its port is active, since no packet can renew it before.
     pub const NOT_YET: Millis = (1 << TIME_BITS) - 1;
 
-    /// What is left of a flow when only its shadow is.
-    pub(super) fn lost([addresses, rest]: Shadow) -> Self {
+    /// What is left of a flow when only its tombstone is.
+    pub(super) fn lost([addresses, rest]: Tombstone) -> Self {
         let flow = Self::unpack([addresses, rest & !0xffff_00ff, 0, rest & 0xffff_0000, 0, 0, 0]);
         let nat = Some(Nat::LOST);
-        let mut progress = Progress::ANSWERED;
-        progress.set_stream(rest & SHADOW_STREAM != 0);
-        Self { nat, changed: Self::NOT_YET, seen: Self::NOT_YET, progress, ..flow }
+        let mut proto = ProtoState::ANSWERED;
+        proto.set_stream(rest & TOMBSTONE_STREAM != 0);
+        Self { nat, changed: Self::NOT_YET, seen: Self::NOT_YET, proto, ..flow }
     }
 
     /// The progress of a flow of datagrams that is taken up again, with that idle timeout.
-    pub fn resumed_progress(idle_limit: Millis) -> Progress {
-        let mut progress = Progress::ANSWERED;
-        progress.set_stream(idle_limit >= timeouts::UDP_STREAM);
-        progress
+    pub fn resumed_proto(idle_limit: Millis) -> ProtoState {
+        let mut proto = ProtoState::ANSWERED;
+        proto.set_stream(idle_limit >= timeouts::UDP_STREAM);
+        proto
     }
 
     /// Its first two words, with the owner in place of the public port.
-    pub(super) fn shadow(&self) -> Option<Shadow> {
+    pub(super) fn tombstone(&self) -> Option<Tombstone> {
         (self.nat.is_some() && self.tuple.protocol != protocol::TCP).then(|| {
             let [addresses, ports, ..] = self.pack();
-            let stream = if self.progress.is_stream() { SHADOW_STREAM } else { 0 };
-            [addresses, ports & !0xffff_00ff | u64::from(self.owner.0) << 16 | stream | 1]
+            let stream = if self.proto.is_stream() { TOMBSTONE_STREAM } else { 0 };
+            [addresses, ports & !0xffff_00ff | u64::from(self.port_index.0) << 16 | stream | 1]
         })
     }
 
@@ -132,7 +132,7 @@ impl Flow {
     }
 
     pub fn state(&self) -> State {
-        self.progress.state()
+        self.proto.state()
     }
 
     pub fn nat_kind(&self) -> Option<NatKind> {
@@ -163,18 +163,18 @@ impl Flow {
 
     /// How long it may stay idle, as it is now.
     pub fn idle_limit(&self) -> Millis {
-        self.progress.idle_limit(self.tuple.protocol)
+        self.proto.idle_limit(self.tuple.protocol)
     }
 
     /// Whether a VM that can get no other NAT port may have this one's. It is then a TCP connection
     /// that both ends have closed, or a DNS or NTP exchange that its client has finished with.
     pub fn may_yield_port(&self, now: Millis) -> bool {
         if self.tuple.protocol == protocol::TCP {
-            return self.progress.has_closed_cleanly()
+            return self.proto.has_closed_cleanly()
                 && now >= self.changed + timeouts::TCP_CLOSED_SHORTEST;
         }
         let quiet =
-            if self.progress.is_stream() { timeouts::UDP_SHORT } else { timeouts::UDP_SHORTEST };
+            if self.proto.is_stream() { timeouts::UDP_SHORT } else { timeouts::UDP_SHORTEST };
         // `seen` is rounded down to the second.
         self.is_short_service() && now >= self.seen + 1_000 + quiet
     }
@@ -190,60 +190,60 @@ impl Flow {
     }
 
     /// Its progress after one more packet.
-    pub fn progress_after(&self, side: Side, transport: Transport, now: Millis) -> Progress {
-        let mut progress = self.progress;
-        progress.set_cut(false);
+    pub fn proto_after(&self, side: Side, transport: Transport, now: Millis) -> ProtoState {
+        let mut proto = self.proto;
+        proto.set_cut(false);
         // A late copy of the SYN that opened it does not ask for a new connection.
         let is_copy = matches!(transport, Transport::Tcp(tcp)
             if tcp.flags.is_opening() && self.blocks_to(tcp.sequence) == 0);
         if !(is_copy && side == Side::Peer && self.opener == Side::Peer) {
-            progress.advance(side, self.opener, transport);
+            proto.advance(side, self.opener, transport);
         }
         if let Transport::Tcp(tcp) = transport
             && (side, self.opener) == (Side::Vm, Side::Vm)
             && !tcp.flags.has(TcpFlags::RST)
             && self.blocks_to(tcp.sequence) >= YOUNG_BLOCKS
         {
-            progress.bits |= flag::MATURE;
+            proto.bits |= flag::MATURE;
         }
         if matches!(transport, Transport::Udp | Transport::Other) {
-            progress.set_stream(if self.is_short_service() {
-                self.state() == State::Established && self.is_due(self.progress, now)
+            proto.set_stream(if self.is_short_service() {
+                self.state() == State::Established && self.is_due(self.proto, now)
             } else {
-                progress.state() == State::Established
+                proto.state() == State::Established
             });
         }
-        progress
+        proto
     }
 
     /// Whether the peer's segment belongs to an earlier connection on the same public port, which
     /// may have been another socket's or another VM's. That can be told only while the flow is young.
     pub fn is_stray(&self, tcp: Tcp) -> bool {
-        let progress = self.progress;
+        let proto = self.proto;
         if self.nat.is_none() || self.opener == Side::Peer {
             return false;
         }
         if !tcp.flags.has(TcpFlags::ACK) {
             return !tcp.flags.has(TcpFlags::SYN | TcpFlags::RST);
         }
-        if progress.has_answered(Side::Peer) {
+        if proto.has_answered(Side::Peer) {
             // A segment that starts in the last young block may end in the next.
             return self.nat_kind() == Some(NatKind::Source)
-                && !progress.has(flag::MATURE)
+                && !proto.has(flag::MATURE)
                 && self.blocks_to(tcp.acknowledgement) > YOUNG_BLOCKS;
         }
         if tcp.flags.has(TcpFlags::RST) {
-            return !progress.acknowledges_syn(tcp);
+            return !proto.acknowledges_syn(tcp);
         }
         // A server in TIME_WAIT answers a SYN with a bare ACK of the old connection. The VM must
         // get that: it sends a reset, which frees the port there, and repeats its SYN at once.
         let is_bare = tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN);
-        !is_bare && !progress.completes_handshake(tcp, self.opener)
+        !is_bare && !proto.completes_handshake(tcp, self.opener)
     }
 
     /// Whether its SYN should try another source NAT port, because the server will not free this one.
     pub fn needs_another_port(&self) -> bool {
-        self.nat_kind() == Some(NatKind::Source) && self.progress.is_tuple_busy()
+        self.nat_kind() == Some(NatKind::Source) && self.proto.is_tuple_busy()
     }
 
     /// How many blocks of 64 KiB a sequence number is past the opener's first.
@@ -251,17 +251,17 @@ impl Flow {
         ((sequence >> 16) as u16).wrapping_sub(self.opening)
     }
 
-    /// Whether a packet that takes its progress to `progress` renews its timer.
-    pub fn is_due(&self, progress: Progress, now: Millis) -> bool {
-        now.saturating_sub(self.changed) > progress.idle_limit(self.tuple.protocol) / 16
+    /// Whether a packet that takes its progress to `proto` renews its timer.
+    pub fn is_due(&self, proto: ProtoState, now: Millis) -> bool {
+        now.saturating_sub(self.changed) > proto.idle_limit(self.tuple.protocol) / 16
     }
 
-    /// Notes a packet, which took its progress to `progress`.
-    pub fn see(&mut self, progress: Progress, now: Millis) {
-        if self.is_due(progress, now) || progress.differs_in_state(self.progress) {
+    /// Notes a packet, which took its progress to `proto`.
+    pub fn see(&mut self, proto: ProtoState, now: Millis) {
+        if self.is_due(proto, now) || proto.differs_in_state(self.proto) {
             self.changed = now;
         }
-        (self.progress, self.seen) = (progress, now);
+        (self.proto, self.seen) = (proto, now);
     }
 
     /// Whether both describe the same connection, perhaps at different times.
@@ -275,11 +275,11 @@ impl Flow {
         let rank = |flow: &Self| (!flow.is_block(), flow.changed);
         let standing = if self.peer != other.peer && self.nat.or(other.nat).is_none() {
             // The address has changed hands.
-            self.judged.cmp(&other.judged)
+            self.validated.cmp(&other.validated)
         } else if self.is_translated_datagram() && other.is_translated_datagram() {
             // Gateways let no host that is behind open one, so that host's has never been used.
             let answered = other.retranslates(self).cmp(&self.retranslates(other));
-            self.judged.cmp(&other.judged).then(answered)
+            self.validated.cmp(&other.validated).then(answered)
         } else {
             Ordering::Equal
         };
@@ -309,16 +309,17 @@ impl Flow {
             halves(source.to_bits(), destination.to_bits()),
             ports << 16 | u64::from(protocol) << 8 | flags,
             self.peer.0,
-            halves(public.ip().to_bits(), u32::from(self.owner.0) << 16 | u32::from(self.opening)),
-            self.judged.0,
-            self.changed << (64 - TIME_BITS)
-                | quiet_s << flag::COUNT
-                | u64::from(self.progress.bits),
-            halves(self.progress.awaited, self.progress.expected),
+            halves(
+                public.ip().to_bits(),
+                u32::from(self.port_index.0) << 16 | u32::from(self.opening),
+            ),
+            self.validated.0,
+            self.changed << (64 - TIME_BITS) | quiet_s << flag::COUNT | u64::from(self.proto.bits),
+            halves(self.proto.awaited, self.proto.expected),
         ]
     }
 
-    pub fn unpack([addresses, ports, peer, public, judged, time, numbers]: Packed) -> Self {
+    pub fn unpack([addresses, ports, peer, public, validated, time, numbers]: Packed) -> Self {
         let kind = match ports >> 1 & 7 {
             0 => None,
             1 => Some(NatKind::Source),
@@ -330,7 +331,7 @@ impl Flow {
         let address = SocketAddrV4::new(((public >> 32) as u32).into(), (ports >> 16) as u16);
         let changed = time >> (64 - TIME_BITS);
         Self {
-            owner: Owner((public >> 16) as u16),
+            port_index: PortIndex((public >> 16) as u16),
             tuple: Tuple {
                 protocol: (ports >> 8) as u8,
                 source: ((addresses >> 32) as u32).into(),
@@ -342,10 +343,10 @@ impl Flow {
             opener: if ports & 1 == 0 { Side::Vm } else { Side::Peer },
             opening: public as u16,
             nat: kind.map(|kind| Nat { kind, public: address }),
-            judged: Version(judged),
+            validated: Version(validated),
             changed,
             seen: changed + (time >> flag::COUNT & MAX_QUIET_S) * 1000,
-            progress: Progress {
+            proto: ProtoState {
                 bits: (time % (1 << flag::COUNT)) as u16,
                 awaited: (numbers >> 32) as u32,
                 expected: numbers as u32,

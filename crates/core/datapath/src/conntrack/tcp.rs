@@ -10,7 +10,7 @@
 
 use meshgate_wire::packet::{Tcp, TcpFlags};
 
-use super::{Progress, Side, progress::flag::*};
+use super::{ProtoState, Side, proto_state::flag::*};
 
 /// A number this little behind the latest is a retransmission, or lags behind data in flight. One
 /// that is further off shows that the flow's own number is out of date.
@@ -21,7 +21,7 @@ const MAX_EARLY_DATA: u32 = 1 << 20;
 
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
-impl Progress {
+impl ProtoState {
     pub(super) fn vm_segment(&mut self, tcp: Tcp) {
         let (is_syn, end) = (tcp.flags.has(TcpFlags::SYN), end_of(tcp));
         let in_handshake = !self.has(PEER_ANSWERED);
@@ -217,7 +217,7 @@ mod tests {
     use meshgate_wire::packet::Transport;
 
     use super::*;
-    use crate::flows::State::{self, *};
+    use crate::conntrack::State::{self, *};
 
     /// The VM counts from 100 and the peer from 500. Each segment is its direction (`>` is from
     /// the VM), its flags, its sequence and acknowledgement numbers, and any length.
@@ -282,14 +282,14 @@ mod tests {
     }
 
     /// The progress after each segment, with all numbers moved on by `offset`.
-    fn history(script: &str, offset: u32) -> Vec<Progress> {
+    fn history(script: &str, offset: u32) -> Vec<ProtoState> {
         let opener = if script.starts_with('>') { Side::Vm } else { Side::Peer };
-        let mut progress = Progress::default();
+        let mut proto = ProtoState::default();
         let step = |(side, mut tcp): (Side, Tcp)| {
             tcp.sequence = tcp.sequence.wrapping_add(offset);
             tcp.acknowledgement = tcp.acknowledgement.wrapping_add(offset);
-            progress.advance(side, opener, Transport::Tcp(tcp));
-            progress
+            proto.advance(side, opener, Transport::Tcp(tcp));
+            proto
         };
         script.split(", ").map(segment).map(step).collect()
     }

@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, ops::Range};
 use meshgate_model::{Binding, HostRef};
 
 use super::{
-    Holding, Mark, Pull,
+    BindingStatus, Cursor, Pull,
     message::{Chunk, Run},
 };
 use crate::{
-    flows::{Flow, FlowTable, Millis, Owner},
-    table::Slot,
+    conntrack::{Flow, FlowTable, Millis, PortIndex},
+    slab::Slot,
 };
 
 const FIRST_RETRY: Millis = 10;
@@ -27,14 +27,14 @@ pub struct Source {
     /// The copy is kept in the flow table too, so that a freeze has little left to put there.
     pub is_in_table: bool,
     /// Its host's last word, after the freeze.
-    pub answer: Option<Option<Holding>>,
+    pub answer: Option<Option<BindingStatus>>,
     /// When its host was first asked, or last heard.
     pub contact: Option<Millis>,
     pub pull_at: Millis,
     retry: Millis,
     /// By their slots there.
     flows: BTreeMap<Slot, Flow>,
-    copied: Option<Mark>,
+    copied: Option<Cursor>,
     round: Option<Round>,
 }
 
@@ -42,7 +42,7 @@ pub struct Source {
 struct Round {
     id: u64,
     missing: Vec<Range<Slot>>,
-    began: Option<Mark>,
+    began: Option<Cursor>,
 }
 
 impl Source {
@@ -69,8 +69,8 @@ impl Source {
         self.flows.values()
     }
 
-    pub fn settled(&self) -> Option<Holding> {
-        self.answer.flatten().filter(|holding| holding.settled)
+    pub fn settled(&self) -> Option<BindingStatus> {
+        self.answer.flatten().filter(|status| status.settled)
     }
 
     /// `id` names the round, if this pull begins one.
@@ -106,8 +106,9 @@ impl Source {
     pub fn starts_over(&mut self, chunk: &Chunk, now: Millis) -> bool {
         let began = self.round.as_ref().and_then(|round| round.began);
         // A flow may now be in another slot, and forgetting the old one would take it out of the table.
-        self.is_in_table &= began.or(self.copied).is_none_or(|mark| mark.era == chunk.mark.era);
-        let is_mixed = began.is_some_and(|began| began.era != chunk.mark.era);
+        self.is_in_table &=
+            began.or(self.copied).is_none_or(|cursor| cursor.sync_epoch == chunk.cursor.sync_epoch);
+        let is_mixed = began.is_some_and(|began| began.sync_epoch != chunk.cursor.sync_epoch);
         if is_mixed {
             (self.round, self.copied, self.pull_at) = (None, None, now);
         }
@@ -115,7 +116,13 @@ impl Source {
     }
 
     /// Makes the copy of the chunk's slots what the chunk says.
-    pub fn stage(&mut self, chunk: &Chunk, owner: Owner, table: &mut FlowTable, now: Millis) {
+    pub fn stage(
+        &mut self,
+        chunk: &Chunk,
+        port_index: PortIndex,
+        table: &mut FlowTable,
+        now: Millis,
+    ) {
         let mut next = chunk.slots.start;
         for &(slot, run) in &chunk.runs {
             next = match run {
@@ -125,7 +132,7 @@ impl Source {
                 }
                 Run::Changed(record) => {
                     self.forget(next..slot.saturating_add(1), table);
-                    self.keep(slot, record.flow(owner, now), table);
+                    self.keep(slot, record.flow(port_index, now), table);
                     slot.saturating_add(1)
                 }
             };
@@ -140,7 +147,8 @@ impl Source {
         let rest = |gap: &Range<Slot>| [gap.start..gap.end.min(start), gap.start.max(end)..gap.end];
         round.missing = round.missing.iter().flat_map(rest).filter(|gap| !gap.is_empty()).collect();
         // The answer to a repeated pull may overtake the first, and the copy is as old as the older.
-        let began = round.began.filter(|began| began.time <= chunk.mark.time).unwrap_or(chunk.mark);
+        let began =
+            round.began.filter(|began| began.time <= chunk.cursor.time).unwrap_or(chunk.cursor);
         round.began = Some(began);
         let is_complete = round.missing.is_empty();
         (self.contact, self.retry) = (Some(now), FIRST_RETRY);

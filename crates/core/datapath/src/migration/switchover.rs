@@ -7,7 +7,7 @@
 use meshgate_model::{Binding, HostId, Port, Version};
 use meshgate_wire::packet::{EtherType, Ethernet};
 
-use crate::flows::{Custody, Millis};
+use crate::conntrack::{Millis, Ownership};
 
 /// How often a new host repeats where the VM is, until the store has recorded the move.
 const ANNOUNCE_GAP: Millis = 1_000;
@@ -22,7 +22,7 @@ pub struct Switchover<'a> {
     pub port: &'a Port,
     /// Of the config that `port` is from.
     pub version: Version,
-    pub custody: &'a Custody,
+    pub ownership: &'a Ownership,
 }
 
 impl<'a> Switchover<'a> {
@@ -33,7 +33,7 @@ impl<'a> Switchover<'a> {
 
     /// The prepared binding, if it is on this host and the guest has spoken here.
     pub fn unrecorded(self) -> Option<Binding> {
-        self.incoming().filter(|to| self.custody.floor == to.generation)
+        self.incoming().filter(|to| self.ownership.floor == to.generation)
     }
 
     /// Where this host takes the VM to run.
@@ -59,21 +59,22 @@ impl<'a> Switchover<'a> {
             _ => false,
         };
         let is_guests = link.source == self.port.mac;
-        let Custody { floor, .. } = *self.custody;
-        let is_open = |to: &Binding| floor < to.generation && self.custody.fence() <= to.generation;
+        let Ownership { floor, .. } = *self.ownership;
+        let is_open =
+            |to: &Binding| floor < to.generation && self.ownership.fence() <= to.generation;
         self.incoming().filter(|to| is_evidence && is_guests && is_open(to))
     }
 
     /// Whether this is the generation that a rollback of the prepared move would give this host.
     pub fn is_rollback(self, generation: u64) -> bool {
-        self.port.binding.is_some_and(|binding| binding.generation == self.custody.holds)
+        self.port.binding.is_some_and(|binding| binding.generation == self.ownership.holds)
             && self.pending().is_some_and(|to| to.rollback_generation() == generation)
     }
 
     /// The generations of abandoned moves away from this host, for which it never stopped.
     pub fn never_ran(self) -> impl Iterator<Item = u64> + use<'a> {
-        let Custody { holds, unknown_move, .. } = *self.custody;
-        let agreed_up_to = self.custody.fence().max(unknown_move);
+        let Ownership { holds, unknown_move, .. } = *self.ownership;
+        let agreed_up_to = self.ownership.fence().max(unknown_move);
         self.port.detail.iter().filter(move |_| holds != 0).flat_map(move |detail| {
             let moves = detail.previous.iter().zip(detail.previous.iter().skip(1));
             let own = moves.filter(move |(_, from)| from.host.id == self.me);
@@ -139,8 +140,8 @@ mod tests {
             (2, restored, GUEST, EtherType::RARP, Some(1_000), false),
             (3, fresh, GUEST, EtherType::RARP, Some(1_000), false),
         ] {
-            let custody = &Custody::default();
-            let switchover = Switchover { me: HostId(me), port: &port, version, custody };
+            let ownership = &Ownership::default();
+            let switchover = Switchover { me: HostId(me), port: &port, version, ownership };
             let link = Ethernet { destination: Mac([0xff; 6]), source, ether_type };
             assert_eq!(switchover.started_by(link, after).is_some(), starts, "{link:?}");
         }
@@ -148,19 +149,19 @@ mod tests {
 
     #[test]
     fn only_an_old_host_that_remembers_never_stopping_rules_a_move_out() {
-        let running = Custody { holds: 10, ..Custody::default() };
-        for (me, custody, abandoned, is_ruled_out) in [
+        let running = Ownership { holds: 10, ..Ownership::default() };
+        for (me, ownership, abandoned, is_ruled_out) in [
             (1, running, &[20][..], true),
             (1, running, &[], false),
-            (1, Custody { successor: Some(on(2, 20)), ..running }, &[20], false),
-            (1, Custody { unknown_move: 20, ..running }, &[20], false),
-            (1, Custody::default(), &[20], false),
+            (1, Ownership { successor: Some(on(2, 20)), ..running }, &[20], false),
+            (1, Ownership { unknown_move: 20, ..running }, &[20], false),
+            (1, Ownership::default(), &[20], false),
             (3, running, &[20], false),
         ] {
             let port = &port(on(me, 21), &[on(2, 20), on(1, 10)], abandoned);
             let switchover =
-                Switchover { me: HostId(me), port, version: Version(1), custody: &custody };
-            assert_eq!(switchover.never_ran().eq([20]), is_ruled_out, "{custody:?}");
+                Switchover { me: HostId(me), port, version: Version(1), ownership: &ownership };
+            assert_eq!(switchover.never_ran().eq([20]), is_ruled_out, "{ownership:?}");
         }
     }
 }

@@ -8,14 +8,14 @@ use std::sync::atomic::AtomicU64;
 use super::{
     Flow, Packed,
     flow::{FIXED_WORDS, SEQUENCE_WORD},
-    witness::{Witness, load, store},
+    guard::{RollbackGuard, load, store},
 };
-use crate::{Words, table::Slot};
+use crate::{PersistentMemory, slab::Slot};
 
 const RECORD_WORDS: usize = 8;
 
 pub struct Slots {
-    words: Words,
+    words: PersistentMemory,
     capacity: usize,
     /// A bit for each slot, set if it is in use.
     used: Vec<u64>,
@@ -25,34 +25,34 @@ pub struct Slots {
 }
 
 impl Slots {
-    /// Also returns whether the file is the one that the witness last saw. If it is not, the caller
+    /// Also returns whether the file is the one that the rollback guard last saw. If it is not, the caller
     /// must record the loss and then call [`rebuild`](Self::rebuild).
-    pub fn open(words: Words, witness: &Witness) -> (Self, bool) {
-        let capacity = (words.len() / RECORD_WORDS).min(witness.shadows()).min(Slot::MAX as usize);
+    pub fn open(words: PersistentMemory, guard: &RollbackGuard) -> (Self, bool) {
+        let capacity = (words.len() / RECORD_WORDS).min(guard.tombstones()).min(Slot::MAX as usize);
         let mut slots = Self { words, capacity, used: Vec::new(), first_free: 0, len: 0 };
-        let digest = slots.scan(witness.slots()).filter(|&digest| witness.vouches_for(digest));
-        digest.into_iter().for_each(|digest| witness.set_digest(digest));
+        let digest = slots.scan(guard.slots()).filter(|&digest| guard.matches_digest(digest));
+        digest.into_iter().for_each(|digest| guard.set_digest(digest));
         (slots, digest.is_some())
     }
 
-    /// Leaves nothing in the file but a lost flow for each shadow. A kill midway starts it again.
-    pub fn rebuild(&mut self, witness: &Witness) {
+    /// Leaves nothing in the file but a lost flow for each tombstone. A kill midway starts it again.
+    pub fn rebuild(&mut self, guard: &RollbackGuard) {
         (self.used, self.len) = (Vec::new(), 0);
-        let (count, mut digest) = (witness.slots().min(self.capacity as u64), 0);
+        let (count, mut digest) = (guard.slots().min(self.capacity as u64), 0);
         for slot in 0..count as Slot {
             let record = self.record(slot);
             if load(&record[0]) != 0 {
                 store(&record[0], 0);
             }
-            let Some(shadow) = witness.shadow(slot) else { continue };
-            let packed = Flow::lost(shadow).pack();
+            let Some(tombstone) = guard.tombstone(slot) else { continue };
+            let packed = Flow::lost(tombstone).pack();
             record[1..].iter().zip(packed).for_each(|(word, value)| store(word, value));
             store(&record[0], check(slot, &packed));
             digest ^= share(slot, &packed);
             self.mark_used(slot);
         }
-        witness.set_slots(count);
-        witness.set_digest(digest);
+        guard.set_slots(count);
+        guard.set_digest(digest);
     }
 
     pub fn len(&self) -> usize {
@@ -78,7 +78,7 @@ impl Slots {
     }
 
     /// Stores the words that may change.
-    pub fn update(&self, slot: Slot, packed: &Packed, witness: &Witness) {
+    pub fn update(&self, slot: Slot, packed: &Packed, guard: &RollbackGuard) {
         // First, because progress relies on it.
         let numbers = &self.record(slot)[1 + SEQUENCE_WORD];
         if load(numbers) != packed[SEQUENCE_WORD] {
@@ -88,14 +88,14 @@ impl Slots {
             let word = &self.record(slot)[1 + index];
             let (old, new) = (load(word), packed[index]);
             if old != new {
-                witness
+                guard
                     .toggle(trace(slot, index, old) ^ trace(slot, index, new), || store(word, new));
             }
         }
     }
 
     /// Takes the lowest free slot. `None` if the file is full.
-    pub fn insert(&mut self, flow: &Flow, witness: &Witness) -> Option<Slot> {
+    pub fn insert(&mut self, flow: &Flow, guard: &RollbackGuard) -> Option<Slot> {
         while self.used.get(self.first_free) == Some(&u64::MAX) {
             self.first_free += 1;
         }
@@ -105,25 +105,25 @@ impl Slots {
             return None;
         }
         let record = self.record(slot);
-        if u64::from(slot) >= witness.slots() {
+        if u64::from(slot) >= guard.slots() {
             // A table that was refused may have left anything here.
             store(&record[0], 0);
-            witness.set_slots(u64::from(slot) + 1);
+            guard.set_slots(u64::from(slot) + 1);
         }
-        if flow.shadow().is_some() {
-            witness.set_shadow(slot, flow.shadow());
+        if flow.tombstone().is_some() {
+            guard.set_tombstone(slot, flow.tombstone());
         }
         let packed = flow.pack();
         record[1..].iter().zip(packed).for_each(|(word, value)| store(word, value));
-        witness.toggle(share(slot, &packed), || store(&record[0], check(slot, &packed)));
+        guard.toggle(share(slot, &packed), || store(&record[0], check(slot, &packed)));
         self.mark_used(slot);
         Some(slot)
     }
 
-    pub fn remove(&mut self, slot: Slot, flow: &Flow, witness: &Witness) {
-        witness.toggle(share(slot, &self.read(slot)), || store(&self.record(slot)[0], 0));
-        if flow.shadow().is_some() {
-            witness.set_shadow(slot, None);
+    pub fn remove(&mut self, slot: Slot, flow: &Flow, guard: &RollbackGuard) {
+        guard.toggle(share(slot, &self.read(slot)), || store(&self.record(slot)[0], 0));
+        if flow.tombstone().is_some() {
+            guard.set_tombstone(slot, None);
         }
         self.used[slot as usize / 64] &= !(1 << (slot % 64));
         self.first_free = self.first_free.min(slot as usize / 64);

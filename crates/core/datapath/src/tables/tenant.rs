@@ -10,13 +10,13 @@ use super::{
     Hosts, Interface, Unreadable, activity::Activity, interfaces::Interfaces, ports::Ports,
     prefixes::Prefixes, routing::Router, rules::Rules, v4, v4_net,
 };
-use crate::table::Table;
+use crate::slab::Table;
 
 #[derive(Debug)]
 pub struct Tenant {
     pub version: Version,
     pub secret: Option<Secret>,
-    /// The relay no longer sends it. Only its secret is kept, to finish a handoff.
+    /// The relay no longer sends it. Only its secret is kept, to finish a migration.
     pub left: bool,
     pub unreadable: Unreadable,
     pub activity: Activity,

@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_wire::packet::{Tuple, protocol};
 
-use super::{Flow, NatKind, Owner};
+use super::{Flow, NatKind, PortIndex};
 
 /// Has at most one entry for each flow in the table.
 pub struct Mappings(HashMap<u64, Mapping, FixedState>);
@@ -24,8 +24,8 @@ impl Mappings {
     }
 
     /// How the outside already sees the socket that sends `tuple`.
-    pub fn get(&self, owner: Owner, tuple: Tuple) -> Option<SocketAddrV4> {
-        self.0.get(&socket(owner, tuple)?).map(|mapping| mapping.public)
+    pub fn get(&self, port_index: PortIndex, tuple: Tuple) -> Option<SocketAddrV4> {
+        self.0.get(&socket(port_index, tuple)?).map(|mapping| mapping.public)
     }
 
     pub fn add(&mut self, flow: &Flow) {
@@ -43,12 +43,13 @@ impl Mappings {
     }
 }
 
-fn socket(owner: Owner, tuple: Tuple) -> Option<u64> {
+fn socket(port_index: PortIndex, tuple: Tuple) -> Option<u64> {
     let (address, port) = (u64::from(tuple.source.to_bits()), u64::from(tuple.source_port));
-    (tuple.protocol == protocol::UDP).then_some(address << 32 | port << 16 | u64::from(owner.0))
+    (tuple.protocol == protocol::UDP)
+        .then_some(address << 32 | port << 16 | u64::from(port_index.0))
 }
 
 fn translated_socket(flow: &Flow) -> Option<(u64, SocketAddrV4)> {
     let nat = flow.nat.filter(|nat| nat.kind == NatKind::Source)?;
-    Some((socket(flow.owner, flow.tuple)?, nat.public))
+    Some((socket(flow.port_index, flow.tuple)?, nat.public))
 }

@@ -17,7 +17,7 @@ pub enum Side {
     Peer,
 }
 
-/// The bits of [`Progress`]. A record has room for [`COUNT`](flag::COUNT), and all are taken.
+/// The bits of [`ProtoState`]. A record has room for [`COUNT`](flag::COUNT), and all are taken.
 pub(super) mod flag {
     pub const COUNT: u32 = 15;
 
@@ -67,7 +67,7 @@ pub enum State {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
+pub struct ProtoState {
     pub(super) bits: u16,
     /// The end of what the VM has sent, which the peer should acknowledge. While a FIN is pending it
     /// is the end of that instead, which the VM should acknowledge.
@@ -76,7 +76,7 @@ pub struct Progress {
     pub(super) expected: u32,
 }
 
-impl Progress {
+impl ProtoState {
     pub(super) const ANSWERED: Self =
         Self { bits: flag::VM_ANSWERED | flag::PEER_ANSWERED, awaited: 0, expected: 0 };
 

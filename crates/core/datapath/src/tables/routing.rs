@@ -7,8 +7,8 @@ use std::net::Ipv4Addr;
 use meshgate_model::{self as model, Id, Mac};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
 
-use super::{Interface, Neighbour, Tenant, prefix, v4, v4_net};
-use crate::{DropReason, local::IcmpError};
+use super::{Interface, PortEntry, Tenant, prefix, v4, v4_net};
+use crate::{DropReason, services::IcmpError};
 
 /// A walk through more routers than this is a loop, whatever its time to live.
 const MAX_HOPS: u8 = 32;
@@ -53,7 +53,7 @@ impl Router {
 
 /// A packet, as far as its trip depends on it.
 #[derive(Clone, Copy, Debug)]
-pub struct Walk {
+pub struct RouteLookup {
     pub start: Start,
     pub destination: Ipv4Addr,
     pub ttl: u8,
@@ -68,7 +68,7 @@ pub enum Start {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Trip<'a> {
+pub struct RoutePath<'a> {
     pub destination: Destination<'a>,
     /// The header that the last router gives it. A switched frame keeps its own.
     pub link: Option<Ethernet>,
@@ -77,7 +77,7 @@ pub struct Trip<'a> {
     pub mtu: u16,
 }
 
-impl<'a> Trip<'a> {
+impl<'a> RoutePath<'a> {
     /// Through no router.
     pub fn direct(destination: Destination<'a>) -> Self {
         Self { destination, link: None, hops: 0, mtu: u16::MAX }
@@ -86,7 +86,7 @@ impl<'a> Trip<'a> {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Destination<'a> {
-    Port(Neighbour<'a>),
+    Port(PortEntry<'a>),
     Outside {
         router: Id,
         snat: bool,
@@ -108,7 +108,7 @@ impl Destination<'_> {
 
 /// Why a walk ended early.
 #[derive(Clone, Copy, Debug)]
-pub enum Stop {
+pub enum RouteError {
     /// Something on the way is down.
     Down,
     /// No bound port has this address, yet.
@@ -119,7 +119,7 @@ pub enum Stop {
     Expired(Ipv4Addr),
 }
 
-impl Stop {
+impl RouteError {
     pub fn reason(self) -> DropReason {
         match self {
             Self::Down => DropReason::AdminDown,
@@ -149,25 +149,34 @@ pub struct Hop {
 }
 
 impl Tenant {
-    pub fn walk(&self, walk: Walk, seen: &mut impl FnMut(Hop)) -> Result<Trip<'_>, Stop> {
-        self.walk_by(walk, ANY_LENGTH, seen)
+    pub fn lookup_route(
+        &self,
+        lookup: RouteLookup,
+        seen: &mut impl FnMut(Hop),
+    ) -> Result<RoutePath<'_>, RouteError> {
+        self.lookup_route_by(lookup, ANY_LENGTH, seen)
     }
 
     /// The trip of a connection with `peer`. While the route that it was opened by exists, a more
     /// specific one added to its first router does not take it away.
-    pub fn walk_to(&self, walk: Walk, peer: Id) -> Result<Trip<'_>, Stop> {
+    pub fn lookup_route_to(
+        &self,
+        lookup: RouteLookup,
+        peer: Id,
+    ) -> Result<RoutePath<'_>, RouteError> {
         let arrives =
-            |trip: &Result<Trip, _>| trip.is_ok_and(|t| t.destination.peer() == Some(peer));
-        let best = self.walk(walk, &mut |_| ());
+            |path: &Result<RoutePath, _>| path.is_ok_and(|t| t.destination.peer() == Some(peer));
+        let best = self.lookup_route(lookup, &mut |_| ());
         if arrives(&best) {
             return best;
         }
         let mut lengths = ANY_LENGTH;
         loop {
             let mut first = None;
-            let trip = self.walk_by(walk, lengths, &mut |hop| _ = first.get_or_insert(hop));
+            let path =
+                self.lookup_route_by(lookup, lengths, &mut |hop| _ = first.get_or_insert(hop));
             match first.and_then(|hop| hop.route) {
-                _ if arrives(&trip) => return trip,
+                _ if arrives(&path) => return path,
                 Some((length, _)) => lengths = (1 << length) - 1,
                 None => return best,
             }
@@ -186,45 +195,50 @@ impl Tenant {
     }
 
     /// The first router uses only routes whose length is among `lengths`.
-    fn walk_by(
+    fn lookup_route_by(
         &self,
-        walk: Walk,
+        lookup: RouteLookup,
         mut lengths: u64,
         seen: &mut impl FnMut(Hop),
-    ) -> Result<Trip<'_>, Stop> {
-        let mut trip = Trip::direct(Destination::Router);
-        let (mut id, mut met_at) = match walk.start {
+    ) -> Result<RoutePath<'_>, RouteError> {
+        let mut path = RoutePath::direct(Destination::Router);
+        let (mut id, mut met_at) = match lookup.start {
             Start::Outside(router) => (router, Ipv4Addr::UNSPECIFIED),
             Start::Network(network, mac) => match self.interfaces.on(network, |i| i.mac == mac) {
                 Some(interface) => enter(interface)?,
                 None => {
-                    let port = self.ports.switch(network, mac, walk.destination);
-                    return arrive(trip, port.ok_or(Stop::Nobody(walk.destination))?);
+                    let port = self.ports.switch(network, mac, lookup.destination);
+                    return arrive(path, port.ok_or(RouteError::Nobody(lookup.destination))?);
                 }
             },
         };
         loop {
-            let router = self.routers.get(&id).filter(|router| router.up).ok_or(Stop::Down)?;
-            let route = self.route(id, router, walk.destination, lengths);
+            let router =
+                self.routers.get(&id).filter(|router| router.up).ok_or(RouteError::Down)?;
+            let route = self.route(id, router, lookup.destination, lengths);
             seen(Hop { router: id, route: route.map(|(length, next, _)| (length, next)) });
-            if route.is_some_and(|(_, _, out)| out.address == walk.destination) {
-                return Ok(trip);
+            if route.is_some_and(|(_, _, out)| out.address == lookup.destination) {
+                return Ok(path);
             }
-            trip.hops += 1;
-            if walk.ttl <= trip.hops || trip.hops > MAX_HOPS {
-                return Err(Stop::Expired(met_at));
+            path.hops += 1;
+            if lookup.ttl <= path.hops || path.hops > MAX_HOPS {
+                return Err(RouteError::Expired(met_at));
             }
             let Some((_, next, out)) = route else {
                 let destination = Destination::Outside { router: id, snat: router.snat };
-                let way_out = router.external.then_some(Trip { destination, ..trip });
-                return way_out.ok_or(Stop::NoRoute(met_at));
+                let way_out = router.external.then_some(RoutePath { destination, ..path });
+                return way_out.ok_or(RouteError::NoRoute(met_at));
             };
-            trip.mtu = trip.mtu.min(self.mtu(out.network).filter(|_| out.up).ok_or(Stop::Down)?);
+            path.mtu =
+                path.mtu.min(self.mtu(out.network).filter(|_| out.up).ok_or(RouteError::Down)?);
             if let Some((port, mac)) = self.ports.resolve(out.network, next, out.length) {
-                return arrive(Trip { link: Some(Ethernet::ipv4(out.mac, mac)), ..trip }, port);
+                return arrive(
+                    RoutePath { link: Some(Ethernet::ipv4(out.mac, mac)), ..path },
+                    port,
+                );
             }
             let interface = self.interfaces.on(out.network, |other| other.address == next);
-            (id, met_at) = enter(interface.ok_or(Stop::Nobody(next))?)?;
+            (id, met_at) = enter(interface.ok_or(RouteError::Nobody(next))?)?;
             lengths = ANY_LENGTH;
         }
     }
@@ -249,12 +263,14 @@ impl Tenant {
     }
 }
 
-fn enter(interface: &Interface) -> Result<(Id, Ipv4Addr), Stop> {
-    interface.up.then_some((interface.router, interface.address)).ok_or(Stop::Down)
+fn enter(interface: &Interface) -> Result<(Id, Ipv4Addr), RouteError> {
+    interface.up.then_some((interface.router, interface.address)).ok_or(RouteError::Down)
 }
 
-fn arrive<'a>(trip: Trip<'a>, port: Neighbour<'a>) -> Result<Trip<'a>, Stop> {
-    port.is_up().then_some(Trip { destination: Destination::Port(port), ..trip }).ok_or(Stop::Down)
+fn arrive<'a>(path: RoutePath<'a>, port: PortEntry<'a>) -> Result<RoutePath<'a>, RouteError> {
+    port.is_up()
+        .then_some(RoutePath { destination: Destination::Port(port), ..path })
+        .ok_or(RouteError::Down)
 }
 
 /// The set bits, from the top.

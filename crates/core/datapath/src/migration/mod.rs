@@ -5,13 +5,13 @@
 //! host's table. A round covers every slot once, and sends in full only what has changed since the
 //! round before. The last round's pulls also freeze the port.
 
-mod arrival;
-mod departure;
+mod export;
+mod import;
 mod message;
 mod source;
 mod switchover;
 
-pub use arrival::{Arrival, Conclusion};
-pub use departure::answer;
-pub use message::{Holding, Mark, Message, Pull, Record};
+pub use export::answer;
+pub use import::{Import, Outcome};
+pub use message::{BindingStatus, Cursor, Message, Pull, Record};
 pub use switchover::{Announcer, Switchover};

@@ -9,9 +9,9 @@ use meshgate_model::{Binding, HostRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    flows::{Cover, Custody, Doubt, Flow, Millis, Owner},
+    conntrack::{Flow, Millis, Ownership, PortIndex, StateLoss, Superseded},
     recovery::{Query, Report, Translation},
-    table::Slot,
+    slab::Slot,
 };
 
 /// The first byte of every message. Raise it when one changes, or a flow's layout does.
@@ -26,9 +26,9 @@ pub enum Message {
         generation: u64,
     },
     /// A flow that changed after the freeze, by a packet that the VM had sent before it left.
-    Late(Record),
+    PostFreezeUpdate(Record),
     /// Such a packet, which needs a translation that only the new host may make.
-    Straggler(Vec<u8>),
+    InFlightPacket(Vec<u8>),
     /// A packet named a port that is gone at the version in this message's header.
     Behind,
     /// The guest has completed the prepared move of this generation, which the store has yet to record.
@@ -52,15 +52,15 @@ pub struct Pull {
     pub freeze: Option<u64>,
     pub round: u64,
     /// When the round that the asker last completed began.
-    pub since: Option<Mark>,
+    pub since: Option<Cursor>,
     pub slots: Vec<Range<Slot>>,
 }
 
 /// A reading of the old host's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct Cursor {
     /// Changes whenever that host restarts or takes in flows, after which it must send them all.
-    pub era: u64,
+    pub sync_epoch: u64,
     pub time: Millis,
 }
 
@@ -68,9 +68,9 @@ pub struct Mark {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     pub round: u64,
-    pub mark: Mark,
+    pub cursor: Cursor,
     /// `None` if the host has nothing of that binding.
-    pub holding: Option<Holding>,
+    pub status: Option<BindingStatus>,
     pub slots: Range<Slot>,
     /// In order, each with its first slot.
     pub runs: Vec<(Slot, Run)>,
@@ -85,28 +85,28 @@ pub enum Run {
     Changed(Record),
 }
 
-/// What goes with a binding's flows: the same fields of its [`Custody`].
+/// What goes with a binding's flows: the same fields of its [`Ownership`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holding {
+pub struct BindingStatus {
     pub settled: bool,
-    pub covers: Option<Cover>,
+    pub superseded: Option<Superseded>,
     pub translated: bool,
-    pub doubt: Doubt,
+    pub state_loss: StateLoss,
     /// The host is sure that it has not been frozen for any later binding.
     pub never_stopped: bool,
 }
 
-impl Holding {
-    pub fn of(custody: &Custody) -> Self {
-        let Custody { settled, covers, translated, doubt, .. } = *custody;
-        let never_stopped = custody.fence().max(custody.unknown_move) == custody.holds;
-        Self { settled, covers, translated, doubt, never_stopped }
+impl BindingStatus {
+    pub fn of(ownership: &Ownership) -> Self {
+        let Ownership { settled, superseded, translated, state_loss, .. } = *ownership;
+        let never_stopped = ownership.fence().max(ownership.unknown_move) == ownership.holds;
+        Self { settled, superseded, translated, state_loss, never_stopped }
     }
 
     /// Turns its time into an age, or back.
     #[must_use]
     pub fn flipped(mut self, now: Millis) -> Self {
-        self.doubt.since = self.doubt.since.map(|since| now.saturating_sub(since));
+        self.state_loss.since = self.state_loss.since.map(|since| now.saturating_sub(since));
         self
     }
 }
@@ -117,18 +117,18 @@ pub struct Record([[u8; 8]; 7]);
 
 impl Record {
     pub fn new(flow: &Flow, now: Millis) -> Self {
-        Self(flipped(flow, Owner::default(), now).pack().map(u64::to_le_bytes))
+        Self(flipped(flow, PortIndex::default(), now).pack().map(u64::to_le_bytes))
     }
 
-    pub fn flow(&self, owner: Owner, now: Millis) -> Flow {
-        flipped(&Flow::unpack(self.0.map(u64::from_le_bytes)), owner, now)
+    pub fn flow(&self, port_index: PortIndex, now: Millis) -> Flow {
+        flipped(&Flow::unpack(self.0.map(u64::from_le_bytes)), port_index, now)
     }
 }
 
 /// Turns a flow's time into an age, or back.
-fn flipped(flow: &Flow, owner: Owner, now: Millis) -> Flow {
+fn flipped(flow: &Flow, port_index: PortIndex, now: Millis) -> Flow {
     let changed = now.saturating_sub(flow.changed);
-    Flow { owner, changed, seen: changed + flow.seen.saturating_sub(flow.changed), ..*flow }
+    Flow { port_index, changed, seen: changed + flow.seen.saturating_sub(flow.changed), ..*flow }
 }
 
 impl Pull {
@@ -157,7 +157,7 @@ mod tests {
     use meshgate_wire::packet::Tuple;
 
     use super::*;
-    use crate::flows::{Doubted, Nat, NatKind, Rotation, Side};
+    use crate::conntrack::{LossExtent, Nat, NatKind, Rotation, Side};
 
     /// A flow's words are the same in the mapped table, so raise that format too if they change.
     #[test]
@@ -169,16 +169,25 @@ mod tests {
             opener: Side::Peer,
             opening: 7,
             nat: Some(Nat { kind: NatKind::Source, public: SocketAddrV4::new([8; 4].into(), 9) }),
-            judged: Version(10),
+            validated: Version(10),
             ..Flow::unpack([0, 0, 0, 0, 0, 0x0b00_0c0d, 0x0e_0000_000f])
         };
-        let (record, mark) = (Record::new(&flow, 100), Mark { era: 1, time: 2 });
+        let (record, cursor) = (Record::new(&flow, 100), Cursor { sync_epoch: 1, time: 2 });
         let asker = HostRef { id: HostId(3), tunnel: (source, 4).into() };
-        let doubt =
-            Doubt { since: Some(5), is_blind: true, rotation: Rotation::NeedsSpare, spare: Id(6) };
-        let covers = Some(Cover { generation: 7, doubted: Doubted::Nothing });
-        let holding =
-            Some(Holding { settled: true, covers, translated: false, doubt, never_stopped: true });
+        let state_loss = StateLoss {
+            since: Some(5),
+            tuples_unknown: true,
+            rotation: Rotation::NeedsSpare,
+            spare: Id(6),
+        };
+        let superseded = Some(Superseded { generation: 7, loss_extent: LossExtent::Nothing });
+        let status = Some(BindingStatus {
+            settled: true,
+            superseded,
+            translated: false,
+            state_loss,
+            never_stopped: true,
+        });
         let runs = vec![(8, Run::Unchanged(9)), (17, Run::Changed(record))];
         let slots = vec![1..2, 3..4];
         let datagrams = Flow { tuple: Tuple { protocol: 17, ..flow.tuple }, ..flow };
@@ -189,13 +198,13 @@ mod tests {
                 generation: 1,
                 freeze: Some(2),
                 round: 3,
-                since: Some(mark),
+                since: Some(cursor),
                 slots,
             }),
-            Message::Chunk(Chunk { round: 4, mark, holding, slots: 5..6, runs, pause: true }),
+            Message::Chunk(Chunk { round: 4, cursor, status, slots: 5..6, runs, pause: true }),
             Message::Done { generation: 7 },
-            Message::Late(record),
-            Message::Straggler(vec![8]),
+            Message::PostFreezeUpdate(record),
+            Message::InFlightPacket(vec![8]),
             Message::Behind,
             Message::Moved { generation: 9 },
             Message::Query(Query { generation: 1, round: 2, after: Some(translation.key) }),

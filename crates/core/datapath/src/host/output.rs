@@ -8,7 +8,7 @@ use meshgate_wire::{
     tunnel::{Header, Kind, Peers},
 };
 
-use crate::{DropCounts, Sink, flows::Millis};
+use crate::{DropCounts, Sink, conntrack::Millis};
 
 /// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it.
 const HINT_GAP: Millis = 100;
@@ -23,15 +23,15 @@ pub struct Stats {
     pub from_tunnels: u64,
     pub delivered: u64,
     pub tunnelled: u64,
-    pub passed_on: u64,
+    pub redirected: u64,
     pub held: u64,
     pub wants_sent: u64,
     pub behind_hints_sent: u64,
     pub gateway_probes_sent: u64,
     pub range_asks_sent: u64,
     pub state_messages_sent: u64,
-    pub handoffs_completed: u64,
-    pub handoffs_overdue: u64,
+    pub migrations_completed: u64,
+    pub migrations_overdue: u64,
     pub moves_started_by_guests: u64,
     pub flows_recovered: u64,
 }
@@ -45,13 +45,13 @@ pub enum Hint {
     Moved(HostId, ObjectRef),
 }
 
-pub struct Outlet {
+pub struct Output {
     pub peers: Peers,
     pub stats: Stats,
     recent: VecDeque<(Hint, Millis)>,
 }
 
-impl Outlet {
+impl Output {
     pub fn new(peers: Peers) -> Self {
         Self { peers, stats: Stats::default(), recent: VecDeque::new() }
     }

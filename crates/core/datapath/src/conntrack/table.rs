@@ -7,15 +7,15 @@ use hashbrown::HashMap;
 use meshgate_wire::packet::{Tuple, protocol};
 
 use super::{
-    Custody, Flow, Millis, NatKind, Owner, Side, State,
+    Flow, Millis, NatKind, Ownership, PortIndex, Side, State,
+    guard::RollbackGuard,
     keys::{Key, destination_key, key, private_key, public_key},
     mappings::Mappings,
     slots::Slots,
-    witness::Witness,
 };
 use crate::{
     DropReason, FlowMemory,
-    table::{Index, Slot},
+    slab::{Index, Slot},
 };
 
 /// The most flows that one VM may have.
@@ -61,7 +61,7 @@ struct Usage {
 
 pub struct FlowTable {
     slots: Slots,
-    pub witness: Witness,
+    pub guard: RollbackGuard,
     by_private: Index,
     by_public: Index,
     usage: Vec<Usage>,
@@ -79,11 +79,11 @@ pub struct FlowTable {
 impl FlowTable {
     /// Takes up what the memory holds, or refuses it and records which ports that harms.
     pub fn open(memory: FlowMemory, seed: u64) -> Self {
-        let witness = Witness::open(memory.witness);
-        let (slots, is_current) = Slots::open(memory.table, &witness);
+        let guard = RollbackGuard::open(memory.guard);
+        let (slots, is_current) = Slots::open(memory.table, &guard);
         let mut table = Self {
             slots,
-            witness,
+            guard,
             by_private: Index::seeded(seed),
             by_public: Index::seeded(seed),
             usage: Vec::new(),
@@ -113,19 +113,19 @@ impl FlowTable {
     }
 
     /// The flow of a packet that the VM sends, or of the reverse of one that it is sent.
-    pub fn find(&self, owner: Owner, tuple: Tuple, now: Millis) -> Option<Found> {
-        self.lookup_private(key(owner, tuple)).filter(|found| !found.flow.is_expired(now))
+    pub fn find(&self, port_index: PortIndex, tuple: Tuple, now: Millis) -> Option<Found> {
+        self.lookup_private(key(port_index, tuple)).filter(|found| !found.flow.is_expired(now))
     }
 
     /// The same, by the tuple that the outside sees.
-    pub fn find_public(&self, owner: Owner, tuple: Tuple, now: Millis) -> Option<Found> {
-        self.lookup_public(key(owner, tuple)).filter(|found| !found.flow.is_expired(now))
+    pub fn find_public(&self, port_index: PortIndex, tuple: Tuple, now: Millis) -> Option<Found> {
+        self.lookup_public(key(port_index, tuple)).filter(|found| !found.flow.is_expired(now))
     }
 
     /// How many source NAT ports are taken towards the tuple's destination. It may count some that
     /// have expired.
-    pub fn nat_ports_towards(&self, owner: Owner, tuple: Tuple) -> u32 {
-        self.nat_usage.get(&destination_key(owner, tuple)).copied().unwrap_or(0)
+    pub fn nat_ports_towards(&self, port_index: PortIndex, tuple: Tuple) -> u32 {
+        self.nat_usage.get(&destination_key(port_index, tuple)).copied().unwrap_or(0)
     }
 
     /// The flows in slots from `first` on, expired ones too.
@@ -135,14 +135,14 @@ impl FlowTable {
     }
 
     /// A port's live flows.
-    pub fn of(&self, owner: Owner, now: Millis) -> impl Iterator<Item = Flow> {
+    pub fn of(&self, port_index: PortIndex, now: Millis) -> impl Iterator<Item = Flow> {
         let flows = self.iter_from(0).map(|found| found.flow);
-        flows.filter(move |flow| flow.owner == owner && !flow.is_expired(now))
+        flows.filter(move |flow| flow.port_index == port_index && !flow.is_expired(now))
     }
 
     /// Whether the port may have one more flow.
-    pub fn check_quota(&self, owner: Owner, opener: Side) -> Result<(), DropReason> {
-        let usage = self.usage.get(owner.index()).copied().unwrap_or_default();
+    pub fn check_quota(&self, port_index: PortIndex, opener: Side) -> Result<(), DropReason> {
+        let usage = self.usage.get(port_index.as_usize()).copied().unwrap_or_default();
         let capacity = self.slots.capacity();
         let limit = if usage.flows < MODEST_FLOWS { capacity } else { capacity - capacity / 8 };
         if opener == Side::Vm && usage.half_open[Side::Vm as usize] >= HALF_OPEN_OUT_PER_VM {
@@ -161,10 +161,10 @@ impl FlowTable {
         if self.opened.is_multiple_of(INSERTS_PER_SWEEP as u64) {
             self.sweep(INSERTS_PER_SWEEP * SWEEP_PER_INSERT, now);
         }
-        self.make_room(flow.owner, flow.opener, now);
-        if self.check_quota(flow.owner, flow.opener).is_err() {
+        self.make_room(flow.port_index, flow.opener, now);
+        if self.check_quota(flow.port_index, flow.opener).is_err() {
             self.sweep_all(now);
-            self.check_quota(flow.owner, flow.opener)?;
+            self.check_quota(flow.port_index, flow.opener)?;
         }
         self.conflicts(flow).for_each(|found| self.remove(found));
         self.insert(flow)?;
@@ -181,7 +181,7 @@ impl FlowTable {
             if held.is_same(flow) && held.state() != State::Closed && flow.state() != State::Closed
             {
                 let mut merged = Flow { changed: held.changed.max(flow.changed), ..held };
-                merged.progress.merge(flow.progress);
+                merged.proto.merge(flow.proto);
                 self.update(found, &merged);
                 return Ok(());
             }
@@ -204,11 +204,13 @@ impl FlowTable {
 
     /// Stores a flow's new version, times and progress.
     pub fn update(&mut self, old: Found, new: &Flow) {
-        // First, so that a kill in between leaves a shadow that blocks for too long, not too short.
-        if new.progress.is_stream() && !old.flow.progress.is_stream() {
-            new.shadow().into_iter().for_each(|shadow| self.witness.amend_shadow(old.slot, shadow));
+        // First, so that a kill in between leaves a tombstone that blocks for too long, not too short.
+        if new.proto.is_stream() && !old.flow.proto.is_stream() {
+            new.tombstone()
+                .into_iter()
+                .for_each(|tombstone| self.guard.update_tombstone(old.slot, tombstone));
         }
-        self.slots.update(old.slot, &new.pack(), &self.witness);
+        self.slots.update(old.slot, &new.pack(), &self.guard);
         self.note_life(new);
         if old.flow.state() != new.state() {
             self.count(&old.flow, -1);
@@ -217,36 +219,36 @@ impl FlowTable {
     }
 
     /// Starts the timers of a port's lost flows.
-    pub fn start_lost(&mut self, owner: Owner, now: Millis) {
+    pub fn start_lost(&mut self, port_index: PortIndex, now: Millis) {
         self.visit(|table, found| {
-            if (found.flow.owner, found.flow.changed) == (owner, Flow::NOT_YET) {
+            if (found.flow.port_index, found.flow.changed) == (port_index, Flow::NOT_YET) {
                 table.update(found, &Flow { changed: now, seen: now, ..found.flow });
             }
         });
     }
 
     /// Whether a port has tuples whose translations were lost. Some may have expired.
-    pub fn has_blocks(&self, owner: Owner) -> bool {
-        self.usage.get(owner.index()).is_some_and(|usage| usage.blocks > 0)
+    pub fn has_blocks(&self, port_index: PortIndex) -> bool {
+        self.usage.get(port_index.as_usize()).is_some_and(|usage| usage.blocks > 0)
     }
 
     /// Forgets them, once it is known that none is in use.
-    pub fn remove_blocks(&mut self, owner: Owner) {
-        if self.has_blocks(owner) {
-            self.remove_where(|flow| flow.owner == owner && flow.is_block());
+    pub fn remove_blocks(&mut self, port_index: PortIndex) {
+        if self.has_blocks(port_index) {
+            self.remove_where(|flow| flow.port_index == port_index && flow.is_block());
         }
     }
 
-    pub fn remove_all(&mut self, owner: Owner) {
-        self.retain(owner, |_| false);
+    pub fn remove_all(&mut self, port_index: PortIndex) {
+        self.retain(port_index, |_| false);
     }
 
     /// Removes a port's other flows. Returns whether any is left.
-    pub fn retain(&mut self, owner: Owner, is_kept: impl Fn(&Flow) -> bool) -> bool {
+    pub fn retain(&mut self, port_index: PortIndex, is_kept: impl Fn(&Flow) -> bool) -> bool {
         let has_flows =
-            |table: &Self| table.usage.get(owner.index()).is_some_and(|it| it.flows > 0);
+            |table: &Self| table.usage.get(port_index.as_usize()).is_some_and(|it| it.flows > 0);
         if has_flows(self) {
-            self.remove_where(|flow| flow.owner == owner && !is_kept(flow));
+            self.remove_where(|flow| flow.port_index == port_index && !is_kept(flow));
         }
         has_flows(self)
     }
@@ -279,8 +281,9 @@ impl FlowTable {
 
     /// At the half-open quota, looks at the next such flow and removes it if it may. The new flow
     /// takes the freed slot, behind the hand, so each lives for a whole round.
-    fn make_room(&mut self, owner: Owner, opener: Side, now: Millis) {
-        let Some(&Usage { half_open, mut hands, .. }) = self.usage.get(owner.index()) else {
+    fn make_room(&mut self, port_index: PortIndex, opener: Side, now: Millis) {
+        let Some(&Usage { half_open, mut hands, .. }) = self.usage.get(port_index.as_usize())
+        else {
             return;
         };
         let quota = if opener == Side::Vm { HALF_OPEN_OUT_PER_VM } else { HALF_OPEN_IN_PER_VM };
@@ -289,8 +292,9 @@ impl FlowTable {
         }
         while let Some(found @ Found { slot, flow }) = self.next_round(hands[opener as usize]) {
             hands[opener as usize] = slot + 1;
-            if (flow.owner, flow.opener, flow.state()) == (owner, opener, State::HalfOpen) {
-                self.usage[owner.index()].hands = hands;
+            if (flow.port_index, flow.opener, flow.state()) == (port_index, opener, State::HalfOpen)
+            {
+                self.usage[port_index.as_usize()].hands = hands;
                 // A one-way stream of datagrams is live, and must keep its translation.
                 let is_stale_syn =
                     flow.tuple.protocol == protocol::TCP && now >= flow.changed + STALE_SYN;
@@ -303,17 +307,19 @@ impl FlowTable {
     }
 
     fn record_loss(&mut self) {
-        for (owner, custody) in self.witness.custodies().filter(|(_, custody)| custody.translated) {
+        for (port_index, ownership) in
+            self.guard.ownerships().filter(|(_, ownership)| ownership.translated)
+        {
             // Nothing that an earlier host still sends can make up for it.
-            let mut custody = Custody { settled: true, ..custody };
-            let is_cut_short = self.witness.slots() > self.slots.capacity() as u64;
-            custody
-                .doubt
-                .lose_state(is_cut_short || custody.doubt.bars_datagrams(self.witness.clock()));
-            self.witness.write(owner, &custody);
+            let mut ownership = Ownership { settled: true, ..ownership };
+            let is_cut_short = self.guard.slots() > self.slots.capacity() as u64;
+            ownership.state_loss.lose_state(
+                is_cut_short || ownership.state_loss.quarantines_datagrams(self.guard.clock()),
+            );
+            self.guard.write(port_index, &ownership);
         }
         self.losses += 1;
-        self.slots.rebuild(&self.witness);
+        self.slots.rebuild(&self.guard);
     }
 
     fn conflicts(&self, flow: &Flow) -> impl Iterator<Item = Found> + Clone + use<> {
@@ -324,7 +330,7 @@ impl FlowTable {
     }
 
     fn insert(&mut self, flow: &Flow) -> Result<(), DropReason> {
-        let slot = self.slots.insert(flow, &self.witness).ok_or(DropReason::TableFull)?;
+        let slot = self.slots.insert(flow, &self.guard).ok_or(DropReason::TableFull)?;
         self.index(Found { slot, flow: *flow });
         Ok(())
     }
@@ -337,20 +343,20 @@ impl FlowTable {
             self.by_public.insert(slot, |slot| public_key(&read(slot)).unwrap_or_default());
         }
         if flow.nat_kind() == Some(NatKind::Source) {
-            *self.nat_usage.entry(destination_key(flow.owner, flow.tuple)).or_default() += 1;
+            *self.nat_usage.entry(destination_key(flow.port_index, flow.tuple)).or_default() += 1;
         }
         self.mappings.add(&flow);
         self.count(&flow, 1);
     }
 
     pub fn remove(&mut self, Found { slot, flow }: Found) {
-        self.slots.remove(slot, &flow, &self.witness);
+        self.slots.remove(slot, &flow, &self.guard);
         self.by_private.remove(slot, private_key(&flow));
         if let Some(key) = public_key(&flow) {
             self.by_public.remove(slot, key);
         }
         if flow.nat_kind() == Some(NatKind::Source) {
-            let entry = self.nat_usage.entry(destination_key(flow.owner, flow.tuple));
+            let entry = self.nat_usage.entry(destination_key(flow.port_index, flow.tuple));
             entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
         }
         self.mappings.remove(&flow);
@@ -358,16 +364,16 @@ impl FlowTable {
     }
 
     fn note_life(&mut self, flow: &Flow) {
-        if flow.shadow().is_some() && flow.changed != Flow::NOT_YET {
+        if flow.tombstone().is_some() && flow.changed != Flow::NOT_YET {
             self.datagrams_until = self.datagrams_until.max(flow.expiry());
         }
     }
 
     fn count(&mut self, flow: &Flow, change: i32) {
-        if self.usage.len() <= flow.owner.index() {
-            self.usage.resize(flow.owner.index() + 1, Usage::default());
+        if self.usage.len() <= flow.port_index.as_usize() {
+            self.usage.resize(flow.port_index.as_usize() + 1, Usage::default());
         }
-        let usage = &mut self.usage[flow.owner.index()];
+        let usage = &mut self.usage[flow.port_index.as_usize()];
         usage.flows = usage.flows.saturating_add_signed(change);
         usage.blocks = usage.blocks.saturating_add_signed(change * i32::from(flow.is_block()));
         if flow.state() == State::HalfOpen {

@@ -10,7 +10,7 @@ use meshgate_model::{
 use meshgate_wire::stream::{Frame, FrameKind, put_entry};
 use proptest::{collection::vec, option, prelude::*};
 
-use super::{Destination, Hosts, Start, Tenant, Walk};
+use super::{Destination, Hosts, RouteLookup, Start, Tenant};
 
 const ROUTER: Id = Id(1);
 const NETWORKS: u8 = 3;
@@ -126,8 +126,8 @@ proptest! {
                 prop_assert_eq!(fast, slow);
             }
             for &destination in &destinations {
-                let trip = tenant.walk(Walk { start: Start::Outside(ROUTER), destination, ttl: 64 }, &mut |_| ());
-                let fast = trip.ok().map(|trip| trip.destination).and_then(Destination::peer);
+                let path = tenant.lookup_route(RouteLookup { start: Start::Outside(ROUTER), destination, ttl: 64 }, &mut |_| ());
+                let fast = path.ok().map(|path| path.destination).and_then(Destination::peer);
                 prop_assert_eq!(fast, route_slowly(&objects, destination));
             }
         }

@@ -5,7 +5,7 @@
 
 use meshgate_wire::stream::WANT_LIFE;
 
-use crate::flows::Millis;
+use crate::conntrack::Millis;
 
 /// Two new connections no further apart than this make a host busy.
 const BUSY_GAP: Millis = 5;
@@ -21,7 +21,7 @@ pub struct Activity {
 
 impl Activity {
     /// Notes a verdict on a new connection, and says whether to ask for policy edits first.
-    pub fn judged(&mut self, now: Millis) -> bool {
+    pub fn note_verdict(&mut self, now: Millis) -> bool {
         let ask = now < self.busy_until && now >= self.next_ask;
         self.busy_until = now + BUSY_GAP + 1;
         if ask {
@@ -39,7 +39,7 @@ mod tests {
     fn only_a_busy_host_asks_and_not_often() {
         let asks = |gap: usize| {
             let mut activity = Activity::default();
-            (0..3000).step_by(gap).filter(|&now| activity.judged(now)).count()
+            (0..3000).step_by(gap).filter(|&now| activity.note_verdict(now)).count()
         };
         assert_eq!((asks(2), asks(20)), (4, 0));
     }

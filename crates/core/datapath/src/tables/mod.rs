@@ -17,9 +17,9 @@ use std::net::{IpAddr, Ipv4Addr};
 pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
 use ipnet::{IpNet, Ipv4Net};
-pub use ports::Neighbour;
-pub use routing::{Destination, Hop, Start, Stop, Trip, Walk};
-pub use rules::{Caller, Service};
+pub use ports::PortEntry;
+pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
+pub use rules::{RemoteEndpoint, Service};
 pub use tenant::{Tenant, Touched};
 pub use unreadable::Unreadable;
 

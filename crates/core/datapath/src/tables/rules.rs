@@ -15,7 +15,7 @@ use meshgate_model::{Direction, Id, Remote, Rule};
 use meshgate_wire::packet::protocol;
 
 use super::v4_net;
-use crate::table::Table;
+use crate::slab::Table;
 
 /// What a connection asks for: a protocol with a port, or with an ICMP type and code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +41,7 @@ impl Service {
 
 /// The other end of a connection, as rules see it.
 #[derive(Clone, Copy, Debug)]
-pub struct Caller<'a> {
+pub struct RemoteEndpoint<'a> {
     pub address: Ipv4Addr,
     /// Those of its port. The outside has none.
     pub groups: &'a [Id],
@@ -73,7 +73,13 @@ impl Rules {
     }
 
     /// Whether a port in `groups` may have this connection.
-    pub fn allow(&self, groups: &[Id], way: Direction, other: Caller, service: Service) -> bool {
+    pub fn allow(
+        &self,
+        groups: &[Id],
+        way: Direction,
+        other: RemoteEndpoint,
+        service: Service,
+    ) -> bool {
         groups.iter().any(|&group| {
             self.compiled.get(&(group, way)).is_some_and(|compiled| {
                 let rules = self.rules.iter().map(|(_, rule)| rule);
@@ -88,7 +94,7 @@ impl Rules {
         &self,
         groups: &[Id],
         way: Direction,
-        other: Caller,
+        other: RemoteEndpoint,
         service: Service,
     ) -> Option<Id> {
         let matching = self.rules.iter().filter(|(_, rule)| {
@@ -169,7 +175,7 @@ impl Compiled {
             .filter(move |(_, prefix)| address <= prefix.last)
     }
 
-    fn allow(&self, other: Caller, service: Service) -> bool {
+    fn allow(&self, other: RemoteEndpoint, service: Service) -> bool {
         let by_prefix = self.holding(other.address.to_bits()).map(|(_, prefix)| &prefix.services);
         let by_group = other.groups.iter().filter_map(|group| {
             let at = self.groups.binary_search_by_key(group, |&(id, _)| id).ok()?;
@@ -229,7 +235,7 @@ mod tests {
                     None => rules.remove(Id(id)),
                 }
                 for &(address, group, protocol, port) in &calls {
-                    let other = Caller { address, groups: &[Id(group)] };
+                    let other = RemoteEndpoint { address, groups: &[Id(group)] };
                     let port = if protocol == 1 { port << 8 | port } else { port };
                     let (groups, service) = ([Id(0), Id(group)], Service::new(protocol, port));
                     prop_assert_eq!(

@@ -12,8 +12,8 @@ use proptest::{collection::vec, prelude::*};
 
 use super::*;
 use crate::{
-    Words,
-    flows::{Nat, Progress, witness::load},
+    PersistentMemory,
+    conntrack::{Nat, ProtoState, guard::load},
     timeouts::UDP_SHORT,
 };
 
@@ -34,14 +34,17 @@ pub fn before_store() {
     });
 }
 
-fn open([table, witness]: Files) -> FlowTable {
-    FlowTable::open(FlowMemory { table: Words::Heap(table), witness: Words::Heap(witness) }, 0)
+fn open([table, guard]: Files) -> FlowTable {
+    FlowTable::open(
+        FlowMemory { table: PersistentMemory::Heap(table), guard: PersistentMemory::Heap(guard) },
+        0,
+    )
 }
 
 fn flow(private: u16, public: u16, now: Millis) -> Flow {
     let (source, destination) = (1.into(), 2.into());
     Flow {
-        owner: Owner(0),
+        port_index: PortIndex(0),
         tuple: Tuple {
             protocol: 17,
             source,
@@ -56,19 +59,19 @@ fn flow(private: u16, public: u16, now: Millis) -> Flow {
             kind: NatKind::Source,
             public: std::net::SocketAddrV4::new(3.into(), public),
         }),
-        judged: Version(1),
+        validated: Version(1),
         changed: now,
         seen: now,
-        progress: Progress::default(),
+        proto: ProtoState::default(),
     }
 }
 
 /// The public port of each private one.
 fn translations(table: &FlowTable, now: Millis) -> BTreeMap<u16, u16> {
-    let found = (0..12).filter_map(|port| table.find(Owner(0), flow(port, 0, 0).tuple, now));
+    let found = (0..12).filter_map(|port| table.find(PortIndex(0), flow(port, 0, 0).tuple, now));
     let pair = |found: Found| {
         let public = found.flow.public_tuple().unwrap();
-        assert_eq!(table.find_public(Owner(0), public, now).unwrap().slot, found.slot);
+        assert_eq!(table.find_public(PortIndex(0), public, now).unwrap().slot, found.slot);
         (found.flow.tuple.source_port, public.source_port)
     };
     found.map(pair).collect()
@@ -82,25 +85,25 @@ proptest! {
     ) {
         let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(17 * 1400)];
         let mut table = open(files.clone());
-        let owner = table.witness.add(&Custody::default()).unwrap();
+        let port_index = table.guard.add(&Ownership::default()).unwrap();
         let (mut model, mut now) = (BTreeMap::<u16, (u16, Millis)>::new(), 1 << 20);
         for (action, private, public, delay) in steps {
             now += delay;
             model.retain(|_, (_, changed)| now - *changed <= UDP_SHORT * 17 / 16);
             let before = translations(&table, now);
-            let custodies = [table.witness.custodies().next().unwrap().1, Custody { holds: now, ..Custody::default() }];
+            let ownerships = [table.guard.ownerships().next().unwrap().1, Ownership { holds: now, ..Ownership::default() }];
             WATCH.set(Some((files.clone(), Vec::new())));
             if action > 0 {
                 table.open_flow(&flow(private, public, now), now).unwrap();
                 model.retain(|_, held| held.0 != public);
                 model.insert(private, (public, now));
-            } else if let Some(found) = table.find(owner, flow(private, 0, 0).tuple, now) {
+            } else if let Some(found) = table.find(port_index, flow(private, 0, 0).tuple, now) {
                 let mut flow = Flow { changed: now, ..found.flow };
-                flow.progress.advance(Side::Peer, Side::Vm, Transport::Udp);
+                flow.proto.advance(Side::Peer, Side::Vm, Transport::Udp);
                 table.update(found, &flow);
                 model.get_mut(&private).unwrap().1 = now;
             }
-            table.witness.write(owner, &custodies[1]);
+            table.guard.write(port_index, &ownerships[1]);
             let after = translations(&table, now);
             prop_assert_eq!(&after, &model.iter().map(|(&port, held)| (port, held.0)).collect());
 
@@ -113,7 +116,7 @@ proptest! {
                 // A new flow replaces an old one on its tuple, even if it gets the same port.
                 let mut others = before.iter().filter(|pair| action == 0 || *pair.0 != private);
                 prop_assert!(others.all(|pair| has(&kept, pair) || !has(&after, pair)));
-                prop_assert!(custodies.contains(&restarted.witness.custodies().next().unwrap().1));
+                prop_assert!(ownerships.contains(&restarted.guard.ownerships().next().unwrap().1));
             }
         }
     }
@@ -121,24 +124,24 @@ proptest! {
 
 #[test]
 fn of_two_peers_on_one_tuple_the_newer_config_decides_and_not_the_later_packet() {
-    let current = Flow { nat: None, peer: Id(2), judged: Version(9), ..flow(1, 1, 10) };
+    let current = Flow { nat: None, peer: Id(2), validated: Version(9), ..flow(1, 1, 10) };
     let stale = Flow { nat: None, peer: Id(1), ..flow(1, 1, 20) };
     for order in [[current, stale], [stale, current]] {
         let mut table = open([(); 2].map(|()| FlowMemory::heap_words(64 << 10)));
         order.iter().for_each(|flow| table.import(flow).unwrap());
-        assert_eq!(table.of(Owner(0), 20).collect::<Vec<_>>(), [current]);
+        assert_eq!(table.of(PortIndex(0), 20).collect::<Vec<_>>(), [current]);
     }
 }
 
 #[test]
 fn an_unanswered_translation_replaces_an_answered_one_only_once_that_has_expired() {
-    let answered = Flow { progress: Progress::ANSWERED, ..flow(1, 1, 10) };
+    let answered = Flow { proto: ProtoState::ANSWERED, ..flow(1, 1, 10) };
     let (soon, late) = (flow(1, 2, 20), flow(1, 2, 2 * UDP_SHORT));
     for (second, kept) in [(soon, answered), (late, late)] {
         for order in [[answered, second], [second, answered]] {
             let mut table = open([(); 2].map(|()| FlowMemory::heap_words(64 << 10)));
             order.iter().for_each(|flow| table.import(flow).unwrap());
-            assert_eq!(table.of(Owner(0), 20).collect::<Vec<_>>(), [kept]);
+            assert_eq!(table.of(PortIndex(0), 20).collect::<Vec<_>>(), [kept]);
         }
     }
 }
