@@ -9,16 +9,19 @@ TARGET := $(or $(CARGO_TARGET_DIR),target)
 # private pages; see journal/launcher.md. That needs the static C library.
 ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
-# The functions that packets use go side by side; see journal/cold-packets.md.
-AGENT_FLAGS += -C link-arg=-Wl,-T,$(CURDIR)/crates/services/agent/hot-code.ld
 endif
 
-.PHONY: build guest demo test lint explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test lint explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
 	$(CARGO) build --release -p meshgate-cli
 	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
 	install $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/
+
+product: bin/etcd ## Build what real machines run into bin/product/, with nothing of the lab
+	$(CARGO) build --release -p meshgate-cli
+	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent --no-default-features -- $(AGENT_FLAGS)
+	install -D -t bin/product $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/etcd
 
 bin/etcd: etcd/go.mod etcd/go.sum
 	cd etcd && CGO_ENABLED=0 go build -o ../bin/etcd go.etcd.io/etcd/server/v3
@@ -35,12 +38,15 @@ demo: build ## Show a small cluster at work, without root
 lint: ## Check formatting and lints
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets -- -D warnings
+	@# Again for the agent without its `lab` feature.
+	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets --no-default-features -- -D warnings
 
 test: lint bin/etcd ## Run the lints and all tests
 	@# Without its guest, a test that needs one says that it was skipped.
 	-@! command -v qemu-system-x86_64 >/dev/null || $(MAKE) --no-print-directory guest
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
 	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
+	$(CARGO) test --profile $(PROFILE) --workspace --no-default-features --lib --quiet the_packaged_agent
 
 explore: ## Run the simulator on 10,000 seeds; ARGS='--seeds N', or ARGS='--trace SEED'
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)

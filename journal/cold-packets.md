@@ -22,7 +22,7 @@ change in CPU for each packet, against a build in the same run. Differences unde
 | the same at 400 connections a second a host | -0.7% | no |
 | the same, never voided and with 256 places: wrong, but an upper bound | -3.5%; on four cores -1.8% | no |
 | fewer pages of data | -2.2%, -2.1% | yes |
-| the hot functions linked side by side | -2.1%, -2.0%, -4.4%, -1.8%, -2.6%; on four cores -0.1%, -1.9% | yes |
+| the hot functions linked side by side | -2.1%, -2.0%, -4.4%, -1.8%, -2.6%; on four cores -0.1%, -1.9% | yes, and later removed |
 | **both that were kept** | 21.6 to 20.7 µs, and 27.2 to 25.9 µs | |
 
 None of this was measured with 4,000 hosts, where the caches are colder still.
@@ -55,8 +55,8 @@ These were measured together.
 
 ### Code side by side
 
-`benchmarks/hot-code.py` turns a profile into `crates/services/agent/hot-code.ld`, which `make build`
-gives to the linker. It names functions without their hashes, so it lasts until they are renamed.
+A script turned a profile into a linker script of function names. Any rename defeated it without a
+word, so it has since been removed, at a cost of the 2% or so in the table.
 Profile-guided optimisation would also split each function. We did not try it: its profile must match
 the compiler and the source.
 

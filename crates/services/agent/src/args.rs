@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use clap::{Parser, ValueEnum, builder::TypedValueParser};
 use ipnet::IpNet;
 use meshgate_datapath::FlowMemory;
@@ -15,6 +15,9 @@ use meshgate_model::HostRole;
 use tracing::level_filters::LevelFilter;
 
 use crate::control::ControlOptions;
+
+/// Without the `lab` feature, its flags are hidden and refused.
+const HAS_LAB: bool = cfg!(feature = "lab");
 
 const EXAMPLES: &str = "\
 Examples:
@@ -77,6 +80,7 @@ pub struct Args {
 
     /// Serve emulated VMs on this UDP address. Whoever can reach it can pose as any port
     #[arg(long, help_heading = "Host", value_name = "ADDR")]
+    #[arg(hide = !HAS_LAB)]
     pub vm_listen: Option<SocketAddr>,
 
     /// The size of the connection table. Only the part in use takes memory
@@ -91,6 +95,7 @@ pub struct Args {
 
     /// Serve an emulated outside on this UDP address
     #[arg(long, help_heading = "Gateway", value_name = "ADDR", conflicts_with = "outside_tun")]
+    #[arg(hide = !HAS_LAB)]
     pub outside_listen: Option<SocketAddr>,
 
     /// Leave service unless the machine would forward a packet to one of these. None is sent
@@ -121,10 +126,12 @@ pub struct Args {
     /// Take offers of shared-memory rings, a short cut for the peers of --vm-listen or
     /// --outside-listen, on this Unix socket
     #[arg(long, value_name = "PATH")]
+    #[arg(hide = !HAS_LAB)]
     pub ring_socket: Option<PathBuf>,
 
     /// When packets come faster than this, collect them for this long; saves CPU on a shared machine
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
+    #[arg(hide = !HAS_LAB)]
     pub moderation_us: u16,
 
     /// Serve /metrics and /healthz on this address
@@ -157,10 +164,12 @@ pub struct Args {
 
     /// Let the admin socket cut the control link and lose datagrams
     #[arg(long, help_heading = "Testing")]
+    #[arg(hide = !HAS_LAB)]
     pub allow_faults: bool,
 
     /// Start with the control link cut, as in a partition that began earlier
     #[arg(long, help_heading = "Testing", requires = "allow_faults")]
+    #[arg(hide = !HAS_LAB)]
     pub start_cut: bool,
 }
 
@@ -190,6 +199,11 @@ fn role_parser() -> impl TypedValueParser<Value = HostRole> {
 impl Args {
     /// Refuses flags that the role would ignore, and a role with nothing to serve.
     pub(crate) fn check(&self) -> anyhow::Result<()> {
+        if let Some(flag) = self.first_lab_flag().filter(|_| !HAS_LAB) {
+            bail!(
+                "{flag} is for tests, and this agent was built without it; use the one from `make build`"
+            );
+        }
         let has_vms = self.taps.is_some() || self.vm_listen.is_some();
         let has_outside = self.outside_tun.is_some() || self.outside_listen.is_some();
         let has_socket = self.vm_listen.or(self.outside_listen).is_some();
@@ -209,6 +223,18 @@ impl Args {
             ensure!(!has_vms, "--taps and --vm-listen need --role host");
         }
         Ok(())
+    }
+
+    fn first_lab_flag(&self) -> Option<&'static str> {
+        let given = [
+            ("--vm-listen", self.vm_listen.is_some()),
+            ("--outside-listen", self.outside_listen.is_some()),
+            ("--ring-socket", self.ring_socket.is_some()),
+            ("--moderation-us", self.moderation_us > 0),
+            ("--start-cut", self.start_cut),
+            ("--allow-faults", self.allow_faults),
+        ];
+        given.into_iter().find_map(|(flag, is_given)| is_given.then_some(flag))
     }
 
     pub(crate) fn start_logging(&self) {

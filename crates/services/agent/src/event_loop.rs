@@ -17,8 +17,8 @@ use crate::{
     Args,
     clock::now,
     control::{Control, Listener},
-    moderation::Moderation,
-    net::{Rings, Source, Tunnel},
+    lab::{Moderation, Rings},
+    net::{Source, Tunnel},
     operator::{Caller, ControlView, Desk, Server},
     role::{Role, Uplink},
 };

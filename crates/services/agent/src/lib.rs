@@ -9,7 +9,8 @@ mod clock;
 mod control;
 mod event_loop;
 mod folders;
-mod moderation;
+#[cfg_attr(not(feature = "lab"), path = "lab/absent.rs")]
+mod lab;
 mod net;
 mod operator;
 mod role;

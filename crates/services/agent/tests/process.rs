@@ -1,6 +1,7 @@
 //! The agent as a process, with no relay to talk to.
 
 #![cfg(test)]
+#![cfg(feature = "lab")]
 
 use std::{
     io::{BufRead, BufReader, Read, Write},

@@ -1,17 +1,14 @@
 //! The sockets and devices that packets pass through.
 
-mod address_book;
 mod device;
 mod outside;
 mod pcap;
-mod rings;
 mod routes;
 mod socket;
 mod taps;
 mod tunnel;
 mod unix;
 mod uplink_check;
-mod vm_socket;
 
 use std::{io, os::fd::AsRawFd};
 
@@ -20,12 +17,12 @@ use mio::{Interest, Registry, Token, unix::SourceFd};
 
 pub use device::DeviceReader;
 pub use outside::Outside;
-pub use rings::Rings;
+#[cfg(feature = "lab")]
+pub use socket::Socket;
 pub use taps::Taps;
 pub use tunnel::Tunnel;
 pub use unix::listen_unix;
 pub use uplink_check::{Traffic, UplinkCheck, Verdict};
-pub use vm_socket::VmSocket;
 
 /// Something that the event loop waits on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +35,7 @@ pub enum Source {
     EdgeSocket,
     /// The socket on which rings are offered, or one of its connections.
     RingSocket,
-    /// The bell of a ring.
+    /// The doorbell of a ring.
     RingBell,
     /// The kernel's news of devices.
     Links,
@@ -82,7 +79,7 @@ impl From<Token> for Source {
 
 impl Source {
     /// Wakes the event loop when `file` becomes readable.
-    fn watch(self, file: &impl AsRawFd, registry: &Registry) -> io::Result<()> {
+    pub fn watch(self, file: &impl AsRawFd, registry: &Registry) -> io::Result<()> {
         let fd = file.as_raw_fd();
         registry.register(&mut SourceFd(&fd), self.into(), Interest::READABLE)
     }

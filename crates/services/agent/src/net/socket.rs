@@ -2,7 +2,6 @@
 
 use std::{
     net::{SocketAddr, UdpSocket},
-    path::Path,
     rc::Rc,
 };
 
@@ -10,7 +9,7 @@ use anyhow::Context;
 use meshgate_sys::udp::{self, Outbox};
 use mio::Registry;
 
-use super::{Losses, Rings, Source};
+use super::{Losses, Source};
 
 /// Enough for the busiest agent to be off the CPU for tens of milliseconds. Only what is queued
 /// takes memory.
@@ -20,8 +19,6 @@ pub struct Socket {
     /// Shared, so that one datagram can be sent while another is being read.
     socket: Rc<UdpSocket>,
     outbox: Outbox,
-    /// What is for their addresses goes through them instead.
-    pub rings: Option<Rings>,
     pub losses: Losses,
 }
 
@@ -39,12 +36,7 @@ impl Socket {
         }
         source.watch(&socket, registry)?;
         let (outbox, losses) = Default::default();
-        Ok(Self { socket: Rc::new(socket), outbox, rings: None, losses })
-    }
-
-    /// Takes offers of rings on `path`, if there is one.
-    pub fn with_rings(self, path: Option<&Path>, registry: &Registry) -> anyhow::Result<Self> {
-        Ok(Self { rings: path.map(|path| Rings::open(path, registry)).transpose()?, ..self })
+        Ok(Self { socket: Rc::new(socket), outbox, losses })
     }
 
     /// For reading.
@@ -54,10 +46,6 @@ impl Socket {
 
     /// Queues a datagram until the next [`flush`](Self::flush), or until the batch is full.
     pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) {
-        if let Some(had_room) = self.rings.as_mut().and_then(|rings| rings.send(to, parts)) {
-            self.losses.send_failed += u64::from(!had_room);
-            return;
-        }
         self.outbox.push(to, parts);
         if self.outbox.is_full() {
             self.flush();
@@ -65,7 +53,6 @@ impl Socket {
     }
 
     pub fn flush(&mut self) {
-        self.rings.iter_mut().for_each(Rings::flush);
         self.losses.send_failed += self.outbox.flush(&self.socket) as u64;
     }
 }

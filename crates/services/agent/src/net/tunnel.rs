@@ -9,14 +9,12 @@ use meshgate_wire::admin::Counters;
 use mio::Registry;
 
 use super::{Source, pcap::TunnelCapture, socket::Socket};
-use crate::Args;
+use crate::{Args, lab::PacketLoss};
 
 pub struct Tunnel {
     socket: Socket,
     capture: Option<TunnelCapture>,
-    /// A fault: the chance that a datagram is lost on its way out.
-    loss_share: f64,
-    lost: u64,
+    pub loss: PacketLoss,
     sent: u64,
     sent_bytes: u64,
 }
@@ -26,7 +24,7 @@ impl Tunnel {
         let socket = Socket::open(args.tunnel, "--tunnel", Source::Tunnel, registry)?;
         let open = |path| TunnelCapture::open(path, args.tunnel, args.capture_sample);
         let capture = args.tunnel_capture.as_deref().map(open).transpose()?;
-        Ok(Self { socket, capture, loss_share: 0.0, lost: 0, sent: 0, sent_bytes: 0 })
+        Ok(Self { socket, capture, loss: PacketLoss::default(), sent: 0, sent_bytes: 0 })
     }
 
     /// For reading.
@@ -35,8 +33,7 @@ impl Tunnel {
     }
 
     pub fn send(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        if self.loss_share > 0.0 && rand::random::<f64>() < self.loss_share {
-            self.lost += 1;
+        if self.loss.drop_next() {
             return;
         }
         self.sent += 1;
@@ -55,14 +52,10 @@ impl Tunnel {
         }
     }
 
-    pub fn set_loss(&mut self, share: f64) {
-        self.loss_share = share;
-    }
-
     pub fn report(&self, counters: &mut Counters) {
         let totals = [("underlay_sent", self.sent), ("underlay_sent_bytes", self.sent_bytes)];
         counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
-        counters.drops.insert("injected_loss".into(), self.lost);
+        self.loss.report(counters);
         self.socket.losses.report(counters);
     }
 }

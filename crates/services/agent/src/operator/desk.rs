@@ -9,6 +9,7 @@ use crate::{
     Args,
     clock::now,
     control::{Control, ControlStatus},
+    lab::inject_fault,
     net::Tunnel,
     role::Inspect,
 };
@@ -110,26 +111,14 @@ impl Desk {
             Query::Capture { port, from } => {
                 Answer::Capture(role.capture(port_of(port)?, from, now()).ok_or(NO_VMS)?)
             }
-            Query::Cut { on } => {
-                self.permit_fault(caller)?.set_cut(on);
-                tracing::warn!(on, "fault: the control link is cut");
-                Answer::Done
+            Query::Cut { .. } | Query::Lose { .. } => {
+                let control = match caller {
+                    Caller::Local(control) if self.allow_faults => Some(control),
+                    _ => None,
+                };
+                inject_fault(&query, control, tunnel)?
             }
-            Query::Lose { share } if (0.0..=1.0).contains(&share) => {
-                self.permit_fault(caller)?;
-                tunnel.set_loss(share);
-                tracing::warn!(share, "fault: datagrams are lost");
-                Answer::Done
-            }
-            Query::Lose { .. } => return Err("share must be from 0 to 1".into()),
         })
-    }
-
-    fn permit_fault<'a>(&self, caller: Caller<'a>) -> Result<&'a mut Control, &'static str> {
-        match caller {
-            Caller::Local(control) if self.allow_faults => Ok(control),
-            _ => Err("faults need the admin socket of an agent started with --allow-faults"),
-        }
     }
 
     fn versions(&self, role: &impl Inspect) -> Versions {

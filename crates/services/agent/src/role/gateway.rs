@@ -22,7 +22,8 @@ use super::{Inspect, Role, Uplink};
 use crate::{
     Args, clock,
     folders::Folders,
-    net::{DeviceReader, Losses, Outside, Rings, Source, Traffic, UplinkCheck, Verdict},
+    lab::Rings,
+    net::{DeviceReader, Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
 };
 
 /// RFC 1918 and RFC 6598.

@@ -17,7 +17,8 @@ use super::{Inspect, Role, Uplink, vms::Vms};
 use crate::{
     Args, clock,
     folders::Folders,
-    net::{DeviceReader, Losses, Rings, Source, Taps, VmSocket},
+    lab::{Rings, VmSocket},
+    net::{DeviceReader, Losses, Source, Taps},
 };
 
 pub struct HostShell {

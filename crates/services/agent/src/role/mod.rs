@@ -17,7 +17,8 @@ use meshgate_wire::{
 
 use crate::{
     control::Control,
-    net::{Rings, Source, Tunnel},
+    lab::Rings,
+    net::{Source, Tunnel},
 };
 
 /// What the event loop drives.

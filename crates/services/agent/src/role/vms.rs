@@ -9,12 +9,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use crate::{
-    Args,
-    folders::Folders,
-    net::{Taps, VmSocket},
-    operator::Captures,
-};
+use crate::{Args, folders::Folders, lab::VmSocket, net::Taps, operator::Captures};
 
 /// A port's frames go to its device if it has one, and otherwise to the socket.
 pub struct Vms {
@@ -29,13 +24,13 @@ pub struct Vms {
 
 impl Vms {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let socket = args.vm_listen.map(|at| VmSocket::open(at, args, folders, registry));
+        let socket = VmSocket::open(args, folders, registry)?;
         Ok(Self {
             taps: args
                 .taps
                 .map(|side| Taps::open(args, side, folders.has_rebooted(), registry))
                 .transpose()?,
-            socket: socket.transpose()?,
+            socket,
             captures: Captures::default(),
             not_attached: 0,
             placed: BTreeSet::new(),
@@ -75,7 +70,7 @@ impl Vms {
         }
         let changed = mem::take(&mut self.placed_changed)
             | self.taps.as_mut().is_some_and(|taps| mem::take(&mut taps.changed))
-            | self.socket.as_mut().is_some_and(|socket| mem::take(&mut socket.changed));
+            | self.socket.as_mut().is_some_and(VmSocket::take_changed);
         changed.then(|| self.devices().collect::<Vec<_>>().into())
     }
 

@@ -11,35 +11,34 @@ use meshgate_wire::vm::VmDatagram;
 use mio::Registry;
 use uuid::Uuid;
 
-use super::{Losses, Rings, Source, address_book::AddressBook, socket::Socket};
-use crate::{Args, folders::Folders};
+use super::{Rings, address_book::AddressBook, edge_socket::EdgeSocket};
+use crate::{Args, folders::Folders, net::Losses};
 
 /// How many of the ports that have left this host are still known to be attached.
 const MAX_DEPARTED: usize = 64;
 
 pub struct VmSocket {
-    socket: Socket,
+    socket: EdgeSocket,
     attached: AddressBook<Uuid>,
     /// Ports that have left, oldest first. Their VMs may be back before the config says so.
     departed: VecDeque<ObjectRef>,
-    /// Set when a VM attaches, for the owner to clear.
-    pub changed: bool,
+    changed: bool,
 }
 
 impl VmSocket {
+    /// Gives `None` without `--vm-listen`.
     pub fn open(
-        address: SocketAddr,
         args: &Args,
         folders: &Folders,
         registry: &Registry,
-    ) -> anyhow::Result<Self> {
-        Ok(Self {
-            socket: Socket::open(address, "--vm-listen", Source::EdgeSocket, registry)?
-                .with_rings(args.ring_socket.as_deref(), registry)?,
+    ) -> anyhow::Result<Option<Self>> {
+        let Some(address) = args.vm_listen else { return Ok(None) };
+        Ok(Some(Self {
+            socket: EdgeSocket::open(address, "--vm-listen", args, registry)?,
             attached: AddressBook::open(folders.runtime_file("vms.addresses"))?,
             departed: VecDeque::new(),
             changed: false,
-        })
+        }))
     }
 
     /// For reading.
@@ -54,7 +53,7 @@ impl VmSocket {
     /// Notes where a VM is, and gives its port if the datagram has a frame after the tag.
     pub fn accept(&mut self, from: SocketAddr, datagram: &[u8]) -> Option<ObjectRef> {
         let Some(VmDatagram { port, frame }) = VmDatagram::parse(datagram) else {
-            self.socket.losses.malformed += 1;
+            self.socket.losses_mut().malformed += 1;
             return None;
         };
         self.changed |= self.attached.set(port.uuid(), from);
@@ -78,6 +77,11 @@ impl VmSocket {
         }
     }
 
+    /// Whether a VM has attached since the last call.
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
     pub fn is_attached(&self, port: ObjectRef) -> bool {
         self.attached.get(port.uuid()).is_some()
     }
@@ -93,6 +97,6 @@ impl VmSocket {
     }
 
     pub fn losses(&self) -> Losses {
-        self.socket.losses
+        self.socket.losses()
     }
 }

@@ -15,7 +15,7 @@ use meshgate_ring::AgentEnd;
 use mio::{Registry, unix::SourceFd};
 use smallvec::SmallVec;
 
-use super::{Source, listen_unix};
+use crate::net::{Source, listen_unix};
 
 /// Every turn looks at every ring. Further peers keep to UDP.
 const MAX_PEERS: usize = 64;

@@ -1,0 +1,47 @@
+//! Faults that a test injects through the admin socket.
+
+use meshgate_wire::admin::{Answer, Counters, Query};
+
+use crate::{control::Control, net::Tunnel};
+
+/// Loses a share of the datagrams that are sent to other agents.
+#[derive(Default)]
+pub struct PacketLoss {
+    share: f64,
+    lost: u64,
+}
+
+impl PacketLoss {
+    /// Draws whether the next datagram is lost, and counts it if it is.
+    pub fn drop_next(&mut self) -> bool {
+        let is_lost = self.share > 0.0 && rand::random::<f64>() < self.share;
+        self.lost += u64::from(is_lost);
+        is_lost
+    }
+
+    pub fn report(&self, counters: &mut Counters) {
+        counters.drops.insert("injected_loss".into(), self.lost);
+    }
+}
+
+/// Carries out a `cut` or a `lose`. `control` is `None` if the caller may not inject faults.
+pub fn inject_fault(
+    query: &Query,
+    control: Option<&mut Control>,
+    tunnel: &mut Tunnel,
+) -> Result<Answer, String> {
+    let control =
+        control.ok_or("faults need the admin socket of an agent started with --allow-faults")?;
+    match *query {
+        Query::Cut { on } => {
+            control.set_cut(on);
+            tracing::warn!(on, "fault: the control link is cut");
+        }
+        Query::Lose { share } if (0.0..=1.0).contains(&share) => {
+            tunnel.loss.share = share;
+            tracing::warn!(share, "fault: datagrams are lost");
+        }
+        _ => return Err("share must be from 0 to 1".into()),
+    }
+    Ok(Answer::Done)
+}
