@@ -70,7 +70,7 @@ def start_host(rig, name, bridge, prefix, number):
                   ip route add default via {prefix}.254""", host)
     command = f"""{rig.programs}/meshgate-agent --name {name} --role host --tunnel {tunnel} --taps
         --relays {rig.agents["host-0"].flag("--relays")} --credentials {home}/credentials
-        --dir {home}/data --witness-dir {home}/run --admin-socket {home}/admin""".split()
+        --dir {home}/data --runtime-dir {home}/run --admin-socket {home}/admin""".split()
     agent = Agent(command, rig.spawn(command, host).pid)
     until((home / "admin").exists, "the agent listens")
     return host, agent

@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "Writes are refused. Hosts forward on their last config."
       - alert: MeshgateStoreMemberHeldBack
-        expr: meshgate_store_in_doubt == 1
+        expr: meshgate_store_unverified == 1
         for: 2m
         labels: {severity: critical}
         annotations:

@@ -117,8 +117,8 @@ async fn load(members: &Members, per_second: u32) {
 
 fn etcd_cpu(members: &Members) -> Duration {
     let read = |path| std::fs::read_to_string(path).unwrap();
-    let ticks = members.keeper_pids().map(|keeper| {
-        let etcd = read(format!("/proc/{keeper}/task/{keeper}/children"));
+    let ticks = members.supervisor_pids().map(|supervisor| {
+        let etcd = read(format!("/proc/{supervisor}/task/{supervisor}/children"));
         let stat = read(format!("/proc/{}/stat", etcd.trim()));
         stat.split(' ').skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum::<u64>()
     });
@@ -177,10 +177,10 @@ async fn replacement(members: &mut Members) {
         println!("a member returns, wiped {wipe}: {:.2?}", began.elapsed());
     }
     members.kill_all();
-    (0..3).for_each(|member| members.lose_witness(member));
+    (0..3).for_each(|member| members.lose_guard(member));
     let began = Instant::now();
     members.start_all().await;
-    println!("all return without witnesses: {:.2?}", began.elapsed());
+    println!("all return without guards: {:.2?}", began.elapsed());
 
     (0..2).for_each(|member| members.clear_log(member));
     members.kill(2);
@@ -189,7 +189,7 @@ async fn replacement(members: &mut Members) {
     members.says(1, "m2 is unreachable").await;
     for member in [0, 1].repeat(5) {
         members.kill(member);
-        members.lose_witness(member);
+        members.lose_guard(member);
         let began = Instant::now();
         members.start(member);
         members.serving(&[0, 1]).await;

@@ -56,7 +56,8 @@ pub enum Command {
     /// Put a backup into a running store, as a new epoch that every host follows
     Restore(meshgate_store::RestoreArgs),
     /// Start a store member that is held back; if its disk is old, saved writes can be lost
-    Vouch(meshgate_store::VouchArgs),
+    #[command(alias = "vouch")]
+    ForceStart(meshgate_store::ForceStartArgs),
 
     /// Run a member of the store
     Store(meshgate_store::Args),
@@ -98,7 +99,7 @@ impl Command {
             Self::Enrol(args) => operator::enrol::run(args).await?.into(),
             Self::Backup(args) => meshgate_store::backup(args).await?.into(),
             Self::Restore(args) => meshgate_store::restore(args).await?.into(),
-            Self::Vouch(args) => meshgate_store::vouch(args).await?.into(),
+            Self::ForceStart(args) => meshgate_store::force_start(args).await?.into(),
             Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),

@@ -9,7 +9,7 @@ for role in store relay api; do
   meshgate enrol controller --role $role --address "$CONTROLLER" --out $role
 done
 daemon start meshgate-store meshgate store --name controller --members "controller=$store" \
-  --dir "$PWD/store-data" --witness-dir /run/meshgate-store --credentials store/credentials
+  --dir "$PWD/store-data" --runtime-dir /run/meshgate-store --credentials store/credentials
 daemon start meshgate-relay meshgate relay --listen "$relay" --store "$store" \
   --credentials relay/credentials --store-credentials relay/store-credentials
 daemon start meshgate-api meshgate api --listen "$CONTROLLER:9696" --no-tls --store "$store" \
@@ -25,7 +25,7 @@ agent() {
   meshgate enrol "$1" --role "$2" --tunnel "$address:6081" --out "$1"
   daemon start "$1.agent" on "$1" meshgate-agent --name "$1" --role "$2" --tunnel "$address:6081" \
     --relays "$relay" --credentials "$1/credentials" --metrics-listen "$address:9704" \
-    --dir "/run/$1/data" --witness-dir "/run/$1/witness" "${@:3}"
+    --dir "/run/$1/data" --runtime-dir "/run/$1/runtime" "${@:3}"
 }
 
 for host in $HYPERVISORS; do

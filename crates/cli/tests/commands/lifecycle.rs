@@ -64,7 +64,7 @@ fn a_host_is_enrolled_started_by_hand_and_retired() {
 
     let flags = format!(
         "--name extra --role host --tunnel {tunnel} --relays {relays} --vm-listen 127.0.0.1:0 \
-         --credentials extra/credentials --dir extra/data --witness-dir extra/witness"
+         --credentials extra/credentials --dir extra/data --runtime-dir extra/runtime"
     );
     let mut agent = Command::new(cloud.process("host-0")["command"][0].as_str().unwrap());
     let _agent = Running(agent.args(flags.split(' ')).current_dir(cloud.dir()).spawn().unwrap());

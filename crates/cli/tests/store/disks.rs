@@ -74,7 +74,7 @@ async fn after_a_power_loss_the_best_log_wins_over_an_old_disk_and_a_laggard() {
     members.kill_all();
     members.put_copy_back(B);
     for member in [A, B, C] {
-        members.lose_witness(member);
+        members.lose_guard(member);
         members.clear_log(member);
     }
     members.start(B);
@@ -111,11 +111,11 @@ async fn an_operator_can_vouch_when_a_member_is_gone_for_good() {
     let mut writer = Writer::new(&members).await;
     writer.save(3).await;
     members.kill_all();
-    members.lose_witness(B);
+    members.lose_guard(B);
     members.clear_log(B);
     members.start(B);
     members.start(C);
-    members.says(B, &format!("meshgate vouch --member {}", members.address(B))).await;
+    members.says(B, &format!("meshgate force-start --member {}", members.address(B))).await;
     assert!(members.vouch(B, &[]).await.status.success());
     writer.save(1).await;
     writer.check().await;

@@ -1,4 +1,4 @@
-//! The store under faults: real keepers and real etcd, with mutual TLS, on loopback.
+//! The store under faults: real supervisors and real etcd, with mutual TLS, on loopback.
 
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "test helpers")]
 

@@ -27,8 +27,8 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
 }
 
 pub struct Members {
-    keepers: Vec<Option<Child>>,
-    /// More flags for every keeper.
+    supervisors: Vec<Option<Child>>,
+    /// More flags for every supervisor.
     pub flags: Vec<String>,
     /// Settings for every etcd.
     pub env: Vec<(&'static str, &'static str)>,
@@ -40,8 +40,8 @@ impl Members {
     /// None is running yet.
     pub fn new(count: usize) -> Self {
         let (dir, loopback) = (tempfile::tempdir().unwrap(), Loopback::any().unwrap());
-        let keepers = (0..count).map(|_| None).collect();
-        let members = Self { keepers, flags: Vec::new(), env: Vec::new(), loopback, dir };
+        let supervisors = (0..count).map(|_| None).collect();
+        let members = Self { supervisors, flags: Vec::new(), env: Vec::new(), loopback, dir };
         let authority = Authority::store(&Secret::new("test")).unwrap();
         let issued = authority.issue_control("store", &[members.address(0).ip().to_string()]);
         issued.unwrap().save(members.path("credentials")).unwrap();
@@ -67,7 +67,7 @@ impl Members {
     }
 
     fn all(&self) -> std::ops::Range<usize> {
-        0..self.keepers.len()
+        0..self.supervisors.len()
     }
 
     pub fn args(&self) -> StoreArgs {
@@ -88,16 +88,17 @@ impl Members {
         let mut command = Command::new(MESHGATE);
         command.args(["store", "--name", &format!("m{member}"), "--members", &list.join(",")]);
         command.arg("--dir").arg(self.file("data", member));
-        command.arg("--witness-dir").arg(self.file("witness", member));
+        command.arg("--runtime-dir").arg(self.file("runtime", member));
         command.arg("--credentials").arg(self.path("credentials"));
         command.arg("--etcd").arg(etcd_binary().unwrap()).args(&self.flags);
         command.envs(self.env.clone()).env("RUST_LOG", "info").stderr(log).process_group(0);
-        self.keepers[member] = Some(meshgate_sys::die_with_parent(&mut command).spawn().unwrap());
+        self.supervisors[member] =
+            Some(meshgate_sys::die_with_parent(&mut command).spawn().unwrap());
     }
 
     pub async fn start_all(&mut self) {
         for member in self.all() {
-            if self.keepers[member].is_none() {
+            if self.supervisors[member].is_none() {
                 self.start(member);
             }
         }
@@ -124,21 +125,21 @@ impl Members {
     }
 
     #[allow(dead_code, reason = "the benchmark uses it")]
-    pub fn keeper_pids(&self) -> impl Iterator<Item = u32> {
-        self.keepers.iter().flatten().map(Child::id)
+    pub fn supervisor_pids(&self) -> impl Iterator<Item = u32> {
+        self.supervisors.iter().flatten().map(Child::id)
     }
 
-    /// To the keeper and its etcd.
+    /// To the supervisor and its etcd.
     pub fn signal(&self, member: usize, signal: Signal) {
-        kill_process_group(Pid::from_child(self.keepers[member].as_ref().unwrap()), signal)
+        kill_process_group(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal)
             .unwrap();
     }
 
-    /// Kills only the keeper, and waits until its etcd has died with it.
+    /// Kills only the supervisor, and waits until its etcd has died with it.
     pub fn kill(&mut self, member: usize) {
-        let Some(mut keeper) = self.keepers[member].take() else { return };
-        keeper.kill().unwrap();
-        keeper.wait().unwrap();
+        let Some(mut supervisor) = self.supervisors[member].take() else { return };
+        supervisor.kill().unwrap();
+        supervisor.wait().unwrap();
         if let Ok(lock) = File::open(self.file("data", member).join("lock")) {
             lock.lock().unwrap();
         }
@@ -149,8 +150,8 @@ impl Members {
     }
 
     /// What a reboot does, besides killing.
-    pub fn lose_witness(&self, member: usize) {
-        fs::remove_dir_all(self.file("witness", member)).unwrap();
+    pub fn lose_guard(&self, member: usize) {
+        fs::remove_dir_all(self.file("runtime", member)).unwrap();
     }
 
     pub fn wipe(&self, member: usize) {

@@ -26,7 +26,7 @@ async fn degraded(count: usize, dead: &[usize]) -> (Members, Writer) {
 
 fn power_off(members: &mut Members, member: usize) {
     members.kill(member);
-    members.lose_witness(member);
+    members.lose_guard(member);
     members.clear_log(member);
 }
 

@@ -16,7 +16,7 @@ use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink};
 use meshgate_model::*;
 use meshgate_wire::{
     packet::Ipv4,
-    stream::{Frame, FrameKind, Want, put_entry},
+    stream::{Update, UpdateKind, Want, put_entry},
     tunnel::{End, Header, Peers, PrivateSource},
 };
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
@@ -54,8 +54,8 @@ fn start(vms: u32) -> Gateway {
         let mut entries = Vec::new();
         put_entry(&mut entries, Id::SECRET, Some(&Object::Secret(SECRET)));
         put_entry(&mut entries, at.id, Some(&object));
-        let (kind, version) = (FrameKind::Delta(Version(1)), Version(1));
-        let frame = Frame { tenant: at.tenant, kind, version, entries: &entries };
+        let (kind, version) = (UpdateKind::Delta(Version(1)), Version(1));
+        let frame = Update { tenant: at.tenant, kind, version, entries: &entries };
         gateway.apply(&frame, NOW, &mut Count(0));
     };
     let me = Host {

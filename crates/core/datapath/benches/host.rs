@@ -16,7 +16,7 @@ use ipnet::Ipv4Net;
 use meshgate_datapath::{FlowMemory, Host, PersistentMemory, Settings, Sink};
 use meshgate_model::{self as model, *};
 use meshgate_wire::{
-    stream::{Frame, FrameKind, Want, put_entry},
+    stream::{Update, UpdateKind, Want, put_entry},
     tunnel::Peers,
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -42,7 +42,7 @@ impl Sink for Wire {
         self.datagrams.extend(self.keep.then(|| (to, [header, payload].concat())));
     }
     fn want(&mut self, _: Want) {}
-    fn ask_ranges(&mut self, _: RangeAsk) {}
+    fn ask_ranges(&mut self, _: RangeRequest) {}
     fn port_present(&mut self, _: ObjectRef, _: bool) {}
 }
 
@@ -141,7 +141,7 @@ fn start(index: u32, [table, guard]: Files, entries: &[u8]) -> Host {
     };
     put_entry(&mut fleet, Id(id.0), Some(&Object::Host(me)));
     for (tenant, entries) in [(TenantId::FLEET, &fleet[..]), (TenantId(1), entries)] {
-        let frame = Frame { tenant, kind: FrameKind::Snapshot, version: Version(1), entries };
+        let frame = Update { tenant, kind: UpdateKind::Snapshot, version: Version(1), entries };
         host.apply(&frame, NOW, &mut Wire::default()).unwrap();
     }
     host.on_timer(NOW, &mut Wire::default());
@@ -261,9 +261,9 @@ fn memory(vms: u32) {
 fn rebind(hosts: &mut [Host; 2], port: Port, from: u64, now: Duration) -> Duration {
     let (mut entries, mut wire) = (Vec::new(), Wire { keep: true, ..Wire::default() });
     put_entry(&mut entries, vm(0).0.id, Some(&Object::Port(port)));
-    let (kind, version) = (FrameKind::Delta(Version(from)), Version(from + 1));
+    let (kind, version) = (UpdateKind::Delta(Version(from)), Version(from + 1));
     let (frame, began) =
-        (Frame { tenant: TenantId(1), kind, version, entries: &entries }, Instant::now());
+        (Update { tenant: TenantId(1), kind, version, entries: &entries }, Instant::now());
     hosts.iter_mut().for_each(|host| host.apply(&frame, now, &mut wire).unwrap());
     while !wire.datagrams.is_empty() {
         for (to, mut bytes) in std::mem::take(&mut wire.datagrams) {

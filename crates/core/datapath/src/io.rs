@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use meshgate_model::{ObjectRef, RangeAsk};
+use meshgate_model::{ObjectRef, RangeRequest};
 use meshgate_wire::stream::Want;
 
 /// Takes the datapath's outputs. No call may block.
@@ -21,7 +21,7 @@ pub trait Sink {
     fn want(&mut self, want: Want);
 
     /// A request for the relay. It may be lost, and is repeated while it matters.
-    fn ask_ranges(&mut self, ask: RangeAsk);
+    fn ask_ranges(&mut self, ask: RangeRequest);
 
     /// A port is now bound or prepared here (`true`), or no longer has any use for this host.
     fn port_present(&mut self, port: ObjectRef, present: bool);

@@ -80,7 +80,7 @@ impl From<meshgate_schema::Error> for DecodeError {
     }
 }
 
-/// A head, a record or a side key's value, as the store holds it.
+/// A head, a record or a global key's value, as the store holds it.
 pub fn encode_stored<'a>(value: &impl Message<'a>) -> Vec<u8> {
     let mut bytes = vec![STORE_FORMAT];
     value.encode_to(&mut bytes);

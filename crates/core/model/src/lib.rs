@@ -22,11 +22,11 @@ pub use meshgate_schema::Unknown;
 pub use object::*;
 pub use port::{
     AddressPair, Binding, DhcpOption, FixedIp, Floating, Forward, HostRef, MAX_PREVIOUS_BINDINGS,
-    NatRange, Port, PortDetail, RangeAsk, RangeNeed, RangeState,
+    NatRange, Port, PortDetail, RangeNeed, RangeRequest, RangeState,
 };
 pub use transaction::{
-    Commit, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome, Refusal, SideGuard, SideWrite,
-    Snapshot, Transaction,
+    Commit, GlobalGuard, GlobalWrite, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome,
+    Refusal, Snapshot, Transaction,
 };
 pub use trust::Trust;
 pub use version::{Epoch, Revision, Version};

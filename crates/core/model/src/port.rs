@@ -168,7 +168,7 @@ pub enum RangeState {
 
 /// A host's request about a port's ranges. It repeats the request until it sees the result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
-pub struct RangeAsk {
+pub struct RangeRequest {
     /// The port.
     pub port: ObjectRef,
     /// The asker's binding. A request from any other is ignored.

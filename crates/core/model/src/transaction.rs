@@ -4,17 +4,17 @@ use meshgate_schema::Schema;
 
 use crate::{Change, Revision, TenantId, Version};
 
-/// The most records, heads and side keys that one transaction may write, and the most guards.
+/// The most records, heads and global keys that one transaction may write, and the most guards.
 pub const MAX_TRANSACTION_KEYS: usize = 65_000;
 
 /// The most bytes that one transaction may take, encoded.
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 20;
 
 /// A key outside any tenant, for claims that tenants compete for, and its value. `None` deletes.
-pub type SideWrite = (String, Option<Vec<u8>>);
+pub type GlobalWrite = (String, Option<Vec<u8>>);
 
-/// A side key and the value that it must have. `None` means that it must not exist.
-pub type SideGuard = (String, Option<Vec<u8>>);
+/// A global key and the value that it must have. `None` means that it must not exist.
+pub type GlobalGuard = (String, Option<Vec<u8>>);
 
 /// Writes that happen together or not at all, and only if every guard holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,10 +26,10 @@ pub struct Transaction {
     pub changes: Vec<Change>,
     /// Tenants that were only read, and the versions that they must still have.
     pub unchanged: Vec<(TenantId, Version)>,
-    /// What side keys must hold.
-    pub side_guards: Vec<SideGuard>,
-    /// What to write to side keys, each at most once.
-    pub side: Vec<SideWrite>,
+    /// What global keys must hold.
+    pub global_guards: Vec<GlobalGuard>,
+    /// What to write to global keys, each at most once.
+    pub globals: Vec<GlobalWrite>,
 }
 
 /// How a transaction ended.
@@ -69,8 +69,8 @@ pub struct Snapshot {
     pub revision: Revision,
     /// Each tenant as one change from nothing, by tenant and then by id.
     pub tenants: Vec<Change>,
-    /// Every side key, in order.
-    pub side: Vec<(String, Vec<u8>)>,
+    /// Every global key, in order.
+    pub globals: Vec<(String, Vec<u8>)>,
 }
 
 /// One saved transaction.
@@ -80,6 +80,6 @@ pub struct Commit {
     pub revision: Revision,
     /// Each takes a tenant to its next version. Deleting what does not exist is left out.
     pub changes: Vec<Change>,
-    /// The side keys that it wrote.
-    pub side: Vec<SideWrite>,
+    /// The global keys that it wrote.
+    pub globals: Vec<GlobalWrite>,
 }

@@ -4,7 +4,7 @@ use meshgate_model::{Change, Epoch, Format, Id, Object, Record, Secret, TenantId
 
 use crate::{
     Claims, Cloud, Error, Request, Resource, Response, Tenant,
-    state::{Stored, founding},
+    state::{Stored, bootstrap},
 };
 
 /// Takes a tenant to its next version. Each write sees those before it, and is all or nothing.
@@ -123,7 +123,7 @@ impl Edit<'_> {
     /// An id that the tenant has never used.
     pub fn take_id(&mut self) -> Id {
         let head = &mut self.draft.tenant.head;
-        head.last_id = head.last_id.max(founding::LAST_ID);
+        head.last_id = head.last_id.max(bootstrap::LAST_ID);
         head.take_id(self.draft.epoch)
     }
 
@@ -159,7 +159,7 @@ impl Edit<'_> {
 
     /// Gives a tenant that was never written its project, its secret and its default security
     /// group; returns whether it did. Fails if the tenant belongs to another project.
-    pub fn found(&mut self, project: &str) -> Result<bool, Error> {
+    pub fn bootstrap(&mut self, project: &str) -> Result<bool, Error> {
         if self.resource(Id::SECRET).is_some() {
             return (self.head.project == project).then_some(false).ok_or_else(|| {
                 let message = "This project's id has the same hash as another's. Use another id.";
@@ -169,7 +169,7 @@ impl Edit<'_> {
         project.clone_into(&mut self.draft.tenant.head.project);
         self.put(Id::SECRET, Object::Secret(Secret(self.cloud.random())));
         if self.id() != TenantId::FLEET {
-            for (id, resource) in founding::default_group(founding::IDS, self.cloud.now()) {
+            for (id, resource) in bootstrap::default_group(bootstrap::IDS, self.cloud.now()) {
                 self.put(id, resource);
             }
         }

@@ -12,7 +12,7 @@ const fn ms(count: u64) -> Duration {
 /// The longest that a change may take to reach a connected host.
 pub const PROMISE: Duration = ms(3000);
 
-/// The slow lane visits each agent once in this time, and merges what came in between.
+/// The periodic round visits each agent once in this time, and merges what came in between.
 pub const MERGE_PERIOD: Duration = ms(200);
 
 /// A relay that has nothing to say still speaks this often.
@@ -27,11 +27,11 @@ pub const SILENCE: Duration = ms(1300);
 /// A relay is stale when the store's leader has not confirmed it for this long.
 pub const STALE: Duration = ms(1200);
 
-/// How long an agent collects beacon replies, unless its first choice answers sooner.
-pub const BEACON_WAIT: Duration = ms(60);
+/// How long an agent collects probe replies, unless its first choice answers sooner.
+pub const PROBE_WAIT: Duration = ms(60);
 
-/// The least and the most time between an agent's rounds of beacons.
-pub const SEEK_PAUSE: (Duration, Duration) = (ms(200), ms(400));
+/// The least and the most time between an agent's rounds of probes.
+pub const PROBE_PAUSE: (Duration, Duration) = (ms(200), ms(400));
 
 /// An agent that has rebooted waits this long for the store's leader to confirm its relay. After
 /// that it is sent what the relay has, as unconfirmed.
@@ -40,11 +40,11 @@ pub const LEADER_WAIT: Duration = ms(1000);
 /// It uses the log that it found on its disk if no relay has served it after this long.
 pub const RELAY_WAIT: Duration = ms(1500);
 
-/// What is left for the handshake and the catching up, even after a second round of beacons.
+/// What is left for the handshake and the catching up, even after a second round of probes.
 const SLACK: Duration = ms(900);
 
 const _: () = {
-    let seek = 2 * BEACON_WAIT.as_millis() + SEEK_PAUSE.1.as_millis() + SLACK.as_millis();
+    let seek = 2 * PROBE_WAIT.as_millis() + PROBE_PAUSE.1.as_millis() + SLACK.as_millis();
     assert!(
         2 * HEARTBEAT.as_millis() < SILENCE.as_millis(),
         "one late heartbeat must not move an agent"

@@ -6,13 +6,13 @@ use meshgate_model::{Head, HostId, Mac, Record, Revision, Secret, decode_stored}
 use meshgate_schema::Message;
 use meshgate_sync::follow::{
     Follower,
-    log::{Replay, Witness, header, put_record},
+    log::{Replay, RollbackGuard, header, put_record},
 };
 use meshgate_wire::{
     admin::{Answer, Query},
     offload::{Coalescer, Framing, expand},
     packet::{Arp, Ethernet, Ipv4, Transport, checksum::Sum},
-    stream::{Beacon, FromAgent, FromApi, ToAgent, ToApi, take_message},
+    stream::{FromAgent, FromApi, RelayProbe, ToAgent, ToApi, take_message},
     tunnel::Sealed,
     vm::{Announcement, VmDatagram},
 };
@@ -62,7 +62,7 @@ pub fn offload(input: &[u8]) {
 pub fn datagram(input: &[u8]) {
     let opened = Sealed::parse(input).and_then(|sealed| sealed.verify(&Secret([9; 16]), HostId(9)));
     assert!(opened.is_err(), "a tag was forged");
-    black_box((VmDatagram::parse(input), Announcement::parse(input), Beacon::decode(input)));
+    black_box((VmDatagram::parse(input), Announcement::parse(input), RelayProbe::decode(input)));
 }
 
 pub fn stream(input: &[u8]) {
@@ -77,19 +77,19 @@ pub fn stream(input: &[u8]) {
     if let Some(ToAgent::Batch(batch)) = message(&framed) {
         black_box(Follower::default().check(&batch).is_ok());
         batch
-            .frames
+            .updates
             .iter()
             .flat_map(|frame| frame.entries())
             .for_each(|entry| drop(entry.object()));
         put_record(&mut log, &batch);
     }
     log.extend(input);
-    let witness = Witness {
+    let guard = RollbackGuard {
         log: 1,
         revision: Revision::ZERO,
         stage: meshgate_sync::follow::log::Stage::Confirmed,
     };
-    black_box(Replay::read(&log, witness).map(|replay| replay.checkpoint(1)).is_ok());
+    black_box(Replay::read(&log, guard).map(|replay| replay.checkpoint(1)).is_ok());
 }
 
 pub fn stored(input: &[u8]) {

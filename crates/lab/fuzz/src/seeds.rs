@@ -4,7 +4,7 @@ use etherparse::PacketBuilder;
 use meshgate_model::{Head, HostId, Id, Mac, ObjectRef, Revision, Secret, Version};
 use meshgate_wire::{
     packet::{Arp, ArpOperation, EtherType, Ethernet, Ipv4, icmp},
-    stream::{Batch, Frame, FrameKind, PREFIX_BYTES, ToAgent, put_message},
+    stream::{Batch, PREFIX_BYTES, ToAgent, Update, UpdateKind, put_message},
     tunnel::Header,
 };
 
@@ -53,14 +53,18 @@ fn packets(from: [u8; 4], to: [u8; 4]) -> Vec<Vec<u8>> {
 
 fn batch() -> Vec<u8> {
     let (entries, mut message) = (config::tenant(TENANT, 1), Vec::new());
-    let frame =
-        Frame { tenant: TENANT, kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
+    let frame = Update {
+        tenant: TENANT,
+        kind: UpdateKind::Snapshot,
+        version: Version(1),
+        entries: &entries,
+    };
     let batch = Batch {
         revision: Revision(1),
         stale_ms: 0,
         confirm: true,
         current: true,
-        frames: vec![frame],
+        updates: vec![frame],
     };
     put_message(&mut message, &ToAgent::Batch(batch));
     message

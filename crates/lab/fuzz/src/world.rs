@@ -17,11 +17,11 @@ use meshgate_datapath::{
     FlowMemory, Host, PersistentMemory, Settings, Sink,
     gateway::{Gateway, GatewaySettings, GatewaySink},
 };
-use meshgate_model::{ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_model::{ObjectRef, RangeRequest, TenantId, Version};
 use meshgate_wire::{
     admin::Query,
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
-    stream::{Frame, FrameKind, Want},
+    stream::{Update, UpdateKind, Want},
     tunnel::{End, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
@@ -48,7 +48,7 @@ pub enum Action {
     Tamper,
     Wait,
     Move,
-    /// The bytes are XORed into the flow table or its witness first.
+    /// The bytes are XORed into the flow table or its rollback guard first.
     Restart,
     /// The bytes are the entries of a frame.
     Configure,
@@ -90,7 +90,7 @@ impl Sink for Underlay {
     }
 
     fn want(&mut self, _: Want) {}
-    fn ask_ranges(&mut self, _: RangeAsk) {}
+    fn ask_ranges(&mut self, _: RangeRequest) {}
     fn port_present(&mut self, _: ObjectRef, _: bool) {}
 }
 
@@ -105,7 +105,7 @@ impl GatewaySink for Underlay {
 
 struct World {
     hosts: Vec<Host>,
-    /// Each host's flow table and witness.
+    /// Each host's flow table and rollback guard.
     memories: [[Arc<[AtomicU64]>; 2]; 2],
     gateway: Gateway,
     underlay: Underlay,
@@ -132,8 +132,12 @@ impl World {
         };
         world.hosts = vec![world.start_host(0), world.start_host(1)];
         for (tenant, entries) in world.snapshots() {
-            let frame =
-                Frame { tenant, kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
+            let frame = Update {
+                tenant,
+                kind: UpdateKind::Snapshot,
+                version: Version(1),
+                entries: &entries,
+            };
             world.gateway.apply(&frame, world.now, &mut world.underlay);
         }
         world.gateway.set_trust(meshgate_model::Trust::Confirmed);
@@ -151,9 +155,9 @@ impl World {
         let peers = Peers::in_memory(8, self.now.as_nanos() as u64);
         let mut host = Host::new(settings, FlowMemory { table, guard }, peers, self.now);
         for (tenant, entries) in self.snapshots() {
-            let frame = Frame {
+            let frame = Update {
                 tenant,
-                kind: FrameKind::Snapshot,
+                kind: UpdateKind::Snapshot,
                 version: self.version,
                 entries: &entries,
             };
@@ -185,7 +189,7 @@ impl World {
             Action::Wait => self.wait(Duration::from_millis(1 << (choice % 24))),
             Action::Move => {
                 self.generation += 1;
-                self.configure(FrameKind::Snapshot, &config::tenant(TENANT, self.generation));
+                self.configure(UpdateKind::Snapshot, &config::tenant(TENANT, self.generation));
             }
             Action::Restart => {
                 let words = self.memories[index][usize::from(choice >> 1 & 1)].iter();
@@ -194,7 +198,7 @@ impl World {
                 }
                 self.hosts[index] = self.start_host(index);
             }
-            Action::Configure => self.configure(FrameKind::Delta(self.version), &bytes),
+            Action::Configure => self.configure(UpdateKind::Delta(self.version), &bytes),
             Action::Trace => {
                 if let Ok(Query::Trace(query)) = serde_json::from_slice(&bytes) {
                     drop((self.hosts[index].trace(&query, now), self.gateway.trace(&query)));
@@ -210,9 +214,9 @@ impl World {
         self.hosts.iter_mut().for_each(|host| host.on_timer(self.now, &mut self.underlay));
     }
 
-    fn configure(&mut self, kind: FrameKind, entries: &[u8]) {
+    fn configure(&mut self, kind: UpdateKind, entries: &[u8]) {
         self.version.0 += 1;
-        let frame = Frame { tenant: TENANT, kind, version: self.version, entries };
+        let frame = Update { tenant: TENANT, kind, version: self.version, entries };
         self.gateway.apply(&frame, self.now, &mut self.underlay);
         for host in &mut self.hosts {
             assert_eq!(host.apply(&frame, self.now, &mut self.underlay), Ok(()));

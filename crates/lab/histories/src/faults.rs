@@ -21,7 +21,7 @@ enum Round {
     CutMinority,
     PauseMajority,
     CutMajority,
-    /// All die and lose their witnesses, and a minority comes back with this disk.
+    /// All die and lose their rollback guards, and a minority comes back with this disk.
     PowerLoss(Disk),
     /// A minority lags. Then those that saved the last writes die, and some return forgetful.
     Amnesia(Disk),
@@ -103,7 +103,7 @@ impl Faults<'_> {
         let (bad, good) = (kill(bad, disk), kill(good, Disk::Kept));
         tokio::try_join!(self.cluster.begin(&bad), self.cluster.begin(&good))?;
         let launches = members.iter().filter_map(|&member| self.cluster.launch(member));
-        launches.flat_map(|launch| &launch.witness_dir).try_for_each(std::fs::remove_dir_all)?;
+        launches.flat_map(|launch| &launch.runtime_dir).try_for_each(std::fs::remove_dir_all)?;
         self.cluster.end(&bad).await?;
         self.linger(0..1000).await;
         self.cluster.end(&good).await

@@ -23,10 +23,10 @@ const EXAMPLES: &str = "\
 Examples:
   meshgate-agent --name host-7 --role host --tunnel 10.0.0.7:6081 --taps=link \\
       --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/host-7 \\
-      --dir /var/lib/meshgate --witness-dir /run/meshgate
+      --dir /var/lib/meshgate --runtime-dir /run/meshgate
   meshgate-agent --name gateway-0 --role gateway --tunnel 10.0.8.1:6081 --outside-tun meshgate0 \\
       --relays 10.0.9.1:7100,10.0.9.2:7100 --credentials /etc/meshgate/gateway-0 \\
-      --dir /var/lib/meshgate --witness-dir /run/meshgate --protect 10.0.0.0/16";
+      --dir /var/lib/meshgate --runtime-dir /run/meshgate --protect 10.0.0.0/16";
 
 /// Forwards the packets of one Meshgate host or gateway.
 #[derive(Clone, Debug, Parser)]
@@ -53,8 +53,8 @@ pub struct Args {
     pub no_config_sync: bool,
 
     /// A folder outside --dir that is never restored from a copy, such as one under /run
-    #[arg(long, value_name = "DIR")]
-    pub witness_dir: PathBuf,
+    #[arg(long, alias = "witness-dir", value_name = "DIR")]
+    pub runtime_dir: PathBuf,
 
     /// The UDP address that it was enrolled with, where other agents reach it
     #[arg(long, value_name = "ADDR")]
@@ -260,7 +260,7 @@ impl Args {
             role: self.role,
             // A gateway's word that it has a release must outlast a power loss.
             sync: self.role == HostRole::Gateway || !self.no_config_sync,
-            witness_dir: self.witness_dir.clone(),
+            runtime_dir: self.runtime_dir.clone(),
             apply_log: self.apply_log.clone(),
         }
     }

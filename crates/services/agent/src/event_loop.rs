@@ -10,7 +10,7 @@ use std::{
 use anyhow::Context;
 use meshgate_model::Trust;
 use meshgate_sys::udp::Inbox;
-use meshgate_wire::stream::Frame;
+use meshgate_wire::stream::Update;
 use mio::{Events, Poll, Token};
 
 use crate::{
@@ -212,7 +212,7 @@ impl<R: Role> Agent<R> {
 }
 
 impl<R: Role> Listener for Agent<R> {
-    fn apply(&mut self, frame: &Frame) {
+    fn apply(&mut self, frame: &Update) {
         self.untrimmed_bytes += frame.entries.len();
         self.role.apply(frame, now(), &mut self.uplink);
     }

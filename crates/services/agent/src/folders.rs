@@ -1,6 +1,6 @@
 //! The agent's two folders, and the tables that it maps from them.
 //!
-//! The data folder may come back old, empty or another host's. The witness folder is what tells:
+//! The data folder may come back old, empty or another host's. The rollback guard folder is what tells:
 //! it is never copied, and what it says holds for one boot of the machine.
 
 use std::{
@@ -23,22 +23,22 @@ const PEER_SLOTS: usize = 16_384;
 
 pub struct Folders {
     data: PathBuf,
-    witness: PathBuf,
+    guard: PathBuf,
     has_rebooted: bool,
     _locks: [File; 2],
 }
 
 impl Folders {
     /// Makes the folders if they are missing, and keeps other agents out of them.
-    pub fn claim(data: &Path, config: &Path, witness: &Path) -> anyhow::Result<Self> {
-        let (data, witness) = (make(data, "--dir")?, make(witness, "--witness-dir")?);
+    pub fn claim(data: &Path, config: &Path, guard: &Path) -> anyhow::Result<Self> {
+        let (data, guard) = (make(data, "--dir")?, make(guard, "--runtime-dir")?);
         ensure!(
-            !witness.starts_with(&data),
-            "--witness-dir is inside --dir, so it cannot expose an old copy; put it under /run"
+            !guard.starts_with(&data),
+            "--runtime-dir is inside --dir, so it cannot expose an old copy; put it under /run"
         );
-        let _locks = [lock(&data, "--dir")?, lock(&witness, "--witness-dir")?];
-        let has_rebooted = note_boot(&make(config, "--config-dir")?, &witness)?;
-        Ok(Self { data, witness, has_rebooted, _locks })
+        let _locks = [lock(&data, "--dir")?, lock(&guard, "--runtime-dir")?];
+        let has_rebooted = note_boot(&make(config, "--config-dir")?, &guard)?;
+        Ok(Self { data, guard, has_rebooted, _locks })
     }
 
     /// Whether this is the first agent to use these folders since the machine booted. Not so if they
@@ -47,21 +47,21 @@ impl Folders {
         self.has_rebooted
     }
 
-    /// A file in the witness folder.
+    /// A file in the rollback guard folder.
     pub fn runtime_file(&self, name: &str) -> PathBuf {
-        self.witness.join(name)
+        self.guard.join(name)
     }
 
-    /// The connection table with its witness. The datapath judges whether the two agree.
+    /// The connection table with its rollback guard. The datapath judges whether the two agree.
     pub fn flow_memory(&self, table_bytes: u64) -> anyhow::Result<FlowMemory> {
-        let witness = self.runtime_file("flows.witness");
-        self.forget_after_reboot(&witness)?;
+        let guard = self.runtime_file("flows.guard");
+        self.forget_after_reboot(&guard)?;
         let words = |path: &Path, bytes| {
             map(path, bytes, |file| MappedWords::new(&file)).map(|words| &**forever(words))
         };
         Ok(FlowMemory {
             table: PersistentMemory::Mapped(words(&self.data.join("flows.table"), table_bytes)?),
-            guard: PersistentMemory::Mapped(words(&witness, FlowMemory::GUARD_BYTES as u64)?),
+            guard: PersistentMemory::Mapped(words(&guard, FlowMemory::GUARD_BYTES as u64)?),
         })
     }
 
@@ -80,15 +80,15 @@ impl Folders {
         Ok(Peers::mapped(forever(memory), clock.as_nanos() as u64))
     }
 
-    /// A witness folder on a real disk survives a power loss, but its word does not.
-    fn forget_after_reboot(&self, witness: &Path) -> anyhow::Result<()> {
+    /// A rollback guard folder on a real disk survives a power loss, but its word does not.
+    fn forget_after_reboot(&self, guard: &Path) -> anyhow::Result<()> {
         let boot = boot_id()?;
         let noted = self.runtime_file("flows.boot");
         if fs::read(&noted).ok().as_ref() != Some(&boot) {
-            let forgotten = open(witness).and_then(|file| file.set_len(0));
+            let forgotten = open(guard).and_then(|file| file.set_len(0));
             forgotten
                 .and_then(|()| fs::write(&noted, boot))
-                .with_context(|| cannot_write(witness))?;
+                .with_context(|| cannot_write(guard))?;
         }
         Ok(())
     }
@@ -100,8 +100,8 @@ pub fn boot_id() -> anyhow::Result<Vec<u8>> {
 }
 
 /// Writes this boot's id in both folders. Returns whether they show an earlier boot and not this one.
-fn note_boot(config: &Path, witness: &Path) -> anyhow::Result<bool> {
-    let (boot, notes) = (boot_id()?, [config, witness].map(|folder| folder.join("last.boot")));
+fn note_boot(config: &Path, guard: &Path) -> anyhow::Result<bool> {
+    let (boot, notes) = (boot_id()?, [config, guard].map(|folder| folder.join("last.boot")));
     let noted = || notes.iter().filter_map(|note| fs::read(note).ok());
     let has_rebooted = noted().any(|id| id.len() == boot.len()) && noted().all(|id| id != boot);
     for note in &notes {

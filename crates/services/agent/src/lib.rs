@@ -31,7 +31,7 @@ use crate::{
 pub fn run(args: Args) -> anyhow::Result<Infallible> {
     args.check()?;
     args.start_logging();
-    let folders = Folders::claim(&args.dir, args.config_dir(), &args.witness_dir)?;
+    let folders = Folders::claim(&args.dir, args.config_dir(), &args.runtime_dir)?;
     let poll = Poll::new()?;
     match args.role {
         HostRole::Host => {

@@ -56,7 +56,7 @@ impl Site {
 
     /// `@` stands for the site's address, and a later flag replaces an earlier one.
     fn command(&self, flags: &str) -> Command {
-        let usual = "--name one --dir data --witness-dir run --credentials keys --tunnel @:7000 \
+        let usual = "--name one --dir data --runtime-dir run --credentials keys --tunnel @:7000 \
                      --relays @:7001 --admin-socket admin";
         let words = format!("{usual} {flags}").replace('@', &self.address);
         let words: Vec<_> = words.split_whitespace().collect();
@@ -102,7 +102,7 @@ fn a_bad_flag_file_or_port_gets_one_line_that_names_it() {
         ("--role host".to_owned(), "--vm-listen"),
         ("--role gateway".to_owned(), "--outside-tun"),
         (format!("{HOST} --credentials nowhere"), "nowhere"),
-        (format!("{HOST} --witness-dir data/run"), "--witness-dir"),
+        (format!("{HOST} --runtime-dir data/run"), "--runtime-dir"),
         (format!("{HOST} --tunnel @:7002"), "--tunnel"),
         (format!("{HOST} --metrics-listen @:7009"), "--metrics-listen"),
         (format!("{HOST} --ring-socket keys/key.pem"), "--ring-socket"),

@@ -2,10 +2,10 @@
 
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
-use meshgate_ledger::Settings;
 use meshgate_neutron::{Quotas, ranges::RangeSizes};
 use meshgate_store::StoreArgs;
 use meshgate_telemetry::MetricsArgs;
+use meshgate_writer::Settings;
 
 /// Serve the OpenStack Networking API
 #[derive(Clone, Debug, clap::Args)]
@@ -81,7 +81,7 @@ pub struct Limits {
     #[arg(long, value_name = "MS", default_value_t = Settings::default().hold_down.as_millis() as u32)]
     pub hold_down_ms: u32,
     /// How long an Idempotency-Key is remembered, not counting outages of the store
-    #[arg(long, value_name = "S", default_value_t = Settings::default().receipt_time.as_secs() as u32)]
+    #[arg(long, value_name = "S", default_value_t = Settings::default().saved_reply_time.as_secs() as u32)]
     pub idempotency_s: u32,
 }
 
@@ -91,7 +91,7 @@ impl Limits {
             server: rand::random(),
             writes_per_second: self.writes_per_second,
             hold_down: Duration::from_millis(self.hold_down_ms.into()),
-            receipt_time: Duration::from_secs(self.idempotency_s.into()),
+            saved_reply_time: Duration::from_secs(self.idempotency_s.into()),
             quotas: self.default_quotas.unwrap_or_default(),
             underlay_mtu: self.underlay_mtu,
             ranges: RangeSizes {

@@ -1,5 +1,5 @@
 //! The API server: the I/O around `meshgate_neutron` (what a request means) and
-//! `meshgate_ledger` (how it is saved).
+//! `meshgate_writer` (how it is saved).
 //!
 //! ```text
 //! http       /v2.0, /identity and /meshgate/v1

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use meshgate_ledger::View;
 use meshgate_model::HostRole;
 use meshgate_telemetry::Seconds;
+use meshgate_writer::View;
 use prometheus_client::{
     metrics::{
         counter::Counter,

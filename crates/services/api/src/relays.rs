@@ -3,11 +3,11 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use meshgate_ledger::{Work, Write};
 use meshgate_model::Formats;
 use meshgate_model::HostId;
 use meshgate_pki::{Credentials, control_name};
 use meshgate_wire::stream::{FromApi, HostLag, MAX_DOWN_BYTES, ToApi, put_message, take_message};
+use meshgate_writer::{Work, Write};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

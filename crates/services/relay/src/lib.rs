@@ -4,8 +4,8 @@
 //! its feed to one thread, which owns the fan-out and every socket. A relay uses one core, and
 //! a fleet gets more by running more relays.
 
-mod errands;
 mod metrics;
+mod router;
 mod server;
 mod streams;
 

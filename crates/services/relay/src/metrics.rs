@@ -30,7 +30,7 @@ impl Metrics {
             ("resets", "Times that the whole store was loaded", &metrics.resets),
             ("batches", "Batches sent to agents, heartbeats included", &metrics.batches),
             ("sent_bytes", "Bytes of those batches, before TLS", &metrics.sent_bytes),
-            ("wants", "Requests from agents for the fast lane", &metrics.wants),
+            ("wants", "Priority hints from agents", &metrics.wants),
             (
                 "bad_streams",
                 "Streams closed as malformed, unauthenticated or stuck",

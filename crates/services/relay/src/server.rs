@@ -10,30 +10,30 @@ use std::time::{Duration, Instant};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_pki::Peer;
 use meshgate_store::Feed;
-use meshgate_sync::fanout::{Fanout, Send, StreamId};
+use meshgate_sync::fanout::{Fanout, StreamId, Transmit};
 use meshgate_sync::timing::Now;
-use meshgate_wire::stream::{Beacon, FromAgent, MAX_UP_BYTES, ToAgent};
+use meshgate_wire::stream::{FromAgent, MAX_UP_BYTES, RelayProbe, ToAgent};
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
 use rustls::ServerConfig;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
 use crate::{
-    errands::Errands,
     metrics::Metrics,
+    router::MessageRouter,
     streams::{Message, Streams},
 };
 
 const FEED: Token = Token(0);
-const BEACONS: Token = Token(1);
+const PROBES: Token = Token(1);
 const LISTENER: Token = Token(2);
 
 const EVENTS_PER_TURN: usize = 64;
 const SENDS_PER_TURN: usize = 512;
 const HANDSHAKES_PER_TURN: usize = 2;
-const BEACONS_PER_TURN: usize = 256;
+const PROBES_PER_TURN: usize = 256;
 
-/// A long fan-out looks at the store's feed this often, for a change with more urgent readers.
+/// A long fan-out looks at the store's feed this often, for a change with more urgent subscribers.
 const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
 
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
@@ -43,11 +43,11 @@ pub(crate) struct Server {
     started: Instant,
     poll: Poll,
     feed: Receiver<Feed>,
-    beacons: UdpSocket,
+    probes: UdpSocket,
     streams: Streams,
     handshakes: VecDeque<StreamId>,
     fanout: Fanout,
-    errands: Errands,
+    router: MessageRouter,
     metrics: Metrics,
     next_report: Now,
     next_sweep: Now,
@@ -66,19 +66,19 @@ impl Server {
     ) -> io::Result<(Self, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), FEED)?;
-        let mut beacons = UdpSocket::bind(address)?;
-        // Room for a beacon from every agent of a fleet that lost a relay; the kernel may cap it.
-        let _ = socket2::SockRef::from(&beacons).set_recv_buffer_size(4 << 20);
-        poll.registry().register(&mut beacons, BEACONS, Interest::READABLE)?;
+        let mut probes = UdpSocket::bind(address)?;
+        // Room for a probe from every agent of a fleet that lost a relay; the kernel may cap it.
+        let _ = socket2::SockRef::from(&probes).set_recv_buffer_size(4 << 20);
+        poll.registry().register(&mut probes, PROBES, Interest::READABLE)?;
         let server = Self {
             started: Instant::now(),
             streams: Streams::listen(address, tls, poll.registry(), LISTENER)?,
             poll,
             feed,
-            beacons,
+            probes,
             handshakes: VecDeque::new(),
             fanout,
-            errands: Errands::default(),
+            router: MessageRouter::default(),
             metrics,
             next_report: Now::ZERO,
             next_sweep: Now::ZERO,
@@ -90,7 +90,7 @@ impl Server {
 
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        let (mut busy, mut beacons_wait) = (false, false);
+        let (mut busy, mut probes_wait) = (false, false);
         loop {
             let wait = if busy {
                 Duration::ZERO
@@ -105,12 +105,12 @@ impl Server {
             for event in &events {
                 match event.token() {
                     FEED => {}
-                    BEACONS => beacons_wait = true,
+                    PROBES => probes_wait = true,
                     LISTENER => self.accept(),
                     Token(id) => self.on_event(StreamId(id as u64)),
                 }
             }
-            beacons_wait = beacons_wait && self.answer_beacons();
+            probes_wait = probes_wait && self.answer_probes();
             for _ in 0..HANDSHAKES_PER_TURN {
                 if let Some(stream) = self.handshakes.pop_front() {
                     self.serve(stream);
@@ -118,8 +118,8 @@ impl Server {
             }
             self.run_timers();
             busy = self.send_urgent()? | self.send_one(self.streams.has_room_for_joins());
-            busy |= beacons_wait || !self.handshakes.is_empty();
-            for (stream, bytes) in std::mem::take(&mut self.errands.outbox) {
+            busy |= probes_wait || !self.handshakes.is_empty();
+            for (stream, bytes) in std::mem::take(&mut self.router.outbox) {
                 self.write(stream, |channel| channel.send_encoded(&bytes));
             }
         }
@@ -177,12 +177,12 @@ impl Server {
         let mut out = std::mem::take(&mut self.out);
         out.clear();
         let send = self.fanout.poll_send(joins, self.now(), &mut out);
-        if let Some(Send::To(stream) | Send::Last(stream)) = send {
+        if let Some(Transmit::To(stream) | Transmit::Last(stream)) = send {
             self.metrics.batches.inc();
             self.metrics.sent_bytes.inc_by(out.len() as u64);
             self.write(stream, |channel| channel.send_encoded(&out));
         }
-        if let Some(Send::Last(stream)) = send {
+        if let Some(Transmit::Last(stream)) = send {
             self.close(stream, &io::Error::other("refused"));
         }
         self.out = out;
@@ -223,13 +223,13 @@ impl Server {
         let mut used = 0;
         while let Some(message) = stream.next_message(&mut used)? {
             match message {
-                Message::Api(message) => self.errands.on_api(&self.fanout, id, message, now),
+                Message::Api(message) => self.router.on_api(&self.fanout, id, message, now),
                 Message::Agent(FromAgent::Hello { resume, .. }) => {
                     self.fanout.open(id, stream.name().to_owned(), resume, now);
                 }
                 Message::Agent(message) => {
                     self.metrics.wants.inc_by(matches!(message, FromAgent::Want(_)).into());
-                    self.errands.on_agent(&mut self.fanout, id, message, now);
+                    self.router.on_agent(&mut self.fanout, id, message, now);
                 }
             }
         }
@@ -240,7 +240,7 @@ impl Server {
     fn close(&mut self, id: StreamId, error: &io::Error) {
         let Some(mut stream) = self.streams.remove(id) else { return };
         self.fanout.close(id);
-        self.errands.close(id);
+        self.router.close(id);
         let peer = stream.name();
         if error.kind() == ErrorKind::Other {
             self.metrics.bad_streams.inc();
@@ -254,16 +254,17 @@ impl Server {
     }
 
     /// Says whether more may be waiting.
-    fn answer_beacons(&mut self) -> bool {
+    fn answer_probes(&mut self) -> bool {
         let (revision, stale_ms) = (self.fanout.revision(), self.fanout.stale_ms(self.now()));
-        for _ in 0..BEACONS_PER_TURN {
-            let Ok((length, from)) = self.beacons.recv_from(&mut self.scratch) else {
+        for _ in 0..PROBES_PER_TURN {
+            let Ok((length, from)) = self.probes.recv_from(&mut self.scratch) else {
                 return false;
             };
-            if let Some(Beacon { nonce, .. }) =
-                Beacon::decode(&self.scratch[..length]).filter(Beacon::is_question)
+            if let Some(RelayProbe { nonce, .. }) =
+                RelayProbe::decode(&self.scratch[..length]).filter(RelayProbe::is_question)
             {
-                let _ = self.beacons.send_to(&Beacon { nonce, revision, stale_ms }.encode(), from);
+                let _ =
+                    self.probes.send_to(&RelayProbe { nonce, revision, stale_ms }.encode(), from);
             }
         }
         true
@@ -276,7 +277,7 @@ impl Server {
         }
         if self.next_report <= now {
             self.next_report = now + REPORT_PERIOD;
-            self.errands.report(&self.fanout, self.streams.common_format(), now);
+            self.router.report(&self.fanout, self.streams.common_format(), now);
         }
         if self.next_sweep <= now {
             self.next_sweep = now + SWEEP_PERIOD;

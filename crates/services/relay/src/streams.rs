@@ -22,7 +22,7 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// A stream is closed after this long without a hello, or without taking what it was sent.
 const STUCK: Duration = Duration::from_secs(15);
 
-/// While this much waits for slow readers, no new agent is sent its first batch.
+/// While this much waits for slow subscribers, no new agent is sent its first batch.
 const JOIN_BACKLOG_BYTES: usize = 256 << 20;
 
 #[derive(Debug)]

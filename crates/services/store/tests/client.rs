@@ -49,19 +49,19 @@ async fn every_guard_can_fail_and_then_nothing_is_written() {
     let store = Store::connect(&etcd.args()).await.unwrap();
     let claimed = vec![("claim".to_owned(), Some(vec![1]))];
     let basis =
-        save(&store, &Transaction { side: claimed.clone(), ..only(change(1, 1, 0..1)) }).await;
+        save(&store, &Transaction { globals: claimed.clone(), ..only(change(1, 1, 0..1)) }).await;
     let good = Transaction {
         basis,
         unchanged: vec![(TenantId(1), Version(1)), (TenantId(3), Version::ZERO)],
-        side_guards: claimed,
+        global_guards: claimed,
         ..only(change(2, 1, 0..1))
     };
     for bad in [
         Transaction { changes: vec![change(2, 1, 0..1), change(1, 1, 0..1)], ..good.clone() },
         Transaction { changes: vec![change(2, 2, 0..1)], ..good.clone() },
         Transaction { unchanged: vec![(TenantId(1), Version::ZERO)], ..good.clone() },
-        Transaction { side_guards: vec![("claim".into(), None)], ..good.clone() },
-        Transaction { side_guards: vec![("claim".into(), Some(vec![2]))], ..good.clone() },
+        Transaction { global_guards: vec![("claim".into(), None)], ..good.clone() },
+        Transaction { global_guards: vec![("claim".into(), Some(vec![2]))], ..good.clone() },
         Transaction { basis: Revision(basis.0 + 1), ..good.clone() },
     ] {
         assert_eq!(store.commit(&bad).await, Outcome::Conflict);
@@ -86,10 +86,11 @@ async fn a_feed_gives_a_snapshot_of_many_pages_and_then_what_was_written() {
 
     let mut changes = vec![change(5, 1, 0..2), change(1, 12, 0..1)];
     changes[1].records.push((Id(9), None));
-    let side = vec![("a/b".to_owned(), Some(vec![1]))];
-    let both = Transaction { changes: changes.clone(), side: side.clone(), ..Default::default() };
+    let globals = vec![("a/b".to_owned(), Some(vec![1]))];
+    let both =
+        Transaction { changes: changes.clone(), globals: globals.clone(), ..Default::default() };
     let revision = save(&store, &both).await;
-    assert_eq!(next_commits(&mut feed).await, [Commit { revision, changes, side }]);
+    assert_eq!(next_commits(&mut feed).await, [Commit { revision, changes, globals }]);
 }
 
 #[tokio::test]

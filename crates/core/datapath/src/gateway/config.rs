@@ -10,7 +10,7 @@ use meshgate_model::{
     Binding, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret, TenantId, Version,
 };
 use meshgate_wire::{
-    stream::{Frame, FrameKind},
+    stream::{Update, UpdateKind},
     tunnel::Header,
 };
 
@@ -63,11 +63,11 @@ impl Config {
         Self { name, id: None, tenants, claims, hold_down, pools, gateways, protected, underlay }
     }
 
-    pub fn apply(&mut self, frame: &Frame<'_>, now: Millis) {
+    pub fn apply(&mut self, frame: &Update<'_>, now: Millis) {
         let mut tenant = self.tenants.remove(&frame.tenant).unwrap_or_default();
         let object_ref = |id| ObjectRef { tenant: frame.tenant, id };
         let is_restored = tenant.version.epoch() < frame.version.epoch();
-        if !matches!(frame.kind, FrameKind::Delta(_)) {
+        if !matches!(frame.kind, UpdateKind::Delta(_)) {
             for (id, port) in std::mem::take(&mut tenant).ports {
                 self.release(object_ref(id), &port, now);
             }
@@ -77,7 +77,7 @@ impl Config {
                 self.gateways.clear();
             }
         }
-        if frame.kind == FrameKind::Leave {
+        if frame.kind == UpdateKind::Leave {
             return;
         }
         tenant.version = frame.version;

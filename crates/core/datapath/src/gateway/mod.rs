@@ -34,7 +34,7 @@ use meshgate_model::{HostId, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
-    stream::{Frame, Want},
+    stream::{Update, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
@@ -145,7 +145,7 @@ impl Gateway {
     }
 
     /// Applies one tenant's step, which must build on the version held.
-    pub fn apply(&mut self, frame: &Frame<'_>, now: Duration, sink: &mut impl GatewaySink) {
+    pub fn apply(&mut self, frame: &Update<'_>, now: Duration, sink: &mut impl GatewaySink) {
         self.configure(frame, now);
         self.expire(now);
         let caught_up = |origin: &Outbound| origin.header.version <= frame.version;

@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 use meshgate_model::{Binding, HostRef, ObjectRef, TenantId, Trust};
 use meshgate_wire::{
     packet::{Ipv4, Transport},
-    stream::Frame,
+    stream::Update,
     tunnel::{End, Header, Kind},
 };
 
@@ -62,7 +62,7 @@ impl Gateway {
     }
 
     /// Applies a frame to the config, and tells the record what that means for it.
-    pub(super) fn configure(&mut self, frame: &Frame<'_>, now: Duration) {
+    pub(super) fn configure(&mut self, frame: &Update<'_>, now: Duration) {
         let now = millis(now);
         self.started_at.get_or_insert(now);
         self.start_record();

@@ -10,7 +10,7 @@ use meshgate_model::{
 use meshgate_wire::{
     admin::{TraceEntry, TraceOutcome, TraceQuery},
     packet::{ETHERNET_BYTES, Ethernet, icmp, protocol},
-    stream::{FrameKind, Wanted, put_entry},
+    stream::{UpdateKind, Wanted, put_entry},
     tunnel::End,
 };
 
@@ -153,8 +153,8 @@ impl Bench {
         let (mut entries, mut outputs) = (Vec::new(), Vec::new());
         put_entry(&mut entries, Id::SECRET, Some(&Object::Secret(secret(at.tenant))));
         put_entry(&mut entries, at.id, object.as_ref());
-        let (kind, version) = (FrameKind::Delta(Version::ZERO), Version(version));
-        let frame = Frame { tenant: at.tenant, kind, version, entries: &entries };
+        let (kind, version) = (UpdateKind::Delta(Version::ZERO), Version(version));
+        let frame = Update { tenant: at.tenant, kind, version, entries: &entries };
         self.gateway.apply(&frame, self.now, &mut outputs);
         outputs
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshgate_model::{HostId, ObjectRef, Port, RangeState, TenantId, Version};
-use meshgate_wire::stream::{Frame, FrameKind};
+use meshgate_wire::stream::{Update, UpdateKind};
 
 use super::Host;
 use crate::{
@@ -29,7 +29,7 @@ impl Host {
     /// Applies one tenant's step. In a batch, apply the fleet's frame first.
     pub fn apply(
         &mut self,
-        frame: &Frame<'_>,
+        frame: &Update<'_>,
         now: Duration,
         sink: &mut impl Sink,
     ) -> Result<(), ApplyError> {
@@ -53,23 +53,23 @@ impl Host {
         Ok(())
     }
 
-    fn check_order(&self, frame: &Frame<'_>) -> Result<(), ApplyError> {
+    fn check_order(&self, frame: &Update<'_>) -> Result<(), ApplyError> {
         let held = match frame.tenant {
             TenantId::FLEET => self.fleet.version,
             id => self.tenants.get(&id).filter(|tenant| !tenant.left).map(|tenant| tenant.version),
         };
         let follows = match frame.kind {
-            FrameKind::Snapshot => held <= Some(frame.version),
-            FrameKind::Delta(from) => held == Some(from) && from <= frame.version,
-            FrameKind::Leave => true,
+            UpdateKind::Snapshot => held <= Some(frame.version),
+            UpdateKind::Delta(from) => held == Some(from) && from <= frame.version,
+            UpdateKind::Leave => true,
         };
         let gap = ApplyError::Gap { tenant: frame.tenant, held: held.unwrap_or_default() };
         if follows { Ok(()) } else { Err(gap) }
     }
 
     /// Returns the local ports that it changed.
-    fn apply_tenant(&mut self, frame: &Frame<'_>) -> Vec<PortIndex> {
-        let is_delta = matches!(frame.kind, FrameKind::Delta(_));
+    fn apply_tenant(&mut self, frame: &Update<'_>) -> Vec<PortIndex> {
+        let is_delta = matches!(frame.kind, UpdateKind::Delta(_));
         let mut touched = if is_delta { Vec::new() } else { self.clear_tenant(frame) };
         let (me, seed) = (self.id(), self.next_nonce());
         let Some(tenant) = self.tenants.get_mut(&frame.tenant).filter(|t| !t.left) else {
@@ -121,7 +121,7 @@ impl Host {
     }
 
     /// Empties a tenant for a snapshot or for good. Its ports keep their flows.
-    fn clear_tenant(&mut self, frame: &Frame<'_>) -> Vec<PortIndex> {
+    fn clear_tenant(&mut self, frame: &Update<'_>) -> Vec<PortIndex> {
         let port_indexes: Vec<_> = self.ports.of_tenant(frame.tenant).collect();
         for &port_index in &port_indexes {
             if let Some(port) = self.ports.get_mut(port_index) {
@@ -131,10 +131,10 @@ impl Host {
         let old = self.tenants.remove(&frame.tenant).map(|old| (old.version, old.secret));
         let mut tenant = Box::new(Tenant::new(self.settings.seed));
         match (frame.kind, old) {
-            (FrameKind::Leave, Some(old)) if !port_indexes.is_empty() => {
+            (UpdateKind::Leave, Some(old)) if !port_indexes.is_empty() => {
                 (tenant.version, tenant.secret, tenant.left) = (old.0, old.1, true);
             }
-            (FrameKind::Leave, _) => return port_indexes,
+            (UpdateKind::Leave, _) => return port_indexes,
             _ => tenant.ports.reserve(frame.entries().count()),
         }
         self.tenants.insert(frame.tenant, tenant);

@@ -1,6 +1,6 @@
 //! Asking for NAT ranges ahead of need, turning to the spare, and giving back what lies idle.
 
-use meshgate_model::{Id, NatRange, RangeAsk, RangeNeed, RangeState};
+use meshgate_model::{Id, NatRange, RangeNeed, RangeRequest, RangeState};
 use meshgate_wire::packet::Tuple;
 
 use super::{Host, ports::LocalPort};
@@ -253,7 +253,7 @@ impl Host {
         // On unconfirmed config every new spare counts as used before the reboot, so asking for
         // one would never end. The request is repeated until the config is confirmed.
         if self.is_current || !self.flows.guard.is_new() {
-            sink.ask_ranges(RangeAsk { port, generation, seen, need });
+            sink.ask_ranges(RangeRequest { port, generation, seen, need });
         }
         self.now + gap
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use meshgate_model::{HostId, HostRef, HostRole, Id, Object, Secret, Version};
-use meshgate_wire::stream::{Frame, FrameKind};
+use meshgate_wire::stream::{Update, UpdateKind};
 
 use crate::slab::{Slot, Table};
 
@@ -18,11 +18,11 @@ pub struct Fleet {
 
 impl Fleet {
     /// `name` is this host's own.
-    pub fn apply(&mut self, frame: &Frame<'_>, name: &str) {
-        if !matches!(frame.kind, FrameKind::Delta(_)) {
+    pub fn apply(&mut self, frame: &Update<'_>, name: &str) {
+        if !matches!(frame.kind, UpdateKind::Delta(_)) {
             *self = Self::default();
         }
-        self.version = (frame.kind != FrameKind::Leave).then_some(frame.version);
+        self.version = (frame.kind != UpdateKind::Leave).then_some(frame.version);
         for entry in frame.entries() {
             let id = HostId::from(entry.id);
             self.gateways.remove(&id);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::Ipv4Addr};
 
 use ipnet::Ipv4Net;
 use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
-use meshgate_wire::stream::Frame;
+use meshgate_wire::stream::Update;
 
 use super::{
     Hosts, Interface, Unreadable, activity::Activity, interfaces::Interfaces, ports::Ports,
@@ -68,7 +68,7 @@ impl Tenant {
     /// Applies the entries, and tells `touched` of each VM port that they write or delete.
     pub fn apply(
         &mut self,
-        frame: &Frame<'_>,
+        frame: &Update<'_>,
         hosts: &mut Hosts,
         mut touched: impl FnMut(Id, Touched),
     ) {

@@ -7,7 +7,7 @@ use meshgate_model::{
     Binding, FixedIp, HostId, HostRef, Id, Mac, Network, Object, Port, Route, Router, Subnet,
     TenantId, Version,
 };
-use meshgate_wire::stream::{Frame, FrameKind, put_entry};
+use meshgate_wire::stream::{Update, UpdateKind, put_entry};
 use proptest::{collection::vec, option, prelude::*};
 
 use super::{Destination, Hosts, RouteLookup, Start, Tenant};
@@ -114,7 +114,7 @@ proptest! {
                 objects.remove(&id);
                 objects.extend(object.map(|object| (id, object)));
             }
-            let frame = Frame { tenant: TenantId(1), kind: FrameKind::Snapshot, version: Version(1), entries: &entries };
+            let frame = Update { tenant: TenantId(1), kind: UpdateKind::Snapshot, version: Version(1), entries: &entries };
             tenant.apply(&frame, &mut hosts, |_, _| ());
 
             for id in (0..6).map(|n| id(5, n)) {

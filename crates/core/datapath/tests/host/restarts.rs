@@ -113,7 +113,7 @@ fn an_old_copy_with_the_same_flows_expires_none_of_them() {
 }
 
 #[test]
-fn without_its_witness_a_host_confirms_nothing_about_the_ports_that_it_finds() {
+fn without_its_guard_a_host_confirms_nothing_about_the_ports_that_it_finds() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     let stream = world.connect(vm, SERVER, UDP).unwrap();
@@ -292,7 +292,7 @@ fn a_deleted_port_that_a_restore_brings_back_has_lost_its_state() {
 }
 
 #[test]
-fn without_its_witness_a_host_does_not_deny_having_run_a_vm_that_has_left() {
+fn without_its_guard_a_host_does_not_deny_having_run_a_vm_that_has_left() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.edit(|cloud| cloud.bind(vm, 1));

@@ -3,7 +3,7 @@
 use meshgate_datapath::DropReason;
 use meshgate_model::{Id, Object, Remote, Rule};
 use meshgate_schema::Value;
-use meshgate_wire::stream::{Frame, FrameKind, Wanted, put_entry};
+use meshgate_wire::stream::{Update, UpdateKind, Wanted, put_entry};
 
 use crate::world::*;
 
@@ -114,7 +114,7 @@ fn an_object_that_must_be_understood_stops_its_tenant_until_it_is_deleted() {
         let node = &mut world.hosts[0];
         let host = node.host.as_mut().unwrap();
         let (tenant, version) = host.versions().find(|held| held.0 == client.tenant).unwrap();
-        let frame = Frame { tenant, kind: FrameKind::Delta(version), version, entries };
+        let frame = Update { tenant, kind: UpdateKind::Delta(version), version, entries };
         host.apply(&frame, world.now, &mut node.outputs).unwrap();
     };
     let entry_of_kind = |number| {

@@ -12,7 +12,7 @@ mod addresses;
 mod grant;
 
 use meshgate_model::{
-    self as model, Binding, HostId, Id, NatRange, RangeAsk, RangeNeed, RangeState, Version,
+    self as model, Binding, HostId, Id, NatRange, RangeNeed, RangeRequest, RangeState, Version,
 };
 
 pub use self::addresses::reclaim;
@@ -53,7 +53,7 @@ pub(crate) fn settle(edit: &mut Edit<'_>, port: &mut Port) {
 }
 
 /// Carries out a host's request, unless the port has left that host or it is done already.
-pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) {
+pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeRequest) {
     let is_askers = |port: &&Port| may_ask(&port.object, edit.version(), host, ask);
     let Some(mut port) = edit.get(ask.port.id).filter(is_askers).cloned() else { return };
     let routers = edit.snat_routers(&port);
@@ -74,7 +74,7 @@ pub fn answer(edit: &mut Edit<'_>, host: HostId, ask: &RangeAsk) {
 
 /// During a move either host may be the one that runs the VM: the new one asks only once it has
 /// stopped the old. But a release by the old one may be late, and the new one be using that range.
-fn may_ask(port: &model::Port, version: Version, host: HostId, ask: &RangeAsk) -> bool {
+fn may_ask(port: &model::Port, version: Version, host: HostId, ask: &RangeRequest) -> bool {
     let is_askers = |b: Binding| b.host.id == host && b.generation == ask.generation;
     let pending = port.pending_move(version);
     let is_unsafe = pending.is_some() && matches!(ask.need, RangeNeed::Release { .. });
@@ -111,7 +111,7 @@ mod tests {
             (1, 1, 10, release, true),
         ] {
             let seen = Version::new(Epoch(epoch), 1);
-            let ask = RangeAsk { port: ObjectRef::default(), generation, seen, need };
+            let ask = RangeRequest { port: ObjectRef::default(), generation, seen, need };
             assert_eq!(may_ask(&port, seen, HostId(host), &ask), is_heard, "{ask:?}");
         }
     }

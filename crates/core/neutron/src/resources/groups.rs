@@ -9,7 +9,7 @@ use crate::{
     http::{Fields, Result},
     state::{
         Common, Group, Key, Kind, Rule,
-        founding::{self, DEFAULT_GROUP},
+        bootstrap::{self, DEFAULT_GROUP},
     },
 };
 
@@ -37,7 +37,7 @@ pub fn ensure_default(edit: &mut Edit<'_>) -> Id {
         return id;
     }
     let ids = std::array::from_fn(|_| edit.take_id());
-    for (id, resource) in founding::default_group(ids, edit.cloud.now()) {
+    for (id, resource) in bootstrap::default_group(ids, edit.cloud.now()) {
         edit.put(id, resource);
     }
     ids[0]
@@ -45,7 +45,7 @@ pub fn ensure_default(edit: &mut Edit<'_>) -> Id {
 
 fn create(edit: &mut Edit<'_>, id: Id, common: Common, call: Call<'_>) -> Result<()> {
     check(call.fields, false)?;
-    let egress = founding::open_rule(id, Direction::Egress, Remote::default(), common.created_at);
+    let egress = bootstrap::open_rule(id, Direction::Egress, Remote::default(), common.created_at);
     let rule = edit.take_id();
     edit.put(id, Group { common, is_default: false, unknown: Default::default() });
     edit.put(rule, egress);

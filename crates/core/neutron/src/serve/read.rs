@@ -12,7 +12,7 @@ use crate::{
     Cloud, Error, Response, Tenant,
     http::Result,
     resources::{COLLECTIONS, Collection, View, ports::bindings, public},
-    state::founding,
+    state::bootstrap,
 };
 
 /// Answers a request that is not a write.
@@ -122,7 +122,7 @@ impl<'a> Reader<'a> {
     pub fn project(self, project: &str) -> Tenant {
         let stored = self.cloud.tenant(TenantId::of_project(project));
         let stored = stored.filter(|tenant| tenant.head().project == project);
-        stored.unwrap_or_else(|| founding::unwritten(project, self.cloud.now()))
+        stored.unwrap_or_else(|| bootstrap::unwritten(project, self.cloud.now()))
     }
 
     pub fn view<'v>(self, tenant: &'v Tenant) -> View<'v>

@@ -24,7 +24,7 @@ use crate::{
 impl Request {
     pub(crate) fn write(&self, edit: &mut Edit<'_>) -> Result<Response> {
         if let Some(project) = self.target().project {
-            edit.found(&project)?;
+            edit.bootstrap(&project)?;
         }
         let before = Tenant::clone(edit);
         let response = self.dispatch(edit)?;

@@ -1,6 +1,6 @@
 //! A tenant as the API sees it: its resources, and the indexes that keep each write cheap.
 
-pub(crate) mod founding;
+pub(crate) mod bootstrap;
 mod index;
 mod nat_space;
 mod quotas;

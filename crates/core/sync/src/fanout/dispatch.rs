@@ -1,15 +1,15 @@
-//! Who must hear of a change at once, and who can wait for the slow lane.
+//! Who must hear of a change at once, and who can wait for the periodic round.
 
 use meshgate_model::{Change, Revision, TenantId};
 use meshgate_wire::stream::{WANT_LIFE, Want, Wanted};
 
-use super::{Fanout, StreamId, lanes::Lane, reader::Debt, tenant::Impact};
+use super::{Fanout, StreamId, queues::Priority, subscriber::Backlog, tenant::Impact};
 use crate::timing::Now;
 
 /// How often one tenant's policy edits go to all its hosts at once, a second and in a burst.
 const TENANT_POLICY_FANOUTS_PER_S: usize = 25;
 
-/// A larger edit counts as several, so a stream of them is merged in the slow lane.
+/// A larger edit counts as several, so a stream of them is merged in the periodic round.
 const FANOUT_BYTES: usize = 4 << 10;
 
 /// Prompt sends of policy, a second for each agent. One tenant can use half of it at most.
@@ -31,34 +31,34 @@ impl Fanout {
         if revision <= self.catalog.revision {
             return;
         }
-        let debt =
-            Debt { after: std::mem::replace(&mut self.catalog.revision, revision), since: now };
+        let backlog =
+            Backlog { after: std::mem::replace(&mut self.catalog.revision, revision), since: now };
         for change in changes {
             let id = change.tenant;
             let impact = self.catalog.advance(change);
             if id == TenantId::FLEET {
                 self.expel_removed();
             }
-            self.serve_gateways(id, &impact, debt);
-            self.serve_own_hosts(id, &impact, debt);
-            self.serve_followers(id, &impact, debt);
+            self.serve_gateways(id, &impact, backlog);
+            self.serve_own_hosts(id, &impact, backlog);
+            self.serve_followers(id, &impact, backlog);
         }
         self.admit_waiting(now);
     }
 
-    fn serve_gateways(&mut self, id: TenantId, impact: &Impact, debt: Debt) {
+    fn serve_gateways(&mut self, id: TenantId, impact: &Impact, backlog: Backlog) {
         for stream in self.gateways.clone() {
-            if let Some(reader) = self.readers.get_mut(&stream) {
-                reader.following.insert(id);
-                reader.owe(id, debt);
+            if let Some(subscriber) = self.subscribers.get_mut(&stream) {
+                subscriber.following.insert(id);
+                subscriber.mark_dirty(id, backlog);
             }
             if impact.public {
-                self.enqueue(stream, Lane::Own);
+                self.enqueue(stream, Priority::Own);
             }
         }
     }
 
-    fn serve_own_hosts(&mut self, id: TenantId, impact: &Impact, debt: Debt) {
+    fn serve_own_hosts(&mut self, id: TenantId, impact: &Impact, backlog: Backlog) {
         let Some(tenant) = self.catalog.tenants.get(&id).filter(|_| id != TenantId::FLEET) else {
             return;
         };
@@ -66,18 +66,22 @@ impl Fanout {
             .filter_map(|host| Some((self.stream_of(*host)?, tenant.is_placed_on(*host))))
             .collect();
         for (stream, placed) in own {
-            self.review_subscription(stream, id, placed, debt.since);
-            if self.readers.get(&stream).is_some_and(|reader| reader.following.contains(&id)) {
-                self.enqueue(stream, Lane::Own);
+            self.review_subscription(stream, id, placed, backlog.since);
+            if self
+                .subscribers
+                .get(&stream)
+                .is_some_and(|subscriber| subscriber.following.contains(&id))
+            {
+                self.enqueue(stream, Priority::Own);
             }
         }
     }
 
-    fn serve_followers(&mut self, id: TenantId, impact: &Impact, debt: Debt) {
-        let now = debt.since;
+    fn serve_followers(&mut self, id: TenantId, impact: &Impact, backlog: Backlog) {
+        let now = backlog.since;
         let Some(tenant) = self.catalog.tenants.get(&id) else { return };
         let Some(followers) = self.followers.get_mut(&id) else { return };
-        let (sends, agents) = (followers.hosts.len(), self.readers.len());
+        let (sends, agents) = (followers.hosts.len(), self.subscribers.len());
         let prompt = if impact.policy {
             let per_s = agents * POLICY_SENDS_PER_AGENT_PER_S;
             followers.policy_budget.spend(
@@ -93,38 +97,38 @@ impl Fanout {
         };
         let mut served = Vec::new();
         for stream in &followers.hosts {
-            let Some(reader) = self.readers.get_mut(stream) else { continue };
-            reader.owe(id, debt);
-            reader.wants.retain(|(_, until)| now < *until);
-            let wants = reader.wants.len();
-            reader.wants.retain(|(want, _)| match want.what {
+            let Some(subscriber) = self.subscribers.get_mut(stream) else { continue };
+            subscriber.mark_dirty(id, backlog);
+            subscriber.wants.retain(|(_, until)| now < *until);
+            let wants = subscriber.wants.len();
+            subscriber.wants.retain(|(want, _)| match want.what {
                 _ if want.tenant != id => true,
                 Wanted::Address(address) => !impact.addresses.contains(&address),
                 Wanted::Version(version) => tenant.version < version,
                 Wanted::Policy => true,
                 Wanted::Tenant | Wanted::Unknown => false,
             });
-            if reader.wants.len() < wants {
-                served.push((*stream, Lane::Own));
+            if subscriber.wants.len() < wants {
+                served.push((*stream, Priority::Own));
             } else if prompt {
                 let busy = Want { tenant: id, what: Wanted::Policy };
                 let first = sends <= SMALL_TENANT_HOSTS
-                    || reader.wants.iter().any(|(want, _)| *want == busy);
-                served.push((*stream, if first { Lane::Prompt } else { Lane::Paced }));
+                    || subscriber.wants.iter().any(|(want, _)| *want == busy);
+                served.push((*stream, if first { Priority::Prompt } else { Priority::Paced }));
             }
         }
-        served.into_iter().for_each(|(stream, lane)| self.enqueue(stream, lane));
+        served.into_iter().for_each(|(stream, priority)| self.enqueue(stream, priority));
     }
 
     /// An agent's traffic is waiting: serve it now if that would help, or else as soon as it does.
     pub fn want(&mut self, stream: StreamId, want: Want, now: Now) {
-        let (Some(reader), Some(tenant)) =
-            (self.readers.get_mut(&stream), self.catalog.tenants.get(&want.tenant))
+        let (Some(subscriber), Some(tenant)) =
+            (self.subscribers.get_mut(&stream), self.catalog.tenants.get(&want.tenant))
         else {
             return;
         };
-        let Some(held) = reader.held.get(&want.tenant).copied() else {
-            return self.lend(stream, want.tenant, now);
+        let Some(held) = subscriber.held.get(&want.tenant).copied() else {
+            return self.subscribe_temporarily(stream, want.tenant, now);
         };
         let here = match want.what {
             Wanted::Policy => false,
@@ -134,15 +138,15 @@ impl Fanout {
             Wanted::Address(address) => tenant.has_placed_since(held, address),
         };
         if here {
-            return self.enqueue(stream, Lane::Own);
+            return self.enqueue(stream, Priority::Own);
         }
-        reader.wants.retain(|(known, _)| *known != want);
-        if reader.wants.len() == MAX_WANTS {
-            reader.wants.pop_front();
+        subscriber.wants.retain(|(known, _)| *known != want);
+        if subscriber.wants.len() == MAX_WANTS {
+            subscriber.wants.pop_front();
         }
-        reader.wants.push_back((want, now + WANT_LIFE));
-        if want.what == Wanted::Policy && reader.lane == Some(Lane::Paced) {
-            self.enqueue(stream, Lane::Prompt);
+        subscriber.wants.push_back((want, now + WANT_LIFE));
+        if want.what == Wanted::Policy && subscriber.priority == Some(Priority::Paced) {
+            self.enqueue(stream, Priority::Prompt);
         }
     }
 }

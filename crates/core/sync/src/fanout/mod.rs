@@ -5,16 +5,16 @@
 //! [`Fanout::deadline`] after [`Fanout::tick`], it calls [`Fanout::poll_send`] until that is empty.
 //!
 //! A batch always holds everything that its agent lacks. So the only question is *when* an agent
-//! is served, and a wrong answer costs time, never correctness. `lanes` answers it.
+//! is served, and a wrong answer costs time, never correctness. `queues` answers it.
 
 mod admission;
 mod catalog;
 mod devices;
 mod dispatch;
 mod encoded;
-mod lanes;
 mod progress;
-mod reader;
+mod queues;
+mod subscriber;
 mod tenant;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,12 +27,12 @@ pub use progress::Presence;
 
 use self::{
     catalog::Catalog,
-    lanes::{Budget, Lane, Lanes, Wheel},
-    reader::Reader,
+    queues::{Budget, Priority, PriorityQueues, Wheel},
+    subscriber::Subscriber,
 };
 use crate::timing::{GATEWAY_HEARTBEAT, HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
 
-/// The paced lane makes up for a timer that fires this late.
+/// The paced queue makes up for a timer that fires this late.
 const PACE_SLACK: Duration = Duration::from_millis(2);
 
 /// The shell's name for an agent's stream. It is never reused.
@@ -41,7 +41,7 @@ pub struct StreamId(pub u64);
 
 /// What to do with the bytes that [`Fanout::poll_send`] wrote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Send {
+pub enum Transmit {
     /// Write them to this stream.
     To(StreamId),
     /// Write them, then close the stream. The core has already forgotten it.
@@ -61,16 +61,16 @@ pub struct Fanout {
     catalog: Catalog,
     /// When the question was put that the store's leader last confirmed.
     fresh_at: Option<Now>,
-    readers: BTreeMap<StreamId, Reader>,
+    subscribers: BTreeMap<StreamId, Subscriber>,
     by_host: BTreeMap<HostId, StreamId>,
     gateways: BTreeSet<StreamId>,
     followers: BTreeMap<TenantId, Followers>,
     /// Streams that are open but not served yet.
     waiting: BTreeSet<StreamId>,
     refused: Vec<(StreamId, String)>,
-    lanes: Lanes,
+    queues: PriorityQueues,
     wheel: Wheel,
-    /// The time between two sends from the paced lane.
+    /// The time between two sends from the paced queue.
     pace: Duration,
     next_paced: Now,
     placement_budget: Budget,
@@ -103,7 +103,7 @@ impl Fanout {
 
     /// The host at the other end of a stream that is being served.
     pub fn host_of(&self, stream: StreamId) -> Option<HostId> {
-        Some(self.readers.get(&stream)?.identity?.0)
+        Some(self.subscribers.get(&stream)?.identity?.0)
     }
 
     /// The inverse of [`host_of`](Self::host_of).
@@ -113,39 +113,39 @@ impl Fanout {
 
     /// The agent applied the oldest batch that asked for confirmation.
     pub fn applied(&mut self, stream: StreamId) {
-        if let Some(reader) = self.readers.get_mut(&stream) {
-            reader.confirm();
+        if let Some(subscriber) = self.subscribers.get_mut(&stream) {
+            subscriber.confirm();
         }
     }
 
     /// The agent said which of its ports have devices.
     pub fn set_devices(&mut self, stream: StreamId, devices: Devices) {
-        if let Some(reader) = self.readers.get_mut(&stream) {
-            reader.devices = Some(devices);
+        if let Some(subscriber) = self.subscribers.get_mut(&stream) {
+            subscriber.devices = Some(devices);
         }
     }
 
     /// A gateway has its config as of `revision` on disk.
     pub fn synced(&mut self, stream: StreamId, revision: Revision) {
-        if let Some(reader) = self.readers.get_mut(&stream) {
-            reader.synced = revision;
+        if let Some(subscriber) = self.subscribers.get_mut(&stream) {
+            subscriber.synced = revision;
         }
     }
 
     /// A blocked stream is sent nothing, so a slow agent costs one batch of memory at most.
     pub fn set_blocked(&mut self, stream: StreamId, blocked: bool) {
-        if let Some(reader) = self.readers.get_mut(&stream) {
-            reader.blocked = blocked;
+        if let Some(subscriber) = self.subscribers.get_mut(&stream) {
+            subscriber.blocked = blocked;
         }
     }
 
     /// When [`tick`](Self::tick) is next due.
     pub fn deadline(&self) -> Now {
-        let paced = self.lanes.is_waiting(Lane::Paced).then_some(self.next_paced);
+        let paced = self.queues.is_waiting(Priority::Paced).then_some(self.next_paced);
         paced.map_or(self.wheel.next_turn, |paced| paced.min(self.wheel.next_turn))
     }
 
-    /// Gives agents their turns in the slow lane.
+    /// Gives agents their turns in the periodic round.
     pub fn tick(&mut self, now: Now) {
         let stale = is_stale(self.stale_ms(now));
         for stream in self.wheel.advance(now) {
@@ -153,65 +153,67 @@ impl Fanout {
             if self.waiting.contains(&stream) {
                 self.admit(stream, now);
             }
-            let Some(reader) = self.readers.get(&stream) else { continue };
+            let Some(subscriber) = self.subscribers.get(&stream) else { continue };
             // The next turn would come too late for the heartbeat; half a period absorbs jitter.
             let period =
                 if self.gateways.contains(&stream) { GATEWAY_HEARTBEAT } else { HEARTBEAT };
-            let quiet = now + MERGE_PERIOD / 2 >= reader.last_sent + period;
-            let confirmed = reader.reboot.is_some_and(|it| it.is_confirmed(self.fresh_at));
-            let due = reader.is_owed()
-                || (confirmed && reader.identity.is_some())
+            let quiet = now + MERGE_PERIOD / 2 >= subscriber.last_sent + period;
+            let confirmed = subscriber.reboot.is_some_and(|it| it.is_confirmed(self.fresh_at));
+            let due = subscriber.has_backlog()
+                || (confirmed && subscriber.identity.is_some())
                 || quiet
-                || stale != reader.told_stale;
-            if due && reader.lane != Some(Lane::Join) {
-                self.enqueue(stream, Lane::Turn);
+                || stale != subscriber.told_stale;
+            if due && subscriber.priority != Some(Priority::Join) {
+                self.enqueue(stream, Priority::Turn);
             }
         }
     }
 
-    fn enqueue(&mut self, stream: StreamId, lane: Lane) {
-        if let Some(reader) = self.readers.get_mut(&stream)
-            && reader.lane.is_none_or(|current| lane < current)
+    fn enqueue(&mut self, stream: StreamId, priority: Priority) {
+        if let Some(subscriber) = self.subscribers.get_mut(&stream)
+            && subscriber.priority.is_none_or(|current| priority < current)
         {
-            reader.lane = Some(lane);
-            self.lanes.push(lane, stream);
+            subscriber.priority = Some(priority);
+            self.queues.push(priority, stream);
         }
     }
 
     /// Appends the most urgent message to `out`. Agents that just connected are left waiting
     /// unless `joins` is set, which lets the shell ration their large batches.
-    pub fn poll_send(&mut self, joins: bool, now: Now, out: &mut Vec<u8>) -> Option<Send> {
+    pub fn poll_send(&mut self, joins: bool, now: Now, out: &mut Vec<u8>) -> Option<Transmit> {
         if let Some((stream, reason)) = self.refused.pop() {
             put_message(out, &ToAgent::Refused(&reason));
-            return Some(Send::Last(stream));
+            return Some(Transmit::Last(stream));
         }
         let stale_ms = self.stale_ms(now);
         loop {
-            let (lane, stream) = self.lanes.pop(|lane| match lane {
-                Lane::Paced => self.next_paced <= now,
-                Lane::Join => joins,
-                Lane::Own | Lane::Prompt | Lane::Turn => true,
+            let (priority, stream) = self.queues.pop(|priority| match priority {
+                Priority::Paced => self.next_paced <= now,
+                Priority::Join => joins,
+                Priority::Own | Priority::Prompt | Priority::Turn => true,
             })?;
-            // A reader that moved to a better lane left its old place behind.
-            let Some(reader) =
-                self.readers.get_mut(&stream).filter(|reader| reader.lane == Some(lane))
+            // A subscriber that moved to a better queue left its old place behind.
+            let Some(subscriber) = self
+                .subscribers
+                .get_mut(&stream)
+                .filter(|subscriber| subscriber.priority == Some(priority))
             else {
                 continue;
             };
-            reader.lane = None;
-            if reader.can_take_more() {
-                if lane == Lane::Paced {
+            subscriber.priority = None;
+            if subscriber.can_take_more() {
+                if priority == Priority::Paced {
                     self.next_paced =
                         self.next_paced.max(now.saturating_sub(PACE_SLACK)) + self.pace;
                 }
-                reader.last_sent = now;
-                reader.write_batch(
+                subscriber.last_sent = now;
+                subscriber.write_batch(
                     &self.catalog,
                     (self.fresh_at, stale_ms),
                     &mut self.scratch,
                     out,
                 );
-                return Some(Send::To(stream));
+                return Some(Transmit::To(stream));
             }
         }
     }

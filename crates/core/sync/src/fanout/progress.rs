@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use meshgate_model::{Formats, HostId, HostRole, Revision};
 use meshgate_wire::stream::{HostLag, Progress};
 
-use super::{Fanout, devices::SentDevices, reader::Reader};
+use super::{Fanout, devices::SentDevices, subscriber::Subscriber};
 use crate::timing::{Now, whole_ms};
 
 /// The hosts that one API server was last told are present, and their devices.
@@ -13,14 +13,14 @@ use crate::timing::{Now, whole_ms};
 pub struct Presence(BTreeSet<HostId>, SentDevices);
 
 impl Fanout {
-    fn served(&self) -> impl Iterator<Item = (HostId, HostRole, &Reader)> {
-        self.readers
-            .values()
-            .filter_map(|reader| reader.identity.map(|(host, role)| (host, role, reader)))
+    fn served(&self) -> impl Iterator<Item = (HostId, HostRole, &Subscriber)> {
+        self.subscribers.values().filter_map(|subscriber| {
+            subscriber.identity.map(|(host, role)| (host, role, subscriber))
+        })
     }
 
-    fn applied_by(&self, reader: &Reader) -> Revision {
-        reader.oldest_debt().map_or(self.catalog.revision, |debt| debt.after)
+    fn applied_by(&self, subscriber: &Subscriber) -> Revision {
+        subscriber.oldest_backlog().map_or(self.catalog.revision, |backlog| backlog.after)
     }
 
     /// The next report for an API server that has been told `known` so far.
@@ -33,17 +33,17 @@ impl Fanout {
             format: Formats::SUPPORTED.newest,
             ..Progress::default()
         };
-        let mut present = Vec::with_capacity(self.readers.len());
-        for (host, role, reader) in self.served() {
+        let mut present = Vec::with_capacity(self.subscribers.len());
+        for (host, role, subscriber) in self.served() {
             if role == HostRole::Gateway {
                 // Addresses are given out again on this word, so it must outlast a power loss.
-                report.gateways.push((host, self.applied_by(reader).min(reader.synced)));
+                report.gateways.push((host, self.applied_by(subscriber).min(subscriber.synced)));
             }
-            if reader.is_present(now) {
+            if subscriber.is_present(now) {
                 present.push(host);
-                let devices = reader.devices.as_ref();
+                let devices = subscriber.devices.as_ref();
                 report.devices.extend(devices.and_then(|devices| known.1.update(host, devices)));
-                report.applied = report.applied.min(self.applied_by(reader));
+                report.applied = report.applied.min(self.applied_by(subscriber));
             }
         }
         present.sort_unstable();
@@ -61,11 +61,13 @@ impl Fanout {
 
     /// How far each agent has got.
     pub fn lags(&self, now: Now) -> Vec<HostLag> {
-        let lag = |(host, _, reader): (HostId, HostRole, &Reader)| HostLag {
+        let lag = |(host, _, subscriber): (HostId, HostRole, &Subscriber)| HostLag {
             host,
-            applied: self.applied_by(reader),
-            lag_ms: reader.oldest_debt().map_or(0, |debt| whole_ms(now.saturating_sub(debt.since))),
-            tenants: reader.held.len() as u32,
+            applied: self.applied_by(subscriber),
+            lag_ms: subscriber
+                .oldest_backlog()
+                .map_or(0, |backlog| whole_ms(now.saturating_sub(backlog.since))),
+            tenants: subscriber.held.len() as u32,
         };
         self.served().map(lag).collect()
     }

@@ -10,7 +10,7 @@ use std::{
 };
 
 use meshgate_model::{Change, HostId, Id, Version};
-use meshgate_wire::stream::{FrameKind, IdSet, put_entry};
+use meshgate_wire::stream::{IdSet, UpdateKind, put_entry};
 
 use super::encoded::{Encoded, is_policy_edit};
 
@@ -18,7 +18,7 @@ use super::encoded::{Encoded, is_policy_edit};
 /// missed more than that, a snapshot costs about as much as the deletions would.
 const SPARE_TOMBSTONES: usize = 256;
 
-/// Who a frame is for.
+/// Who an update is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Audience {
     Host(HostId),
@@ -118,9 +118,9 @@ struct Tombstone {
     was_ever_public: bool,
 }
 
-/// A host's stake in a tenant.
+/// A host's share in a tenant.
 #[derive(Debug, Default)]
-struct Stake {
+struct HostRefs {
     /// How many objects it is sent the detail of.
     owned: usize,
     /// How many bindings, active or prepared, name it.
@@ -150,7 +150,7 @@ pub(super) struct Tenant {
     tombstones: VecDeque<Tombstone>,
     /// Every deletion after this version has a tombstone.
     horizon: Version,
-    stakes: BTreeMap<HostId, Stake>,
+    host_refs: BTreeMap<HostId, HostRefs>,
     sizes: Sizes,
 }
 
@@ -206,9 +206,9 @@ impl Tenant {
     fn insert(&mut self, id: Id, written: Version, stored: Stored) {
         let object = &stored.object;
         for host in &object.owners {
-            let stake = self.stakes.entry(*host).or_default();
-            stake.owned += 1;
-            stake.placements += usize::from(object.placed_on.contains(host));
+            let refs = self.host_refs.entry(*host).or_default();
+            refs.owned += 1;
+            refs.placements += usize::from(object.placed_on.contains(host));
         }
         self.sizes.common += object.common.len();
         self.sizes.public += stored.entry_for(Audience::Gateway).len();
@@ -222,11 +222,11 @@ impl Tenant {
         let stored = self.objects.remove(&(self.written.remove(&id)?, id))?;
         let object = &stored.object;
         for host in &object.owners {
-            let Some(stake) = self.stakes.get_mut(host) else { continue };
-            stake.owned -= 1;
-            stake.placements -= usize::from(object.placed_on.contains(host));
-            if stake.owned == 0 {
-                self.stakes.remove(host);
+            let Some(refs) = self.host_refs.get_mut(host) else { continue };
+            refs.owned -= 1;
+            refs.placements -= usize::from(object.placed_on.contains(host));
+            if refs.owned == 0 {
+                self.host_refs.remove(host);
             }
         }
         self.sizes.common -= object.common.len();
@@ -238,16 +238,16 @@ impl Tenant {
 
     /// Whether a port is bound or prepared on the host.
     pub fn is_placed_on(&self, host: HostId) -> bool {
-        self.stakes.get(&host).is_some_and(|stake| stake.placements > 0)
+        self.host_refs.get(&host).is_some_and(|refs| refs.placements > 0)
     }
 
     /// Whether a port is on the host or lately was.
     pub fn names(&self, host: HostId) -> bool {
-        self.stakes.contains_key(&host)
+        self.host_refs.contains_key(&host)
     }
 
-    /// No frame of this tenant is longer.
-    pub fn max_frame_bytes(&self) -> usize {
+    /// No update of this tenant is longer.
+    pub fn max_update_bytes(&self) -> usize {
         self.sizes.whole
     }
 
@@ -271,12 +271,12 @@ impl Tenant {
         held: Option<Version>,
         ids: Option<&IdSet>,
         out: &mut Vec<u8>,
-    ) -> FrameKind {
+    ) -> UpdateKind {
         // A restore replaces the history that the agent's version belongs to.
         let base = held.filter(|held| held.epoch() == self.version.epoch());
         let Some(base) = base.filter(|base| ids.is_some() || *base >= self.horizon) else {
             self.put_snapshot(audience, out);
-            return FrameKind::Snapshot;
+            return UpdateKind::Snapshot;
         };
         let start = out.len();
         match ids {
@@ -289,9 +289,9 @@ impl Tenant {
         if delta_bytes > least && delta_bytes > self.snapshot(audience).map(<[u8]>::len).sum() {
             out.truncate(start);
             self.put_snapshot(audience, out);
-            return FrameKind::Snapshot;
+            return UpdateKind::Snapshot;
         }
-        FrameKind::Delta(base)
+        UpdateKind::Delta(base)
     }
 
     /// For an agent that this relay has been serving.

@@ -3,22 +3,22 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::{Formats, Revision, TenantId, Trust, Version};
-use meshgate_wire::stream::{Batch, FrameKind, FromAgent, IdSet, MAX_UP_BYTES, Resume};
+use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, UpdateKind};
 
-use super::log::{Stage, Witness};
+use super::log::{RollbackGuard, Stage};
 use crate::timing::whole_ms;
 
 /// Why a batch must not be used. Reconnecting repairs each: the new hello says what is held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Rejected {
     /// It builds on a version that is not the one held.
-    #[error("a frame for tenant {0} leaves a gap")]
+    #[error("an update for tenant {0} leaves a gap")]
     Gap(TenantId),
     /// It would take a version back.
-    #[error("a frame for tenant {0} is older than what is held")]
+    #[error("an update for tenant {0} is older than what is held")]
     Older(TenantId),
     /// Its entries are cut short, or its tenants are out of order.
-    #[error("a frame for tenant {0} is malformed")]
+    #[error("an update for tenant {0} is malformed")]
     Malformed(TenantId),
 }
 
@@ -38,10 +38,10 @@ pub struct Follower {
 }
 
 impl Follower {
-    /// One that holds nothing, but whose witness says how far it once had got.
-    pub fn after_loss(witness: Witness) -> Self {
-        let is_confirmed = witness.stage == Stage::Confirmed;
-        Self { lost_at: witness.revision, is_confirmed, ..Self::default() }
+    /// One that holds nothing, but whose rollback guard says how far it once had got.
+    pub fn after_loss(guard: RollbackGuard) -> Self {
+        let is_confirmed = guard.stage == Stage::Confirmed;
+        Self { lost_at: guard.revision, is_confirmed, ..Self::default() }
     }
 
     /// How far its config can be relied on.
@@ -56,7 +56,7 @@ impl Follower {
 
     /// Whether a batch changes anything that must outlive the process.
     pub fn must_log(&self, batch: &Batch) -> bool {
-        !batch.frames.is_empty() || (batch.current && self.trust() != Trust::Confirmed)
+        !batch.updates.is_empty() || (batch.current && self.trust() != Trust::Confirmed)
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.
@@ -92,16 +92,16 @@ impl Follower {
     /// Whether the whole batch follows from what is held. Call it before logging or using any of it.
     pub fn check(&self, batch: &Batch) -> Result<(), Rejected> {
         let mut previous = None;
-        for frame in &batch.frames {
-            let tenant = frame.tenant;
+        for update in &batch.updates {
+            let tenant = update.tenant;
             let held = self.held.get(&tenant).copied();
-            if previous.replace(tenant) >= Some(tenant) || frame.check().is_err() {
+            if previous.replace(tenant) >= Some(tenant) || update.check().is_err() {
                 return Err(Rejected::Malformed(tenant));
             }
-            if batch.revision < self.floor() || Some(frame.version) < held {
+            if batch.revision < self.floor() || Some(update.version) < held {
                 return Err(Rejected::Older(tenant));
             }
-            if matches!(frame.kind, FrameKind::Delta(from) if held != Some(from)) {
+            if matches!(update.kind, UpdateKind::Delta(from) if held != Some(from)) {
                 return Err(Rejected::Gap(tenant));
             }
         }
@@ -113,15 +113,15 @@ impl Follower {
         self.revision = self.revision.max(batch.revision);
         self.is_confirmed |= batch.current;
         self.was_current |= batch.current;
-        for frame in &batch.frames {
-            if !matches!(frame.kind, FrameKind::Delta(_)) {
-                self.held.remove(&frame.tenant);
-                self.objects.remove(&frame.tenant);
+        for update in &batch.updates {
+            if !matches!(update.kind, UpdateKind::Delta(_)) {
+                self.held.remove(&update.tenant);
+                self.objects.remove(&update.tenant);
             }
-            if frame.kind != FrameKind::Leave {
-                self.held.insert(frame.tenant, frame.version);
-                let ids = self.objects.entry(frame.tenant).or_default();
-                frame.entries().for_each(|entry| ids.set(entry.id, !entry.is_delete()));
+            if update.kind != UpdateKind::Leave {
+                self.held.insert(update.tenant, update.version);
+                let ids = self.objects.entry(update.tenant).or_default();
+                update.entries().for_each(|entry| ids.set(entry.id, !entry.is_delete()));
             }
         }
     }
@@ -129,30 +129,30 @@ impl Follower {
 
 #[cfg(test)]
 mod tests {
-    use meshgate_wire::stream::Frame;
+    use meshgate_wire::stream::Update;
 
     use super::*;
 
     const TENANT: TenantId = TenantId(7);
 
-    fn batch(revision: u64, kind: FrameKind, version: u64, entries: &[u8]) -> Batch<'_> {
-        let frames = vec![Frame { tenant: TENANT, kind, version: Version(version), entries }];
-        Batch { revision: Revision(revision), stale_ms: 0, confirm: true, current: true, frames }
+    fn batch(revision: u64, kind: UpdateKind, version: u64, entries: &[u8]) -> Batch<'_> {
+        let updates = vec![Update { tenant: TENANT, kind, version: Version(version), entries }];
+        Batch { revision: Revision(revision), stale_ms: 0, confirm: true, current: true, updates }
     }
 
     #[test]
     fn only_the_next_step_is_accepted() {
         let mut follower = Follower::default();
-        follower.advance(&batch(50, FrameKind::Snapshot, 5, &[]));
-        let delta = |from| FrameKind::Delta(Version(from));
+        follower.advance(&batch(50, UpdateKind::Snapshot, 5, &[]));
+        let delta = |from| UpdateKind::Delta(Version(from));
         assert_eq!(follower.check(&batch(51, delta(5), 8, &[])), Ok(()));
         assert_eq!(follower.check(&batch(51, delta(6), 8, &[])), Err(Rejected::Gap(TENANT)));
         assert_eq!(
-            follower.check(&batch(51, FrameKind::Snapshot, 4, &[])),
+            follower.check(&batch(51, UpdateKind::Snapshot, 4, &[])),
             Err(Rejected::Older(TENANT))
         );
         assert_eq!(
-            follower.check(&batch(49, FrameKind::Leave, 5, &[])),
+            follower.check(&batch(49, UpdateKind::Leave, 5, &[])),
             Err(Rejected::Older(TENANT))
         );
         assert_eq!(
@@ -163,7 +163,7 @@ mod tests {
 
     #[test]
     fn a_lost_log_does_not_let_versions_go_back() {
-        let follower = Follower::after_loss(Witness {
+        let follower = Follower::after_loss(RollbackGuard {
             log: 1,
             revision: Revision(50),
             stage: Stage::Confirmed,
@@ -172,7 +172,7 @@ mod tests {
             unreachable!()
         };
         assert_eq!(resume.revision, Revision(50));
-        let snapshot = |revision| follower.check(&batch(revision, FrameKind::Snapshot, 5, &[]));
+        let snapshot = |revision| follower.check(&batch(revision, UpdateKind::Snapshot, 5, &[]));
         assert_eq!([snapshot(49), snapshot(50)], [Err(Rejected::Older(TENANT)), Ok(())]);
     }
 }

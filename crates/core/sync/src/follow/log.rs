@@ -1,14 +1,14 @@
 //! The format of the log from which an agent restarts while no relay answers.
 //!
 //! A log is a header and then batches, each with a checksum. A checkpoint is just a new log whose
-//! one batch holds a snapshot of each tenant. A [`Witness`], kept outside the data and lost at each
+//! one batch holds a snapshot of each tenant. A [`RollbackGuard`], kept outside the data and lost at each
 //! boot, tells the current log from an old or a foreign copy. After a boot the log is still the best
 //! that the agent has, but it is unconfirmed until the control plane says otherwise.
 
 use std::collections::BTreeMap;
 
 use meshgate_model::{Id, Revision, TenantId, Version};
-use meshgate_wire::stream::{Batch, Frame, FrameKind, MAX_DOWN_BYTES, put_message, take_message};
+use meshgate_wire::stream::{Batch, MAX_DOWN_BYTES, Update, UpdateKind, put_message, take_message};
 
 use super::Follower;
 
@@ -19,7 +19,7 @@ const CHECKPOINT_SLACK_BYTES: usize = 1 << 20;
 
 /// Which log is the current one, and how far it has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Witness {
+pub struct RollbackGuard {
     /// Half is drawn at random when a log starts from nothing, and half names the agent.
     pub log: u64,
     /// The last batch that was logged. It is written after the log, and before the batch is used.
@@ -39,8 +39,8 @@ pub enum Stage {
     Confirmed,
 }
 
-impl Witness {
-    /// For an empty log of the agent `name`. It goes on from the witness of the log that it replaces.
+impl RollbackGuard {
+    /// For an empty log of the agent `name`. It goes on from the rollback guard of the log that it replaces.
     pub fn for_new_log(name: &str, random: u32, replaced: Option<Self>) -> Self {
         let log = u64::from(random) << 32 | u64::from(crc32c::crc32c(name.as_bytes()));
         let first = Self { log, revision: Revision::ZERO, stage: Stage::Waiting };
@@ -69,7 +69,7 @@ pub enum Unusable {
     /// Another agent, or another life of this one, wrote it.
     #[error("it is not the log that this agent last wrote")]
     Foreign,
-    /// It ends before the witness says.
+    /// It ends before the rollback guard says.
     #[error("it is an old or damaged copy")]
     Old,
 }
@@ -110,9 +110,9 @@ pub struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    /// Reads a log and holds it against its witness.
-    pub fn read(bytes: &'a [u8], witness: Witness) -> Result<Self, Unusable> {
-        let mut rest = bytes.strip_prefix(&header(witness.log)[..]).ok_or(Unusable::Foreign)?;
+    /// Reads a log and holds it against its rollback guard.
+    pub fn read(bytes: &'a [u8], guard: RollbackGuard) -> Result<Self, Unusable> {
+        let mut rest = bytes.strip_prefix(&header(guard.log)[..]).ok_or(Unusable::Foreign)?;
         let (mut batches, mut follower) = (Vec::new(), Follower::default());
         while let Some((batch, length)) =
             take_record(rest).filter(|(batch, _)| follower.check(batch).is_ok())
@@ -121,29 +121,29 @@ impl<'a> Replay<'a> {
             batches.push(batch);
             rest = &rest[length..];
         }
-        if follower.revision() < witness.revision {
+        if follower.revision() < guard.revision {
             return Err(Unusable::Old);
         }
-        follower.is_confirmed = witness.stage == Stage::Confirmed;
+        follower.is_confirmed = guard.stage == Stage::Confirmed;
         Ok(Self { batches, follower, good_bytes: bytes.len() - rest.len() })
     }
 
     /// A new log that replays to the same state, with each object once.
     pub fn checkpoint(&self, log: u64) -> Vec<u8> {
-        let mut histories: BTreeMap<TenantId, Vec<&Frame>> = BTreeMap::new();
-        for frame in self.batches.iter().flat_map(|batch| &batch.frames) {
-            if !matches!(frame.kind, FrameKind::Delta(_)) {
-                histories.remove(&frame.tenant);
+        let mut histories: BTreeMap<TenantId, Vec<&Update>> = BTreeMap::new();
+        for update in self.batches.iter().flat_map(|batch| &batch.updates) {
+            if !matches!(update.kind, UpdateKind::Delta(_)) {
+                histories.remove(&update.tenant);
             }
-            if frame.kind != FrameKind::Leave {
-                histories.entry(frame.tenant).or_default().push(frame);
+            if update.kind != UpdateKind::Leave {
+                histories.entry(update.tenant).or_default().push(update);
             }
         }
         let merged: Vec<_> =
-            histories.into_iter().map(|(tenant, frames)| (tenant, merge(&frames))).collect();
-        let frames = merged.iter().map(|(tenant, (version, entries))| Frame {
+            histories.into_iter().map(|(tenant, updates)| (tenant, merge(&updates))).collect();
+        let updates = merged.iter().map(|(tenant, (version, entries))| Update {
             tenant: *tenant,
-            kind: FrameKind::Snapshot,
+            kind: UpdateKind::Snapshot,
             version: *version,
             entries,
         });
@@ -155,7 +155,7 @@ impl<'a> Replay<'a> {
                 stale_ms: 0,
                 confirm: false,
                 current: self.follower.was_current,
-                frames: frames.collect(),
+                updates: updates.collect(),
             },
         );
         out
@@ -164,19 +164,19 @@ impl<'a> Replay<'a> {
 
 /// The first config after a boot: a checkpoint of the `saved` log with a relay's `first` batch on top.
 /// Applied in one step, it keeps the datapath from acting on what that batch has already replaced.
-pub fn first_config(saved: &[u8], witness: Witness, first: Option<&Batch>) -> Vec<u8> {
-    let Ok(mut replay) = Replay::read(saved, witness) else { return Vec::new() };
+pub fn first_config(saved: &[u8], guard: RollbackGuard, first: Option<&Batch>) -> Vec<u8> {
+    let Ok(mut replay) = Replay::read(saved, guard) else { return Vec::new() };
     if let Some(batch) = first {
         replay.follower.advance(batch);
         replay.batches.push(batch.clone());
     }
-    replay.checkpoint(witness.log)
+    replay.checkpoint(guard.log)
 }
 
-/// The last version of some frames, and the last entry for each object that still exists.
-fn merge(frames: &[&Frame]) -> (Version, Vec<u8>) {
+/// The last version of some updates, and the last entry for each object that still exists.
+fn merge(updates: &[&Update]) -> (Version, Vec<u8>) {
     let mut entries: Vec<(Id, &[u8])> = Vec::new();
-    for entry in frames.iter().flat_map(|frame| frame.entries()) {
+    for entry in updates.iter().flat_map(|update| update.entries()) {
         entries.push((entry.id, if entry.is_delete() { &[] } else { entry.raw }));
     }
     entries.sort_by_key(|(id, _)| *id);
@@ -184,28 +184,35 @@ fn merge(frames: &[&Frame]) -> (Version, Vec<u8>) {
     for (_, raw) in entries.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last) {
         out.extend_from_slice(raw);
     }
-    (frames.last().map_or(Version::ZERO, |frame| frame.version), out)
+    (updates.last().map_or(Version::ZERO, |update| update.version), out)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn witness(revision: u64) -> Witness {
-        let first = Witness::for_new_log("host-0", 9, None);
-        Witness { revision: Revision(revision), stage: Stage::Confirmed, ..first }
+    fn guard(revision: u64) -> RollbackGuard {
+        let first = RollbackGuard::for_new_log("host-0", 9, None);
+        RollbackGuard { revision: Revision(revision), stage: Stage::Confirmed, ..first }
     }
 
     /// A log of three batches, and where each ends.
     fn sample() -> (Vec<u8>, Vec<usize>) {
-        let (mut bytes, mut ends) = (header(witness(0).log), Vec::new());
+        let (mut bytes, mut ends) = (header(guard(0).log), Vec::new());
         for n in 1..=3 {
-            let kind = if n == 1 { FrameKind::Snapshot } else { FrameKind::Delta(Version(n - 1)) };
-            let frames =
-                vec![Frame { tenant: TenantId(1), kind, version: Version(n), entries: &[] }];
+            let kind =
+                if n == 1 { UpdateKind::Snapshot } else { UpdateKind::Delta(Version(n - 1)) };
+            let updates =
+                vec![Update { tenant: TenantId(1), kind, version: Version(n), entries: &[] }];
             put_record(
                 &mut bytes,
-                &Batch { revision: Revision(n), stale_ms: 0, confirm: true, current: true, frames },
+                &Batch {
+                    revision: Revision(n),
+                    stale_ms: 0,
+                    confirm: true,
+                    current: true,
+                    updates,
+                },
             );
             ends.push(bytes.len());
         }
@@ -213,10 +220,10 @@ mod tests {
     }
 
     #[test]
-    fn a_record_torn_before_its_witness_was_written_is_cut_off() {
+    fn a_record_torn_before_its_guard_was_written_is_cut_off() {
         let (bytes, ends) = sample();
         for length in ends[1]..ends[2] {
-            let replay = Replay::read(&bytes[..length], witness(2)).unwrap();
+            let replay = Replay::read(&bytes[..length], guard(2)).unwrap();
             assert_eq!((replay.batches.len(), replay.good_bytes), (2, ends[1]));
         }
     }
@@ -224,11 +231,11 @@ mod tests {
     #[test]
     fn after_a_boot_the_agents_own_log_counts_as_far_as_it_is_whole_but_not_as_confirmed() {
         let (bytes, ends) = sample();
-        assert_eq!(Witness::for_saved_log("host-1", &bytes), None);
-        assert_eq!(Witness::for_saved_log("host-0", &bytes[..ends[0] - 1]), None);
+        assert_eq!(RollbackGuard::for_saved_log("host-1", &bytes), None);
+        assert_eq!(RollbackGuard::for_saved_log("host-0", &bytes[..ends[0] - 1]), None);
         let torn = &bytes[..ends[2] - 1];
-        let found = Witness::for_saved_log("host-0", torn).unwrap();
-        assert_eq!(found, Witness { stage: Stage::Waiting, ..witness(2) });
+        let found = RollbackGuard::for_saved_log("host-0", torn).unwrap();
+        assert_eq!(found, RollbackGuard { stage: Stage::Waiting, ..guard(2) });
         let trust = Replay::read(torn, found).unwrap().follower.trust();
         assert_eq!(trust, meshgate_model::Trust::Saved);
     }
@@ -236,17 +243,17 @@ mod tests {
     #[test]
     fn old_damaged_and_foreign_logs_are_refused() {
         let (bytes, ends) = sample();
-        let witness = witness(3);
-        assert!(Replay::read(&bytes, witness).is_ok());
-        assert_eq!(Replay::read(&bytes[..ends[1]], witness).err(), Some(Unusable::Old));
+        let guard = guard(3);
+        assert!(Replay::read(&bytes, guard).is_ok());
+        assert_eq!(Replay::read(&bytes[..ends[1]], guard).err(), Some(Unusable::Old));
         assert_eq!(
-            Replay::read(&bytes, Witness { log: 8, ..witness }).err(),
+            Replay::read(&bytes, RollbackGuard { log: 8, ..guard }).err(),
             Some(Unusable::Foreign)
         );
         for at in 0..bytes.len() {
             let mut damaged = bytes.clone();
             damaged[at] ^= 0x10;
-            assert!(Replay::read(&damaged, witness).is_err(), "byte {at}");
+            assert!(Replay::read(&damaged, guard).is_err(), "byte {at}");
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The fan-out against a slow, obvious model of what each agent should hold, and its lanes.
+//! The fan-out against a slow, obvious model of what each agent should hold, and its queues.
 #![allow(clippy::unwrap_used, reason = "tests")]
 
 mod catching_up;

@@ -5,10 +5,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use meshgate_model::*;
-use meshgate_sync::fanout::{Fanout, Send, StreamId};
+use meshgate_sync::fanout::{Fanout, StreamId, Transmit};
 use meshgate_sync::follow::Follower;
-use meshgate_sync::follow::log::{Replay, Stage, Witness, header, put_record};
-use meshgate_wire::stream::{Batch, FrameKind, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
+use meshgate_sync::follow::log::{Replay, RollbackGuard, Stage, header, put_record};
+use meshgate_wire::stream::{Batch, FromAgent, MAX_DOWN_BYTES, ToAgent, UpdateKind, take_message};
 
 pub type Objects = BTreeMap<TenantId, BTreeMap<Id, Object>>;
 
@@ -34,11 +34,11 @@ pub struct Agent {
 impl Agent {
     /// What its log replays to after a checkpoint.
     pub fn restored(&self) -> Objects {
-        let witness = Witness { log: 1, revision: Revision::ZERO, stage: Stage::Confirmed };
+        let guard = RollbackGuard { log: 1, revision: Revision::ZERO, stage: Stage::Confirmed };
         let log = [&header(1)[..], &self.log].concat();
-        let checkpoint = Replay::read(&log, witness).unwrap().checkpoint(1);
+        let checkpoint = Replay::read(&log, guard).unwrap().checkpoint(1);
         let mut objects = Objects::new();
-        Replay::read(&checkpoint, witness)
+        Replay::read(&checkpoint, guard)
             .unwrap()
             .batches
             .iter()
@@ -48,13 +48,13 @@ impl Agent {
 }
 
 fn apply(objects: &mut Objects, batch: &Batch) {
-    for frame in &batch.frames {
-        if !matches!(frame.kind, FrameKind::Delta(_)) {
-            objects.remove(&frame.tenant);
+    for update in &batch.updates {
+        if !matches!(update.kind, UpdateKind::Delta(_)) {
+            objects.remove(&update.tenant);
         }
-        if frame.kind != FrameKind::Leave {
-            let tenant = objects.entry(frame.tenant).or_default();
-            for entry in frame.entries() {
+        if update.kind != UpdateKind::Leave {
+            let tenant = objects.entry(update.tenant).or_default();
+            for entry in update.entries() {
                 tenant.remove(&entry.id);
                 tenant.extend(entry.object().unwrap().map(|object| (entry.id, object)));
             }
@@ -170,7 +170,7 @@ impl Rig {
 
     pub fn pump(&mut self) {
         let mut out = Vec::new();
-        while let Some(Send::To(stream) | Send::Last(stream)) =
+        while let Some(Transmit::To(stream) | Transmit::Last(stream)) =
             self.fanout.poll_send(true, self.now, &mut out)
         {
             let agent =
@@ -185,9 +185,9 @@ impl Rig {
                     agent.received_bytes += out.len();
                     agent.longest_batch = agent.longest_batch.max(out.len());
                     agent.snapshots += batch
-                        .frames
+                        .updates
                         .iter()
-                        .filter(|frame| frame.kind == FrameKind::Snapshot)
+                        .filter(|update| update.kind == UpdateKind::Snapshot)
                         .count();
                     if !agent.mute && !agent.has_slow_disk {
                         self.fanout.synced(stream, batch.revision);

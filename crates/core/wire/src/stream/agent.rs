@@ -2,10 +2,10 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use meshgate_model::{Formats, RangeAsk, Revision, TenantId, Version};
+use meshgate_model::{Formats, RangeRequest, Revision, TenantId, Version};
 use meshgate_schema::Schema;
 
-use super::{Devices, Frame, IdSet};
+use super::{Devices, IdSet, Update};
 
 /// From an agent, which its certificate names.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -22,7 +22,7 @@ pub enum FromAgent {
     /// Traffic here is waiting for something.
     Want(Want),
     /// For an API server.
-    Ranges(RangeAsk),
+    Ranges(RangeRequest),
     /// The reply to a [`ToAgent::Query`].
     Answer {
         /// The query's.
@@ -88,7 +88,7 @@ pub enum Wanted {
 /// From a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub enum ToAgent<'a> {
-    /// Changes; with no frames, a heartbeat.
+    /// Changes; with no updates, a heartbeat.
     Batch(Batch<'a>),
     /// An operator's question.
     Query {
@@ -117,5 +117,5 @@ pub struct Batch<'a> {
     /// said it was unconfirmed, the leader has confirmed the relay's copy since that agent started.
     pub current: bool,
     /// At most one for each tenant.
-    pub frames: Vec<Frame<'a>>,
+    pub updates: Vec<Update<'a>>,
 }

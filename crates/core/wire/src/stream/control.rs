@@ -1,6 +1,6 @@
 //! Messages between a relay and an API server: who has applied what, and errands for agents.
 
-use meshgate_model::{Format, Formats, HostId, RangeAsk, Revision};
+use meshgate_model::{Format, Formats, HostId, RangeRequest, Revision};
 use meshgate_schema::Schema;
 
 use super::Devices;
@@ -38,7 +38,7 @@ pub enum ToApi {
     /// Sent when anything in it changes, and at least twice a second.
     Progress(Progress),
     /// An agent's request. One API server gets each; the agent repeats it if it is lost.
-    Ranges(HostId, RangeAsk),
+    Ranges(HostId, RangeRequest),
     /// Every agent on this relay.
     Lags {
         /// The request's.

@@ -5,20 +5,20 @@
 //! supports. A message of an unknown kind is ignored, unless it is marked as one to understand.
 
 mod agent;
-mod beacon;
 mod control;
 mod devices;
-mod frame;
 mod id_set;
+mod probe;
+mod update;
 
 use meshgate_schema::Message;
 
 pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted};
-pub use beacon::Beacon;
 pub use control::{FromApi, HostLag, Progress, ToApi};
 pub use devices::{Device, Devices, MAX_DEVICES};
-pub use frame::{Entries, Entry, EntryList, Frame, FrameKind, put_entry};
 pub use id_set::IdSet;
+pub use probe::RelayProbe;
+pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
 
 /// The longest message from a relay. A relay splits its batches far below this.
 pub const MAX_DOWN_BYTES: usize = 256 << 20;

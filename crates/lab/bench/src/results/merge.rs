@@ -117,7 +117,7 @@ impl Run<'_> {
             start_and_load_s: self.conductor.start_and_load_s,
             clock_error_ms: millis(self.clock_error()),
             hold_down_ms: spec.fleet.hold_down_ms.into(),
-            default_hold_down_ms: meshgate_ledger::Settings::default().hold_down.as_millis() as u64,
+            default_hold_down_ms: meshgate_writer::Settings::default().hold_down.as_millis() as u64,
             fleet: Fleet {
                 hosts: spec.fleet.hosts,
                 gateways: spec.fleet.gateways,

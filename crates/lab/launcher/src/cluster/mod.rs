@@ -149,7 +149,7 @@ impl Inner {
     fn kill_all(&self) {
         for member in self.members.values() {
             let process = member.process.lock();
-            // A keeper's turn comes below, while it is still known which etcd is its own.
+            // A supervisor's turn comes below, while it is still known which etcd is its own.
             process.signal(if member.place.id.role == crate::Role::Store {
                 Signal::SIGSTOP
             } else {

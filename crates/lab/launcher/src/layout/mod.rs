@@ -14,7 +14,7 @@ pub use ids::{ProcessId, Role};
 pub use machine::{Loopback, Machine, PortRange};
 
 const HOSTS_PER_RELAY: usize = 500;
-/// A store member listens for clients, etcd's peers and other keepers.
+/// A store member listens for clients, etcd's peers and other supervisors.
 pub(crate) const STORE_PORTS: u16 = 3;
 
 /// How many processes of each role a cluster has.

@@ -27,7 +27,7 @@ pub(crate) struct Process {
     last_reading: Option<Duration>,
     /// The CPU time between the last two readings.
     pub last_rise: Duration,
-    /// Whether it has children to take along: a keeper's etcd.
+    /// Whether it has children to take along: a supervisor's etcd.
     is_parent: bool,
 }
 
@@ -39,7 +39,7 @@ impl Process {
         group: &Group,
         priorities: Priorities,
     ) -> Result<()> {
-        for folder in launch.data_dir.iter().chain(&launch.witness_dir) {
+        for folder in launch.data_dir.iter().chain(&launch.runtime_dir) {
             fs::create_dir_all(folder)?;
         }
         let (program, arguments) = launch.command.split_first().context("an empty command")?;
@@ -72,7 +72,7 @@ impl Process {
 
     /// SIGKILL. On return its ports and files are free.
     pub fn kill(&mut self) {
-        // Stopped, a keeper starts no etcd that we would miss.
+        // Stopped, a supervisor starts no etcd that we would miss.
         self.signal(Signal::SIGSTOP);
         self.spent = self.cpu_time();
         let family = self.family();

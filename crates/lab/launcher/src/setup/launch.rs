@@ -99,7 +99,8 @@ pub struct Launch {
     /// Its "disk". API servers and relays have none.
     pub data_dir: Option<PathBuf>,
     /// Where it keeps the proof that its disk is current.
-    pub witness_dir: Option<PathBuf>,
+    #[serde(rename = "witness_dir")]
+    pub runtime_dir: Option<PathBuf>,
     /// An agent's admin socket.
     pub admin_socket: Option<PathBuf>,
     /// Where an agent takes offers of rings.
@@ -123,7 +124,7 @@ impl Launch {
             addresses: BTreeMap::new(),
             log: folders.dir.join(format!("logs/{id}.log")),
             data_dir: None,
-            witness_dir: None,
+            runtime_dir: None,
             admin_socket: None,
             ring_socket: None,
             apply_log: None,
@@ -223,7 +224,7 @@ impl Launch {
     fn disk(&mut self, id: ProcessId, folders: &Folders) {
         self.flag("--name", id);
         self.data_dir = self.path("--dir", folders.home(id).join("data"));
-        self.witness_dir = self.path("--witness-dir", folders.in_runtime(id).join("witness"));
+        self.runtime_dir = self.path("--runtime-dir", folders.in_runtime(id).join("runtime"));
     }
 
     fn flag(&mut self, flag: &str, value: impl ToString) {

@@ -59,7 +59,7 @@ impl Isolation {
         now: Now,
         tally: &mut Tally,
     ) -> Verdict {
-        for address in commit.side.iter().filter_map(|(key, _)| address_in(key)) {
+        for address in commit.globals.iter().filter_map(|(key, _)| address_in(key)) {
             self.revived.remove(&address);
         }
         for tenant in commit.changes.iter().map(|change| change.tenant) {
@@ -128,7 +128,7 @@ impl Isolation {
 
     pub fn restored(&mut self, snapshot: &Snapshot, history: &History, now: Now) {
         self.epoch = snapshot.revision.epoch();
-        self.revived = snapshot.side.iter().filter_map(|(key, _)| address_in(key)).collect();
+        self.revived = snapshot.globals.iter().filter_map(|(key, _)| address_in(key)).collect();
         for change in &snapshot.tenants {
             self.take_in(change.tenant, history, now, &mut Tally::default());
         }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use meshgate_model::{HostRole, Id, Object, TenantId, Version};
-use meshgate_wire::stream::FrameKind;
+use meshgate_wire::stream::UpdateKind;
 
 use super::{Verdict, require};
 use crate::{nodes::AppliedFrame, scenario::Fleet, workload::History};
@@ -16,7 +16,7 @@ struct Copy {
     tenants: BTreeMap<TenantId, (Version, Objects)>,
     /// The versions before its last start.
     before: Vec<(TenantId, Version)>,
-    /// The highest that it has held, through any loss but its witness's.
+    /// The highest that it has held, through any loss but its rollback guard's.
     highest: BTreeMap<TenantId, Version>,
     is_replaying: bool,
 }
@@ -48,7 +48,7 @@ impl Order {
         (copy.before, copy.is_replaying) = (before, true);
     }
 
-    pub fn lose_witness(&mut self, agent: usize) {
+    pub fn lose_guard(&mut self, agent: usize) {
         self.agents[agent] = Copy::default();
     }
 
@@ -70,16 +70,16 @@ impl Order {
         Ok(())
     }
 
-    pub fn applied(&mut self, agent: usize, frame: AppliedFrame, history: &History) -> Verdict {
-        let AppliedFrame { tenant, kind, version, entries } = frame;
+    pub fn applied(&mut self, agent: usize, update: AppliedFrame, history: &History) -> Verdict {
+        let AppliedFrame { tenant, kind, version, entries } = update;
         let copy = &mut self.agents[agent];
         let (held, mut objects) = copy.tenants.remove(&tenant).unwrap_or_default();
         let held =
             copy.highest.get(&tenant).filter(|_| !copy.is_replaying).map_or(held, |&v| v.max(held));
         require!(held <= version, "order", "agent {agent} took {tenant} from {held} to {version}");
         match kind {
-            FrameKind::Leave => return Ok(()),
-            FrameKind::Snapshot => {
+            UpdateKind::Leave => return Ok(()),
+            UpdateKind::Snapshot => {
                 let has_use = tenant == TenantId::FLEET
                     || self.fleet.is_gateway(agent)
                     || history
@@ -93,7 +93,7 @@ impl Order {
                 );
                 objects.clear();
             }
-            FrameKind::Delta(_) => {}
+            UpdateKind::Delta(_) => {}
         }
         for (id, object) in entries {
             match object {

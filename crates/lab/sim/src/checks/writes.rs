@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_ledger::Answer;
 use meshgate_model::{Commit, ObjectRef, Revision};
+use meshgate_writer::Answer;
 
 use super::{Verdict, require};
 use crate::workload::{Clients, History};

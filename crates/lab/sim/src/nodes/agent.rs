@@ -1,4 +1,4 @@
-//! An agent: the real follower, config log and seeker, around the real datapath.
+//! An agent: the real follower, config log and relay selector, around the real datapath.
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
@@ -7,12 +7,12 @@ use meshgate_model::{Revision, Trust};
 use meshgate_sync::{
     fanout::StreamId,
     follow::{
-        Action, Follower, Seeker,
-        log::{self, Replay, Stage, Witness},
+        Action, Follower, RelaySelector,
+        log::{self, Replay, RollbackGuard, Stage},
     },
     timing::{Now, RELAY_WAIT},
 };
-use meshgate_wire::stream::{Batch, Beacon, FromAgent, MAX_DOWN_BYTES, ToAgent, take_message};
+use meshgate_wire::stream::{Batch, FromAgent, MAX_DOWN_BYTES, RelayProbe, ToAgent, take_message};
 use rand::Rng;
 
 use super::{
@@ -39,10 +39,10 @@ struct Stream {
 pub struct Agent {
     role: Role,
     follower: Follower,
-    seeker: Seeker,
+    selector: RelaySelector,
     stream: Option<Stream>,
-    /// Replies that wait in the socket, which is read only while the seeker is asking.
-    beacons: Vec<Beacon>,
+    /// Replies that wait in the socket, which is read only while the relay selector is asking.
+    probes: Vec<RelayProbe>,
     disk: Rc<RefCell<Disk>>,
     devices: Rc<RefCell<HostDevices>>,
     started: Now,
@@ -66,9 +66,9 @@ impl Agent {
         let mut agent = Self {
             role,
             follower,
-            seeker: Seeker::new(fleet.relays, io.random.random()),
+            selector: RelaySelector::new(fleet.relays, io.random.random()),
             stream: None,
-            beacons: Vec::new(),
+            probes: Vec::new(),
             disk,
             devices,
             started: io.now,
@@ -95,12 +95,12 @@ impl Agent {
     fn read(&mut self, bytes: &[u8], io: &mut Io) {
         match take_message(bytes, MAX_DOWN_BYTES) {
             Ok(Some((ToAgent::Batch(mut batch), _))) => {
-                batch.current |= self.seeker.no_relay_is_ahead_of(batch.revision);
+                batch.current |= self.selector.no_relay_is_ahead_of(batch.revision);
                 self.take(&batch, io);
             }
             Ok(Some((ToAgent::Refused(_), _))) if self.stream.is_some_and(|s| !s.is_served) => {
                 self.hang_up(io);
-                self.seeker.refused(io.now);
+                self.selector.refused(io.now);
             }
             Ok(Some(_)) => {}
             _ => io.show(Observation::Rejected("a malformed message".into())),
@@ -121,7 +121,7 @@ impl Agent {
             self.sync_at.get_or_insert(io.now + SYNC_TIME);
         }
         let mut out = self.outputs(io);
-        let frames = batch.frames.iter().filter(|_| !is_first);
+        let frames = batch.updates.iter().filter(|_| !is_first);
         frames.for_each(|frame| self.role.apply(frame, &mut out));
         self.follower.advance(batch);
         self.role.set_trust(self.trust());
@@ -138,8 +138,8 @@ impl Agent {
         if batch.confirm {
             out.tell_relay(FromAgent::Applied);
         }
-        self.seeker.heard(io.now);
-        self.seeker.served(batch.stale_ms);
+        self.selector.heard(io.now);
+        self.selector.served(batch.stale_ms);
     }
 
     fn trust(&self) -> Trust {
@@ -149,12 +149,12 @@ impl Agent {
     /// Puts the log that was found after a boot into use.
     fn use_saved(&mut self, first: Option<&Batch>, io: &mut Io) {
         let mut disk = self.disk.borrow_mut();
-        let Disk { log, log_witness: Some(witness), .. } = &mut *disk else { return };
-        witness.stage = Stage::Unconfirmed;
-        let saved = log::first_config(log, *witness, first);
-        let batches = Replay::read(&saved, *witness).into_iter().flat_map(|replay| replay.batches);
+        let Disk { log, log_guard: Some(guard), .. } = &mut *disk else { return };
+        guard.stage = Stage::Unconfirmed;
+        let saved = log::first_config(log, *guard, first);
+        let batches = Replay::read(&saved, *guard).into_iter().flat_map(|replay| replay.batches);
         let mut out = self.outputs(io);
-        batches.flat_map(|batch| batch.frames).for_each(|frame| self.role.apply(&frame, &mut out));
+        batches.flat_map(|batch| batch.updates).for_each(|frame| self.role.apply(&frame, &mut out));
     }
 
     fn show_service(&mut self, io: &mut Io) {
@@ -164,9 +164,9 @@ impl Agent {
         }
     }
 
-    fn read_beacons(&mut self, io: &Io) {
-        if self.seeker.is_asking() {
-            self.beacons.drain(..).for_each(|beacon| self.seeker.reply(beacon, io.now));
+    fn read_probes(&mut self, io: &Io) {
+        if self.selector.is_asking() {
+            self.probes.drain(..).for_each(|probe| self.selector.reply(probe, io.now));
         }
     }
 
@@ -178,7 +178,7 @@ impl Agent {
 
     fn lose_stream(&mut self, io: &mut Io) {
         self.hang_up(io);
-        self.seeker.lost(io.now);
+        self.selector.lost(io.now);
     }
 }
 
@@ -189,9 +189,9 @@ impl Process for Agent {
             Message::Down(stream, bytes) if id == Some(stream) => self.read(&bytes, io),
             Message::Closed(stream) if id == Some(stream) => self.lose_stream(io),
             Message::Gone if relay == Some(from) => self.lose_stream(io),
-            Message::Beacon(beacon) => {
-                self.beacons.push(beacon);
-                self.read_beacons(io);
+            Message::RelayProbe(probe) => {
+                self.probes.push(probe);
+                self.read_probes(io);
             }
             packet => self.role.carry(from, packet, &mut self.outputs(io)),
         }
@@ -213,7 +213,7 @@ impl Process for Agent {
 
     fn deadline(&self) -> Now {
         let own = [self.waits_until, self.sync_at].into_iter().flatten();
-        own.fold(self.seeker.deadline().min(self.role.deadline()), Now::min)
+        own.fold(self.selector.deadline().min(self.role.deadline()), Now::min)
     }
 
     fn on_timer(&mut self, io: &mut Io) {
@@ -229,10 +229,12 @@ impl Process for Agent {
         if self.role.deadline() <= io.now {
             self.role.on_timer(&mut self.outputs(io));
         }
-        self.read_beacons(io);
-        while let Some(action) = self.seeker.poll(self.follower.floor(), io.now) {
+        self.read_probes(io);
+        while let Some(action) = self.selector.poll(self.follower.floor(), io.now) {
             match action {
-                Action::Ask(relay, beacon) => io.send(Node::Relay(relay), Message::Beacon(beacon)),
+                Action::Ask(relay, probe) => {
+                    io.send(Node::Relay(relay), Message::RelayProbe(probe))
+                }
                 Action::Connect(relay) => {
                     self.hang_up(io);
                     self.devices.borrow_mut().report.on_new_stream();
@@ -246,7 +248,7 @@ impl Process for Agent {
     }
 }
 
-/// Applies the log if it was in use and its witness vouches for it. Starts a new one if it is old.
+/// Applies the log if it was in use and its rollback guard vouches for it. Starts a new one if it is old.
 fn open_log(
     disk: &mut Disk,
     agent: usize,
@@ -255,30 +257,30 @@ fn open_log(
     io: &mut Io,
 ) -> (Follower, Stage) {
     let name = Fleet::name(agent);
-    let found = disk.log_witness.or_else(|| Witness::for_saved_log(&name, &disk.log));
-    let read = found.and_then(|witness| Some((witness, Replay::read(&disk.log, witness).ok()?)));
-    let Some((witness, Replay { batches, follower, good_bytes })) = read else {
-        let witness = Witness::for_new_log(&name, io.random.random(), found);
-        (disk.log_witness, disk.log) = (Some(witness), log::header(witness.log));
+    let found = disk.log_guard.or_else(|| RollbackGuard::for_saved_log(&name, &disk.log));
+    let read = found.and_then(|guard| Some((guard, Replay::read(&disk.log, guard).ok()?)));
+    let Some((guard, Replay { batches, follower, good_bytes })) = read else {
+        let guard = RollbackGuard::for_new_log(&name, io.random.random(), found);
+        (disk.log_guard, disk.log) = (Some(guard), log::header(guard.log));
         disk.sync();
-        return (Follower::after_loss(witness), witness.stage);
+        return (Follower::after_loss(guard), guard.stage);
     };
     let mut out = Outputs { io, relay: None, devices: devices.clone() };
-    let in_use = batches.into_iter().filter(|_| witness.stage > Stage::Waiting);
-    in_use.flat_map(|batch| batch.frames).for_each(|frame| role.apply(&frame, &mut out));
+    let in_use = batches.into_iter().filter(|_| guard.stage > Stage::Waiting);
+    in_use.flat_map(|batch| batch.updates).for_each(|frame| role.apply(&frame, &mut out));
     disk.log.truncate(good_bytes);
-    disk.log_witness = Some(witness);
-    (follower, witness.stage)
+    disk.log_guard = Some(guard);
+    (follower, guard.stage)
 }
 
 fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
-    let Some(witness) = &mut disk.log_witness else { return };
-    // A real agent rewrites only a long log. A new one is behind its witness until its first batch.
-    let has_batches = disk.log != log::header(witness.log);
+    let Some(guard) = &mut disk.log_guard else { return };
+    // A real agent rewrites only a long log. A new one is behind its rollback guard until its first batch.
+    let has_batches = disk.log != log::header(guard.log);
     if io.random.random_ratio(1, BATCHES_PER_CHECKPOINT) && has_batches {
-        match Replay::read(&disk.log, *witness) {
+        match Replay::read(&disk.log, *guard) {
             Ok(replay) => {
-                disk.log = replay.checkpoint(witness.log);
+                disk.log = replay.checkpoint(guard.log);
                 // The real log keeps its predecessor until this is so.
                 disk.synced_bytes = disk.log.len();
             }
@@ -286,5 +288,5 @@ fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
         }
     }
     log::put_record(&mut disk.log, batch);
-    witness.advance(batch);
+    guard.advance(batch);
 }

@@ -1,11 +1,13 @@
-//! An API server: the real ledger, and a lane for each tenant.
+//! An API server: the real cache, and a write queue for each tenant.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_ledger::{Answer, Chance, Lane, Ledger, Scene, Settings, Step, View, Work, Write};
 use meshgate_model::{Outcome, Revision, TenantId, Transaction};
 use meshgate_neutron::{ranges::RangeSizes, state::Port};
 use meshgate_sync::timing::Now;
+use meshgate_writer::{
+    Answer, Chance, RequestContext, Settings, Step, StoreCache, View, Work, Write, WriteQueue,
+};
 use rand::Rng;
 
 use super::{Io, Message, Observation, Process};
@@ -28,7 +30,7 @@ pub fn settings(server: u64) -> Settings {
     Settings { server, ranges, hold_down: HOLD_DOWN, ..<_>::default() }
 }
 
-/// A request to the store whose reply a lane waits for.
+/// A request to the store whose reply a write queue waits for.
 struct Call {
     tenant: TenantId,
     gives_up: Now,
@@ -38,9 +40,9 @@ struct Call {
 pub struct Api {
     settings: Settings,
     chance: Chance,
-    ledger: Ledger,
+    cache: StoreCache,
     /// A host's request has no client to answer.
-    lanes: BTreeMap<TenantId, Lane<Option<usize>>>,
+    queues: BTreeMap<TenantId, WriteQueue<Option<usize>>>,
     calls: BTreeMap<u64, Call>,
     last_call: u64,
     reached: (Revision, Revision),
@@ -55,9 +57,9 @@ impl Api {
         let settings = settings(io.random.random());
         Self {
             chance: Chance::new(io.random.random()),
-            ledger: Ledger::new(&settings),
+            cache: StoreCache::new(&settings),
             settings,
-            lanes: BTreeMap::new(),
+            queues: BTreeMap::new(),
             calls: BTreeMap::new(),
             // A reply meant for an earlier life must match no call of this one.
             last_call: io.random.random::<u64>() / 2,
@@ -68,25 +70,26 @@ impl Api {
     }
 
     fn submit(&mut self, write: Write, client: Option<usize>, io: &mut Io) {
-        if self.ledger.view().revision() == Revision::ZERO {
+        if self.cache.view().revision() == Revision::ZERO {
             let answer = || Answer::unavailable("starting");
             return client.into_iter().for_each(|c| io.show(Observation::Answered(c, answer())));
         }
         let tenant = write.work.tenant();
-        let lane = self.lanes.entry(tenant).or_insert_with(|| Lane::new(tenant));
-        lane.submit(write, client, io.now, &self.settings);
+        let queue = self.queues.entry(tenant).or_insert_with(|| WriteQueue::new(tenant));
+        queue.submit(write, client, io.now, &self.settings);
     }
 
-    fn caller(&mut self, number: u64) -> Option<&mut Lane<Option<usize>>> {
-        self.lanes.get_mut(&self.calls.remove(&number)?.tenant)
+    fn caller(&mut self, number: u64) -> Option<&mut WriteQueue<Option<usize>>> {
+        self.queues.get_mut(&self.calls.remove(&number)?.tenant)
     }
 
-    /// Sends what the lanes want of the store, and hands out their answers.
+    /// Sends what the write queues want of the store, and hands out their answers.
     fn poll(&mut self, io: &mut Io) {
-        let Self { settings, chance, ledger, lanes, calls, last_call, .. } = self;
-        let scene = Scene { view: ledger.view(), settings, chance, unix_seconds: 0, base_url: "" };
-        for (&tenant, lane) in lanes.iter_mut() {
-            while let Some(step) = lane.poll(scene) {
+        let Self { settings, chance, cache, queues, calls, last_call, .. } = self;
+        let context =
+            RequestContext { view: cache.view(), settings, chance, unix_seconds: 0, base_url: "" };
+        for (&tenant, queue) in queues.iter_mut() {
+            while let Some(step) = queue.poll(context) {
                 *last_call += 1;
                 let is_commit = matches!(step, Step::Commit(_));
                 let request = match step {
@@ -101,7 +104,7 @@ impl Api {
                 calls.insert(*last_call, Call { tenant, gives_up, is_commit });
                 io.send(Node::Store, request);
             }
-            for (client, answer) in lane.answers().filter_map(|(c, answer)| Some((c?, answer))) {
+            for (client, answer) in queue.answers().filter_map(|(c, answer)| Some((c?, answer))) {
                 io.show(Observation::Answered(client, answer));
             }
         }
@@ -113,23 +116,21 @@ impl Process for Api {
         let now = io.now;
         let mut followed = Ok(());
         match (from, message) {
-            (_, Message::Reset(snapshot)) => followed = self.ledger.reset(&snapshot, now),
+            (_, Message::Reset(snapshot)) => followed = self.cache.reset(&snapshot, now),
             // The feed of its last life.
-            (Node::Store, _) if self.ledger.view().revision() == Revision::ZERO => {}
-            (_, Message::Committed(commit)) => followed = self.ledger.apply(&commit, now),
-            (_, Message::Fresh { .. }) => self.ledger.on_fresh(now),
+            (Node::Store, _) if self.cache.view().revision() == Revision::ZERO => {}
+            (_, Message::Committed(commit)) => followed = self.cache.apply(&commit, now),
+            (_, Message::Fresh { .. }) => self.cache.on_fresh(now),
             (_, Message::Outcome(number, outcome)) => {
-                self.caller(number).into_iter().for_each(|lane| lane.on_outcome(outcome.clone()));
+                self.caller(number).into_iter().for_each(|queue| queue.on_outcome(outcome.clone()));
             }
             (_, Message::Confirmed(number, revision)) => {
-                self.caller(number).into_iter().for_each(|lane| lane.on_confirmed(revision));
+                self.caller(number).into_iter().for_each(|queue| queue.on_confirmed(revision));
             }
             (Node::Relay(relay), Message::Progress(progress)) => {
-                self.ledger.on_progress(relay, &progress, now);
+                self.cache.on_progress(relay, &progress, now);
             }
-            (Node::Relay(relay), Message::Gone | Message::Relink) => {
-                self.ledger.on_link_lost(relay)
-            }
+            (Node::Relay(relay), Message::Gone | Message::Relink) => self.cache.on_link_lost(relay),
             (_, Message::Ranges(host, ask)) => {
                 let write = Write { work: Work::Ranges(host, ask), key: None, limited: false };
                 self.submit(write, None, io);
@@ -151,23 +152,23 @@ impl Process for Api {
         let now = io.now;
         self.next_tick = now + TICK;
         for (_, call) in self.calls.extract_if(.., |_, call| call.gives_up <= now) {
-            match self.lanes.get_mut(&call.tenant) {
-                Some(lane) if call.is_commit => lane.on_outcome(Outcome::Unknown),
-                Some(lane) => lane.on_confirmed(None),
+            match self.queues.get_mut(&call.tenant) {
+                Some(queue) if call.is_commit => queue.on_outcome(Outcome::Unknown),
+                Some(queue) => queue.on_confirmed(None),
                 None => {}
             }
         }
-        self.ledger.tick(now);
-        self.lanes.values_mut().for_each(|lane| lane.tick(now));
+        self.cache.tick(now);
+        self.queues.values_mut().for_each(|queue| queue.tick(now));
         self.poll(io);
-        self.lanes.retain(|_, lane| !lane.is_idle());
+        self.queues.retain(|_, queue| !queue.is_idle());
         if now >= self.next_upkeep {
             self.next_upkeep = now + UPKEEP_PERIOD;
-            self.ledger.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
-            self.ledger.reclaims().into_iter().for_each(|write| self.submit(write, None, io));
-            io.show(Observation::Active(active_ports(self.ledger.view())));
+            self.cache.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
+            self.cache.reclaims().into_iter().for_each(|write| self.submit(write, None, io));
+            io.show(Observation::Active(active_ports(self.cache.view())));
         }
-        let view = self.ledger.view();
+        let view = self.cache.view();
         let (live, cleared) = (view.live_revision(), view.cleared_revision());
         if std::mem::replace(&mut self.reached, (live, cleared)) != (live, cleared) {
             io.show(Observation::Reached { live, cleared });

@@ -1,4 +1,4 @@
-//! What outlives an agent's process: its data folder, which faults replace, and its witnesses.
+//! What outlives an agent's process: its data folder, which faults replace, and its rollback guards.
 
 use std::{
     mem,
@@ -10,7 +10,7 @@ use std::{
 };
 
 use meshgate_datapath::{FlowMemory, PersistentMemory};
-use meshgate_sync::follow::log::Witness;
+use meshgate_sync::follow::log::RollbackGuard;
 use meshgate_wire::tunnel::Peers;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::SmallRng};
@@ -35,7 +35,7 @@ pub struct Disk {
     pub log: Vec<u8>,
     /// How much of the log a power loss leaves for certain.
     pub synced_bytes: usize,
-    pub log_witness: Option<Witness>,
+    pub log_guard: Option<RollbackGuard>,
     /// A gateway has none.
     flows: Option<Flows>,
     peers: Arc<Mutex<Vec<u8>>>,
@@ -45,7 +45,7 @@ pub struct Disk {
 
 struct Flows {
     table: Arc<[AtomicU64]>,
-    witness: Arc<[AtomicU64]>,
+    guard: Arc<[AtomicU64]>,
 }
 
 impl Disk {
@@ -54,7 +54,7 @@ impl Disk {
         Self {
             log: Vec::new(),
             synced_bytes: 0,
-            log_witness: None,
+            log_guard: None,
             flows: None,
             peers,
             fences: FlowMemory::heap_words(FENCE_BYTES),
@@ -62,17 +62,17 @@ impl Disk {
     }
 
     pub fn flow_memory(&mut self, is_cramped: bool) -> FlowMemory {
-        let Flows { table, witness } = self.flows.get_or_insert_with(|| Flows {
+        let Flows { table, guard } = self.flows.get_or_insert_with(|| Flows {
             table: FlowMemory::heap_words(if is_cramped {
                 CRAMPED_TABLE_BYTES
             } else {
                 TABLE_BYTES
             }),
-            witness: FlowMemory::heap_words(WITNESS_BYTES),
+            guard: FlowMemory::heap_words(WITNESS_BYTES),
         });
         FlowMemory {
             table: PersistentMemory::Heap(table.clone()),
-            guard: PersistentMemory::Heap(witness.clone()),
+            guard: PersistentMemory::Heap(guard.clone()),
         }
     }
 
@@ -104,9 +104,9 @@ impl Disk {
     }
 
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.
-    pub fn lose_witnesses(&mut self) {
-        self.log_witness = None;
-        let words = self.flows.iter().flat_map(|flows| &*flows.witness).chain(&*self.fences);
+    pub fn lose_guards(&mut self) {
+        self.log_guard = None;
+        let words = self.flows.iter().flat_map(|flows| &*flows.guard).chain(&*self.fences);
         words.for_each(|word| word.store(0, Relaxed));
     }
 

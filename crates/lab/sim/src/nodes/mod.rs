@@ -14,13 +14,13 @@ use std::{collections::BTreeMap, rc::Rc};
 pub use agent::Agent;
 pub use api::{Api, HOLD_DOWN, settings};
 pub use disk::{Disk, Files};
-use meshgate_ledger::{Answer, Write};
 use meshgate_model::{
-    Commit, HostId, Id, Object, ObjectRef, Outcome, RangeAsk, Revision, Snapshot, TenantId,
+    Commit, HostId, Id, Object, ObjectRef, Outcome, RangeRequest, Revision, Snapshot, TenantId,
     Transaction, Version,
 };
 use meshgate_sync::{fanout::StreamId, timing::Now};
-use meshgate_wire::stream::{Beacon, FrameKind, FromAgent, Progress};
+use meshgate_wire::stream::{FromAgent, Progress, RelayProbe, UpdateKind};
+use meshgate_writer::{Answer, Write};
 use rand::rngs::SmallRng;
 pub use relay::Relay;
 pub use store::Store;
@@ -82,11 +82,11 @@ pub enum Message {
     Up(StreamId, FromAgent),
     Down(StreamId, Vec<u8>),
     Closed(StreamId),
-    Beacon(Beacon),
+    RelayProbe(RelayProbe),
     // Between an API server and a relay.
     Relink,
     Progress(Progress),
-    Ranges(HostId, RangeAsk),
+    Ranges(HostId, RangeRequest),
     /// The sender died, and its streams were reset.
     Gone,
     // From users. An API request has its client's number.
@@ -128,7 +128,7 @@ pub enum Observation {
 #[derive(Debug)]
 pub struct AppliedFrame {
     pub tenant: TenantId,
-    pub kind: FrameKind,
+    pub kind: UpdateKind,
     pub version: Version,
     pub entries: Vec<(Id, Option<Object>)>,
 }

@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::Revision;
 use meshgate_sync::{
-    fanout::{Fanout, Presence, Send, StreamId},
+    fanout::{Fanout, Presence, StreamId, Transmit},
     timing::Now,
 };
-use meshgate_wire::stream::{Beacon, FromAgent, Progress};
+use meshgate_wire::stream::{FromAgent, Progress, RelayProbe};
 use rand::Rng;
 
 use super::{Io, Message, Process};
@@ -66,11 +66,11 @@ impl Relay {
     fn flush(&mut self, io: &mut Io) {
         let mut out = Vec::new();
         while let Some(send) = self.fanout.poll_send(true, io.now, &mut out) {
-            let (Send::To(stream) | Send::Last(stream)) = send;
+            let (Transmit::To(stream) | Transmit::Last(stream)) = send;
             let bytes = std::mem::take(&mut out);
             let Some(&agent) = self.streams.get(&stream) else { continue };
             io.send(agent, Message::Down(stream, bytes));
-            if send == Send::Last(stream) {
+            if send == Transmit::Last(stream) {
                 self.streams.remove(&stream);
                 io.send(agent, Message::Closed(stream));
             }
@@ -103,9 +103,9 @@ impl Process for Relay {
             (_, Message::Fresh { revision, asked_at }) => {
                 fanout.confirm_fresh(revision, asked_at, now);
             }
-            (_, Message::Beacon(Beacon { nonce, .. })) => {
+            (_, Message::RelayProbe(RelayProbe { nonce, .. })) => {
                 let (revision, stale_ms) = (fanout.revision(), fanout.stale_ms(now));
-                io.send(from, Message::Beacon(Beacon { nonce, revision, stale_ms }));
+                io.send(from, Message::RelayProbe(RelayProbe { nonce, revision, stale_ms }));
             }
             (Node::Agent(agent), Message::Up(stream, message)) => {
                 self.hear(agent, stream, message, io);

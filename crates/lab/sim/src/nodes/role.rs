@@ -7,11 +7,11 @@ use meshgate_datapath::{
     gateway::{Gateway, GatewaySettings, GatewaySink},
     timeouts,
 };
-use meshgate_model::{ObjectRef, RangeAsk, Trust};
+use meshgate_model::{ObjectRef, RangeRequest, Trust};
 use meshgate_sync::{fanout::StreamId, timing::Now};
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ipv4},
-    stream::{Frame, FromAgent, Want},
+    stream::{FromAgent, Update, Want},
 };
 use rand::Rng;
 
@@ -51,7 +51,7 @@ impl Role {
         Self::Host(Host::new(Settings { name, seed }, memory, peers, io.now).into())
     }
 
-    pub fn apply(&mut self, frame: &Frame, out: &mut Outputs) {
+    pub fn apply(&mut self, frame: &Update, out: &mut Outputs) {
         let now = out.io.now;
         match self {
             Self::Gateway(gateway) => gateway.apply(frame, now, out),
@@ -61,7 +61,7 @@ impl Role {
                 }
             }
         }
-        let Frame { tenant, kind, version, .. } = *frame;
+        let Update { tenant, kind, version, .. } = *frame;
         let entries =
             frame.entries().map(|entry| (entry.id, entry.object().ok().flatten())).collect();
         out.io.show(Observation::Applied(AppliedFrame { tenant, kind, version, entries }));
@@ -144,7 +144,7 @@ impl Sink for Outputs<'_> {
         self.tell_relay(FromAgent::Want(want));
     }
 
-    fn ask_ranges(&mut self, ask: RangeAsk) {
+    fn ask_ranges(&mut self, ask: RangeRequest) {
         self.tell_relay(FromAgent::Ranges(ask));
     }
 

@@ -24,7 +24,7 @@ const FRESH_PERIOD: Duration = ms(200);
 struct Contents {
     revision: Revision,
     tenants: BTreeMap<TenantId, (Head, BTreeMap<Id, Record>)>,
-    side: BTreeMap<String, Vec<u8>>,
+    globals: BTreeMap<String, Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -144,18 +144,21 @@ impl Contents {
         transaction.basis.epoch() == epoch
             && transaction.changes.iter().all(|c| version(&c.tenant).next(epoch) == c.head.version)
             && transaction.unchanged.iter().all(|(id, expected)| version(id) == *expected)
-            && transaction.side_guards.iter().all(|(k, value)| self.side.get(k) == value.as_ref())
+            && transaction
+                .global_guards
+                .iter()
+                .all(|(k, value)| self.globals.get(k) == value.as_ref())
     }
 
-    fn apply(&mut self, Transaction { mut changes, side, .. }: Transaction) -> Commit {
+    fn apply(&mut self, Transaction { mut changes, globals, .. }: Transaction) -> Commit {
         for change in &mut changes {
             let (head, records) = self.tenants.entry(change.tenant).or_default();
             head.clone_from(&change.head);
             change.records.retain(|(id, record)| set(records, id, record));
         }
-        side.iter().for_each(|(key, value)| _ = set(&mut self.side, key, value));
+        globals.iter().for_each(|(key, value)| _ = set(&mut self.globals, key, value));
         self.revision.0 += 1;
-        Commit { revision: self.revision, changes, side }
+        Commit { revision: self.revision, changes, globals }
     }
 
     fn snapshot(&self) -> Rc<Snapshot> {
@@ -163,8 +166,8 @@ impl Contents {
             let records = records.iter().map(|(&id, record)| (id, Some(record.clone()))).collect();
             Change { tenant, head: head.clone(), records }
         });
-        let side = self.side.clone().into_iter().collect();
-        Rc::new(Snapshot { revision: self.revision, tenants: tenants.collect(), side })
+        let globals = self.globals.clone().into_iter().collect();
+        Rc::new(Snapshot { revision: self.revision, tenants: tenants.collect(), globals })
     }
 }
 

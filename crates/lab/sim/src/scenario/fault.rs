@@ -18,15 +18,15 @@ pub enum Damage {
     Torn,
     /// Another agent's data folder.
     Foreign,
-    /// No witness, and an old data folder. A host's VMs run on, or else boot afresh.
-    NoWitness,
-    /// No witness and no flows, and a log that may lack what was not synced. A host's VMs run on.
+    /// No rollback guard, and an old data folder. A host's VMs run on, or else boot afresh.
+    NoGuard,
+    /// No rollback guard and no flows, and a log that may lack what was not synced. A host's VMs run on.
     PowerLoss,
 }
 
 impl Damage {
-    pub fn loses_witness(self) -> bool {
-        matches!(self, Self::NoWitness | Self::PowerLoss)
+    pub fn loses_guard(self) -> bool {
+        matches!(self, Self::NoGuard | Self::PowerLoss)
     }
 }
 
@@ -132,7 +132,7 @@ fn server(fleet: Fleet, random: &mut SmallRng) -> Node {
 }
 
 fn lost_disk(fleet: Fleet, random: &mut SmallRng) -> Fault {
-    let kinds = [Damage::Empty, Damage::Old, Damage::Torn, Damage::Foreign, Damage::NoWitness];
+    let kinds = [Damage::Empty, Damage::Old, Damage::Torn, Damage::Foreign, Damage::NoGuard];
     Fault::Kill(agent(fleet, random), random.among(kinds))
 }
 

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use meshgate_ledger::{Answer, Write};
 use meshgate_model::{Object, ObjectRef, TenantId};
+use meshgate_writer::{Answer, Write};
 use rand::{Rng, rngs::SmallRng};
 use serde_json::{Value, json};
 

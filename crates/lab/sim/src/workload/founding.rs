@@ -1,8 +1,10 @@
 //! The cloud as it is before a run: made by the real write logic, with no faults.
 
-use meshgate_ledger::{Chance, IdempotencyKey, Lane, Ledger, Scene, Settings, Step, Work, Write};
 use meshgate_neutron::{Caller, Request, Role};
 use meshgate_sync::timing::Now;
+use meshgate_writer::{
+    Chance, IdempotencyKey, RequestContext, Settings, Step, StoreCache, Work, Write, WriteQueue,
+};
 use rand::Rng;
 use serde_json::{Value, json};
 
@@ -76,7 +78,7 @@ pub fn id_in(body: &[u8]) -> Option<String> {
 /// Enrols the fleet, and gives each tenant two networks behind a router.
 pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<Project>, String> {
     let (settings, chance) = (settings(0), Chance::new(io.random.random()));
-    let mut founder = Founder { ledger: Ledger::new(&settings), settings, chance, store, io };
+    let mut founder = Founder { cache: StoreCache::new(&settings), settings, chance, store, io };
     let hosts = scenario.fleet.agents().map(|agent| scenario.fleet.enrolment(agent)).collect();
     founder.write(Write { work: Work::Enrol(hosts), key: None, limited: false })?;
     let public = founder.create("admin", "network", json!({"router:external": true}))?;
@@ -86,7 +88,7 @@ pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<
 }
 
 struct Founder<'a> {
-    ledger: Ledger,
+    cache: StoreCache,
     settings: Settings,
     chance: Chance,
     store: &'a mut Store,
@@ -142,22 +144,23 @@ impl Founder<'_> {
     }
 
     fn write(&mut self, write: Write) -> Result<Vec<u8>, String> {
-        let Self { ledger, settings, chance, store, io } = self;
-        let mut lane = Lane::new(write.work.tenant());
-        lane.submit(write, (), Now::ZERO, settings);
-        let scene = Scene { view: ledger.view(), settings, chance, unix_seconds: 0, base_url: "" };
-        while let Some(step) = lane.poll(scene) {
+        let Self { cache, settings, chance, store, io } = self;
+        let mut queue = WriteQueue::new(write.work.tenant());
+        queue.submit(write, (), Now::ZERO, settings);
+        let context =
+            RequestContext { view: cache.view(), settings, chance, unix_seconds: 0, base_url: "" };
+        while let Some(step) = queue.poll(context) {
             match step {
-                Step::Commit(transaction) => lane.on_outcome(store.commit(transaction, io)),
-                _ => lane.on_confirmed(Some(scene.view.revision())),
+                Step::Commit(transaction) => queue.on_outcome(store.commit(transaction, io)),
+                _ => queue.on_confirmed(Some(context.view.revision())),
             }
         }
-        let response = lane.answers().next().ok_or("a write got no answer")?.1.response;
+        let response = queue.answers().next().ok_or("a write got no answer")?.1.response;
         if !response.is_success() {
             return Err(String::from_utf8_lossy(&response.body).into_owned());
         }
         if let Some(Output::Show(Observation::Saved(commit))) = io.outputs.last() {
-            ledger.apply(commit, Now::ZERO).map_err(|error| error.to_string())?;
+            cache.apply(commit, Now::ZERO).map_err(|error| error.to_string())?;
         }
         Ok(response.body)
     }

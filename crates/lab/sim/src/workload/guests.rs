@@ -123,7 +123,7 @@ struct Vm {
     moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     harmed_at: Version,
-    /// A host lost its witness while a move to it was prepared, and the VM's own host may be unable
+    /// A host lost its rollback guard while a move to it was prepared, and the VM's own host may be unable
     /// to show that the VM never left. Its flows are then dropped at the next move.
     is_move_in_doubt: bool,
     /// When it last booted afresh with its host, and under which generation.
@@ -261,7 +261,7 @@ impl Guests {
         self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && vm.host == host)
     }
 
-    /// A host without its witness cannot know whether a move that was prepared to it took place.
+    /// A host without its rollback guard cannot know whether a move that was prepared to it took place.
     /// And as it has rebooted, no guest that migrated away can fall back to it.
     pub fn suspect_prepared_moves(&mut self, host: usize, history: &History) {
         self.rebooted_hosts.insert(host);

@@ -157,10 +157,10 @@ impl World {
             && damage != Damage::None
         {
             self.machines.damage(agent, damage, &mut self.io);
-            if damage.loses_witness() {
+            if damage.loses_guard() {
                 self.guests.suspect_prepared_moves(agent, &self.history);
                 self.checks.amnesiacs.insert(agent);
-                self.checks.order.lose_witness(agent);
+                self.checks.order.lose_guard(agent);
                 if self.io.random.among([false, true]) {
                     self.guests.reboot(agent, self.io.now);
                 }

@@ -97,8 +97,8 @@ impl Machines {
             Damage::Empty => Files::default(),
             // Nothing can tell if most gateways come back from a reboot with rolled-back logs at
             // once, with no relay to help. So that happens to one, and the others' logs are gone.
-            Damage::NoWitness if agent > self.fleet.gateway_agents().start => Files::default(),
-            Damage::Old | Damage::NoWitness => copy.clone(),
+            Damage::NoGuard if agent > self.fleet.gateway_agents().start => Files::default(),
+            Damage::Old | Damage::NoGuard => copy.clone(),
             Damage::PowerLoss => disk.borrow().after_power_loss(&mut io.random),
             Damage::Torn => disk.borrow().copy().torn(copy, &mut io.random),
             Damage::Foreign => {
@@ -106,9 +106,9 @@ impl Machines {
             }
         };
         disk.borrow_mut().replace(files);
-        if damage.loses_witness() {
+        if damage.loses_guard() {
             disk.borrow_mut().sync();
-            disk.borrow_mut().lose_witnesses();
+            disk.borrow_mut().lose_guards();
         }
     }
 

@@ -25,7 +25,7 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn is_datagram(&self) -> bool {
-        matches!(self.message, Message::Tunnel(_) | Message::Beacon(_))
+        matches!(self.message, Message::Tunnel(_) | Message::RelayProbe(_))
     }
 }
 

@@ -38,7 +38,7 @@ pub struct Checks {
     pub active: Vec<ActivePorts>,
     /// For the agent that is starting.
     pub is_disk_intact: bool,
-    /// Hosts whose new witness has yet to see confirmed config. VMs placed on them until then lose their state.
+    /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until then lose their state.
     pub amnesiacs: BTreeSet<usize>,
 }
 

@@ -61,7 +61,9 @@ fn describe_message(message: &Message) -> Option<String> {
         }
         Message::Up(_, message) => format!("{message:?}"),
         Message::Request(call, _) => format!("call {call}"),
-        Message::Closed(_) | Message::Beacon(_) | Message::Outcome(..) => format!("{message:?}"),
+        Message::Closed(_) | Message::RelayProbe(_) | Message::Outcome(..) => {
+            format!("{message:?}")
+        }
         _ => return None,
     })
 }
@@ -70,7 +72,8 @@ fn describe_observation(observation: &Observation) -> Option<String> {
     Some(match observation {
         Observation::Saved(commit) => {
             let mut line = format!("saved {}", commit.revision);
-            for (key, value) in commit.side.iter().filter(|(key, _)| key.starts_with("address")) {
+            for (key, value) in commit.globals.iter().filter(|(key, _)| key.starts_with("address"))
+            {
                 line += &format!(" {key}={:?}", value.as_ref().map(|claim| claim.first()));
             }
             for change in &commit.changes {

@@ -15,7 +15,7 @@ use meshgate_model::{
 use meshgate_neutron::Resource;
 use meshgate_schema::{Message, Proto};
 use meshgate_sync::follow::log;
-use meshgate_wire::stream::{Batch, Beacon, EntryList, FromAgent, FromApi, ToAgent, ToApi};
+use meshgate_wire::stream::{Batch, EntryList, FromAgent, FromApi, RelayProbe, ToAgent, ToApi};
 
 use crate::tree::root;
 
@@ -30,7 +30,7 @@ fn generated() -> String {
     let mut proto = Proto::default();
     proto.add::<Snapshot>().add::<Resource>().add::<EntryList>();
     proto.add::<FromAgent>().add::<ToAgent>().add::<FromApi>().add::<ToApi>();
-    meshgate_ledger::describe_side_keys(&mut proto);
+    meshgate_writer::describe_global_keys(&mut proto);
     format!("{HEADING}{proto}")
 }
 
@@ -81,21 +81,21 @@ fn protoc_reads_a_record_by_the_published_schema() {
     );
 }
 
-/// Clients keep ids, and agents of two releases share beacons and logs.
+/// Clients keep ids, and agents of two releases share probes and logs.
 #[test]
 fn what_has_no_schema_never_changes() {
     let uuid = ObjectRef { tenant: TenantId::of_project("red"), id: Id(4) }.uuid();
-    let beacon = Beacon { nonce: 5, revision: Revision(3), stale_ms: 6 }.encode();
+    let probe = RelayProbe { nonce: 5, revision: Revision(3), stale_ms: 6 }.encode();
     let mut logged = log::header(9);
     let batch = Batch {
         revision: Revision(3),
         stale_ms: 8,
         confirm: true,
         current: false,
-        frames: Vec::new(),
+        updates: Vec::new(),
     };
     log::put_record(&mut logged, &batch);
     assert_eq!(uuid.to_string(), "fc9d4cc3-bb0e-8408-b506-1366d65a89e1");
-    assert_eq!(hex::encode(beacon), "4d4742310500000000000000030000000000000006000000");
+    assert_eq!(hex::encode(probe), "4d4742310500000000000000030000000000000006000000");
     assert_eq!(hex::encode(logged), "4d474c4f47320900000000000000060000000803100818017e924afa");
 }

@@ -12,7 +12,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use meshgate_model::Revision;
 use meshgate_sync::follow::Follower;
-use meshgate_wire::stream::{Batch, FrameKind};
+use meshgate_wire::stream::{Batch, UpdateKind};
 
 const STARTED: u64 = u64::MAX;
 
@@ -40,9 +40,13 @@ impl ApplyLog {
 
     /// Notes a batch that is now in use. `before` has not been advanced over it yet.
     pub fn note(&mut self, batch: &Batch, before: &Follower) {
-        self.write(batch.frames.iter().map(|frame| {
-            let from = before.held().get(&frame.tenant).map_or(0, |version| version.0);
-            [frame.tenant.0, from, if frame.kind == FrameKind::Leave { 0 } else { frame.version.0 }]
+        self.write(batch.updates.iter().map(|update| {
+            let from = before.held().get(&update.tenant).map_or(0, |version| version.0);
+            [
+                update.tenant.0,
+                from,
+                if update.kind == UpdateKind::Leave { 0 } else { update.version.0 },
+            ]
         }));
     }
 

@@ -12,14 +12,14 @@ use anyhow::Context;
 use meshgate_model::Revision;
 use meshgate_sync::follow::Follower;
 use meshgate_sync::follow::log::{
-    Replay, Stage, Witness, first_config, header, needs_checkpoint, put_record,
+    Replay, RollbackGuard, Stage, first_config, header, needs_checkpoint, put_record,
 };
-use meshgate_wire::stream::{Batch, Frame, FrameKind};
+use meshgate_wire::stream::{Batch, Update, UpdateKind};
 
 use super::{ControlOptions, flusher::Flusher};
 use crate::folders::boot_id;
 
-/// In the order of their numbers in the witness file.
+/// In the order of their numbers in the rollback guard file.
 const STAGES: [Stage; 3] = [Stage::Waiting, Stage::Unconfirmed, Stage::Confirmed];
 
 pub(super) struct ConfigLog {
@@ -29,8 +29,8 @@ pub(super) struct ConfigLog {
     /// `None` once a write has failed.
     file: Option<File>,
     flusher: Option<Flusher>,
-    witness_file: File,
-    witness: Witness,
+    guard_file: File,
+    guard: RollbackGuard,
     /// A log that was found after a boot, until it is used.
     saved: Option<Vec<u8>>,
     bytes: usize,
@@ -43,34 +43,34 @@ impl ConfigLog {
     /// be told, and the log is kept for [`use_saved`](Self::use_saved).
     pub fn open(
         options: &ControlOptions,
-        apply: impl FnMut(&Frame),
+        apply: impl FnMut(&Update),
     ) -> anyhow::Result<(Self, Follower)> {
-        let ControlOptions { dir, witness_dir, name, .. } = options;
+        let ControlOptions { dir, runtime_dir, name, .. } = options;
         let cannot_write = |dir: &Path| {
             format!("cannot write to {}; check that it is a folder of this user's", dir.display())
         };
         let make = |dir| DirBuilder::new().recursive(true).mode(0o700).create(dir);
-        let witness_path = witness_dir.join("config.witness");
-        let witness_file = make(witness_dir)
-            .and_then(|()| private().open(&witness_path))
-            .with_context(|| cannot_write(witness_dir))?;
+        let guard_path = runtime_dir.join("config.guard");
+        let guard_file = make(runtime_dir)
+            .and_then(|()| private().open(&guard_path))
+            .with_context(|| cannot_write(runtime_dir))?;
         let owner = [&boot_id()?, name.as_bytes()].concat();
         let (path, previous) = (dir.join("config.log"), dir.join("config.previous"));
-        let mut found = read_witness(&fs::read(&witness_path)?, &owner);
+        let mut found = read_guard(&fs::read(&guard_path)?, &owner);
         if found.is_none() {
-            witness_file.set_len(0)?;
+            guard_file.set_len(0)?;
             found = find_saved(&path, &previous, name).with_context(|| cannot_write(dir))?;
         }
-        let fresh = Witness::for_new_log(name, rand::random(), found);
-        let (witness, (file, flusher, saved, bytes, live_bytes)) =
+        let fresh = RollbackGuard::for_new_log(name, rand::random(), found);
+        let (guard, (file, flusher, saved, bytes, live_bytes)) =
             (found.unwrap_or(fresh), Default::default());
         let mut log =
-            Self { path, previous, file, flusher, witness_file, witness, saved, bytes, live_bytes };
+            Self { path, previous, file, flusher, guard_file, guard, saved, bytes, live_bytes };
         let follower = match found.and_then(|_| log.replay(apply)) {
             Some(follower) => follower,
             None => {
-                log.witness = fresh;
-                log.write_witness()?;
+                log.guard = fresh;
+                log.write_guard()?;
                 let _ = fs::remove_file(&log.previous);
                 make(dir)
                     .and_then(|()| log.replace(&header(fresh.log)))
@@ -78,7 +78,7 @@ impl ConfigLog {
                 Follower::after_loss(fresh)
             }
         };
-        log.witness_file.write_all_at(&owner, WITNESS_HEAD_BYTES as u64)?;
+        log.guard_file.write_all_at(&owner, WITNESS_HEAD_BYTES as u64)?;
         // A process that died in a checkpoint may have left the link without replacing the log.
         let inode = |path| fs::metadata(path).ok().map(|file| file.ino());
         if inode(&log.previous) == inode(&log.path) {
@@ -91,18 +91,18 @@ impl ConfigLog {
         Ok((log, follower))
     }
 
-    fn replay(&mut self, apply: impl FnMut(&Frame)) -> Option<Follower> {
+    fn replay(&mut self, apply: impl FnMut(&Update)) -> Option<Follower> {
         let bytes = fs::read(&self.path).unwrap_or_default();
-        let replay = Replay::read(&bytes, self.witness)
+        let replay = Replay::read(&bytes, self.guard)
             .inspect_err(|why| tracing::warn!(path = %self.path.display(), %why, "refused the config log; catching up from a relay"))
             .ok()?;
         let file = private().append(true).open(&self.path).ok()?;
         file.set_len(replay.good_bytes as u64).ok()?;
-        // A crash between the log and the witness left the witness behind what is about to be used.
-        self.witness.revision = replay.follower.revision();
-        self.write_witness().ok()?;
-        if self.witness.stage > Stage::Waiting {
-            replay.batches.iter().flat_map(|batch| &batch.frames).for_each(apply);
+        // A crash between the log and the rollback guard left the rollback guard behind what is about to be used.
+        self.guard.revision = replay.follower.revision();
+        self.write_guard().ok()?;
+        if self.guard.stage > Stage::Waiting {
+            replay.batches.iter().flat_map(|batch| &batch.updates).for_each(apply);
         } else if !replay.batches.is_empty() {
             self.saved = Some(bytes.clone());
         }
@@ -117,25 +117,25 @@ impl ConfigLog {
     }
 
     /// Puts that config into use, together with a relay's `first` batch, which it logs.
-    pub fn use_saved(&mut self, first: Option<&Batch>, apply: impl FnMut(&Frame)) {
-        let config = first_config(&self.saved.take().unwrap_or_default(), self.witness, first);
-        let Ok(replay) = Replay::read(&config, self.witness) else { return };
-        self.witness.stage = Stage::Unconfirmed;
+    pub fn use_saved(&mut self, first: Option<&Batch>, apply: impl FnMut(&Update)) {
+        let config = first_config(&self.saved.take().unwrap_or_default(), self.guard, first);
+        let Ok(replay) = Replay::read(&config, self.guard) else { return };
+        self.guard.stage = Stage::Unconfirmed;
         // If this fails, the next start only waits for a relay again.
-        let _ = self.write_witness();
+        let _ = self.write_guard();
         first.into_iter().for_each(|batch| self.append(batch));
-        replay.batches.iter().flat_map(|batch| &batch.frames).for_each(apply);
+        replay.batches.iter().flat_map(|batch| &batch.updates).for_each(apply);
     }
 
-    /// A full disk must not stop changes from taking effect. The witness still moves on, so the
+    /// A full disk must not stop changes from taking effect. The rollback guard still moves on, so the
     /// next start refuses the short log and catches up instead.
     pub fn append(&mut self, batch: &Batch) {
         if let Err(error) = self.write_record(batch) {
             tracing::error!(path = %self.path.display(), %error, "cannot log config; the next start needs a relay. Free some space and restart");
             self.file = None;
         }
-        self.witness.advance(batch);
-        if self.write_witness().is_err() {
+        self.guard.advance(batch);
+        if self.write_guard().is_err() {
             self.file = None;
             let _ = fs::remove_file(&self.path);
         }
@@ -147,7 +147,7 @@ impl ConfigLog {
     /// The revision up to which `follower`'s config is on disk. Heartbeats advance it unlogged.
     pub fn synced(&self, follower: &Follower) -> Revision {
         let synced = self.flusher.as_ref().map_or(Revision::ZERO, Flusher::synced);
-        if synced >= self.witness.revision { follower.revision() } else { synced }
+        if synced >= self.guard.revision { follower.revision() } else { synced }
     }
 
     fn write_record(&mut self, batch: &Batch) -> io::Result<()> {
@@ -156,7 +156,7 @@ impl ConfigLog {
         }
         let Some(file) = &mut self.file else { return Ok(()) };
         let mut record = Vec::with_capacity(
-            batch.frames.iter().map(|frame| frame.entries.len() + 40).sum::<usize>() + 40,
+            batch.updates.iter().map(|update| update.entries.len() + 40).sum::<usize>() + 40,
         );
         put_record(&mut record, batch);
         self.bytes += record.len();
@@ -173,14 +173,14 @@ impl ConfigLog {
             }
         }
         let bytes = fs::read(&self.path)?;
-        let replay = Replay::read(&bytes, self.witness).map_err(io::Error::other)?;
-        self.replace(&replay.checkpoint(self.witness.log))
+        let replay = Replay::read(&bytes, self.guard).map_err(io::Error::other)?;
+        self.replace(&replay.checkpoint(self.guard.log))
     }
 
-    fn write_witness(&self) -> io::Result<()> {
-        let Witness { revision, log, stage } = self.witness;
+    fn write_guard(&self) -> io::Result<()> {
+        let RollbackGuard { revision, log, stage } = self.guard;
         let head = [revision.0, log, stage as u64].map(u64::to_le_bytes);
-        self.witness_file.write_all_at(head.as_flattened(), 0)
+        self.guard_file.write_all_at(head.as_flattened(), 0)
     }
 
     fn replace(&mut self, contents: &[u8]) -> io::Result<()> {
@@ -193,9 +193,9 @@ impl ConfigLog {
     }
 }
 
-/// After a boot: leaves the newer of the two logs at `path`, and gives a witness for it.
-fn find_saved(path: &Path, previous: &Path, name: &str) -> io::Result<Option<Witness>> {
-    let read = |path| Witness::for_saved_log(name, &fs::read(path).unwrap_or_default());
+/// After a boot: leaves the newer of the two logs at `path`, and gives a rollback guard for it.
+fn find_saved(path: &Path, previous: &Path, name: &str) -> io::Result<Option<RollbackGuard>> {
+    let read = |path| RollbackGuard::for_saved_log(name, &fs::read(path).unwrap_or_default());
     let (latest, earlier) = (read(path), read(previous));
     if earlier.map(|it| it.revision) > latest.map(|it| it.revision) {
         fs::rename(previous, path)?;
@@ -213,22 +213,22 @@ fn private() -> OpenOptions {
 
 fn snapshot_bytes(batch: &Batch) -> usize {
     batch
-        .frames
+        .updates
         .iter()
-        .filter(|frame| frame.kind == FrameKind::Snapshot)
-        .map(|frame| frame.entries.len())
+        .filter(|update| update.kind == UpdateKind::Snapshot)
+        .map(|update| update.entries.len())
         .sum()
 }
 
 const WITNESS_HEAD_BYTES: usize = 3 * 8;
 
-/// The revision, the log's id, the stage, and then the boot and agent that the witness speaks for.
-fn read_witness(bytes: &[u8], owner: &[u8]) -> Option<Witness> {
+/// The revision, the log's id, the stage, and then the boot and agent that the rollback guard speaks for.
+fn read_guard(bytes: &[u8], owner: &[u8]) -> Option<RollbackGuard> {
     let (head, rest) = bytes.split_at_checked(WITNESS_HEAD_BYTES)?;
     let mut words = head.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
     let (revision, log, stage) = (Revision(words.next()?), words.next()?, words.next()?);
     let stage = *STAGES.get(usize::try_from(stage).ok()?)?;
-    (rest == owner).then_some(Witness { log, revision, stage })
+    (rest == owner).then_some(RollbackGuard { log, revision, stage })
 }
 
 #[cfg(test)]
@@ -246,7 +246,7 @@ mod tests {
             dir: root.join("data"),
             sync: false,
             role: HostRole::Host,
-            witness_dir: root.join("witness"),
+            runtime_dir: root.join("runtime"),
             apply_log: None,
         }
     }
@@ -257,14 +257,14 @@ mod tests {
     }
 
     fn append(log: &mut ConfigLog, n: u64, entries: &[u8]) {
-        let kind = if n == 1 { FrameKind::Snapshot } else { FrameKind::Delta(Version(n - 1)) };
-        let frames = vec![Frame { tenant: TenantId(1), kind, version: Version(n), entries }];
+        let kind = if n == 1 { UpdateKind::Snapshot } else { UpdateKind::Delta(Version(n - 1)) };
+        let updates = vec![Update { tenant: TenantId(1), kind, version: Version(n), entries }];
         log.append(&Batch {
             revision: Revision(n),
             stale_ms: 0,
             confirm: true,
             current: true,
-            frames,
+            updates,
         });
     }
 
@@ -301,11 +301,11 @@ mod tests {
         log.flusher = Flusher::start(root.path().join("none"), root.path().join("none")).ok();
         log.checkpoint().unwrap();
         fs::write(&log.path, "").unwrap();
-        fs::remove_dir_all(root.path().join("witness")).unwrap();
+        fs::remove_dir_all(root.path().join("runtime")).unwrap();
         let (mut log, follower) = ConfigLog::open(&options(root.path()), |_| panic!()).unwrap();
         assert_eq!((follower.revision(), follower.trust()), (Revision(2), Trust::Saved));
         let mut versions = Vec::new();
-        log.use_saved(None, |frame| versions.push(frame.version));
+        log.use_saved(None, |update| versions.push(update.version));
         assert_eq!(versions, [Version(2)]);
     }
 

@@ -1,4 +1,4 @@
-//! The sockets to the relays, driven by the pure [`Seeker`].
+//! The sockets to the relays, driven by the pure [`RelaySelector`].
 
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
@@ -10,9 +10,9 @@ use anyhow::{Context, ensure};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_model::Revision;
 use meshgate_pki::{Credentials, Peer, control_name};
-use meshgate_sync::follow::{Action, DeviceReport, Follower, Seeker};
-use meshgate_sync::timing::{Now, SEEK_PAUSE};
-use meshgate_wire::stream::{Beacon, Devices, FromAgent, MAX_DOWN_BYTES};
+use meshgate_sync::follow::{Action, DeviceReport, Follower, RelaySelector};
+use meshgate_sync::timing::{Now, PROBE_PAUSE};
+use meshgate_wire::stream::{Devices, FromAgent, MAX_DOWN_BYTES, RelayProbe};
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use rustls::{ClientConfig, ClientConnection};
@@ -33,8 +33,8 @@ pub(super) struct Link {
     tls: Arc<ClientConfig>,
     registry: Registry,
     token: Token,
-    seeker: Seeker,
-    beacons: UdpSocket,
+    selector: RelaySelector,
+    probes: UdpSocket,
     stream: Option<Stream>,
     devices: DeviceReport,
     scratch: Vec<u8>,
@@ -60,16 +60,19 @@ impl Link {
         } else {
             Ipv6Addr::UNSPECIFIED.into()
         };
-        let mut beacons = UdpSocket::bind(SocketAddr::new(any, 0))?;
-        registry.register(&mut beacons, token, Interest::READABLE)?;
+        let mut probes = UdpSocket::bind(SocketAddr::new(any, 0))?;
+        registry.register(&mut probes, token, Interest::READABLE)?;
         Ok(Self {
             started: Instant::now(),
             relays: options.relays.clone(),
             tls: credentials.client_config(),
             registry: registry.try_clone()?,
             token,
-            seeker: Seeker::new(options.relays.len(), RandomState::new().hash_one(&options.name)),
-            beacons,
+            selector: RelaySelector::new(
+                options.relays.len(),
+                RandomState::new().hash_one(&options.name),
+            ),
+            probes,
             stream: None,
             devices: DeviceReport::default(),
             scratch: vec![0; SCRATCH_BYTES],
@@ -82,17 +85,17 @@ impl Link {
     }
 
     pub fn deadline(&self) -> Instant {
-        self.started + self.seeker.deadline()
+        self.started + self.selector.deadline()
     }
 
     pub fn serving_relay(&self) -> Option<SocketAddr> {
         let stream = self.stream.as_ref().filter(|stream| stream.served);
-        stream.filter(|_| self.seeker.is_connected(self.now())).map(|stream| stream.relay)
+        stream.filter(|_| self.selector.is_connected(self.now())).map(|stream| stream.relay)
     }
 
-    /// See [`Seeker::no_relay_is_ahead_of`].
+    /// See [`RelaySelector::no_relay_is_ahead_of`].
     pub fn no_relay_is_ahead_of(&self, revision: Revision) -> bool {
-        self.seeker.no_relay_is_ahead_of(revision)
+        self.selector.no_relay_is_ahead_of(revision)
     }
 
     /// Tells the relay how much config is on disk, if that is news to it.
@@ -115,16 +118,16 @@ impl Link {
             return Ok(());
         }
         let now = self.now();
-        while self.seeker.is_asking()
-            && let Ok((length, _)) = self.beacons.recv_from(&mut self.scratch)
+        while self.selector.is_asking()
+            && let Ok((length, _)) = self.probes.recv_from(&mut self.scratch)
         {
-            if let Some(beacon) = Beacon::decode(&self.scratch[..length]) {
-                self.seeker.reply(beacon, now);
+            if let Some(probe) = RelayProbe::decode(&self.scratch[..length]) {
+                self.selector.reply(probe, now);
             }
         }
         let Some(stream) = &mut self.stream else { return Ok(()) };
         if stream.channel.receive(&mut self.scratch, MAX_DOWN_BYTES)? {
-            self.seeker.heard(now);
+            self.selector.heard(now);
         }
         stream.channel.flush()
     }
@@ -145,8 +148,8 @@ impl Link {
         stream.channel.consume(bytes);
         if let Some(stale_ms) = served {
             // The time that a large batch took to apply is not the relay's silence.
-            self.seeker.heard(now);
-            self.seeker.served(stale_ms);
+            self.selector.heard(now);
+            self.selector.served(stale_ms);
             if !std::mem::replace(&mut stream.served, true) {
                 tracing::info!(relay = %stream.relay, "following a relay");
             }
@@ -186,18 +189,18 @@ impl Link {
         tracing::warn!(relay, %error, "lost the relay; forwarding on the last config");
         // `Other` is a refusal, by the relay or by TLS, which the next relay would repeat.
         if error.kind() == ErrorKind::Other && !served {
-            self.seeker.refused(self.now());
+            self.selector.refused(self.now());
         } else {
-            self.seeker.lost(self.now());
+            self.selector.lost(self.now());
         }
     }
 
-    /// Does all that the seeker has to do now.
+    /// Does all that the relay selector has to do now.
     pub fn seek(&mut self, follower: &Follower) {
-        while let Some(action) = self.seeker.poll(follower.floor(), self.now()) {
+        while let Some(action) = self.selector.poll(follower.floor(), self.now()) {
             match action {
-                Action::Ask(relay, beacon) if !self.cut => {
-                    drop(self.beacons.send_to(&beacon.encode(), self.relays[relay]))
+                Action::Ask(relay, probe) if !self.cut => {
+                    drop(self.probes.send_to(&probe.encode(), self.relays[relay]))
                 }
                 Action::Connect(relay) if !self.cut => {
                     if let Err(error) = self.connect(self.relays[relay], follower) {
@@ -206,7 +209,7 @@ impl Link {
                 }
                 Action::Ask(..) => {}
                 // As in a real partition, the relay never hears that its stream was given up.
-                Action::Connect(_) => self.seeker.lost(self.now() + SEEK_PAUSE.0),
+                Action::Connect(_) => self.selector.lost(self.now() + PROBE_PAUSE.0),
             }
         }
     }

@@ -12,10 +12,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use meshgate_model::{HostRole, RangeAsk, Revision, Trust};
+use meshgate_model::{HostRole, RangeRequest, Revision, Trust};
 use meshgate_sync::{follow::Follower, timing::RELAY_WAIT};
 use meshgate_wire::stream::{
-    Batch, Devices, Frame, FromAgent, MAX_DOWN_BYTES, ToAgent, Want, take_message,
+    Batch, Devices, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, Want, take_message,
 };
 use mio::{Registry, Token};
 
@@ -37,15 +37,15 @@ pub struct ControlOptions {
     /// A gateway tells its relay how much of the log is on disk.
     pub role: HostRole,
     /// A folder outside the data, which a reboot may empty.
-    pub witness_dir: PathBuf,
+    pub runtime_dir: PathBuf,
     /// Where to note when each version came into use.
     pub apply_log: Option<PathBuf>,
 }
 
 /// The rest of the agent.
 pub trait Listener {
-    /// Puts one frame into use.
-    fn apply(&mut self, frame: &Frame);
+    /// Puts one update into use.
+    fn apply(&mut self, update: &Update);
     /// Answers an operator's question. Both are JSON.
     fn answer(&mut self, query: &str) -> String;
 }
@@ -94,7 +94,7 @@ impl Control {
         listener: &mut impl Listener,
     ) -> anyhow::Result<Self> {
         let link = Link::new(options, registry, token)?;
-        let (log, follower) = ConfigLog::open(options, |frame| listener.apply(frame))?;
+        let (log, follower) = ConfigLog::open(options, |update| listener.apply(update))?;
         let waits_until = log.has_saved().then(|| Instant::now() + RELAY_WAIT);
         let in_use = if waits_until.is_some() { &Follower::default() } else { &follower };
         let apply_log = ApplyLog::open(options.apply_log.as_deref(), in_use)?;
@@ -126,7 +126,7 @@ impl Control {
                 tracing::warn!(
                     "no relay has newer config; using the config from before the reboot"
                 );
-                self.state.log.use_saved(None, |frame| listener.apply(frame));
+                self.state.log.use_saved(None, |update| listener.apply(update));
                 self.state.apply_log.note_all(&self.state.follower);
             }
         }
@@ -138,7 +138,7 @@ impl Control {
     }
 
     /// Asks about NAT ranges. It is dropped if the stream is busy or down.
-    pub fn ask(&mut self, ask: RangeAsk) {
+    pub fn ask(&mut self, ask: RangeRequest) {
         self.link.offer(&FromAgent::Ranges(ask));
     }
 
@@ -212,14 +212,14 @@ impl State {
         self.follower.check(batch).map_err(|error| self.reject(error))?;
         // A relay that is serving the agent has no less than the saved log, and builds on it.
         if self.waits_until.take_if(|_| batch.revision > Revision::ZERO).is_some() {
-            self.log.use_saved(Some(batch), |frame| listener.apply(frame));
+            self.log.use_saved(Some(batch), |update| listener.apply(update));
             self.follower.advance(batch);
             self.apply_log.note_all(&self.follower);
             return Ok(());
         }
         if self.follower.must_log(batch) {
             self.log.append(batch);
-            batch.frames.iter().for_each(|frame| listener.apply(frame));
+            batch.updates.iter().for_each(|update| listener.apply(update));
             self.apply_log.note(batch, &self.follower);
         }
         self.follower.advance(batch);

@@ -152,7 +152,7 @@ mod tests {
 
     use super::*;
 
-    const HOST: &str = "meshgate-agent --name one --role host --taps --dir data --witness-dir run \
+    const HOST: &str = "meshgate-agent --name one --role host --taps --dir data --runtime-dir run \
                         --credentials keys --tunnel 127.0.0.1:1 --relays 127.0.0.1:2";
 
     fn check(flags: &str) -> anyhow::Result<()> {

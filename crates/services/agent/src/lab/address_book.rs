@@ -34,7 +34,7 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
         let mut entries = BTreeMap::new();
         entries.extend(text.split_inclusive('\n').enumerate().filter_map(entry));
         let file = rewrite(&path, &mut entries)
-            .with_context(|| format!("cannot write to {}; check --witness-dir", path.display()))?;
+            .with_context(|| format!("cannot write to {}; check --runtime-dir", path.display()))?;
         Ok(Self { lines: entries.len(), entries, path, file })
     }
 

@@ -14,7 +14,7 @@ use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     offload::Framing,
     packet::Ipv4,
-    stream::{Frame, Want},
+    stream::{Update, Want},
 };
 use mio::Registry;
 
@@ -125,7 +125,7 @@ fn protected(args: &Args) -> Vec<IpNet> {
 }
 
 impl Role for GatewayShell {
-    fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink) {
+    fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         self.gateway.apply(frame, now, &mut Outputs { outside: &mut self.outside, uplink });
     }
 

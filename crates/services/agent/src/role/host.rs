@@ -3,12 +3,12 @@
 use std::{net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{Host, Settings, Sink};
-use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Trust, Version};
+use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
     offload::Framing,
-    stream::{Devices, Frame, Want},
+    stream::{Devices, Update, Want},
     vm::TAG_BYTES,
 };
 use mio::Registry;
@@ -65,7 +65,7 @@ impl Role for HostShell {
         self.host.set_current(trust == Trust::Confirmed);
     }
 
-    fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink) {
+    fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         // The control link has checked the same thing, so this would be a bug.
         if let Err(error) = self.host.apply(frame, now, &mut out) {
@@ -208,7 +208,7 @@ impl Sink for Outputs<'_> {
         self.uplink.wants.push(want);
     }
 
-    fn ask_ranges(&mut self, ask: RangeAsk) {
+    fn ask_ranges(&mut self, ask: RangeRequest) {
         self.uplink.asks.push(ask);
     }
 

@@ -8,11 +8,11 @@ use std::{net::SocketAddr, time::Duration};
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
-use meshgate_model::{HostId, ObjectRef, RangeAsk, TenantId, Trust, Version};
+use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
-    stream::{Devices, Frame, Want},
+    stream::{Devices, Update, Want},
 };
 
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
 /// What the event loop drives.
 pub trait Role: Inspect {
     /// Puts one frame of config into use.
-    fn apply(&mut self, frame: &Frame<'_>, now: Duration, uplink: &mut Uplink);
+    fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink);
 
     /// Says whether the config is no older than any that this agent has held before.
     fn set_trust(&mut self, trust: Trust);
@@ -109,7 +109,7 @@ pub struct Uplink {
     pub tunnel: Tunnel,
     /// These wait for the end of the turn, because the control link may be what is running.
     wants: Vec<Want>,
-    asks: Vec<RangeAsk>,
+    asks: Vec<RangeRequest>,
 }
 
 impl Uplink {

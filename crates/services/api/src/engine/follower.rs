@@ -1,4 +1,4 @@
-//! The task that owns the ledger: it takes in the store and the relays, and publishes views.
+//! The task that owns the cache: it takes in the store and the relays, and publishes views.
 
 use std::{
     collections::BTreeMap,
@@ -7,11 +7,11 @@ use std::{
 };
 
 use anyhow::Context;
-use meshgate_ledger::{Ledger, RelayState};
 use meshgate_model::{Commit, HostId, Revision};
 use meshgate_store::Feed;
 use meshgate_telemetry::Health;
 use meshgate_wire::stream::Progress;
+use meshgate_writer::{RelayState, StoreCache};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -34,7 +34,7 @@ pub enum Event {
     Report(oneshot::Sender<FleetReport>),
 }
 
-/// What the ledger knows beyond its view.
+/// What the cache knows beyond its view.
 #[derive(Default)]
 pub struct FleetReport {
     pub store_stale: Option<Duration>,
@@ -44,7 +44,7 @@ pub struct FleetReport {
 
 struct Follower {
     engine: Arc<Engine>,
-    ledger: Ledger,
+    cache: StoreCache,
     loaded: bool,
     fresh_at: Option<Instant>,
     health: Health,
@@ -60,7 +60,7 @@ pub async fn run(
     let mut feed = engine.store.follow();
     let (mut ticks, mut rounds) = (every(TICK), every(UPKEEP_TIME));
     let mut follower = Follower {
-        ledger: Ledger::new(&engine.settings),
+        cache: StoreCache::new(&engine.settings),
         engine,
         loaded: false,
         fresh_at: None,
@@ -75,7 +75,7 @@ pub async fn run(
             _ = rounds.tick() => follower.keep_up(),
         }
         if follower.loaded {
-            publisher.send_replace(Some(Arc::new(follower.ledger.view().clone())));
+            publisher.send_replace(Some(Arc::new(follower.cache.view().clone())));
         }
     }
 }
@@ -91,18 +91,18 @@ impl Follower {
         let now = self.engine.now();
         match item {
             Feed::Reset(snapshot) => {
-                with_effort(Effort::Heavy, || self.ledger.reset(&snapshot, now))?;
+                with_effort(Effort::Heavy, || self.cache.reset(&snapshot, now))?;
                 let (revision, tenants) = (snapshot.revision, snapshot.tenants.len());
                 tracing::info!(%revision, tenants, "loaded the store");
                 self.loaded = true;
             }
             Feed::Commits(commits) => {
                 with_effort(effort(&commits), || {
-                    commits.iter().try_for_each(|commit| self.ledger.apply(commit, now))
+                    commits.iter().try_for_each(|commit| self.cache.apply(commit, now))
                 })?;
             }
             Feed::Fresh { asked_at, .. } => {
-                self.ledger.on_fresh(now);
+                self.cache.on_fresh(now);
                 self.fresh_at = Some(asked_at);
             }
         }
@@ -112,8 +112,8 @@ impl Follower {
     fn on_event(&mut self, event: Event) {
         let now = self.engine.now();
         match event {
-            Event::Progress(relay, progress) => self.ledger.on_progress(relay, &progress, now),
-            Event::LinkLost(relay) => self.ledger.on_link_lost(relay),
+            Event::Progress(relay, progress) => self.cache.on_progress(relay, &progress, now),
+            Event::LinkLost(relay) => self.cache.on_link_lost(relay),
             Event::Report(asker) => drop(asker.send(self.report())),
         }
     }
@@ -121,13 +121,13 @@ impl Follower {
     fn report(&self) -> FleetReport {
         FleetReport {
             store_stale: self.fresh_at.map(|at| at.elapsed()),
-            relays: self.ledger.relays(self.engine.now()).collect(),
-            confirmed: self.ledger.gateways().collect(),
+            relays: self.cache.relays(self.engine.now()).collect(),
+            confirmed: self.cache.gateways().collect(),
         }
     }
 
     fn tick(&mut self) {
-        self.ledger.tick(self.engine.now());
+        self.cache.tick(self.engine.now());
         match self.fresh_at.map(|at| at.elapsed()) {
             Some(stale) if stale < MAX_STALE => self.health.set_ready(),
             Some(_) => self.health.set_waiting("the store has no majority or cannot be reached"),
@@ -138,23 +138,23 @@ impl Follower {
     fn keep_up(&mut self) {
         while self.upkeep.try_join_next().is_some() {}
         if self.loaded && self.upkeep.is_empty() {
-            for transaction in self.ledger.upkeep() {
+            for transaction in self.cache.upkeep() {
                 let engine = self.engine.clone();
                 self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
             }
         }
-        self.ledger.reclaims().into_iter().for_each(|write| self.engine.write_unattended(write));
-        let unconfirmed = self.ledger.unconfirmed_time(self.engine.now());
+        self.cache.reclaims().into_iter().for_each(|write| self.engine.write_unattended(write));
+        let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
         let FleetReport { store_stale, relays, .. } = self.report();
         let stale = store_stale.unwrap_or(self.engine.now());
-        self.engine.metrics.observe(self.ledger.view(), stale, relays.len());
+        self.engine.metrics.observe(self.cache.view(), stale, relays.len());
     }
 }
 
 fn effort(commits: &[Commit]) -> Effort {
     let changes = commits.iter().flat_map(|commit| &commit.changes);
     let records: usize = changes.map(|change| change.records.len()).sum();
-    let side: usize = commits.iter().map(|commit| commit.side.len()).sum();
+    let side: usize = commits.iter().map(|commit| commit.globals.len()).sum();
     Effort::heavy_if(records + side > MAX_LIGHT_RECORDS)
 }

@@ -1,10 +1,10 @@
-//! Runs the ledger: one task follows the store, and one more for each tenant that is being written.
+//! Runs the cache: one task follows the store, and one more for each tenant that is being written.
 //!
-//! Readers and lanes work on immutable views, so no lock is held across any real work.
+//! Readers and write queues work on immutable views, so no lock is held across any real work.
 
 mod follower;
-mod lanes;
 mod outbox;
+mod queues;
 
 use std::{
     sync::Arc,
@@ -12,11 +12,11 @@ use std::{
 };
 
 pub use follower::{Event, FleetReport};
-use meshgate_ledger::{Answer, Chance, Scene, Settings, View, Write};
 use meshgate_model::Revision;
 use meshgate_neutron::{Error, Request, Response};
 use meshgate_store::Store;
 use meshgate_telemetry::Health;
+use meshgate_writer::{Answer, Chance, RequestContext, Settings, View, Write};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -24,8 +24,8 @@ use tokio::{
 };
 
 use self::{
-    lanes::{Lanes, Submission},
     outbox::Outbox,
+    queues::{Submission, WriteQueues},
 };
 use crate::metrics::Metrics;
 
@@ -44,7 +44,7 @@ pub struct Engine {
     pub events: mpsc::Sender<Event>,
     settings: Settings,
     views: watch::Receiver<Published>,
-    lanes: Lanes,
+    queues: WriteQueues,
     outbox: Outbox,
     started: Instant,
 }
@@ -86,9 +86,9 @@ impl Engine {
     ) -> Arc<Self> {
         let (publisher, views) = watch::channel(None);
         let (events, inbox) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let (lanes, outbox, started) = (Lanes::default(), Outbox::default(), Instant::now());
+        let (queues, outbox, started) = (WriteQueues::default(), Outbox::default(), Instant::now());
         let engine =
-            Arc::new(Self { store, metrics, events, settings, views, lanes, outbox, started });
+            Arc::new(Self { store, metrics, events, settings, views, queues, outbox, started });
         tasks.spawn(follower::run(engine.clone(), inbox, publisher, health));
         engine
     }
@@ -102,8 +102,19 @@ impl Engine {
         self.started.elapsed()
     }
 
-    fn scene<'a>(&'a self, view: &'a View, chance: &'a Chance, base_url: &'a str) -> Scene<'a> {
-        Scene { view, settings: &self.settings, chance, unix_seconds: unix_seconds(), base_url }
+    fn context<'a>(
+        &'a self,
+        view: &'a View,
+        chance: &'a Chance,
+        base_url: &'a str,
+    ) -> RequestContext<'a> {
+        RequestContext {
+            view,
+            settings: &self.settings,
+            chance,
+            unix_seconds: unix_seconds(),
+            base_url,
+        }
     }
 
     /// The latest view, which may be stale.
@@ -143,14 +154,14 @@ impl Engine {
     }
 
     pub fn read(&self, view: &View, request: &Request, base_url: &str) -> Response {
-        meshgate_neutron::read(request, &self.scene(view, &Chance::new(rand::random()), base_url))
+        meshgate_neutron::read(request, &self.context(view, &Chance::new(rand::random()), base_url))
     }
 
     pub async fn write(self: &Arc<Self>, write: Write, effort: Effort) -> Answer {
         let came = self.now();
         let answer = if timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok() {
             let (client, answer) = oneshot::channel();
-            self.lanes.submit(self, Submission { write, effort, came, client: Some(client) });
+            self.queues.submit(self, Submission { write, effort, came, client: Some(client) });
             answer.await.unwrap_or_else(|_| Answer::unknown())
         } else {
             Answer::unavailable("This server has not been able to read the store yet. Try again.")
@@ -170,12 +181,12 @@ impl Engine {
     pub fn write_unattended(self: &Arc<Self>, write: Write) {
         if self.latest().is_some() {
             let (effort, came) = (Effort::Light, self.now());
-            self.lanes.submit(self, Submission { write, effort, came, client: None });
+            self.queues.submit(self, Submission { write, effort, came, client: None });
         }
     }
 
     /// Refuses further writes, and waits for those under way, so that none ends as unknown.
     pub async fn drain(&self) {
-        self.lanes.close().await;
+        self.queues.close().await;
     }
 }

@@ -1,9 +1,9 @@
-//! Sends transactions to the store: at once while it keeps up, and in convoys when it does not.
+//! Sends transactions to the store: at once while it keeps up, and in group commits when it does not.
 
 use std::{sync::Arc, time::Duration};
 
-use meshgate_ledger::Convoy;
 use meshgate_model::{Outcome, Transaction};
+use meshgate_writer::GroupCommit;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -18,11 +18,11 @@ const SLOTS: usize = 4;
 /// They gather for no longer than this, so that a stuck transaction holds up no other.
 const GATHER_TIME: Duration = Duration::from_millis(5);
 
-type Rider = (Transaction, oneshot::Sender<Outcome>);
+type Member = (Transaction, oneshot::Sender<Outcome>);
 
 pub struct Outbox {
     slots: Semaphore,
-    gathered: Mutex<Vec<Rider>>,
+    gathered: Mutex<Vec<Member>>,
 }
 
 impl Default for Outbox {
@@ -33,7 +33,7 @@ impl Default for Outbox {
 
 impl Engine {
     pub(super) async fn commit(self: Arc<Self>, transaction: Transaction) -> Outcome {
-        if !Convoy::suits(&transaction) {
+        if !GroupCommit::suits(&transaction) {
             return self.send(&transaction).await;
         }
         if let Ok(_slot) = self.outbox.slots.try_acquire() {
@@ -53,19 +53,19 @@ impl Engine {
     async fn send_gathered(self: Arc<Self>) {
         let _slot = timeout(GATHER_TIME, self.outbox.slots.acquire()).await;
         let mut gathered = std::mem::take(&mut *self.outbox.gathered.lock());
-        let mut convoys = JoinSet::new();
+        let mut group_commits = JoinSet::new();
         while !gathered.is_empty() {
-            let mut convoy = Convoy::default();
-            let riders = gathered.extract_if(.., |(next, _)| convoy.add(next)).collect();
-            convoys.spawn(self.clone().send_convoy(convoy.finish(), riders));
+            let mut group_commit = GroupCommit::default();
+            let members = gathered.extract_if(.., |(next, _)| group_commit.add(next)).collect();
+            group_commits.spawn(self.clone().send_group_commit(group_commit.finish(), members));
         }
-        convoys.join_all().await;
+        group_commits.join_all().await;
     }
 
-    async fn send_convoy(self: Arc<Self>, merged: Transaction, riders: Vec<Rider>) {
+    async fn send_group_commit(self: Arc<Self>, merged: Transaction, members: Vec<Member>) {
         let outcome = self.send(&merged).await;
-        let is_shared = riders.len() == 1 || Convoy::is_shared(&outcome);
-        for (transaction, sender) in riders {
+        let is_shared = members.len() == 1 || GroupCommit::is_shared(&outcome);
+        for (transaction, sender) in members {
             if is_shared {
                 let _ = sender.send(outcome.clone());
             } else {

@@ -1,8 +1,8 @@
 //! The `Idempotency-Key` header.
 
 use axum::http::request::Parts;
-use meshgate_ledger::IdempotencyKey;
 use meshgate_neutron::{Caller, Error};
+use meshgate_writer::IdempotencyKey;
 
 const MAX_KEY_BYTES: usize = 255;
 

@@ -1,8 +1,8 @@
 //! The HTTP surface.
 
 mod body;
+mod concurrency;
 mod discovery;
-mod gate;
 mod idempotency;
 mod listener;
 mod login;
@@ -18,7 +18,7 @@ use axum::{
 pub use listener::{listen, serve};
 use meshgate_neutron::Error;
 
-use self::{gate::Gates, reply::Reply};
+use self::{concurrency::ConcurrencyLimits, reply::Reply};
 use crate::{Args, engine::Engine, identity::Identity, relays::Links};
 
 /// What every handler shares.
@@ -27,8 +27,8 @@ pub struct Server {
     identity: Identity,
     engine: Arc<Engine>,
     links: Links,
-    lists: Gates,
-    large_writes: Gates,
+    lists: ConcurrencyLimits,
+    large_writes: ConcurrencyLimits,
 }
 
 impl Server {

@@ -6,8 +6,8 @@ use axum::{
     extract::{self, State},
     http::{header, request::Parts},
 };
-use meshgate_ledger::{Work, Write};
 use meshgate_neutron::{Caller, Error, Request, Role};
+use meshgate_writer::{Work, Write};
 use tokio::{sync::SemaphorePermit, time::timeout};
 
 use super::{
@@ -20,7 +20,7 @@ use crate::engine::{Effort, with_effort};
 
 /// A longer body is a bulk request.
 const MAX_LIGHT_BYTES: usize = 4 << 10;
-/// A longer body waits for a place at its project's gate before the rest is read.
+/// A longer body waits for a place at its project's limit before the rest is read.
 const MAX_UNGATED_BYTES: usize = 64 << 10;
 const GATE_TIME: Duration = Duration::from_millis(400);
 

@@ -5,8 +5,8 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
-use meshgate_ledger::Answer;
 use meshgate_neutron::{self as neutron, Error};
+use meshgate_writer::Answer;
 
 pub struct Reply(pub Answer);
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use meshgate_ledger::NovaEvent;
+use meshgate_writer::NovaEvent;
 use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::json;

@@ -5,7 +5,7 @@ mod client;
 use std::{sync::Arc, time::Duration};
 
 pub use client::Nova;
-use meshgate_ledger::{Delivery, Notifier, NovaEvent};
+use meshgate_writer::{Delivery, Notifier, NovaEvent};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::engine::{Effort, Engine, unix_seconds, with_effort};

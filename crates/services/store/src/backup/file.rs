@@ -39,7 +39,7 @@ mod tests {
     fn any_flipped_bit_or_missing_end_is_noticed() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("backup");
-        let snapshot = Snapshot { side: vec![("a".into(), vec![1, 2])], ..Snapshot::default() };
+        let snapshot = Snapshot { globals: vec![("a".into(), vec![1, 2])], ..Snapshot::default() };
         write(&path, &snapshot).unwrap();
         assert_eq!(read(&path).unwrap(), snapshot);
         let whole = fs::read(&path).unwrap();

@@ -1,4 +1,4 @@
-//! Restoring: write the backup under a new epoch's keys, then move the tip there in one write.
+//! Restoring: write the backup under a new epoch's keys, then move the epoch key there in one write.
 
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{contents, file};
 use crate::client::Client;
-use crate::client::keys::{EpochKeys, Span, Tip, Token, encode_head};
+use crate::client::keys::{EpochKey, EpochKeys, Span, Token, encode_head};
 use crate::etcd::kv::{Compare, Op, Txn};
 use crate::{Store, StoreArgs};
 
@@ -44,7 +44,7 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let path = args.file.display();
     let snapshot = file::read(&args.file).with_context(|| format!("cannot restore {path}"))?;
     let client = &*Store::connect(&args.store).await?.client;
-    let old = client.tip().await?.tip;
+    let old = client.epoch_key().await?.epoch_key;
     ensure!(
         args.replace || old.count == 1 && old.revision.epoch() == Epoch(0),
         "the store is not empty; add --replace to discard everything in it"
@@ -95,15 +95,18 @@ impl Restorer<'_> {
         let keys = self.client.keys.epoch(epoch);
         let claim = Op::put(self.client.keys.restoring(), self.token.to_vec());
         self.send(Vec::new(), vec![claim]).await?;
-        // Only now can no other restore move the tip, so only now is this check final.
-        ensure!(self.client.tip().await?.tip.revision.epoch() < epoch, "another restore has run");
+        // Only now can no other restore move the epoch key, so only now is this check final.
+        ensure!(
+            self.client.epoch_key().await?.epoch_key.revision.epoch() < epoch,
+            "another restore has run"
+        );
         self.write(None, vec![delete(keys.everything())]).await?;
         stream::iter(batches(snapshot, &keys, epoch))
             .map(|(guard, writes)| self.write(Some(guard), writes))
             .buffer_unordered(PARALLEL_BATCHES)
             .try_collect::<()>()
             .await?;
-        let now = self.client.tip().await?.etcd_revision;
+        let now = self.client.epoch_key().await?.etcd_revision;
         let staged = self.client.read_epoch(epoch, now).await?;
         ensure!(is_copy(&staged, snapshot), "what was written differs from the backup; try again");
         Ok(())
@@ -112,10 +115,14 @@ impl Restorer<'_> {
     async fn switch(&self, old: Epoch, new: Epoch) -> anyhow::Result<()> {
         let keys = &self.client.keys;
         // Dropping the claim stops any write of this restore that is still on its way.
-        let writes = vec![Op::put(keys.tip(), Tip::value(new)), Op::delete(keys.restoring())];
-        let guards = vec![self.claim(), Compare::holds(keys.tip(), Tip::value(old))];
+        let writes =
+            vec![Op::put(keys.epoch_key(), EpochKey::value(new)), Op::delete(keys.restoring())];
+        let guards = vec![self.claim(), Compare::holds(keys.epoch_key(), EpochKey::value(old))];
         self.send(guards, writes).await.context("the restore may or may not have taken effect")?;
-        ensure!(self.client.tip().await?.tip.revision.epoch() == new, "another restore took over");
+        ensure!(
+            self.client.epoch_key().await?.epoch_key.revision.epoch() == new,
+            "another restore took over"
+        );
         Ok(())
     }
 
@@ -157,10 +164,10 @@ fn batches(snapshot: &Snapshot, keys: &EpochKeys, epoch: Epoch) -> Vec<(Compare,
         });
         [(keys.head(all.tenant), encode_head(&head, Token::default()))].into_iter().chain(records)
     });
-    let side = snapshot.side.iter().map(|(name, value)| (keys.side(name), value.clone()));
+    let globals = snapshot.globals.iter().map(|(name, value)| (keys.global(name), value.clone()));
     let mut batches: Vec<(Compare, Vec<Op>)> = Vec::new();
     let mut bytes = 0;
-    for (key, value) in tenants.chain(side) {
+    for (key, value) in tenants.chain(globals) {
         let put = Op::put(key.clone(), value);
         bytes += put.encoded_len();
         match batches.last_mut() {
@@ -178,7 +185,7 @@ fn batches(snapshot: &Snapshot, keys: &EpochKeys, epoch: Epoch) -> Vec<(Compare,
 
 fn is_copy(staged: &Snapshot, backup: &Snapshot) -> bool {
     let mut pairs = staged.tenants.iter().zip(&backup.tenants);
-    staged.side == backup.side
+    staged.globals == backup.globals
         && staged.tenants.len() == backup.tenants.len()
         && pairs.all(|(new, old)| (new.tenant, &new.records) == (old.tenant, &old.records))
 }

@@ -9,8 +9,8 @@ use meshgate_model::{
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::keys::{Keys, Tip, Token, decode_head, encode_head};
-use super::{Client, PATIENCE};
+use super::keys::{EpochKey, Keys, Token, decode_head, encode_head};
+use super::{Client, TIMEOUT};
 use crate::etcd::CallError;
 use crate::etcd::kv::{Compare, Op, Range, Txn};
 
@@ -19,10 +19,10 @@ use crate::etcd::kv::{Compare, Op, Range, Txn};
 const TRUSTED_FOR: Duration = Duration::from_secs(1);
 
 /// Less than the time that an API server keeps in hand for a write that it has queued for long.
-const READ_FIRST_PATIENCE: Duration = Duration::from_millis(400);
+const READ_FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What a tenant's history says about the version that a change tried to write.
-enum Fate {
+enum Author {
     Ours(Revision),
     Anothers,
     Unwritten,
@@ -31,17 +31,17 @@ enum Fate {
 impl Client {
     /// A head's guard holds only once, so a change can be sent again without being applied twice.
     pub async fn commit(&self, transaction: &Transaction) -> Outcome {
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         let token = rand::random();
         let txn = match encode(&self.keys, transaction, token) {
             Ok(txn) => txn,
             Err(outcome) => return outcome,
         };
         let lately = self.confirmed_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
-        if !lately && !matches!(timeout(READ_FIRST_PATIENCE, self.tip()).await, Ok(Ok(_))) {
+        if !lately && !matches!(timeout(READ_FIRST_TIMEOUT, self.epoch_key()).await, Ok(Ok(_))) {
             return Outcome::Refused(Refusal::NoMajority);
         }
-        let fate = async || self.fate(transaction.changes.first()?, token, deadline).await;
+        let author = async || self.author(transaction.changes.first()?, token, deadline).await;
         // Whether an earlier attempt may have been applied, or may yet be.
         let mut in_doubt = false;
         let refusal = loop {
@@ -56,13 +56,13 @@ impl Client {
                     let epoch = transaction.basis.epoch();
                     return Outcome::Saved(Revision::new(epoch, done.header.revision));
                 }
-                Ok(_) if in_doubt => return settle(fate().await, Outcome::Unknown),
+                Ok(_) if in_doubt => return settle(author().await, Outcome::Unknown),
                 Ok(_) => return Outcome::Conflict,
                 Err(CallError::NoSpace) if in_doubt => {
-                    return settle(fate().await, Outcome::Unknown);
+                    return settle(author().await, Outcome::Unknown);
                 }
                 Err(CallError::NoSpace) => {
-                    return settle(fate().await, Outcome::Refused(Refusal::Full));
+                    return settle(author().await, Outcome::Refused(Refusal::Full));
                 }
                 Err(CallError::TooLarge) => break Refusal::TooLarge,
                 Err(CallError::Rejected(reason)) => break Refusal::Rejected(reason),
@@ -76,7 +76,7 @@ impl Client {
     }
 
     /// Walks back through the tenant's heads to the change's version. `None` if it cannot.
-    async fn fate(&self, change: &Change, token: Token, deadline: Instant) -> Option<Fate> {
+    async fn author(&self, change: &Change, token: Token, deadline: Instant) -> Option<Author> {
         let version = change.head.version;
         let mut read = Range::key(self.keys.epoch(version.epoch()).head(change.tenant));
         loop {
@@ -86,19 +86,19 @@ impl Client {
                 Some(head) if head.puts == version.number() => {
                     let ours = decode_head(&head.value).ok()?.1 == token;
                     let revision = Revision::new(version.epoch(), head.mod_revision);
-                    return Some(if ours { Fate::Ours(revision) } else { Fate::Anothers });
+                    return Some(if ours { Author::Ours(revision) } else { Author::Anothers });
                 }
-                _ => return Some(Fate::Unwritten),
+                _ => return Some(Author::Unwritten),
             }
         }
     }
 }
 
-fn settle(fate: Option<Fate>, if_unwritten: Outcome) -> Outcome {
-    match fate {
-        Some(Fate::Ours(revision)) => Outcome::Saved(revision),
-        Some(Fate::Anothers) => Outcome::Conflict,
-        Some(Fate::Unwritten) => if_unwritten,
+fn settle(author: Option<Author>, if_unwritten: Outcome) -> Outcome {
+    match author {
+        Some(Author::Ours(revision)) => Outcome::Saved(revision),
+        Some(Author::Anothers) => Outcome::Conflict,
+        Some(Author::Unwritten) => if_unwritten,
         None => Outcome::Unknown,
     }
 }
@@ -109,10 +109,10 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
     let basis = transaction.basis;
     let keys = all_keys.epoch(basis.epoch());
     let mut guards = vec![
-        Compare::holds(all_keys.tip(), Tip::value(basis.epoch())),
-        Compare::written_after(all_keys.tip(), basis.number().saturating_sub(1)),
+        Compare::holds(all_keys.epoch_key(), EpochKey::value(basis.epoch())),
+        Compare::written_after(all_keys.epoch_key(), basis.number().saturating_sub(1)),
     ];
-    let mut writes = vec![Op::put(all_keys.tip(), Tip::value(basis.epoch()))];
+    let mut writes = vec![Op::put(all_keys.epoch_key(), EpochKey::value(basis.epoch()))];
     for Change { tenant, head, records } in &transaction.changes {
         let in_epoch = head.version.epoch() == basis.epoch();
         let before = head.version.number().checked_sub(1).filter(|_| in_epoch);
@@ -128,12 +128,12 @@ fn encode(all_keys: &Keys, transaction: &Transaction, token: Token) -> Result<Tx
         }
         guards.push(Compare::put_times(keys.head(tenant), version.number()));
     }
-    guards.extend(transaction.side_guards.iter().map(|(name, value)| match value {
-        Some(value) => Compare::holds(keys.side(name), value.clone()),
-        None => Compare::absent(keys.side(name)),
+    guards.extend(transaction.global_guards.iter().map(|(name, value)| match value {
+        Some(value) => Compare::holds(keys.global(name), value.clone()),
+        None => Compare::absent(keys.global(name)),
     }));
-    let side = transaction.side.iter();
-    writes.extend(side.map(|(name, value)| Op::write(keys.side(name), value.clone())));
+    let globals = transaction.globals.iter();
+    writes.extend(globals.map(|(name, value)| Op::write(keys.global(name), value.clone())));
 
     let key_count = guards.len().max(writes.len());
     let txn = Txn { guards, writes };

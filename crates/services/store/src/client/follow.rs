@@ -1,6 +1,6 @@
 //! The task behind a feed: a snapshot, then a watch on the best member, checked against the leader.
 //!
-//! A watch that has stalled looks like a quiet one. So the tip is read every so often. If the
+//! A watch that has stalled looks like a quiet one. So the epoch key is read every so often. If the
 //! watch has reached it the feed is fresh, and if it does not soon the watch is started again.
 
 use std::pin::pin;
@@ -49,13 +49,13 @@ async fn reset<'a>(
     earlier: Option<&History>,
 ) -> Follower<'a> {
     let load = async || {
-        let read = client.tip().await?;
+        let read = client.epoch_key().await?;
         anyhow::ensure!(
-            earlier.is_none_or(|old| old.revision() <= read.tip.revision),
+            earlier.is_none_or(|old| old.revision() <= read.epoch_key.revision),
             Break::WentBack
         );
         let snapshot = client.snapshot(read).await?;
-        let history = History::new(&client.keys, read.tip, &snapshot);
+        let history = History::new(&client.keys, read.epoch_key, &snapshot);
         anyhow::ensure!(earlier.is_none_or(|old| history.continues(old)), Break::WentBack);
         let _ = feed.send(Feed::Reset(snapshot)).await;
         let cursor = read.etcd_revision;
@@ -120,7 +120,7 @@ impl Follower<'_> {
                 biased;
                 () = &mut superseded => return Ok(()),
                 Some(confirmation) = confirmations.next(), if awaited.is_none() => {
-                    check(confirmation.read.tip.revision, floor)?;
+                    check(confirmation.read.epoch_key.revision, floor)?;
                     awaited = Some(confirmation);
                 }
                 answer = answers.next() => match answer {
@@ -134,7 +134,7 @@ impl Follower<'_> {
                 }
             }
             let revision = self.history.revision();
-            if let Some(reached) = awaited.take_if(|it| it.read.tip.revision <= revision) {
+            if let Some(reached) = awaited.take_if(|it| it.read.epoch_key.revision <= revision) {
                 self.confirm(reached).await;
                 floor = revision;
             }
@@ -165,11 +165,11 @@ impl Follower<'_> {
     }
 }
 
-/// `floor` is a revision that was delivered before the tip was asked for.
-fn check(tip: Revision, floor: Revision) -> Result<(), Break> {
-    if tip < floor {
+/// `floor` is a revision that was delivered before the epoch key was asked for.
+fn check(epoch_key: Revision, floor: Revision) -> Result<(), Break> {
+    if epoch_key < floor {
         Err(Break::WentBack)
-    } else if tip.epoch() > floor.epoch() {
+    } else if epoch_key.epoch() > floor.epoch() {
         Err(Break::NewEpoch)
     } else {
         Ok(())
@@ -183,7 +183,7 @@ fn confirmations(client: &Client) -> impl Stream<Item = Confirmation> {
             let asked_at = Instant::now();
             due = asked_at + FRESH_INTERVAL;
             // A read that had to wait for an election proves little; the next is due at once.
-            if let Ok(read) = client.tip().await {
+            if let Ok(read) = client.epoch_key().await {
                 return Some((Confirmation { read, asked_at }, due));
             }
         }

@@ -6,7 +6,7 @@ use meshgate_model::{
     Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version, decode_stored,
 };
 
-use super::keys::{EpochKeys, Key, Keys, Tip, decode_head};
+use super::keys::{EpochKey, EpochKeys, Key, Keys, decode_head};
 use crate::etcd::kv::Event;
 
 /// Why a feed cannot go on from where it is.
@@ -33,18 +33,23 @@ pub(super) enum Break {
 pub(super) struct History {
     tip_key: bytes::Bytes,
     keys: EpochKeys,
-    tip: Tip,
+    epoch_key: EpochKey,
     versions: BTreeMap<TenantId, Version>,
 }
 
 impl History {
-    pub fn new(keys: &Keys, tip: Tip, snapshot: &Snapshot) -> Self {
+    pub fn new(keys: &Keys, epoch_key: EpochKey, snapshot: &Snapshot) -> Self {
         let versions = snapshot.tenants.iter().map(|all| (all.tenant, all.head.version)).collect();
-        Self { tip_key: keys.tip(), keys: keys.epoch(tip.revision.epoch()), tip, versions }
+        Self {
+            tip_key: keys.epoch_key(),
+            keys: keys.epoch(epoch_key.revision.epoch()),
+            epoch_key,
+            versions,
+        }
     }
 
     pub fn revision(&self) -> Revision {
-        self.tip.revision
+        self.epoch_key.revision
     }
 
     /// Revisions alone cannot show this: a store that lost its data uses them again.
@@ -56,26 +61,26 @@ impl History {
 
     /// Takes all the events of one revision. Those of a restore in progress make no commit.
     pub fn advance(&mut self, events: &[Event]) -> Result<Option<Commit>, Break> {
-        let Some(tip) = events.iter().find(|event| event.entry.key == self.tip_key) else {
+        let Some(epoch_key) = events.iter().find(|event| event.entry.key == self.tip_key) else {
             let ours = events.iter().any(|event| self.keys.parse(&event.entry.key).is_some());
             return if ours { Err(Break::Gap) } else { Ok(None) };
         };
-        let tip = Tip::decode(&tip.entry)?;
-        if tip.revision.epoch() != self.revision().epoch() {
+        let epoch_key = EpochKey::decode(&epoch_key.entry)?;
+        if epoch_key.revision.epoch() != self.revision().epoch() {
             return Err(Break::NewEpoch);
         }
-        if tip.count != self.tip.count + 1 {
+        if epoch_key.count != self.epoch_key.count + 1 {
             return Err(Break::Gap);
         }
-        let commit = self.decode(tip.revision, events)?;
+        let commit = self.decode(epoch_key.revision, events)?;
         for change in &commit.changes {
             let held = self.versions.get(&change.tenant).copied().unwrap_or_default();
-            if change.head.version != held.next(tip.revision.epoch()) {
+            if change.head.version != held.next(epoch_key.revision.epoch()) {
                 return Err(Break::TenantGap(change.tenant));
             }
         }
         self.versions.extend(commit.changes.iter().map(|new| (new.tenant, new.head.version)));
-        self.tip = tip;
+        self.epoch_key = epoch_key;
         Ok(Some(commit))
     }
 
@@ -94,7 +99,7 @@ impl History {
                     let record = value.map(decode_stored).transpose()?;
                     change.ok_or(Break::TenantGap(tenant))?.records.push((id, record));
                 }
-                Some(Key::Side(name)) => commit.side.push((name.into(), value.map(Vec::from))),
+                Some(Key::Global(name)) => commit.globals.push((name.into(), value.map(Vec::from))),
                 None => {}
             }
         }
@@ -113,7 +118,7 @@ mod tests {
     const TENANT: TenantId = TenantId(7);
 
     fn empty() -> History {
-        History::new(&Keys::new("/m"), Tip::default(), &Snapshot::default())
+        History::new(&Keys::new("/m"), EpochKey::default(), &Snapshot::default())
     }
 
     /// The events of the `count`th transaction, which writes `version` of the tenant.
@@ -122,7 +127,7 @@ mod tests {
         let head = Head { version: Version(version), ..Head::default() };
         let head = (keys.epoch(Epoch(0)).head(TENANT), encode_head(&head, [0; 8]).into());
         let entry = |(key, value)| KeyValue { key, value, mod_revision: count * 10, puts: count };
-        let entries = [(keys.tip(), Tip::value(Epoch(0))), head].map(entry);
+        let entries = [(keys.epoch_key(), EpochKey::value(Epoch(0))), head].map(entry);
         entries.map(|entry| Event { deleted: false, entry }).into()
     }
 
@@ -142,10 +147,10 @@ mod tests {
         let mut held = empty();
         held.advance(&transaction(1, 1)).unwrap();
         let mut wiped = empty();
-        wiped.tip.revision = Revision(99);
+        wiped.epoch_key.revision = Revision(99);
         assert!(held.continues(&empty()));
         assert!(!wiped.continues(&held));
-        wiped.tip.revision = Revision::new(Epoch(1), 2);
+        wiped.epoch_key.revision = Revision::new(Epoch(1), 2);
         assert!(wiped.continues(&held));
     }
 }

@@ -1,14 +1,14 @@
 //! Where things are kept under the prefix.
 //!
 //! ```text
-//! tip                          the epoch; put by every transaction
+//! epoch key                          the epoch; put by every transaction
 //! restoring                    which restore may write the next epoch
 //! e/EPOCH/t/TENANT             the tenant's head; put once for each version
 //! e/EPOCH/t/TENANT/ID          a record
-//! e/EPOCH/s/NAME               a side key
+//! e/EPOCH/s/NAME               a global key
 //! ```
 //!
-//! The tip's revision is the store's, whatever else shares the etcd, and its count of puts shows
+//! The epoch key's revision is the store's, whatever else shares the etcd, and its count of puts shows
 //! a missed transaction. Each epoch has its own keys, so a restore takes effect in one write.
 
 use bytes::Bytes;
@@ -41,7 +41,7 @@ impl Keys {
         folder(&self.prefix)
     }
 
-    pub fn tip(&self) -> Bytes {
+    pub fn epoch_key(&self) -> Bytes {
         format!("{}tip", self.prefix).into()
     }
 
@@ -64,7 +64,7 @@ pub(crate) struct EpochKeys {
 pub(crate) enum Key<'a> {
     Head(TenantId),
     Record(TenantId, Id),
-    Side(&'a str),
+    Global(&'a str),
 }
 
 impl EpochKeys {
@@ -80,7 +80,7 @@ impl EpochKeys {
         format!("{}t/{:016x}/{:016x}", self.prefix, tenant.0, id.0).into()
     }
 
-    pub fn side(&self, name: &str) -> Bytes {
+    pub fn global(&self, name: &str) -> Bytes {
         format!("{}s/{name}", self.prefix).into()
     }
 
@@ -98,7 +98,7 @@ impl EpochKeys {
         let hex = |digits| u64::from_str_radix(digits, 16).ok();
         let rest = str::from_utf8(key.strip_prefix(self.prefix.as_bytes())?).ok()?;
         match rest.split_once('/')? {
-            ("s", name) => Some(Key::Side(name)),
+            ("s", name) => Some(Key::Global(name)),
             ("t", path) => match path.split_once('/') {
                 None => Some(Key::Head(TenantId(hex(path)?))),
                 Some((tenant, id)) => Some(Key::Record(TenantId(hex(tenant)?), Id(hex(id)?))),
@@ -115,13 +115,13 @@ fn folder(path: &str) -> Span {
 
 /// The end of the store's history.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Tip {
+pub(crate) struct EpochKey {
     pub revision: Revision,
     /// How many transactions there have been.
     pub count: u64,
 }
 
-impl Tip {
+impl EpochKey {
     pub fn value(epoch: Epoch) -> Bytes {
         epoch.0.to_string().into()
     }
@@ -152,7 +152,7 @@ mod tests {
     #[test]
     fn every_key_parses_back_and_lies_in_one_slice() {
         let keys = Keys::new("/m").epoch(Epoch(3));
-        let mut cases = vec![(keys.side("a/b"), Key::Side("a/b"))];
+        let mut cases = vec![(keys.global("a/b"), Key::Global("a/b"))];
         for tenant in [0, 1 << 52, TenantId::of_project("p").0, u64::MAX].map(TenantId) {
             cases.push((keys.head(tenant), Key::Head(tenant)));
             cases.push((keys.record(tenant, Id(u64::MAX)), Key::Record(tenant, Id(u64::MAX))));

@@ -27,7 +27,7 @@ pub use self::router::Unavailable;
 
 /// How long a read or a commit may try. It outlasts an election, and leaves an API server time to
 /// answer within 5 s.
-const PATIENCE: Duration = Duration::from_millis(2800);
+const TIMEOUT: Duration = Duration::from_millis(2800);
 /// How many items a feed holds for a slow reader. The rest wait in etcd.
 const FEED_CAPACITY: usize = 256;
 /// The most callers that share one read of the revision.
@@ -103,13 +103,13 @@ impl Store {
             self.revision_asks.send(reply).await.ok()?;
             answer.await.ok()
         };
-        let answer = timeout(PATIENCE, ask).await.ok().flatten();
+        let answer = timeout(TIMEOUT, ask).await.ok().flatten();
         answer.unwrap_or_else(|| Err(self.client.router.unavailable()))
     }
 
     /// Everything in the store, as it was at some moment during this call.
     pub async fn snapshot(&self) -> anyhow::Result<Snapshot> {
-        self.client.snapshot(self.client.tip().await?).await
+        self.client.snapshot(self.client.epoch_key().await?).await
     }
 
     /// Saves a transaction, and answers within about 3 s.
@@ -127,7 +127,7 @@ impl Store {
 async fn answer_revision_asks(client: Arc<Client>, mut asks: mpsc::Receiver<RevisionAsk>) {
     let mut waiting = Vec::new();
     while asks.recv_many(&mut waiting, MAX_SHARED_READS).await > 0 {
-        let answer = client.tip().await.map(|read| read.tip.revision);
+        let answer = client.epoch_key().await.map(|read| read.epoch_key.revision);
         for ask in waiting.drain(..) {
             let _ = ask.send(answer.clone());
         }

@@ -1,4 +1,4 @@
-//! Linearizable reads: of the tip, and of everything.
+//! Linearizable reads: of the epoch key, and of everything.
 
 use std::time::Duration;
 
@@ -6,8 +6,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use meshgate_model::{Change, DecodeError, Epoch, Snapshot, decode_stored};
 use tokio::time::Instant;
 
-use super::keys::{EpochKeys, Key, Span, Tip, decode_head};
-use super::{Client, PATIENCE, Unavailable};
+use super::keys::{EpochKey, EpochKeys, Key, Span, decode_head};
+use super::{Client, TIMEOUT, Unavailable};
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
 
 const PAGE_KEYS: u64 = 10_000;
@@ -15,34 +15,35 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// More would take the leader's cores from writes when many readers start at once.
 const PARALLEL_PAGES: usize = 4;
 
-/// The tip, and a revision of etcd at which it was the tip.
+/// The epoch key, and a revision of etcd at which it was the epoch key.
 #[derive(Clone, Copy)]
 pub(crate) struct TipRead {
-    pub tip: Tip,
+    pub epoch_key: EpochKey,
     pub etcd_revision: u64,
 }
 
 impl Client {
-    /// The first reader of a new store creates its tip.
-    pub async fn tip(&self) -> Result<TipRead, Unavailable> {
+    /// The first reader of a new store creates its epoch key.
+    pub async fn epoch_key(&self) -> Result<TipRead, Unavailable> {
         let began = Instant::now();
-        let deadline = began + PATIENCE;
+        let deadline = began + TIMEOUT;
         loop {
-            let read = self.router.retry(Range::key(self.keys.tip()), deadline).await?;
+            let read = self.router.retry(Range::key(self.keys.epoch_key()), deadline).await?;
             *self.confirmed_at.lock() = Some(began);
             if let Some(entry) = read.found.first() {
-                let tip = Tip::decode(entry).map_err(|error| Unavailable(error.to_string()))?;
-                return Ok(TipRead { tip, etcd_revision: read.header.revision });
+                let epoch_key =
+                    EpochKey::decode(entry).map_err(|error| Unavailable(error.to_string()))?;
+                return Ok(TipRead { epoch_key, etcd_revision: read.header.revision });
             }
-            let guards = vec![Compare::absent(self.keys.tip())];
-            let writes = vec![Op::put(self.keys.tip(), Tip::value(Epoch(0)))];
+            let guards = vec![Compare::absent(self.keys.epoch_key())];
+            let writes = vec![Op::put(self.keys.epoch_key(), EpochKey::value(Epoch(0)))];
             self.router.retry(Txn { guards, writes }, deadline).await?;
         }
     }
 
     pub async fn snapshot(&self, at: TipRead) -> anyhow::Result<Snapshot> {
-        let contents = self.read_epoch(at.tip.revision.epoch(), at.etcd_revision).await?;
-        Ok(Snapshot { revision: at.tip.revision, ..contents })
+        let contents = self.read_epoch(at.epoch_key.revision.epoch(), at.etcd_revision).await?;
+        Ok(Snapshot { revision: at.epoch_key.revision, ..contents })
     }
 
     pub async fn read_epoch(&self, epoch: Epoch, etcd_revision: u64) -> anyhow::Result<Snapshot> {
@@ -83,7 +84,7 @@ fn add(snapshot: &mut Snapshot, keys: &EpochKeys, entry: &KeyValue) -> Result<()
             let record = decode_stored(&entry.value)?;
             owner.ok_or(DecodeError::Damaged)?.records.push((id, Some(record)));
         }
-        Some(Key::Side(name)) => snapshot.side.push((name.into(), entry.value.to_vec())),
+        Some(Key::Global(name)) => snapshot.globals.push((name.into(), entry.value.to_vec())),
         None => {}
     }
     Ok(())

@@ -213,7 +213,7 @@ impl Cloud {
     }
 
     /// Returns whether it changed anything.
-    pub fn answer(&mut self, ask: RangeAsk) -> bool {
+    pub fn answer(&mut self, ask: RangeRequest) -> bool {
         let Port { binding, prepared, .. } = self.read(ask.port);
         if binding.iter().chain(prepared).all(|binding| binding.generation != ask.generation) {
             return false;

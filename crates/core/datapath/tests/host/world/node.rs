@@ -15,11 +15,11 @@ use meshgate_datapath::{
     FlowMemory, Host, PersistentMemory, Settings, Sink,
     gateway::{Gateway, GatewaySettings, GatewaySink},
 };
-use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeAsk, TenantId, Version};
+use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeRequest, TenantId, Version};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
-    stream::{Frame, FrameKind, Want, put_entry},
+    stream::{Update, UpdateKind, Want, put_entry},
     tunnel::{Kind, Peers, Sealed},
 };
 
@@ -34,7 +34,7 @@ pub enum Output {
     Arrived(Party, Vec<u8>),
     Tunnel(SocketAddr, Vec<u8>),
     Want(Want),
-    Ask(RangeAsk),
+    Ask(RangeRequest),
 }
 
 #[derive(Default)]
@@ -50,7 +50,7 @@ impl Sink for Outputs {
     fn want(&mut self, want: Want) {
         self.0.push(Output::Want(want));
     }
-    fn ask_ranges(&mut self, ask: RangeAsk) {
+    fn ask_ranges(&mut self, ask: RangeRequest) {
         self.0.push(Output::Ask(ask));
     }
     fn port_present(&mut self, _: ObjectRef, _: bool) {}
@@ -71,7 +71,7 @@ type Objects = BTreeMap<Id, Object>;
 /// The frames that an agent has been sent, and the state that they add up to.
 #[derive(Clone, Default)]
 pub struct Log {
-    frames: Vec<(TenantId, FrameKind, Version, Vec<u8>)>,
+    frames: Vec<(TenantId, UpdateKind, Version, Vec<u8>)>,
     held: BTreeMap<TenantId, (Version, Objects)>,
 }
 
@@ -87,7 +87,7 @@ impl Log {
             let new: Objects = objects.iter().filter_map(|(&id, o)| Some((id, view(o)?))).collect();
             let old = self.held.insert(tenant, (*version, new.clone()));
             let old = old.filter(|old| old.0.epoch() == version.epoch());
-            let kind = old.as_ref().map_or(FrameKind::Snapshot, |old| FrameKind::Delta(old.0));
+            let kind = old.as_ref().map_or(UpdateKind::Snapshot, |old| UpdateKind::Delta(old.0));
             let (old, mut entries) = (old.unwrap_or_default().1, Vec::new());
             // Newest first, so that an object comes before what it refers to.
             for id in new.keys().rev().chain(old.keys()).filter(|id| old.get(id) != new.get(id)) {
@@ -98,9 +98,14 @@ impl Log {
         start
     }
 
-    fn from(&self, start: usize) -> impl Iterator<Item = Frame<'_>> {
+    fn from(&self, start: usize) -> impl Iterator<Item = Update<'_>> {
         let frames = self.frames[start..].iter();
-        frames.map(|&(tenant, kind, version, ref entries)| Frame { tenant, kind, version, entries })
+        frames.map(|&(tenant, kind, version, ref entries)| Update {
+            tenant,
+            kind,
+            version,
+            entries,
+        })
     }
 }
 

@@ -1,10 +1,10 @@
 //! Enrolling, listing, removing and questioning hosts.
 
 use axum::{Json, body::Body};
-use meshgate_ledger::{IdempotencyKey, Work, Write};
 use meshgate_model::Host;
 use meshgate_neutron::{Error, Response};
 use meshgate_wire::operator::Hosts;
+use meshgate_writer::{IdempotencyKey, Work, Write};
 use serde::Deserialize;
 
 use super::Admin;

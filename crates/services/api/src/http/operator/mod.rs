@@ -12,10 +12,10 @@ use axum::{
     http::request::Parts,
     routing::{delete, get, post},
 };
-use meshgate_ledger::{IdempotencyKey, View};
 use meshgate_model::HostId;
 use meshgate_neutron::{Error, Role};
 use meshgate_wire::{operator::Agent, stream::HostLag};
+use meshgate_writer::{IdempotencyKey, View};
 
 use super::{Reply, Server, idempotency::idempotency_key};
 

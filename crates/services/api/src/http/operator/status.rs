@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use axum::Json;
 use futures_util::future::join_all;
-use meshgate_ledger::View;
 use meshgate_model::{HostRole, ObjectRef};
 use meshgate_neutron::state::Port;
 use meshgate_wire::admin::Answer;
 use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status};
+use meshgate_writer::View;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::Admin;

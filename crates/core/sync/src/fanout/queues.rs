@@ -1,0 +1,119 @@
+//! In which order agents are served, and how much may be sent ahead of the periodic round.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use super::StreamId;
+use crate::timing::{MERGE_PERIOD, Now};
+
+/// A queue of agents that are served now. Whoever is in none waits for its turn on the [`Wheel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// A change's own hosts, the gateways, and hosts whose traffic waits for it.
+    Own,
+    /// For a change within budget: the hosts of a small tenant, or the busy ones of a large.
+    Prompt,
+    /// Heartbeats and merged changes whose turn has come.
+    Turn,
+    /// The other hosts of that large tenant, at the relay's pace.
+    Paced,
+    /// Agents that just connected. Their batches are large, so they go last.
+    Join,
+}
+
+/// The 3 s are owed to every agent, so a storm of urgent sends leaves one in this many to turns.
+const TURN_EVERY: u64 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct PriorityQueues {
+    queues: [VecDeque<StreamId>; 5],
+    served: u64,
+}
+
+impl PriorityQueues {
+    pub fn push(&mut self, priority: Priority, stream: StreamId) {
+        self.queues[priority as usize].push_back(stream);
+    }
+
+    pub fn is_waiting(&self, priority: Priority) -> bool {
+        !self.queues[priority as usize].is_empty()
+    }
+
+    /// The next in line, from the best queue that is `open`.
+    pub fn pop(&mut self, open: impl Fn(Priority) -> bool) -> Option<(Priority, StreamId)> {
+        self.served += 1;
+        if self.served.is_multiple_of(TURN_EVERY)
+            && let Some(stream) = self.queues[Priority::Turn as usize].pop_front()
+        {
+            return Some((Priority::Turn, stream));
+        }
+        let queues =
+            [Priority::Own, Priority::Prompt, Priority::Turn, Priority::Paced, Priority::Join];
+        let mut queues =
+            queues.into_iter().zip(&mut self.queues).filter(|(priority, _)| open(*priority));
+        queues.find_map(|(priority, queue)| Some((priority, queue.pop_front()?)))
+    }
+}
+
+const WHEEL_SLOTS: u32 = 40;
+
+/// Gives each agent a fixed turn in every [`MERGE_PERIOD`]. One timer a change would wake the
+/// whole fleet in the same millisecond; turns spread that work evenly.
+#[derive(Debug)]
+pub(super) struct Wheel {
+    slots: Vec<BTreeSet<StreamId>>,
+    pub next_turn: Now,
+}
+
+impl Default for Wheel {
+    fn default() -> Self {
+        Self { slots: vec![BTreeSet::new(); WHEEL_SLOTS as usize], next_turn: Now::ZERO }
+    }
+}
+
+impl Wheel {
+    pub fn insert(&mut self, stream: StreamId) {
+        if let Some(slot) = self.slots.iter_mut().min_by_key(|slot| slot.len()) {
+            slot.insert(stream);
+        }
+    }
+
+    pub fn remove(&mut self, stream: StreamId) {
+        self.slots.iter_mut().any(|slot| slot.remove(&stream));
+    }
+
+    /// The agents whose turn has come since the last call.
+    pub fn advance(&mut self, now: Now) -> Vec<StreamId> {
+        let tick = MERGE_PERIOD / WHEEL_SLOTS;
+        self.next_turn = self.next_turn.max(now.saturating_sub(MERGE_PERIOD));
+        let mut due = Vec::new();
+        while self.next_turn <= now {
+            let slot = self.next_turn.as_micros() / tick.as_micros() % u128::from(WHEEL_SLOTS);
+            due.extend(&self.slots[slot as usize]);
+            self.next_turn += tick;
+        }
+        due
+    }
+}
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Debug, Default)]
+pub(super) struct Budget {
+    full_at: Now,
+}
+
+impl Budget {
+    /// Spends `count` of a budget that holds `burst` and refills at `per_s`, if that much is left.
+    pub fn spend(&mut self, count: usize, per_s: usize, burst: usize, now: Now) -> bool {
+        let time_of =
+            |count: usize| Duration::from_micros((count * 1_000_000 / per_s.max(1)) as u64);
+        let full_at = self.full_at.max(now) + time_of(count);
+        let allowed = full_at <= now + time_of(burst);
+        if allowed {
+            self.full_at = full_at;
+        }
+        allowed
+    }
+}

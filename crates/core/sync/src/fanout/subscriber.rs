@@ -1,0 +1,213 @@
+//! What a relay knows about one agent: what it holds, what it is owed, and what it has confirmed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    time::Duration,
+};
+
+use meshgate_model::{HostId, HostRole, Revision, TenantId, Version};
+use meshgate_wire::stream::{
+    Batch, Devices, IdSet, MAX_DOWN_BYTES, Resume, ToAgent, Update, UpdateKind, Want, put_message,
+};
+
+use super::{catalog::Catalog, queues::Priority, tenant::Audience};
+use crate::timing::{LEADER_WAIT, Now, is_stale};
+
+/// An agent that leaves a change unconfirmed for this long stops holding up `ACTIVE`.
+const UNRESPONSIVE: Duration = Duration::from_secs(1);
+
+/// An agent with this many unconfirmed batches is sent no more, so that it merges instead.
+const MAX_UNCONFIRMED_BATCHES: usize = 32;
+
+/// A batch is closed once it is this long, and the other tenants follow in the next. An agent is
+/// also sent nothing more while this much is unconfirmed.
+const MAX_BATCH_BYTES: usize = 16 << 20;
+
+/// A larger tenant might not fit in a message. It is withheld, so that an agent still gets the rest.
+const MAX_TENANT_BYTES: usize = MAX_DOWN_BYTES - 4 * MAX_BATCH_BYTES;
+
+/// The oldest change that an agent lacks.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Backlog {
+    /// It has all that it needs up to this.
+    pub after: Revision,
+    pub since: Now,
+}
+
+/// When an agent started without proof of what it held before. A copy that the store's leader has
+/// confirmed since then is no older than that.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reboot {
+    at: Now,
+    waits_until: Now,
+}
+
+impl Reboot {
+    fn new(ago: Duration, now: Now) -> Self {
+        Self { at: now.saturating_sub(ago), waits_until: now + LEADER_WAIT.saturating_sub(ago) }
+    }
+
+    pub fn is_confirmed(&self, fresh_at: Option<Now>) -> bool {
+        fresh_at >= Some(self.at)
+    }
+
+    pub fn is_waiting(&self, fresh_at: Option<Now>, now: Now) -> bool {
+        now < self.waits_until && !self.is_confirmed(fresh_at)
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Subscriber {
+    pub name: String,
+    pub opened: Now,
+    /// It is sent nothing until the relay holds this, so that its versions never go back.
+    pub floor: Revision,
+    /// Set until it has been told that its config is current.
+    pub reboot: Option<Reboot>,
+    /// What it has said is on its disk.
+    pub synced: Revision,
+    /// Set once it is being served.
+    pub identity: Option<(HostId, HostRole)>,
+    /// Its versions once it has applied all that was sent.
+    pub held: BTreeMap<TenantId, Version>,
+    /// The tenants that it should hold.
+    pub following: BTreeSet<TenantId>,
+    /// Those of them that it has no ports in any more, and until when it keeps them.
+    pub lingering: BTreeMap<TenantId, Now>,
+    pub wants: VecDeque<(Want, Now)>,
+    /// The best queue that it waits in.
+    pub priority: Option<Priority>,
+    /// Its stream has not taken the last batch yet.
+    pub blocked: bool,
+    pub last_sent: Now,
+    pub told_stale: bool,
+    /// Its devices, once it has listed them on this stream.
+    pub devices: Option<Devices>,
+    dirty: BTreeSet<TenantId>,
+    unsent: Option<Backlog>,
+    /// Each with the length of its batch.
+    unconfirmed: VecDeque<(Backlog, usize)>,
+    /// The objects that its hello listed, until that tenant's first update.
+    listed: BTreeMap<TenantId, IdSet>,
+    caught_up_once: bool,
+}
+
+impl Subscriber {
+    pub fn new(name: String, resume: Resume, now: Now) -> Self {
+        Self {
+            name,
+            floor: resume.revision,
+            reboot: resume
+                .unconfirmed_ms
+                .map(|ms| Reboot::new(Duration::from_millis(ms.into()), now)),
+            held: resume.held.into_iter().collect(),
+            listed: resume.objects.into_iter().collect(),
+            opened: now,
+            last_sent: now,
+            ..Self::default()
+        }
+    }
+
+    /// Notes that the tenant needs an update.
+    pub fn mark_dirty(&mut self, tenant: TenantId, backlog: Backlog) {
+        self.dirty.insert(tenant);
+        self.unsent.get_or_insert(backlog);
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.unsent.is_some()
+    }
+
+    pub fn can_take_more(&self) -> bool {
+        !self.blocked
+            && self.unconfirmed.len() < MAX_UNCONFIRMED_BATCHES
+            && self.unconfirmed.iter().map(|(_, bytes)| bytes).sum::<usize>() < MAX_BATCH_BYTES
+    }
+
+    pub fn confirm(&mut self) {
+        self.caught_up_once |= self.unconfirmed.pop_front().is_some();
+    }
+
+    pub fn oldest_backlog(&self) -> Option<Backlog> {
+        self.unconfirmed.front().map(|(backlog, _)| *backlog).or(self.unsent)
+    }
+
+    /// Whether it has caught up and keeps up.
+    pub fn is_present(&self, now: Now) -> bool {
+        self.caught_up_once
+            && self.oldest_backlog().is_none_or(|backlog| now < backlog.since + UNRESPONSIVE)
+    }
+
+    /// Appends one batch with all that it lacks, as far as that fits. `scratch` is only there to be reused.
+    pub fn write_batch(
+        &mut self,
+        catalog: &Catalog,
+        (fresh_at, stale_ms): (Option<Now>, u32),
+        scratch: &mut Vec<u8>,
+        out: &mut Vec<u8>,
+    ) {
+        scratch.clear();
+        let mut spans = Vec::new();
+        while scratch.len() < MAX_BATCH_BYTES
+            && let Some(tenant) = self.dirty.pop_first()
+        {
+            let start = scratch.len();
+            if let Some((kind, version)) = self.catch_up(catalog, tenant, scratch) {
+                spans.push((tenant, kind, version, start..scratch.len()));
+            }
+        }
+        let updates = spans.into_iter().map(|(tenant, kind, version, span)| Update {
+            tenant,
+            kind,
+            version,
+            entries: &scratch[span],
+        });
+        let backlog = self.unsent;
+        self.unsent = backlog.filter(|_| !self.dirty.is_empty());
+        let revision = match self.unsent {
+            _ if self.identity.is_none() => Revision::ZERO,
+            // The rest follows at its next turn. Until then it is no further on than it was.
+            Some(rest) => rest.after.max(self.floor),
+            None => catalog.revision,
+        };
+        self.unconfirmed.extend(backlog.map(|backlog| (backlog, scratch.len())));
+        let is_whole = self.identity.is_some() && self.unsent.is_none();
+        self.reboot.take_if(|reboot| is_whole && reboot.is_confirmed(fresh_at));
+        self.told_stale = is_stale(stale_ms);
+        put_message(
+            out,
+            &ToAgent::Batch(Batch {
+                revision,
+                stale_ms,
+                confirm: backlog.is_some(),
+                current: is_whole && self.reboot.is_none(),
+                updates: updates.collect(),
+            }),
+        );
+    }
+
+    fn catch_up(
+        &mut self,
+        catalog: &Catalog,
+        id: TenantId,
+        out: &mut Vec<u8>,
+    ) -> Option<(UpdateKind, Version)> {
+        let (host, role) = self.identity?;
+        let listed = self.listed.remove(&id);
+        let tenant = catalog.tenants.get(&id).filter(|_| self.following.contains(&id));
+        let Some(tenant) = tenant.filter(|it| it.max_update_bytes() <= MAX_TENANT_BYTES) else {
+            return self.held.remove(&id).map(|version| (UpdateKind::Leave, version));
+        };
+        let held = self.held.get(&id).copied();
+        if held >= Some(tenant.version) {
+            return None;
+        }
+        self.held.insert(id, tenant.version);
+        let audience = if role == HostRole::Gateway && id != TenantId::FLEET {
+            Audience::Gateway
+        } else {
+            Audience::Host(host)
+        };
+        Some((tenant.catch_up(audience, held, listed.as_ref(), out), tenant.version))
+    }
+}

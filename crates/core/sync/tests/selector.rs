@@ -1,0 +1,134 @@
+//! When an agent leaves its relay, and when it must not.
+
+use std::time::Duration;
+
+use meshgate_model::Revision;
+use meshgate_sync::follow::{Action, RelaySelector};
+use meshgate_wire::stream::RelayProbe;
+
+const RELAYS: usize = 16;
+const FRESH: Option<u32> = Some(100);
+const STALE: Option<u32> = Some(2000);
+const FROZEN: Option<u32> = None;
+
+struct Agent {
+    selector: RelaySelector,
+    relay: Option<usize>,
+    ms: u64,
+    /// A relay that lacks a change which the others have.
+    behind: Option<usize>,
+    /// The relays have no copy of the store yet.
+    loading: bool,
+}
+
+impl Agent {
+    fn settled(seed: u64) -> Self {
+        let mut agent = Self {
+            selector: RelaySelector::new(RELAYS, seed),
+            relay: None,
+            ms: 0,
+            behind: None,
+            loading: false,
+        };
+        assert_eq!(agent.run(2000, |_| FRESH), 1);
+        agent
+    }
+
+    /// Lets time pass while each relay is as stale as `relays` says, and counts new streams.
+    fn run(&mut self, ms: u64, relays: impl Fn(usize) -> Option<u32>) -> usize {
+        let mut connects = 0;
+        for _ in 0..ms / 10 {
+            self.ms += 10;
+            let now = Duration::from_millis(self.ms);
+            if let Some(stale_ms) =
+                self.relay.and_then(&relays).filter(|_| self.ms.is_multiple_of(160))
+            {
+                self.selector.heard(now);
+                self.selector.served(stale_ms);
+            }
+            while let Some(action) = self.selector.poll(Revision(1), now) {
+                match action {
+                    Action::Connect(relay) => (self.relay, connects) = (Some(relay), connects + 1),
+                    Action::Ask(relay, asked) => {
+                        if let Some(stale_ms) = relays(relay) {
+                            let revision = Revision(if self.behind == Some(relay) { 1 } else { 2 });
+                            let revision = if self.loading { Revision::ZERO } else { revision };
+                            self.selector.reply(RelayProbe { revision, stale_ms, ..asked }, now);
+                        }
+                    }
+                }
+            }
+        }
+        connects
+    }
+}
+
+#[test]
+fn an_election_moves_nobody_although_relays_recover_at_different_times() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        let mut moves = agent.run(2000 + seed * 10, |_| STALE);
+        moves += agent.run(200, |relay| if relay % 2 == 0 { FRESH } else { STALE });
+        assert_eq!(moves + agent.run(5000, |_| FRESH), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_frozen_or_stale_half_is_left_in_time_and_returned_to() {
+    for (seed, fault, limit_ms) in
+        (0..300).flat_map(|seed| [(seed, FROZEN, 1500), (seed, STALE, 800)])
+    {
+        let mut agent = Agent::settled(seed);
+        let home = agent.relay;
+        let half = |relay: usize| Some(relay % 2) == home.map(|home| home % 2);
+        assert_eq!(
+            agent.run(limit_ms, |relay| if half(relay) { fault } else { FRESH }),
+            1,
+            "seed {seed}"
+        );
+        assert!(agent.relay.is_some_and(|relay| !half(relay)));
+        agent.run(11_000, |_| FRESH);
+        assert_eq!(agent.relay, home);
+    }
+}
+
+#[test]
+fn a_relay_that_is_behind_is_left_even_during_an_election() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        agent.behind = agent.relay;
+        assert_eq!(agent.run(800, |_| STALE), 1, "seed {seed}");
+        assert_eq!(agent.run(3000, |_| STALE), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn when_all_relays_restart_an_agent_waits_at_its_own_while_they_read_the_store() {
+    for seed in 0..300 {
+        let mut agent = Agent::settled(seed);
+        let home = agent.relay.take();
+        agent.selector.lost(Duration::from_millis(agent.ms));
+        agent.loading = true;
+        assert_eq!(agent.run(4000, |_| Some(u32::MAX)), 1, "seed {seed}");
+        agent.loading = false;
+        assert_eq!((agent.run(4000, |_| FRESH), agent.relay), (0, home), "seed {seed}");
+    }
+}
+
+#[test]
+fn only_all_relays_together_can_confirm_an_agents_config() {
+    let selector = RelaySelector::new(RELAYS, 1);
+    let mut agent = Agent { selector, relay: None, ms: 0, behind: None, loading: false };
+    agent.run(5000, |relay| if relay == 3 { FROZEN } else { STALE });
+    assert!(!agent.selector.no_relay_is_ahead_of(Revision(2)));
+    agent.run(5000, |_| STALE);
+    assert!(agent.selector.no_relay_is_ahead_of(Revision(2)));
+    assert!(!agent.selector.no_relay_is_ahead_of(Revision(1)));
+}
+
+#[test]
+fn agents_spread_over_the_relays() {
+    let mut load = [0; RELAYS];
+    (0..1600).filter_map(|seed| Agent::settled(seed).relay).for_each(|relay| load[relay] += 1);
+    assert!(load.iter().all(|agents| (60..140).contains(agents)), "{load:?}");
+}

@@ -1,0 +1,250 @@
+//! Keeps a [`View`] up to date with the store and the relays.
+
+mod devices;
+mod expiry;
+mod reclaims;
+mod relays;
+mod turns;
+mod watermark;
+
+use std::{sync::Arc, time::Duration};
+
+use meshgate_model::{
+    Change, Commit, DecodeError, HostId, HostRole, Revision, Snapshot, TenantId, Transaction,
+};
+use meshgate_neutron::Tenant;
+use meshgate_wire::stream::Progress;
+pub use relays::RelayState;
+
+use self::{
+    expiry::Expiry, reclaims::Reclaims, relays::Relays, turns::Turns, watermark::WatermarkTracker,
+};
+use crate::{
+    Settings, View, Work, Write,
+    global::{Claim, GlobalKey, decode},
+    hold_down::HoldDowns,
+    nova::saved,
+    view::Watermark,
+};
+
+/// How many keys of each sort one round of upkeep writes or deletes.
+const MAX_SWEPT_KEYS: usize = 20_000;
+
+/// The one writer of an API server's [`View`].
+///
+/// Feed it the store and the relays, call [`tick`](Self::tick) every few tens of milliseconds,
+/// and about once a second commit what [`upkeep`](Self::upkeep) gives, and submit the
+/// [`reclaims`](Self::reclaims).
+#[derive(Debug)]
+pub struct StoreCache {
+    view: View,
+    gateways: Vec<HostId>,
+    relays: Relays,
+    live: WatermarkTracker,
+    unconfirmed: WatermarkTracker,
+    /// What every gateway has confirmed, and when that last rose or lacked nothing.
+    confirmed: Watermark,
+    confirmed_at: Duration,
+    reclaims: Reclaims,
+    expiry: Expiry,
+    turns: Turns,
+    last_tick: Duration,
+}
+
+impl StoreCache {
+    /// Knows nothing until the first [`reset`](Self::reset).
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            view: View { hold_downs: HoldDowns::new(settings.hold_down), ..View::default() },
+            gateways: Vec::new(),
+            relays: Relays::default(),
+            live: WatermarkTracker::default(),
+            unconfirmed: WatermarkTracker::default(),
+            confirmed: Watermark::default(),
+            confirmed_at: Duration::ZERO,
+            reclaims: Reclaims::new(settings.server),
+            expiry: Expiry::new(settings.saved_reply_time),
+            turns: Turns::default(),
+            last_tick: Duration::ZERO,
+        }
+    }
+
+    /// The latest view.
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    /// Replaces all that came from the store. After an error the cache is of no further use.
+    pub fn reset(&mut self, snapshot: &Snapshot, now: Duration) -> Result<(), DecodeError> {
+        let View { present, devices, reconnecting, live, hold_downs, .. } =
+            std::mem::take(&mut self.view);
+        let revision = snapshot.revision;
+        self.view =
+            View { revision, present, devices, reconnecting, live, hold_downs, ..View::default() };
+        self.gateways.clear();
+        self.expiry.clear();
+        self.turns = Turns::default();
+        for change in &snapshot.tenants {
+            self.change(change, now)?;
+        }
+        for (name, value) in &snapshot.globals {
+            if let Some(key) = GlobalKey::parse(name).filter(|&key| key != GlobalKey::Ticket) {
+                self.global(key, Some(value), now)?;
+            }
+        }
+        self.advance_live(now);
+        Ok(())
+    }
+
+    /// Applies the store's next transaction. After an error the cache is of no further use.
+    pub fn apply(&mut self, commit: &Commit, now: Duration) -> Result<(), DecodeError> {
+        self.view.revision = commit.revision;
+        for change in &commit.changes {
+            self.change(change, now)?;
+        }
+        for (name, value) in &commit.globals {
+            if let Some(key) = GlobalKey::parse(name) {
+                self.global(key, value.as_deref(), now)?;
+            }
+        }
+        self.advance_live(now);
+        Ok(())
+    }
+
+    fn change(&mut self, change: &Change, now: Duration) -> Result<(), DecodeError> {
+        let (view, id) = (&mut self.view, change.tenant);
+        let tenant = view.tenants.entry(id).or_insert_with(|| Arc::new(Tenant::new(id)));
+        Arc::make_mut(tenant).apply(change)?;
+        self.reclaims.on_change(tenant);
+        match (tenant.has_external_networks(), view.external_tenants.contains(&id)) {
+            (true, false) => drop(view.external_tenants.insert(id)),
+            (false, true) => drop(view.external_tenants.remove(&id)),
+            _ => {}
+        }
+        if id == TenantId::FLEET {
+            let gateways = view.hosts().filter(|(_, host)| host.role == HostRole::Gateway);
+            self.gateways = gateways.map(|(id, _)| id).collect();
+        }
+        self.live.expect(view.revision, id, change.head.version);
+        self.unconfirmed.expect(view.revision, id, change.head.version);
+        self.turns.on_change(view, change, now);
+        Ok(())
+    }
+
+    fn global(
+        &mut self,
+        key: GlobalKey,
+        value: Option<&[u8]>,
+        now: Duration,
+    ) -> Result<(), DecodeError> {
+        let view = &mut self.view;
+        match key {
+            GlobalKey::Address(address) => view.pool.set(address, decode(value)?),
+            GlobalKey::SavedReplies(tenant, version) => match decode(value)? {
+                Some(saved_replies) => self.expiry.add(view, tenant, version, saved_replies),
+                None => self.expiry.remove(view, tenant, version),
+            },
+            GlobalKey::NovaEvent(key) => match decode(value)? {
+                Some(event) => drop(view.nova_events.insert(key, (event, now))),
+                None => drop(view.nova_events.remove(&key)),
+            },
+            GlobalKey::Ticket => {
+                decode(value)?.into_iter().for_each(|t| self.turns.on_ticket(view, t, now));
+            }
+            GlobalKey::ConfirmedEpoch => view.confirmed_epoch = decode(value)?.unwrap_or_default(),
+            GlobalKey::RestedEpoch => view.rested_epoch = decode(value)?.unwrap_or_default(),
+            GlobalKey::LastClaim => view.last_claim = decode(value)?,
+            GlobalKey::LastPoolEdit => view.last_pool_edit = decode(value)?,
+        }
+        Ok(())
+    }
+
+    /// The store's leader has just confirmed that the feed is current.
+    pub fn on_fresh(&mut self, now: Duration) {
+        self.expiry.on_fresh(now);
+    }
+
+    /// Takes in a relay's report. `relay` is any number that stays with that relay.
+    pub fn on_progress(&mut self, relay: usize, progress: &Progress, now: Duration) {
+        self.relays.on_progress(&mut self.view, relay, progress, now);
+        self.advance_live(now);
+    }
+
+    /// The link to a relay has ended. The first report on the next one lists all of its agents.
+    pub fn on_link_lost(&mut self, relay: usize) {
+        self.relays.on_link_lost(relay);
+    }
+
+    /// Lets time pass.
+    pub fn tick(&mut self, now: Duration) {
+        self.last_tick = now;
+        self.turns.tick(&mut self.view, now);
+        self.relays.tick(&mut self.view, now);
+        self.advance_live(now);
+        // The list of gateways is known to be whole only up to the view's own revision.
+        let confirmed = self.gateways().map(|(_, revision)| revision);
+        let confirmed = confirmed.fold(self.view.revision, Revision::min);
+        if confirmed > self.confirmed.revision || confirmed == self.view.revision {
+            self.confirmed_at = now;
+        }
+        self.unconfirmed.advance(&mut self.confirmed, confirmed);
+        self.view.hold_downs.tick(&self.confirmed, now);
+    }
+
+    /// For how long some gateway has kept released addresses from beginning their rest.
+    pub fn unconfirmed_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.confirmed_at)
+    }
+
+    fn advance_live(&mut self, now: Duration) {
+        if let Some(applied) = self.relays.applied(&self.view, now) {
+            self.live.advance(&mut self.view.live, applied.min(self.view.revision));
+        }
+    }
+
+    /// What each linked relay last reported.
+    pub fn relays(&self, now: Duration) -> impl Iterator<Item = (usize, RelayState)> {
+        self.relays.states(now)
+    }
+
+    /// Each enrolled gateway, and the highest revision that it is known to have confirmed.
+    pub fn gateways(&self) -> impl Iterator<Item = (HostId, Revision)> {
+        self.gateways.iter().map(|&gateway| (gateway, self.relays.confirmed(gateway)))
+    }
+
+    /// Writes that free NAT ranges whose rest is over. Nobody needs their answers.
+    pub fn reclaims(&mut self) -> Vec<Write> {
+        let write = |tenant| Write { work: Work::Reclaim(tenant), key: None, limited: false };
+        self.reclaims.next_round(&self.view).into_iter().map(write).collect()
+    }
+
+    /// Deletes old saved replies, and records the hold-downs that have ended, so that a restart does not
+    /// begin them again. Every server does this, and whatever the outcome, nothing needs to follow.
+    pub fn upkeep(&mut self) -> Vec<Transaction> {
+        let view = &self.view;
+        let blank = || Transaction { basis: view.revision, ..Transaction::default() };
+        let mut grants = blank();
+        let epoch = view.cleared_revision().epoch();
+        if epoch > view.confirmed_epoch {
+            grants.globals.push(GlobalKey::ConfirmedEpoch.holding(Some(&epoch)));
+        }
+        let epoch = view.hold_downs.addresses.passed.revision.epoch();
+        if epoch > view.rested_epoch {
+            grants.globals.push(GlobalKey::RestedEpoch.holding(Some(&epoch)));
+        }
+        let rested = view.pool.resting().filter(|&(tenant, at, _)| view.has_rested(tenant, at));
+        for (.., address) in rested.take(MAX_SWEPT_KEYS) {
+            let key = GlobalKey::Address(address);
+            grants.global_guards.push(key.holding(view.pool.get(address)));
+            grants.globals.push(key.holding(Some(&Claim::Rested(view.revision))));
+        }
+        let globals = self.expiry.due().take(MAX_SWEPT_KEYS).map(GlobalKey::deleted).collect();
+        let saved_replies = Transaction { globals, ..blank() };
+        let unsent = saved::sweep(view, self.last_tick);
+        [grants, saved_replies]
+            .into_iter()
+            .chain(unsent)
+            .filter(|upkeep| !upkeep.globals.is_empty())
+            .collect()
+    }
+}

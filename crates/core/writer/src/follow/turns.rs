@@ -1,0 +1,68 @@
+//! Lines of servers that wait to write the same tenant.
+//!
+//! A server that has just won a race for a tenant's head hears so first, and would win every
+//! later race too. So a loser sends a ticket through the store, where all servers see tickets in
+//! one order, and they take turns in that order. Turns are manners; safety is the head's guard.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meshgate_model::{Change, TenantId, Version};
+
+use crate::{View, global::Ticket};
+
+/// How long the first in line may take. It may have died, or found nothing to write.
+const TURN_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(super) struct Turns(BTreeMap<TenantId, Contention>);
+
+#[derive(Debug, Default)]
+struct Contention {
+    turn_began: Duration,
+    /// Each server's latest change, because its ticket may arrive after it.
+    served: BTreeMap<u64, Version>,
+}
+
+impl Turns {
+    pub fn on_ticket(&mut self, view: &mut View, ticket: Ticket, now: Duration) {
+        let contention = self.0.entry(ticket.tenant).or_default();
+        if let Some(head) = view.tenant(ticket.tenant).map(|tenant| tenant.head()) {
+            contention.served.insert(head.writer, head.version);
+        }
+        if contention.served.get(&ticket.server).is_some_and(|&served| served > ticket.since) {
+            return;
+        }
+        let line = view.lines.entry(ticket.tenant).or_default();
+        if line.is_empty() {
+            contention.turn_began = now;
+        }
+        if line.iter().all(|waiting| waiting.server != ticket.server) {
+            line.push(ticket);
+        }
+    }
+
+    pub fn on_change(&mut self, view: &mut View, change: &Change, now: Duration) {
+        let Some(contention) = self.0.get_mut(&change.tenant) else { return };
+        let server = change.head.writer;
+        contention.served.insert(server, change.head.version);
+        let Some(line) = view.lines.get_mut(&change.tenant) else { return };
+        if line.first().is_some_and(|first| first.server == server) {
+            contention.turn_began = now;
+        }
+        line.retain(|waiting| waiting.server != server);
+    }
+
+    pub fn tick(&mut self, view: &mut View, now: Duration) {
+        self.0.retain(|tenant, contention| {
+            if now < contention.turn_began + TURN_TIME {
+                return true;
+            }
+            contention.turn_began = now;
+            match view.lines.get_mut(tenant).filter(|line| line.len() > 1) {
+                Some(line) => drop(line.remove(0)),
+                None => drop(view.lines.remove(tenant)),
+            }
+            view.lines.contains_key(tenant)
+        });
+    }
+}

@@ -1,0 +1,178 @@
+//! The global keys: what API servers keep in the store outside any tenant.
+
+use std::{fmt, net::Ipv4Addr};
+
+use meshgate_model::{
+    DecodeError, GlobalWrite, ObjectRef, Revision, TenantId, Version, decode_stored, encode_stored,
+};
+use meshgate_schema::{Field, Proto, Schema};
+
+use crate::{
+    Position,
+    nova::saved::{SavedEvent, SavedKey},
+};
+
+/// The name of a global key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum GlobalKey {
+    /// A [`Claim`]. An address without one was never used.
+    Address(Ipv4Addr),
+    /// The [`SavedReply`]s of the writes in one change.
+    SavedReplies(TenantId, Version),
+    /// A [`SavedEvent`](crate::nova::saved::SavedEvent) that Nova has yet to be sent.
+    NovaEvent(SavedKey),
+    /// The latest [`Ticket`]. Every server sees each one go by, so none needs to stay.
+    Ticket,
+    /// The latest epoch that every gateway has confirmed.
+    ConfirmedEpoch,
+    /// The latest epoch that every gateway had confirmed a whole hold-down ago.
+    RestedEpoch,
+    /// Changes with every claim. Whoever relies on a subnet being unused guards it.
+    LastClaim,
+    /// Changes with every edit to an external network. Whoever claims an address guards it.
+    LastPoolEdit,
+}
+
+impl GlobalKey {
+    /// `None` for a key that is not an API server's.
+    pub fn parse(name: &str) -> Option<Self> {
+        let number = |hex| u64::from_str_radix(hex, 16).ok();
+        match name.split_once('/') {
+            Some(("address", address)) => address.parse().ok().map(Self::Address),
+            Some(("saved_replies", rest)) => {
+                let (tenant, version) = rest.split_once('/')?;
+                Some(Self::SavedReplies(TenantId(number(tenant)?), Version(number(version)?)))
+            }
+            Some(("nova", rest)) => {
+                let (port, server) = rest.split_once('/')?;
+                Some(Self::NovaEvent((
+                    ObjectRef::from_uuid(port.parse().ok()?)?,
+                    server.parse().ok()?,
+                )))
+            }
+            _ => [Self::Ticket, Self::LastClaim, Self::LastPoolEdit]
+                .into_iter()
+                .chain([Self::ConfirmedEpoch, Self::RestedEpoch])
+                .find(|key| key.to_string() == name),
+        }
+    }
+
+    /// A write of `value`, or a guard that it is there.
+    ///
+    /// A guard compares bytes, and unknown fields are not kept here. So a value that is guarded
+    /// may gain a field only with a new [`Format`](meshgate_model::Format).
+    pub fn holding<T: for<'a> Field<'a> + Clone>(self, value: Option<&T>) -> GlobalWrite {
+        (self.to_string(), value.map(|value| encode_stored(&(value.clone(),))))
+    }
+
+    pub fn deleted(self) -> GlobalWrite {
+        (self.to_string(), None)
+    }
+}
+
+impl fmt::Display for GlobalKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Address(address) => write!(f, "address/{address}"),
+            Self::SavedReplies(tenant, version) => {
+                write!(f, "saved_replies/{tenant}/{:x}", version.0)
+            }
+            Self::NovaEvent((port, server)) => write!(f, "nova/{}/{server}", port.uuid()),
+            Self::Ticket => f.write_str("ticket"),
+            Self::ConfirmedEpoch => f.write_str("confirmed-epoch"),
+            Self::RestedEpoch => f.write_str("rested-epoch"),
+            Self::LastClaim => f.write_str("last-claim"),
+            Self::LastPoolEdit => f.write_str("last-pool-edit"),
+        }
+    }
+}
+
+pub(crate) fn decode<T: for<'a> Field<'a>>(value: Option<&[u8]>) -> Result<Option<T>, DecodeError> {
+    value.map(|bytes| decode_stored(bytes).map(|(value,)| value)).transpose()
+}
+
+/// The state of a public address that has been used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+pub(crate) enum Claim {
+    /// This router or floating IP has it.
+    Held(ObjectRef),
+    /// This change gave it up. A gateway may not know yet, and replies may still be on their way.
+    Released(TenantId, Version),
+    /// Its hold-down was over at this revision, and any tenant may have it.
+    Rested(Revision),
+}
+
+impl Claim {
+    /// Whose quota the address counts against.
+    pub fn tenant(self) -> Option<TenantId> {
+        match self {
+            Self::Held(ObjectRef { tenant, .. }) | Self::Released(tenant, _) => Some(tenant),
+            Self::Rested(_) => None,
+        }
+    }
+}
+
+/// A server's request for the next turn at a tenant that others are writing too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+pub(crate) struct Ticket {
+    pub tenant: TenantId,
+    pub server: u64,
+    /// Any later change by that server uses the ticket up.
+    pub since: Version,
+}
+
+/// Stands for an `Idempotency-Key` and the project that sent it.
+pub(crate) type KeyDigest = [u8; 16];
+
+/// A saved reply, and the change that it was saved with.
+pub(crate) type StoredReply = (Position, SavedReply);
+
+/// The answer that a request with an `Idempotency-Key` got.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub(crate) struct SavedReply {
+    pub key: KeyDigest,
+    /// A digest of the request, to catch a key that is used for another.
+    pub request: [u8; 8],
+    pub status: u16,
+    pub body: KeptBody,
+}
+
+/// A resource's JSON is up to 50 times the size of its id, so a long body is kept as ids.
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+pub(crate) enum KeptBody {
+    Whole(Vec<u8>),
+    /// The body's one member, and the resource in it.
+    One(String, uuid::Uuid),
+    /// The body's one member, and the resources in it.
+    Many(String, Vec<uuid::Uuid>),
+}
+
+/// Adds the values of the global keys to a `.proto` file. Each is stored as a message's first field.
+pub fn describe_global_keys(proto: &mut Proto) {
+    proto.add::<Claim>().add::<Ticket>().add::<SavedReply>().add::<SavedEvent>();
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::Id;
+
+    use super::*;
+
+    #[test]
+    fn the_names_of_the_keys_never_change() {
+        let (tenant, server) = (TenantId(1), uuid::Uuid::from_u128(3));
+        let port = ObjectRef { tenant, id: Id(2) };
+        for (key, name) in [
+            (GlobalKey::Address(Ipv4Addr::new(198, 18, 0, 7)), "address/198.18.0.7"),
+            (GlobalKey::SavedReplies(tenant, Version(26)), "saved_replies/000000000000001/1a"),
+            (GlobalKey::NovaEvent((port, server)), &format!("nova/{}/{server}", port.uuid())),
+            (GlobalKey::Ticket, "ticket"),
+            (GlobalKey::ConfirmedEpoch, "confirmed-epoch"),
+            (GlobalKey::RestedEpoch, "rested-epoch"),
+            (GlobalKey::LastClaim, "last-claim"),
+            (GlobalKey::LastPoolEdit, "last-pool-edit"),
+        ] {
+            assert_eq!((key.to_string().as_str(), GlobalKey::parse(name)), (name, Some(key)));
+        }
+    }
+}

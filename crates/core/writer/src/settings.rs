@@ -1,0 +1,40 @@
+//! What an operator may choose.
+
+use std::time::Duration;
+
+use meshgate_neutron::{Quotas, ranges::RangeSizes};
+
+/// One API server's settings.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Tells this process from the other API servers. Draw it at random.
+    pub server: u64,
+    /// How many writes a second one tenant may make here, and in one burst. Admins are exempt.
+    pub writes_per_second: u32,
+    /// How long a released address rests between tenants, after the last gateway has confirmed the
+    /// release. A NAT range rests for as long, but for no more than 4 minutes.
+    pub hold_down: Duration,
+    /// How long an `Idempotency-Key` is remembered. Time without a store majority does not count.
+    pub saved_reply_time: Duration,
+    /// The limits of a tenant that has none of its own.
+    pub quotas: Quotas,
+    /// The largest IP packet that the network between hosts carries.
+    pub underlay_mtu: u16,
+    /// How many NAT ports a VM gets.
+    pub ranges: RangeSizes,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            server: 0,
+            writes_per_second: 20_000,
+            // A Linux server retransmits for 15.4 minutes before it gives up on a silent peer.
+            hold_down: Duration::from_secs(20 * 60),
+            saved_reply_time: Duration::from_secs(300),
+            quotas: Quotas::default(),
+            underlay_mtu: 1500,
+            ranges: RangeSizes::default(),
+        }
+    }
+}

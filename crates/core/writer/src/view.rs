@@ -1,0 +1,289 @@
+//! Everything that an API server knows at one moment.
+
+use std::{sync::Arc, time::Duration};
+
+use imbl::{OrdMap, OrdSet};
+use meshgate_model::{
+    Epoch, Format, Formats, Host, HostId, HostRef, HostRole, Id, Object, ObjectRef, Revision,
+    TenantId, Version,
+};
+use meshgate_neutron::{
+    Cloud, Quotas, Tenant,
+    state::{Key, Network, Port, Subnet},
+};
+use meshgate_wire::{stream::Devices, tunnel::OVERHEAD_BYTES};
+
+use crate::{
+    Chance, Settings,
+    global::{KeyDigest, StoredReply, Ticket},
+    hold_down::HoldDowns,
+    nova::saved::{SavedEvent, SavedKey},
+    pool::PublicPool,
+};
+
+/// The store at one revision, and how far the fleet has got. A clone is cheap and never changes.
+#[derive(Clone, Debug, Default)]
+pub struct View {
+    pub(crate) revision: Revision,
+    pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
+    pub(crate) external_tenants: OrdSet<TenantId>,
+    pub(crate) pool: PublicPool,
+    pub(crate) last_claim: Option<u64>,
+    pub(crate) last_pool_edit: Option<u64>,
+    pub(crate) confirmed_epoch: Epoch,
+    pub(crate) rested_epoch: Epoch,
+    /// The newest format that all the relays and their clients support.
+    pub(crate) format: Format,
+    pub(crate) saved_replies: OrdMap<(TenantId, KeyDigest), Arc<StoredReply>>,
+    /// The events that are saved for Nova, each with the time that this server first saw it.
+    pub(crate) nova_events: OrdMap<SavedKey, (SavedEvent, Duration)>,
+    /// The servers that wait for a turn at a tenant, first to last.
+    pub(crate) lines: OrdMap<TenantId, Vec<Ticket>>,
+    /// How many relays have each connected agent.
+    pub(crate) present: OrdMap<HostId, u32>,
+    /// The devices of each connected host that has listed them.
+    pub(crate) devices: OrdMap<HostId, Devices>,
+    /// The hosts that have just left a relay, most of them for another.
+    pub(crate) reconnecting: OrdMap<HostId, LastSeen>,
+    /// What every connected host has applied.
+    pub(crate) live: Watermark,
+    /// What every gateway has confirmed, and how long ago.
+    pub(crate) hold_downs: HoldDowns,
+}
+
+/// How full the public pools are, all together.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PoolUsage {
+    /// The addresses in the allocation pools of external networks.
+    pub size: usize,
+    /// Those that tenants have, and those that rest.
+    pub unavailable: usize,
+    /// Those that were released, and that no other tenant may have yet.
+    pub resting: usize,
+}
+
+/// How a host stood when it left its relay. Its ports keep their status by this for a moment, so
+/// that they do not read `DOWN` whenever an agent restarts or changes relays.
+#[derive(Clone, Debug)]
+pub(crate) struct LastSeen {
+    pub devices: Devices,
+    pub live: Watermark,
+    pub until: Duration,
+}
+
+/// A revision, with each tenant's version at it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Watermark {
+    pub revision: Revision,
+    pub versions: OrdMap<TenantId, Version>,
+}
+
+impl Watermark {
+    pub fn covers(&self, tenant: TenantId, version: Version) -> bool {
+        self.versions.get(&tenant).is_some_and(|&reached| version <= reached)
+    }
+}
+
+impl View {
+    /// The last transaction in it.
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Every connected host has applied all that it needs up to this.
+    pub fn live_revision(&self) -> Revision {
+        self.live.revision
+    }
+
+    /// Every gateway has confirmed all releases up to this.
+    pub fn cleared_revision(&self) -> Revision {
+        self.hold_downs.in_flight.passed.revision
+    }
+
+    /// One tenant, if it was ever written.
+    pub fn tenant(&self, id: TenantId) -> Option<&Tenant> {
+        self.tenants.get(&id).map(Arc::as_ref)
+    }
+
+    /// Every tenant but the fleet.
+    pub fn tenants(&self) -> impl Iterator<Item = &Tenant> {
+        self.tenants.values().map(Arc::as_ref).filter(|tenant| tenant.id() != TenantId::FLEET)
+    }
+
+    /// A tenant's version; zero if it was never written.
+    pub fn version(&self, id: TenantId) -> Version {
+        self.tenant(id).map_or(Version::ZERO, |tenant| tenant.head().version)
+    }
+
+    /// Every enrolled host and gateway, oldest first.
+    pub fn hosts(&self) -> impl Iterator<Item = (HostId, &Host)> {
+        self.tenant(TenantId::FLEET).into_iter().flat_map(Tenant::all).filter_map(as_host)
+    }
+
+    /// The host or gateway of this name.
+    pub fn host(&self, name: &str) -> Option<(HostId, &Host)> {
+        host_named(self.tenant(TenantId::FLEET)?, name)
+    }
+
+    /// Whether a relay has this agent.
+    pub fn is_present(&self, host: HostId) -> bool {
+        self.present.contains_key(&host)
+    }
+
+    /// Whether `host` is connected, and every connected host has this version if it needs it.
+    pub fn is_live(&self, host: HostId, tenant: TenantId, version: Version) -> bool {
+        self.is_present(host) && self.live.covers(tenant, version)
+    }
+
+    /// A host's devices, or `None` if it is not connected or has yet to list them.
+    pub fn devices(&self, host: HostId) -> Option<&Devices> {
+        self.devices.get(&host)
+    }
+
+    /// Whether a port's VM can talk: the hosts that need its binding have it, and its own host has
+    /// its device, with a VM at the other end. A VM runs on the host of its prepared binding for a
+    /// moment before that is activated, so a device there counts too.
+    pub fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
+        port.object.binding.is_some()
+            && port.object.placed_on().any(|host| self.runs_on(host, id, port))
+    }
+
+    fn runs_on(&self, host: HostId, id: ObjectRef, port: &Port) -> bool {
+        let connected = self.devices(host).filter(|_| self.is_present(host));
+        let last_seen = || self.reconnecting.get(&host).map(|last| (&last.devices, &last.live));
+        let known = connected.map(|devices| (devices, &self.live)).or_else(last_seen);
+        known.is_some_and(|(devices, live)| {
+            devices.get(id).is_some_and(|device| device.carrier)
+                && live.covers(id.tenant, port.placed_at)
+        })
+    }
+
+    /// Every port whose host has its binding and says that it has no device for it.
+    pub fn ports_without_device(&self) -> impl Iterator<Item = (ObjectRef, &Port)> {
+        let lacks_device = |(id, port): &(ObjectRef, &Port)| {
+            port.object.binding.is_some_and(|binding| {
+                self.devices(binding.host.id).is_some_and(|devices| devices.get(*id).is_none())
+                    && self.is_live(binding.host.id, id.tenant, port.placed_at)
+                    && !self.is_active(*id, port)
+            })
+        };
+        self.tenants()
+            .flat_map(|tenant| tenant.all().map(|(id, port)| (tenant.object_ref(id), port)))
+            .filter(lacks_device)
+    }
+
+    /// How many public addresses are held, or released and not yet free.
+    pub fn public_addresses(&self) -> usize {
+        self.pool.unavailable()
+    }
+
+    /// How full the public pools are.
+    pub fn pool_usage(&self) -> PoolUsage {
+        let mut size = 0;
+        for owner in self.external_tenants.iter().filter_map(|&id| self.tenant(id)) {
+            let networks = owner.find::<Network>(Key::External);
+            let subnets = networks.flat_map(|(id, _)| owner.naming::<Subnet>(id));
+            let pools = subnets.flat_map(|(_, subnet)| &subnet.pools);
+            size += pools.map(|pool| (pool.start..=pool.end).size_hint().0).sum::<usize>();
+        }
+        PoolUsage { size, unavailable: self.pool.unavailable(), resting: self.pool.resting().len() }
+    }
+
+    /// Whether an address that `tenant` gave up in `released` may go to another tenant.
+    pub(crate) fn has_rested(&self, tenant: TenantId, released: Version) -> bool {
+        self.hold_downs.addresses.passed.covers(tenant, released)
+    }
+
+    /// How long it is until it may, at least.
+    pub(crate) fn rest_left(&self, tenant: TenantId, released: Version) -> Duration {
+        self.hold_downs.addresses.wait_for(|reached| reached.covers(tenant, released))
+    }
+
+    /// After a restore, gateways may still act on grants that the store has forgotten.
+    pub fn may_grant(&self) -> bool {
+        self.confirmed_epoch.max(self.cleared_revision().epoch()) >= self.revision.epoch()
+    }
+
+    /// A restored store has forgotten who used which address since its backup, so every address
+    /// rests as if it had just been released. Returns how long that still lasts.
+    pub fn rest_left_after_restore(&self) -> Option<Duration> {
+        let (hold_down, epoch) = (&self.hold_downs.addresses, self.revision.epoch());
+        let is_over = self.rested_epoch.max(hold_down.passed.revision.epoch()) >= epoch;
+        (!is_over).then(|| hold_down.wait_for(|reached| reached.revision.epoch() >= epoch))
+    }
+}
+
+fn as_host((id, object): (Id, &Object)) -> Option<(HostId, &Host)> {
+    if let Object::Host(host) = object { Some((id.into(), host)) } else { None }
+}
+
+pub(crate) fn host_named<'a>(fleet: &'a Tenant, name: &str) -> Option<(HostId, &'a Host)> {
+    fleet.find(Key::named(name)).filter_map(as_host).find(|(_, host)| host.name == name)
+}
+
+/// A view, with the rest of what a request may ask about.
+#[derive(Clone, Copy)]
+pub struct RequestContext<'a> {
+    /// The state.
+    pub view: &'a View,
+    /// The server's settings.
+    pub settings: &'a Settings,
+    /// Where secrets, MACs and the choice of public addresses come from.
+    pub chance: &'a Chance,
+    /// The wall clock, for timestamps only.
+    pub unix_seconds: u64,
+    /// Where the client reaches the API, for links.
+    pub base_url: &'a str,
+}
+
+impl Cloud for RequestContext<'_> {
+    fn now(&self) -> u64 {
+        self.unix_seconds
+    }
+
+    fn random(&self) -> [u8; 16] {
+        self.chance.draw().to_le_bytes()
+    }
+
+    fn tenant(&self, id: TenantId) -> Option<Tenant> {
+        self.view.tenant(id).filter(|_| id != TenantId::FLEET).cloned()
+    }
+
+    fn tenants(&self) -> Vec<Tenant> {
+        self.view.tenants().cloned().collect()
+    }
+
+    fn external_tenants(&self) -> Vec<Tenant> {
+        self.view.external_tenants.iter().filter_map(|&id| self.tenant(id)).collect()
+    }
+
+    fn host(&self, name: &str) -> Option<HostRef> {
+        let (id, host) = self.view.host(name)?;
+        (host.role == HostRole::Host).then_some(HostRef { id, tunnel: host.tunnel })
+    }
+
+    fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
+        self.view.is_active(id, port)
+    }
+
+    fn public_addresses(&self, tenant: TenantId) -> usize {
+        self.view.pool.charged_to(tenant)
+    }
+
+    fn format(&self) -> Format {
+        // Until a relay has reported, only what every release supports may be used.
+        self.view.format.clamp(Formats::SUPPORTED.oldest, Formats::SUPPORTED.newest)
+    }
+
+    fn default_quotas(&self) -> Quotas {
+        self.settings.quotas
+    }
+
+    fn tunnel_mtu(&self) -> u16 {
+        self.settings.underlay_mtu.saturating_sub(OVERHEAD_BYTES as u16)
+    }
+
+    fn base_url(&self) -> String {
+        self.base_url.to_owned()
+    }
+}

@@ -1,0 +1,109 @@
+//! Turns writes into transactions, and the store's outcomes into answers.
+
+mod addresses;
+mod batch;
+mod group_commit;
+mod hosts;
+mod queue;
+mod saved_replies;
+mod throttle;
+
+use std::time::Duration;
+
+pub use group_commit::GroupCommit;
+use meshgate_model::{Host, HostId, RangeRequest, Revision, TenantId, Version};
+use meshgate_neutron::{Error, Request, Response};
+pub use queue::{Step, WriteQueue};
+pub use saved_replies::IdempotencyKey;
+
+/// A write is answered this long after it came, at the latest, if its write queue is ticked.
+pub const ANSWER_TIME: Duration = Duration::from_millis(4500);
+
+/// Something to change in one tenant.
+#[derive(Clone, Debug)]
+pub enum Work {
+    /// A write to the Networking API.
+    Request(Request),
+    /// A host's request about a port's NAT ranges.
+    Ranges(HostId, RangeRequest),
+    /// Frees the NAT ranges whose rest is over, and releases the addresses that this empties.
+    Reclaim(TenantId),
+    /// Adds hosts and gateways to the fleet. Those that are there already stay as they are.
+    Enrol(Vec<Host>),
+    /// Takes a host or gateway out of the fleet.
+    Remove {
+        /// Which.
+        name: String,
+        /// Even if ports are placed on it.
+        force: bool,
+    },
+}
+
+impl Work {
+    /// The tenant whose write queue it belongs in.
+    pub fn tenant(&self) -> TenantId {
+        match self {
+            Self::Request(request) => request.target().tenant,
+            Self::Ranges(_, ask) => ask.port.tenant,
+            Self::Reclaim(tenant) => *tenant,
+            Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
+        }
+    }
+}
+
+/// Work, with the terms on which it was asked for.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// What to do.
+    pub work: Work,
+    /// Makes it happen at most once, however often it is sent.
+    pub key: Option<IdempotencyKey>,
+    /// Whether it counts against the tenant's write limit.
+    pub limited: bool,
+}
+
+/// Where a write stands in history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    /// The tenant.
+    pub tenant: TenantId,
+    /// Its first version with the write in it.
+    pub version: Version,
+    /// A revision of the store with the write in it.
+    pub revision: Revision,
+}
+
+/// How a write ended: 2xx saved, 4xx or 503 never takes effect, 504 unknown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// For the client.
+    pub response: Response,
+    /// Present with a 2xx.
+    pub position: Option<Position>,
+    /// Whether this repeats the answer to an earlier request with the same key.
+    pub replayed: bool,
+}
+
+impl Answer {
+    fn at(response: Response, position: Position) -> Self {
+        Self { position: response.is_success().then_some(position), response, replayed: false }
+    }
+
+    /// Certainly not done.
+    pub fn unavailable(why: impl ToString) -> Self {
+        Error::unavailable(why.to_string()).into()
+    }
+
+    /// Done or not, or yet to be.
+    pub fn unknown() -> Self {
+        let message = "The store did not answer in time, and this change may or may not take \
+                       effect. Send it again with the same Idempotency-Key to find out.";
+        Error::new(504, "OutcomeUnknown", message).into()
+    }
+}
+
+impl From<Error> for Answer {
+    fn from(error: Error) -> Self {
+        Self { response: error.into(), position: None, replayed: false }
+    }
+}

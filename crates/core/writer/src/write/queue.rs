@@ -1,0 +1,350 @@
+//! One tenant's writes on one server: one transaction in flight, and a queue for the next.
+
+use std::{collections::VecDeque, mem, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use imbl::OrdMap;
+use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
+use meshgate_neutron::{Error, Response, Tenant};
+
+use super::{
+    ANSWER_TIME, Answer, Position, Work, Write,
+    batch::{Batch, Finished},
+    throttle::Throttle,
+};
+use crate::{
+    RequestContext, Settings, View,
+    global::{Claim, GlobalKey, SavedReply, Ticket},
+};
+
+/// A write that has waited this long is refused, rather than sent with no time left to hear back.
+const QUEUE_TIME: Duration = Duration::from_millis(4000);
+const MAX_QUEUED_WRITES: usize = 20_000;
+/// One lost race is chance. After this many in a row, the server asks for a turn.
+const LOSSES_BEFORE_TICKET: u32 = 2;
+
+/// What a write queue needs from the store.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Commit this, and call [`WriteQueue::on_outcome`].
+    Commit(Transaction),
+    /// Read the store's revision through a majority, and call [`WriteQueue::on_confirmed`].
+    Confirm,
+    /// Commit this. The outcome does not matter.
+    Announce(Transaction),
+}
+
+/// One tenant's writes on one server. `T` is whatever leads an answer back to its client.
+///
+/// After any call, and after any new view while it [`awaits_view`](Self::awaits_view), call
+/// [`poll`](Self::poll) until it gives nothing, and then [`answers`](Self::answers).
+pub struct WriteQueue<T> {
+    tenant: TenantId,
+    throttle: Throttle,
+    queue: VecDeque<Job<T>>,
+    in_flight: Option<InFlight<T>>,
+    /// Jobs that would change nothing, set aside until the view is known to be as new as they are.
+    awaiting_read: Vec<(Check, Job<T>)>,
+    /// Set by a conflict: the version that lost, and a check in case the tenant was not the cause.
+    conflict: Option<(Check, Version)>,
+    confirming: bool,
+    /// This write queue's saved changes, until the feed brings them.
+    unobserved: Option<Unobserved>,
+    last_saved: Version,
+    losses: u32,
+    has_ticket: bool,
+    answers: Vec<(T, Answer)>,
+}
+
+struct Job<T> {
+    write: Write,
+    /// Taken when the job is answered.
+    client: Option<T>,
+    came: Duration,
+    confirmed: bool,
+    /// Its batch was too large, and it may not be the one to blame.
+    alone: bool,
+}
+
+struct InFlight<T> {
+    jobs: Vec<(Job<T>, Response)>,
+    base: Version,
+    tenant: Tenant,
+    saved_replies: Vec<SavedReply>,
+    claims: OrdMap<Ipv4Addr, Claim>,
+}
+
+struct Unobserved {
+    revision: Revision,
+    tenant: Tenant,
+    saved_replies: Vec<(Position, SavedReply)>,
+    /// Oldest first. Without them the tenant's quota of public addresses would be counted short.
+    claims: Vec<(Revision, Ipv4Addr, Claim)>,
+}
+
+/// How far a wait for a current view has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Check {
+    Wanted,
+    Asked,
+    Until(Revision),
+}
+
+impl Check {
+    fn is_met(self, view: &View) -> bool {
+        matches!(self, Self::Until(revision) if revision <= view.revision)
+    }
+}
+
+impl<T> WriteQueue<T> {
+    /// An idle write queue.
+    pub fn new(tenant: TenantId) -> Self {
+        Self {
+            tenant,
+            throttle: Throttle::default(),
+            queue: VecDeque::new(),
+            in_flight: None,
+            awaiting_read: Vec::new(),
+            conflict: None,
+            confirming: false,
+            unobserved: None,
+            last_saved: Version::ZERO,
+            losses: 0,
+            has_ticket: false,
+            answers: Vec::new(),
+        }
+    }
+
+    /// Takes a write that reached the server at `came`. It gets exactly one answer.
+    pub fn submit(&mut self, write: Write, client: T, came: Duration, settings: &Settings) {
+        let rate = settings.writes_per_second;
+        let full = self.queue.len() + self.awaiting_read.len() >= MAX_QUEUED_WRITES;
+        if full || (write.limited && !self.throttle.admit(rate, came)) {
+            let message = format!("This project is over {rate} writes a second. Slow down.");
+            return self.answers.push((client, Error::new(429, "TooManyWrites", message).into()));
+        }
+        let client = Some(client);
+        self.queue.push_back(Job { write, client, came, confirmed: false, alone: false });
+    }
+
+    /// The answers that are ready.
+    pub fn answers(&mut self) -> impl Iterator<Item = (T, Answer)> {
+        self.answers.drain(..)
+    }
+
+    /// Whether it has nothing to do or to wait for, and so may be dropped.
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_none() && !self.confirming && !self.awaits_view()
+    }
+
+    /// Whether a newer view may let it go on.
+    pub fn awaits_view(&self) -> bool {
+        self.in_flight.is_none() && !(self.queue.is_empty() && self.awaiting_read.is_empty())
+    }
+
+    /// The next thing to ask of the store.
+    pub fn poll(&mut self, context: RequestContext<'_>) -> Option<Step> {
+        let step = self.in_flight.is_none().then(|| self.next_batch(context)).flatten();
+        step.or_else(|| self.ask_to_confirm())
+    }
+
+    fn next_batch(&mut self, context: RequestContext<'_>) -> Option<Step> {
+        let view = context.view;
+        self.catch_up(view);
+        if self.queue.is_empty() || self.conflict.is_some() {
+            return None;
+        }
+        let my_turn = self.is_my_turn(context);
+        if !self.has_ticket && (!my_turn || self.losses >= LOSSES_BEFORE_TICKET) {
+            return Some(self.take_ticket(context));
+        }
+        if !my_turn {
+            return None;
+        }
+        // The write queue's own last change need not wait for the feed.
+        let Some(unobserved) = &self.unobserved else { return self.decide(context) };
+        let tenants = view.tenants.update(self.tenant, Arc::new(unobserved.tenant.clone()));
+        let mut pool = view.pool.clone();
+        unobserved.claims.iter().for_each(|&(_, address, claim)| pool.set(address, Some(claim)));
+        self.decide(RequestContext { view: &View { tenants, pool, ..view.clone() }, ..context })
+    }
+
+    /// Ends the waits that this view meets.
+    fn catch_up(&mut self, view: &View) {
+        self.unobserved.take_if(|unobserved| unobserved.revision <= view.revision);
+        if let Some(unobserved) = &mut self.unobserved {
+            // A busy write queue may stay ahead of the feed for ever.
+            unobserved.saved_replies.retain(|(saved, _)| saved.revision > view.revision);
+            unobserved.claims.retain(|&(saved, ..)| saved > view.revision);
+        }
+        self.conflict
+            .take_if(|(check, lost)| check.is_met(view) || view.version(self.tenant) > *lost);
+        let met: Vec<_> =
+            self.awaiting_read.extract_if(.., |(check, _)| check.is_met(view)).collect();
+        self.requeue(met.into_iter().map(|(_, job)| Job { confirmed: true, ..job }));
+    }
+
+    fn is_my_turn(&self, context: RequestContext<'_>) -> bool {
+        let me = context.settings.server;
+        let mut line = context.view.lines.get(&self.tenant).into_iter().flatten();
+        let first = line.find(|ticket| ticket.server != me || ticket.since >= self.last_saved);
+        first.is_none_or(|ticket| ticket.server == me)
+    }
+
+    fn take_ticket(&mut self, RequestContext { view, settings, .. }: RequestContext<'_>) -> Step {
+        self.has_ticket = true;
+        let since = view.version(self.tenant).max(self.last_saved);
+        let ticket = Ticket { tenant: self.tenant, server: settings.server, since };
+        let globals = vec![GlobalKey::Ticket.holding(Some(&ticket))];
+        Step::Announce(Transaction { basis: view.revision, globals, ..Transaction::default() })
+    }
+
+    /// Decides queued jobs until they make a transaction, or run out.
+    fn decide(&mut self, context: RequestContext<'_>) -> Option<Step> {
+        let tenant = context.view.tenant(self.tenant).cloned();
+        let base = context.view.version(self.tenant);
+        let revision = self
+            .unobserved
+            .as_ref()
+            .map_or(context.view.revision, |unobserved| unobserved.revision);
+        let mut batch = Batch::new(context, tenant.unwrap_or_else(|| Tenant::new(self.tenant)));
+        let mut jobs: Vec<(Job<T>, Response)> = Vec::new();
+        while let Some(job) = self.queue.pop_front_if(|job| fits(job, &batch, &jobs)) {
+            if let Some(answer) = self.replay(&job.write, context) {
+                self.answer(job, answer);
+                continue;
+            }
+            // A host repeats its request, so it needs no more than what it has seen itself.
+            let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
+                || matches!(job.write.work, Work::Reclaim(_));
+            match batch.decide(&job.write, job.confirmed || seen) {
+                None => self.awaiting_read.push((Check::Wanted, job)),
+                // Even a refusal waits for the transaction if it may rest on writes in it.
+                Some(response) if batch.is_dirty() => jobs.push((job, response)),
+                Some(response) => {
+                    let position = Position { tenant: self.tenant, version: base, revision };
+                    self.answer(job, Answer::at(response, position));
+                }
+            }
+        }
+        if jobs.is_empty() {
+            return None;
+        }
+        let Finished { transaction, tenant, saved_replies, claims } = batch.finish();
+        self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, claims });
+        Some(Step::Commit(transaction))
+    }
+
+    fn replay(&self, write: &Write, context: RequestContext<'_>) -> Option<Answer> {
+        let key = write.key.as_ref()?;
+        let stored = context.view.saved_replies.get(&(self.tenant, key.digest)).map(Arc::as_ref);
+        let mut own = self.unobserved.iter().flat_map(|unobserved| &unobserved.saved_replies);
+        let saved_reply =
+            stored.or_else(|| own.find(|(_, saved_reply)| saved_reply.key == key.digest))?;
+        Some(key.replay(saved_reply, &context))
+    }
+
+    /// The store's answer to [`Step::Commit`].
+    pub fn on_outcome(&mut self, outcome: Outcome) {
+        let Some(in_flight) = self.in_flight.take() else { return };
+        self.has_ticket = false;
+        self.losses = if outcome == Outcome::Conflict { self.losses + 1 } else { 0 };
+        let (base, shared) = (in_flight.base, in_flight.jobs.len() > 1);
+        if let Outcome::Saved(revision) = outcome {
+            return self.on_saved(in_flight, revision);
+        }
+        let jobs = in_flight.jobs.into_iter().map(|(job, _)| job);
+        let answer = match outcome {
+            Outcome::Conflict => {
+                self.conflict = Some((Check::Wanted, base));
+                return self.requeue(jobs);
+            }
+            Outcome::Refused(Refusal::TooLarge) if shared => {
+                return self.requeue(jobs.map(|job| Job { alone: true, ..job }));
+            }
+            Outcome::Refused(why @ Refusal::TooLarge) => {
+                Error::new(413, "ChangeTooLarge", why.to_string()).into()
+            }
+            Outcome::Refused(why) => Answer::unavailable(why),
+            Outcome::Saved(_) | Outcome::Unknown => Answer::unknown(),
+        };
+        jobs.for_each(|job| self.answer(job, answer.clone()));
+    }
+
+    fn on_saved(&mut self, in_flight: InFlight<T>, revision: Revision) {
+        self.last_saved = in_flight.tenant.head().version;
+        let position = Position { tenant: self.tenant, version: self.last_saved, revision };
+        for (job, response) in in_flight.jobs {
+            self.answer(job, Answer::at(response, position));
+        }
+        let earlier =
+            self.unobserved.take().map(|unobserved| (unobserved.saved_replies, unobserved.claims));
+        let (mut saved_replies, mut claims) = earlier.unwrap_or_default();
+        claims.extend(
+            in_flight.claims.into_iter().map(|(address, claim)| (revision, address, claim)),
+        );
+        saved_replies
+            .extend(in_flight.saved_replies.into_iter().map(|saved_reply| (position, saved_reply)));
+        self.unobserved =
+            Some(Unobserved { revision, tenant: in_flight.tenant, saved_replies, claims });
+    }
+
+    fn checks(&mut self) -> impl Iterator<Item = &mut Check> {
+        let conflict = self.conflict.iter_mut().map(|(check, _)| check);
+        conflict.chain(self.awaiting_read.iter_mut().map(|(check, _)| check))
+    }
+
+    fn ask_to_confirm(&mut self) -> Option<Step> {
+        if self.confirming {
+            return None;
+        }
+        let wanted = self.checks().filter(|check| **check == Check::Wanted);
+        self.confirming = wanted.map(|check| *check = Check::Asked).count() > 0;
+        self.confirming.then_some(Step::Confirm)
+    }
+
+    /// The store's answer to [`Step::Confirm`]: `None` if no majority gave one.
+    pub fn on_confirmed(&mut self, revision: Option<Revision>) {
+        self.confirming = false;
+        if let Some(revision) = revision {
+            let asked = self.checks().filter(|check| **check == Check::Asked);
+            return asked.for_each(|check| *check = Check::Until(revision));
+        }
+        self.conflict.take_if(|(check, _)| *check == Check::Asked);
+        for (_, job) in self.awaiting_read.extract_if(.., |(check, _)| *check == Check::Asked) {
+            self.answers.extend(job.client.zip(Some(Answer::unavailable(Refusal::NoMajority))));
+        }
+    }
+
+    /// Answers what has waited too long. Call it about ten times a second unless idle.
+    pub fn tick(&mut self, now: Duration) {
+        // In case the ticket was lost, or its turn ran out.
+        self.has_ticket = false;
+        let flying = self.in_flight.iter_mut().flat_map(|in_flight| &mut in_flight.jobs);
+        for (job, _) in flying.filter(|(job, _)| now >= job.came + ANSWER_TIME) {
+            self.answers.extend(job.client.take().zip(Some(Answer::unknown())));
+        }
+        let is_late = |job: &Job<T>| now >= job.came + QUEUE_TIME;
+        let (mut late, waiting): (VecDeque<_>, _) =
+            mem::take(&mut self.queue).into_iter().partition(is_late);
+        self.queue = waiting;
+        late.extend(self.awaiting_read.extract_if(.., |(_, job)| is_late(job)).map(|(_, job)| job));
+        for job in late {
+            let why = "The store is too slow or has no majority. Nothing was changed; try again.";
+            self.answer(job, Answer::unavailable(why));
+        }
+    }
+
+    /// Puts jobs first in the queue, unless their clients have been told that time ran out.
+    fn requeue(&mut self, jobs: impl DoubleEndedIterator<Item = Job<T>>) {
+        jobs.rev().filter(|job| job.client.is_some()).for_each(|job| self.queue.push_front(job));
+    }
+
+    fn answer(&mut self, job: Job<T>, answer: Answer) {
+        self.answers.extend(job.client.zip(Some(answer)));
+    }
+}
+
+fn fits<T>(job: &Job<T>, batch: &Batch<'_>, taken: &[(Job<T>, Response)]) -> bool {
+    let Some((first, _)) = taken.first() else { return true };
+    !(first.alone || job.alone || batch.is_full() || batch.has_key_of(&job.write))
+}

@@ -1,0 +1,119 @@
+//! Public addresses: races for them, and the reuse rule.
+
+use meshgate_model::Outcome;
+use meshgate_writer::{GroupCommit, Step, Work, Write};
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+const ADDRESS: &str = "198.18.0.5";
+
+fn claim(rig: &Rig, project: &str, address: Option<&str>) -> Write {
+    let fields = json!({
+        "floating_network_id": rig.public, "floating_ip_address": address, "project_id": project,
+    });
+    write("admin", "POST", "floatingips", json!({"floatingip": fields}), None)
+}
+
+fn status(rig: &mut Rig, server: usize, address: Option<&str>) -> u16 {
+    rig.run(server, claim(rig, "b", address)).response.status
+}
+
+/// A pool of five addresses, one of which has just been released.
+fn after_a_release() -> Rig {
+    let mut rig = Rig::new("198.18.0.0/29");
+    let made = member(&rig.run(0, claim(&rig, "a", Some(ADDRESS))).response.body);
+    rig.confirm(&GATEWAYS);
+    rig.call("a", "DELETE", &format!("floatingips/{}", made["id"].as_str().unwrap()), Value::Null);
+    rig
+}
+
+#[test]
+fn of_two_racing_claims_one_wins() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    rig.pass(50);
+    let numbers = [(0, "a"), (1, "b")].map(|(s, p)| rig.submit(s, claim(&rig, p, Some(ADDRESS))));
+    let steps = [rig.poll(0), rig.poll(1)];
+    steps.into_iter().enumerate().for_each(|(server, steps)| rig.execute(server, steps));
+    assert_eq!([0, 1].map(|s| rig.finish(s, numbers[s]).response.status), [201, 409]);
+}
+
+#[test]
+fn a_group_commit_takes_claims_on_different_addresses_but_not_on_one() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    for (project, address) in [("a", ADDRESS), ("b", ADDRESS), ("c", "198.18.0.6")] {
+        let claim = claim(&rig, project, Some(address));
+        rig.submit(0, claim);
+    }
+    let mut group_commit = GroupCommit::default();
+    let added =
+        |(_, step): &(_, Step)| matches!(step, Step::Commit(next) if group_commit.add(next));
+    assert_eq!(rig.poll(0).into_iter().filter(added).count(), 2);
+    assert!(matches!(rig.store.commit(&group_commit.finish()), Outcome::Saved(_)));
+    assert_eq!(rig.get("admin", "floatingips").as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn no_time_frees_an_address_that_a_gateway_has_not_confirmed() {
+    let mut rig = after_a_release();
+    rig.confirm(&GATEWAYS[..1]);
+    rig.pass(600_000);
+    rig.keep_up();
+    rig.servers[2] = rig.boot(2);
+    rig.pass(2000);
+    assert_eq!([0, 1, 2].map(|server| status(&mut rig, server, Some(ADDRESS))), [409; 3]);
+    assert_eq!([0; 5].map(|_| status(&mut rig, 2, None)), [201, 201, 201, 201, 409]);
+
+    rig.confirm(&GATEWAYS);
+    rig.pass(900);
+    assert_eq!(status(&mut rig, 0, Some(ADDRESS)), 409, "the hold-down");
+    rig.pass(200);
+    assert_eq!(status(&mut rig, 0, Some(ADDRESS)), 201);
+}
+
+#[test]
+fn removing_the_silent_gateway_frees_it_and_the_store_says_so() {
+    let mut rig = after_a_release();
+    rig.run(0, plain(Work::Remove { name: GATEWAYS[1].into(), force: false }));
+    rig.confirm(&GATEWAYS[..1]);
+    rig.pass(1100);
+    rig.keep_up();
+    // A server that starts later needs no gateway's word for it, and no hold-down.
+    rig.servers[1] = rig.boot(1);
+    assert_eq!(rig.servers[1].cache.view().public_addresses(), 0);
+    assert_eq!(status(&mut rig, 1, Some(ADDRESS)), 201);
+}
+
+#[test]
+fn after_a_restore_nothing_is_granted_until_every_gateway_follows() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone();
+    rig.run(0, claim(&rig, "a", Some(ADDRESS)));
+    rig.confirm(&GATEWAYS);
+    rig.pass(2000);
+    rig.store = backup.restored();
+    assert_eq!(status(&mut rig, 0, None), 409);
+    rig.confirm(&GATEWAYS[..1]);
+    rig.pass(5000);
+    assert_eq!(status(&mut rig, 0, Some(ADDRESS)), 409);
+
+    rig.confirm(&GATEWAYS);
+    rig.pass(1100);
+    rig.keep_up();
+    // A server that starts later needs no gateway's word for it.
+    rig.servers[1] = rig.boot(1);
+    assert_eq!(status(&mut rig, 1, Some(ADDRESS)), 201);
+}
+
+#[test]
+fn a_claim_and_the_deletion_of_its_network_never_both_succeed() {
+    for first in [0, 1] {
+        let mut rig = Rig::new("198.18.0.0/24");
+        rig.pass(50);
+        let delete =
+            write("admin", "DELETE", &format!("networks/{}", rig.public), Value::Null, None);
+        let numbers = [rig.submit(0, claim(&rig, "a", None)), rig.submit(1, delete)];
+        assert!(rig.finish(first, numbers[first]).response.is_success());
+        assert!(!rig.finish(1 - first, numbers[1 - first]).response.is_success());
+    }
+}

@@ -1,0 +1,210 @@
+//! The rest of a released address or range, at its default length, and the quota that counts it.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::{NatRange, RangeNeed};
+use meshgate_writer::{Settings, Work};
+use serde_json::{Value, json};
+
+use crate::{
+    ranges::{blocks, ranges, request, sizes},
+    rig::*,
+};
+
+const MINUTE: u32 = 60_000;
+
+fn rig(pool: &str) -> Rig {
+    Rig::with_hold_down(pool, Settings::default().hold_down)
+}
+
+/// A member's request for a floating IP. Gives its id and address, or the refusal.
+fn claim(rig: &mut Rig, project: &str, address: Option<&str>) -> Result<(String, String), String> {
+    let fields = json!({"floating_network_id": rig.public, "floating_ip_address": address});
+    let post = write(project, "POST", "floatingips", json!({"floatingip": fields}), None);
+    let response = rig.run(0, post).response;
+    let text = |name: &str| member(&response.body)[name].as_str().unwrap().to_owned();
+    match response.status {
+        201 => Ok((text("id"), text("floating_ip_address"))),
+        _ => Err(text("message")),
+    }
+}
+
+fn release(rig: &mut Rig, project: &str, id: &str) {
+    rig.call(project, "DELETE", &format!("floatingips/{id}"), Value::Null);
+}
+
+/// Time passes with every gateway up, and with the servers' upkeep.
+fn wait(rig: &mut Rig, millis: u32) {
+    for _ in 0..millis / 1000 {
+        rig.confirm(&GATEWAYS);
+        rig.pass(1000);
+        rig.keep_up();
+    }
+}
+
+fn set_quota(rig: &mut Rig, limits: Value) {
+    rig.call("admin", "PUT", "quotas/a", json!({"quota": limits}));
+}
+
+fn unavailable(rig: &mut Rig) -> usize {
+    rig.feed(0);
+    rig.servers[0].cache.view().public_addresses()
+}
+
+#[track_caller]
+fn assert_refused<T: std::fmt::Debug>(result: Result<T, String>, words: &str) {
+    let message = result.unwrap_err();
+    assert!(message.contains(words), "{message}");
+}
+
+#[test]
+fn an_address_rests_20_minutes_and_a_restart_can_only_make_that_longer() {
+    let mut rig = rig("198.18.0.0/30");
+    let (id, address) = claim(&mut rig, "a", None).unwrap();
+    release(&mut rig, "a", &id);
+    wait(&mut rig, 10 * MINUTE);
+    assert_refused(claim(&mut rig, "b", Some(&address)), "Try again in 6");
+    assert_refused(claim(&mut rig, "b", None), "Try again in 6");
+
+    rig.servers[0] = rig.boot(0);
+    wait(&mut rig, 19 * MINUTE);
+    assert_refused(claim(&mut rig, "b", Some(&address)), "Try again in");
+    wait(&mut rig, 2 * MINUTE);
+    // The end of a rest is in the store.
+    rig.servers[0] = rig.boot(0);
+    assert_eq!(claim(&mut rig, "b", None).unwrap().1, address);
+}
+
+#[test]
+fn after_a_restore_every_address_rests_because_any_may_have_been_in_use() {
+    let mut rig = rig("198.18.0.0/24");
+    let (network, _) = rig.routed_network("c");
+    let backup = rig.store.clone();
+    let (_, address) = claim(&mut rig, "a", None).unwrap();
+    rig.store = backup.restored();
+    // Ranges wait only for the gateways.
+    let early = rig.vm(&network);
+    wait(&mut rig, 2000);
+    let late = rig.vm(&network);
+    assert_eq!([sizes(&rig, &early), sizes(&rig, &late)], [[0; 3], [512, 128, 0]]);
+    wait(&mut rig, 19 * MINUTE);
+    assert_refused(claim(&mut rig, "b", Some(&address)), "restored from a backup");
+    assert_refused(claim(&mut rig, "b", None), "Try again in");
+    wait(&mut rig, 2 * MINUTE);
+    rig.servers[0] = rig.boot(0);
+    claim(&mut rig, "b", Some(&address)).unwrap();
+}
+
+#[test]
+fn allocation_takes_the_never_used_and_then_the_longest_rested() {
+    let mut rig = Rig::new("198.18.0.0/29");
+    let mut released = Vec::new();
+    for project in ["a", "b", "c", "d"] {
+        let (id, address) = claim(&mut rig, project, None).unwrap();
+        release(&mut rig, project, &id);
+        released.push(address);
+        wait(&mut rig, 2000);
+    }
+    let taken = [0; 5].map(|_| claim(&mut rig, "e", None).unwrap().1);
+    assert_eq!(taken[1..], released);
+}
+
+#[test]
+fn with_a_gateway_dead_a_tenant_takes_back_its_own_and_churns_within_its_quota() {
+    let mut rig = rig("198.18.0.0/24");
+    set_quota(&mut rig, json!({"public_address": 3}));
+    let mut seen = BTreeSet::new();
+    for _ in 0..50 {
+        let (id, address) = claim(&mut rig, "a", None).unwrap();
+        release(&mut rig, "a", &id);
+        seen.insert(address);
+    }
+    assert_eq!((seen.len(), unavailable(&mut rig)), (3, 3));
+    assert_eq!(rig.get("a", "quotas/a/details")["public_address"]["used"], 3);
+    seen.iter().for_each(|address| drop(claim(&mut rig, "a", Some(address)).unwrap()));
+    assert_refused(claim(&mut rig, "a", None), "Quota exceeded");
+    rig.pass(MINUTE);
+    assert!(rig.servers[0].cache.unconfirmed_time(rig.now).as_secs() >= 60);
+    wait(&mut rig, 1000);
+    assert_eq!(rig.servers[0].cache.unconfirmed_time(rig.now).as_secs(), 0);
+}
+
+#[test]
+fn the_quota_is_exact_while_the_feed_is_late() {
+    let mut rig = rig("198.18.0.0/24");
+    set_quota(&mut rig, json!({"public_address": 2}));
+    rig.feed(0);
+    for _ in 0..5 {
+        let body = json!({"floatingip": {"floating_network_id": rig.public}});
+        rig.submit(0, write("a", "POST", "floatingips", body, None));
+        let steps = rig.poll(0);
+        rig.execute(0, steps);
+    }
+    assert_eq!(unavailable(&mut rig), 2);
+}
+
+#[test]
+fn a_range_rests_between_vms_even_if_their_router_gives_up_its_address_and_takes_it_back() {
+    let mut rig = rig("198.18.0.0/30");
+    let (network, router) = rig.routed_network("a");
+    let (deleted, kept) = (rig.vm(&network), rig.vm(&network));
+    let of = |rig: &Rig, vm: &str| blocks(&ranges(rig, vm)).collect::<BTreeSet<_>>();
+    let (first, second) = (of(&rig, &deleted), of(&rig, &kept));
+    rig.call("a", "DELETE", &format!("ports/{deleted}"), Value::Null);
+    for gateway in [Value::Null, json!({"network_id": rig.public})] {
+        let body = json!({"router": {"external_gateway_info": gateway}});
+        rig.call("a", "PUT", &format!("routers/{router}"), body);
+    }
+    wait(&mut rig, 3 * MINUTE);
+    for vm in [kept, rig.vm(&network)] {
+        assert_eq!(sizes(&rig, &vm), [512, 128, 0]);
+        assert!(of(&rig, &vm).is_disjoint(&(&first | &second)));
+    }
+    wait(&mut rig, 2 * MINUTE);
+    let late = rig.vm(&network);
+    assert_eq!(of(&rig, &late), first);
+}
+
+#[test]
+fn traffic_takes_neither_more_than_the_quota_nor_more_than_half_and_all_comes_back_unasked() {
+    for (floating_ips, most) in [(0, 10), (1000, 31)] {
+        let mut rig = rig("198.18.0.0/26");
+        set_quota(&mut rig, json!({"floatingip": floating_ips}));
+        let (network, _) = rig.routed_network("a");
+        let vms = [0; 25].map(|_| rig.vm(&network));
+        for vm in &vms {
+            let grow: Work = request(&rig, vm, RangeNeed::Grow { ports: u32::MAX });
+            rig.run(0, plain(grow));
+        }
+        assert_eq!(unavailable(&mut rig), most);
+        for vm in &vms {
+            rig.call("a", "DELETE", &format!("ports/{vm}"), Value::Null);
+        }
+        wait(&mut rig, 26 * MINUTE);
+        assert_eq!(unavailable(&mut rig), 1);
+    }
+}
+
+#[test]
+fn any_number_of_vms_can_boot_within_the_smallest_quota() {
+    let mut rig = rig("198.18.0.0/24");
+    set_quota(&mut rig, json!({"public_address": 1}));
+    let (network, _) = rig.routed_network("a");
+    let vms = [0; 500].map(|_| rig.vm(&network));
+    let active = |range: &NatRange| (range.first..=range.last).len() == 512;
+    assert!(vms.iter().all(|vm| ranges(&rig, vm).iter().any(active)));
+}
+
+#[test]
+fn a_member_takes_at_most_half_of_a_pool_unless_an_admin_has_set_its_quota() {
+    let mut rig = rig("198.18.0.0/24");
+    let mut taken: Vec<_> = std::iter::from_fn(|| claim(&mut rig, "a", None).ok()).collect();
+    assert_eq!(taken.len(), 127);
+    let (id, _) = taken.pop().unwrap();
+    release(&mut rig, "a", &id);
+    let other = (2..255).map(|last| format!("198.18.0.{last}"));
+    let refusals: Vec<_> = other.filter_map(|it| claim(&mut rig, "a", Some(&it)).err()).collect();
+    assert!(refusals.iter().any(|it| it.contains("Quota exceeded") && it.contains("Try again")));
+    set_quota(&mut rig, json!({"floatingip": 200}));
+    claim(&mut rig, "a", None).unwrap();
+}

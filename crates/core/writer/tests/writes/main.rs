@@ -1,0 +1,12 @@
+//! Real ledgers and write queues against a modelled store. Each test chooses who hears what, and when.
+
+#![allow(clippy::unwrap_used, clippy::panic, reason = "helpers of tests")]
+
+mod addresses;
+mod hold_down;
+mod nova;
+mod outcomes;
+mod ports;
+mod ranges;
+mod rig;
+mod store;

@@ -1,0 +1,244 @@
+//! What Nova is told, and when.
+
+use std::time::Duration;
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::stream::{Device, Progress};
+use meshgate_writer::{
+    Delivery,
+    EventName::{self, *},
+    Notifier,
+};
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+const SERVER: &str = "0b1f4f4e-5d0c-4a57-9c5e-3f1f6a8f2d10";
+const NOTHING: [EventName; 0] = [];
+
+/// One of Nova's ports on `host-0`, and the notifier of API server 0.
+struct Vm {
+    rig: Rig,
+    notifier: Notifier,
+    network: String,
+    port: ObjectRef,
+    path: String,
+}
+
+impl Vm {
+    fn bound() -> Self {
+        let mut rig = Rig::new("198.18.0.0/24");
+        let (network, _) = rig.routed_network("a");
+        let port = ObjectRef::from_uuid(rig.vm(&network).parse().unwrap()).unwrap();
+        let path = format!("ports/{}", port.uuid());
+        let mut vm = Self { rig, notifier: Notifier::new(0, 0), network, port, path };
+        vm.edit(json!({"device_id": SERVER, "device_owner": "compute:nova"}));
+        vm.report("host-0", None);
+        vm
+    }
+
+    fn running() -> Self {
+        let mut vm = Self::bound();
+        vm.report("host-0", Some((1, true)));
+        assert_eq!(vm.told(), [Plugged]);
+        vm
+    }
+
+    fn edit(&mut self, fields: Value) {
+        self.rig.call("admin", "PUT", &self.path, json!({"port": fields}));
+    }
+
+    /// Every host has every change, and this one has a TAP with this index and carrier.
+    fn report(&mut self, host: &str, tap: Option<(u32, bool)>) {
+        let (host, port) = (self.rig.agent(host), self.port);
+        let tap = tap.map(|(ifindex, carrier)| Device { port, ifindex, carrier, since: 1000 });
+        let (presence, devices) = (vec![(host, true)], vec![(host, Vec::from_iter(tap).into())]);
+        let applied = self.rig.store.revision;
+        self.progress(Progress { applied, presence, devices, ..Progress::default() });
+    }
+
+    fn progress(&mut self, progress: Progress) {
+        self.rig.feed(0);
+        self.rig.servers[0].cache.on_progress(0, &progress, self.rig.now);
+    }
+
+    /// The events that are due, to which Nova gives this answer.
+    fn answer(&mut self, status: Option<u16>) -> Vec<(EventName, Delivery)> {
+        self.rig.feed(0);
+        let (notifier, now) = (&mut self.notifier, self.rig.now);
+        notifier.observe(self.rig.servers[0].cache.view(), now);
+        let due = notifier.due(9, now);
+        due.iter().map(|event| (event.name, notifier.on_answer(event, status, now))).collect()
+    }
+
+    fn told(&mut self) -> Vec<EventName> {
+        let told = self.answer(Some(200)).into_iter().map(|(name, _)| name).collect();
+        self.notifier.cleanup().iter().for_each(|cleanup| drop(self.rig.store.commit(cleanup)));
+        told
+    }
+
+    fn restart(&mut self, unix_seconds: u64) {
+        self.rig.servers[0] = self.rig.boot(0);
+        self.notifier = Notifier::new(77, unix_seconds);
+    }
+
+    fn add_floating_ip(&mut self) -> String {
+        let floating = json!({"floating_network_id": self.rig.public, "port_id": self.port.uuid()});
+        self.rig.create("a", "floatingip", floating)
+    }
+
+    fn saved_events(&self) -> usize {
+        self.rig.store.snapshot().globals.iter().filter(|(key, _)| key.starts_with("nova/")).count()
+    }
+}
+
+#[test]
+fn nova_hears_of_each_device_that_a_vm_takes_or_leaves() {
+    let mut vm = Vm::bound();
+    for (tap, events) in [
+        (None, &[][..]),
+        (Some((1, false)), &[]),
+        (Some((1, true)), &[Plugged]),
+        (Some((1, true)), &[]),
+        // A rebuild, so quick that no report shows the port without a device.
+        (Some((2, true)), &[Plugged]),
+        (Some((2, false)), &[Unplugged]),
+        (None, &[]),
+    ] {
+        vm.report("host-0", tap);
+        assert_eq!(vm.told(), events, "{tap:?}");
+    }
+    assert_eq!(vm.saved_events(), 0);
+}
+
+#[test]
+fn a_move_is_announced_once_it_is_live_and_its_new_host_has_the_device() {
+    let mut vm = Vm::running();
+    let bindings = format!("{}/bindings", vm.path);
+    vm.rig.call("admin", "POST", &bindings, json!({"binding": {"host": "host-1"}}));
+    vm.report("host-1", None);
+    assert_eq!(vm.told(), NOTHING);
+    vm.report("host-1", Some((1, false)));
+    assert_eq!(vm.told(), [Plugged]);
+
+    vm.edit(json!({"binding:profile": {"migrating_to": "host-1"}}));
+    assert_eq!(vm.told(), NOTHING);
+    vm.report("host-1", Some((1, true)));
+    assert_eq!(vm.told(), [Plugged]);
+
+    vm.rig.call("admin", "PUT", &format!("{bindings}/host-1/activate"), json!({}));
+    assert_eq!(vm.told(), NOTHING);
+    vm.report("host-0", None);
+    assert_eq!(vm.told(), [Plugged]);
+}
+
+#[test]
+fn a_host_that_is_out_of_touch_for_a_while_causes_events_only_for_what_changed() {
+    for (tap, events) in [(Some((1, true)), &[][..]), (None, &[Unplugged])] {
+        let mut vm = Vm::running();
+        let presence = vec![(vm.rig.agent("host-0"), false)];
+        vm.progress(Progress { presence, ..Progress::default() });
+        assert_eq!(vm.told(), NOTHING);
+        vm.report("host-0", tap);
+        assert_eq!(vm.told(), events);
+    }
+}
+
+#[test]
+fn a_server_that_starts_repeats_only_the_recent_plugs() {
+    for (unix_seconds, events) in [(1300, &[Plugged][..]), (9000, &[])] {
+        let mut vm = Vm::running();
+        vm.restart(unix_seconds);
+        assert_eq!(vm.told(), NOTHING);
+        vm.report("host-0", Some((1, true)));
+        assert_eq!(vm.told(), events);
+        vm.report("host-0", None);
+        assert_eq!(vm.told(), [Unplugged]);
+    }
+}
+
+#[test]
+fn nova_hears_of_changes_to_what_it_caches() {
+    let mut vm = Vm::running();
+    let floating = vm.add_floating_ip();
+    assert_eq!(vm.told(), [Changed]);
+    vm.rig.call("a", "DELETE", &format!("floatingips/{floating}"), Value::Null);
+    assert_eq!(vm.told(), [Changed]);
+    vm.edit(json!({"fixed_ips": [{"ip_address": "10.9.9.9"}]}));
+    assert_eq!(vm.told(), [Changed]);
+    vm.edit(json!({"name": "other"}));
+    assert_eq!((vm.told(), vm.saved_events()), (vec![], 0));
+}
+
+#[test]
+fn a_deletion_outlives_the_server_that_saved_it() {
+    let mut vm = Vm::running();
+    vm.rig.call("a", "DELETE", &vm.path, Value::Null);
+    vm.restart(9000);
+    assert_eq!(vm.told(), NOTHING);
+    vm.rig.pass(2000);
+    assert_eq!((vm.told(), vm.saved_events()), (vec![Deleted], 0));
+}
+
+#[test]
+fn cleaning_up_after_one_event_spares_a_later_one() {
+    let mut vm = Vm::running();
+    vm.add_floating_ip();
+    assert_eq!(vm.answer(Some(200)), [(Changed, Delivery::Sent)]);
+    let late = vm.notifier.cleanup().unwrap();
+    vm.rig.call("a", "DELETE", &vm.path, Value::Null);
+    vm.rig.store.commit(&late);
+    assert_eq!(vm.told(), [Deleted]);
+}
+
+#[test]
+fn without_a_nova_saved_events_expire() {
+    let mut vm = Vm::bound();
+    vm.add_floating_ip();
+    for (wait, left) in [(3500, 1), (200, 0)] {
+        vm.rig.feed(0);
+        vm.rig.now += Duration::from_secs(wait);
+        vm.rig.pass(50);
+        vm.rig.keep_up();
+        assert_eq!(vm.saved_events(), left);
+    }
+}
+
+#[test]
+fn an_event_is_repeated_until_nova_takes_it_or_has_no_use_for_it() {
+    let mut vm = Vm::bound();
+    for (status, delivery) in [
+        (None, Delivery::Failed),
+        (Some(503), Delivery::Failed),
+        (Some(403), Delivery::Refused),
+        (Some(404), Delivery::Refused),
+        (Some(422), Delivery::Refused),
+        (Some(200), Delivery::Sent),
+    ] {
+        vm.rig.now += Duration::from_secs(16);
+        vm.report("host-0", Some((1, true)));
+        assert_eq!(vm.answer(status), [(Plugged, delivery)]);
+        assert_eq!(vm.told(), NOTHING);
+    }
+    vm.report("host-0", None);
+    assert_eq!(vm.answer(Some(404)), [(Unplugged, Delivery::Obsolete)]);
+}
+
+#[test]
+fn one_tenants_backlog_delays_neither_a_boot_nor_another_tenant() {
+    let mut vm = Vm::bound();
+    let (other, _) = vm.rig.routed_network("b");
+    for (project, network, ports) in [("a", vm.network.clone(), 20), ("b", other, 20)] {
+        for _ in 0..ports {
+            let port =
+                json!({"network_id": network, "device_id": SERVER, "device_owner": "compute:x"});
+            let port = vm.rig.create(project, "port", port);
+            vm.rig.call(project, "DELETE", &format!("ports/{port}"), Value::Null);
+        }
+    }
+    vm.report("host-0", Some((1, true)));
+    vm.notifier.observe(vm.rig.servers[0].cache.view(), vm.rig.now);
+    let due = vm.notifier.due(3, vm.rig.now);
+    assert_eq!(due[0].name, Plugged);
+    assert_ne!(due[1].port.tenant, due[2].port.tenant);
+}

@@ -1,0 +1,166 @@
+//! NAT port ranges.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshgate_model::{
+    NatRange, ObjectRef, RangeNeed, RangeRequest,
+    RangeState::{self, Active, Resting, Spare},
+    TenantId,
+};
+use meshgate_neutron::state::Port;
+use meshgate_writer::Work;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+fn object(id: &str) -> ObjectRef {
+    ObjectRef::from_uuid(id.parse().unwrap()).unwrap()
+}
+
+fn port(rig: &Rig, id: &str) -> meshgate_model::Port {
+    let ObjectRef { tenant, id } = object(id);
+    rig.servers[0].cache.view().tenant(tenant).unwrap().get::<Port>(id).unwrap().object.clone()
+}
+
+pub fn ranges(rig: &Rig, id: &str) -> Vec<NatRange> {
+    port(rig, id).detail.map(|detail| detail.ranges).unwrap_or_default()
+}
+
+/// How many ports a VM has that are active, spare and resting.
+pub fn sizes(rig: &Rig, id: &str) -> [usize; 3] {
+    let total = |state: RangeState| {
+        ranges(rig, id).iter().filter(|r| r.state == state).map(|r| (r.first..=r.last).len()).sum()
+    };
+    [Active, Spare, Resting].map(total)
+}
+
+pub fn request(rig: &Rig, id: &str, need: RangeNeed) -> Work {
+    let (binding, port) = (port(rig, id).binding.unwrap(), object(id));
+    let seen = rig.servers[0].cache.view().version(port.tenant);
+    Work::Ranges(binding.host.id, RangeRequest { port, generation: binding.generation, seen, need })
+}
+
+/// Asks twice, as a host does; the second time must change nothing.
+fn ask(rig: &mut Rig, id: &str, need: RangeNeed) {
+    let work = request(rig, id, need);
+    rig.run(0, plain(work.clone()));
+    let revision = rig.store.revision;
+    rig.run(0, plain(work));
+    assert_eq!(rig.store.revision, revision);
+}
+
+/// Every block of 64 ports that a range covers.
+pub fn blocks(ranges: &[NatRange]) -> impl Iterator<Item = (std::net::IpAddr, u16)> {
+    ranges.iter().flat_map(|r| (r.first..=r.last).step_by(64).map(|first| (r.address, first)))
+}
+
+#[test]
+fn a_vm_grows_over_several_addresses_which_all_go_back_with_the_gateway() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, router) = rig.routed_network("a");
+    let vm = rig.vm(&network);
+    assert_eq!(sizes(&rig, &vm), [512, 128, 0]);
+    ask(&mut rig, &vm, RangeNeed::Grow { ports: u32::MAX });
+    assert_eq!(sizes(&rig, &vm), [131_072, 128, 0]);
+    assert_eq!(blocks(&ranges(&rig, &vm)).collect::<BTreeSet<_>>().len(), 2050);
+    assert_eq!(rig.servers[0].cache.view().public_addresses(), 3);
+
+    let cleared = json!({"router": {"external_gateway_info": null}});
+    rig.call("a", "PUT", &format!("routers/{router}"), cleared);
+    assert_eq!(sizes(&rig, &vm), [0; 3]);
+    rig.confirm(&GATEWAYS);
+    rig.pass(1100);
+    rig.keep_up();
+    assert_eq!(rig.servers[0].cache.view().public_addresses(), 0);
+}
+
+#[test]
+fn lost_state_rests_the_old_ranges_until_the_host_releases_them() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let vm = rig.vm(&network);
+    let [active, spare] = ranges(&rig, &vm)[..] else { panic!("two ranges") };
+    ask(&mut rig, &vm, RangeNeed::Rotate { spare: spare.id });
+    assert_eq!(sizes(&rig, &vm), [128, 128, 512]);
+    ask(&mut rig, &vm, RangeNeed::Release { range: active.id });
+    assert_eq!(sizes(&rig, &vm), [128, 128, 0]);
+}
+
+#[test]
+fn ranges_move_with_the_vm_and_its_old_host_has_no_more_say() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let vm = rig.vm(&network);
+    let before = ranges(&rig, &vm);
+    let late = request(&rig, &vm, RangeNeed::Release { range: before[0].id });
+    for host in ["host-1", "host-0"] {
+        rig.call(
+            "admin",
+            "PUT",
+            &format!("ports/{vm}"),
+            json!({"port": {"binding:host_id": host}}),
+        );
+        rig.run(0, plain(late.clone()));
+        assert_eq!(ranges(&rig, &vm), before);
+    }
+}
+
+#[test]
+fn when_addresses_run_out_vms_get_less_and_then_still_boot() {
+    let mut rig = Rig::new("198.18.0.0/30");
+    let (network, _) = rig.routed_network("a");
+    let vms: Vec<_> = (0..160).map(|_| rig.vm(&network)).collect();
+    assert_eq!([0, 150, 159].map(|n| sizes(&rig, &vms[n])), [[512, 128, 0], [64, 64, 0], [0; 3]]);
+
+    rig.call("a", "DELETE", &format!("ports/{}", vms[0]), Value::Null);
+    rig.confirm(&GATEWAYS);
+    rig.pass(1100);
+    ask(&mut rig, &vms[159], RangeNeed::Grow { ports: 64 });
+    assert_eq!(sizes(&rig, &vms[159]), [64, 64, 0]);
+}
+
+/// A slow model: a block belongs to its last holder until the gateways have confirmed otherwise.
+#[test]
+fn under_churn_no_block_has_two_owners_in_any_gateways_eyes() {
+    let mut rig = Rig::new("198.18.0.0/28");
+    let (network, _) = rig.routed_network("a");
+    let (mut vms, mut owners) = (Vec::<String>::new(), BTreeMap::new());
+    let (mut ever, mut grants) = (BTreeSet::new(), 0);
+    let mut seed = 1u64;
+    let mut draw = |below: usize| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+        (seed >> 33) as usize % below
+    };
+    for _ in 0..2000 {
+        let chosen = draw(vms.len().max(1));
+        match (draw(20), vms.get(chosen).cloned()) {
+            (0..6, Some(_)) => {
+                rig.call("a", "DELETE", &format!("ports/{}", vms.remove(chosen)), Value::Null);
+            }
+            (6..9, Some(vm)) => ask(&mut rig, &vm, RangeNeed::Grow { ports: 512 << draw(7) }),
+            (9..11, Some(vm)) => {
+                for range in ranges(&rig, &vm).iter().take(1) {
+                    ask(&mut rig, &vm, RangeNeed::Release { range: range.id });
+                }
+            }
+            (11, _) => {
+                rig.confirm(&GATEWAYS);
+                rig.pass(1100);
+                owners.clear();
+            }
+            (12, _) => rig.servers[0] = rig.boot(0),
+            _ => vms.push(rig.vm(&network)),
+        }
+        for range in vms.iter().flat_map(|vm| ranges(&rig, vm)) {
+            for block in blocks(&[range]) {
+                assert_eq!(*owners.entry(block).or_insert(range.id), range.id, "{block:?}");
+                grants += usize::from(ever.insert((block, range.id)));
+            }
+        }
+    }
+    let distinct = ever.iter().map(|(block, _)| block).collect::<BTreeSet<_>>().len();
+    assert!(grants > 2 * distinct, "blocks must be reused, or this shows nothing");
+    let tenant = TenantId::of_project("a");
+    let rebuilt = rig.boot(1);
+    assert!(rebuilt.cache.view().tenant(tenant) == rig.servers[0].cache.view().tenant(tenant));
+}

@@ -1,0 +1,126 @@
+//! What each message from an agent or an API server leads to.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use meshgate_model::Format;
+use meshgate_sync::fanout::{Fanout, Presence, StreamId};
+use meshgate_sync::timing::Now;
+use meshgate_wire::stream::{FromAgent, FromApi, Progress, ToAgent, ToApi, put_message};
+
+/// An API server hears from a relay at least this often.
+const PROGRESS_HEARTBEAT: Duration = Duration::from_millis(400);
+
+/// The oldest unanswered query is forgotten beyond this many.
+const MAX_OPEN_QUERIES: usize = 1024;
+
+#[derive(Debug, Default)]
+struct ApiServer {
+    presence: Presence,
+    /// The last report, without the parts that always change.
+    told: Progress,
+    told_at: Now,
+}
+
+/// An operator's question on its way to an agent.
+#[derive(Debug)]
+struct OpenQuery {
+    id: u64,
+    agent: StreamId,
+    api: StreamId,
+    api_id: u64,
+}
+
+/// The API servers of a relay, and the messages under way between them and its agents.
+#[derive(Debug, Default)]
+pub(crate) struct MessageRouter {
+    apis: BTreeMap<StreamId, ApiServer>,
+    queries: VecDeque<OpenQuery>,
+    last_query: u64,
+    asks: usize,
+    /// Encoded messages for the server to write.
+    pub outbox: Vec<(StreamId, Vec<u8>)>,
+}
+
+impl MessageRouter {
+    pub fn on_agent(
+        &mut self,
+        fanout: &mut Fanout,
+        stream: StreamId,
+        message: FromAgent,
+        now: Now,
+    ) {
+        match message {
+            FromAgent::Hello { .. } | FromAgent::Unknown => {}
+            FromAgent::Applied => fanout.applied(stream),
+            FromAgent::Synced(revision) => fanout.synced(stream, revision),
+            FromAgent::Devices(devices) => fanout.set_devices(stream, devices),
+            FromAgent::Want(want) => fanout.want(stream, want, now),
+            FromAgent::Ranges(ask) => {
+                // In turn, so that a repeated request gets past a frozen API server.
+                self.asks = self.asks.wrapping_add(1);
+                let api = self.apis.keys().nth(self.asks % self.apis.len().max(1)).copied();
+                if let (Some(api), Some(host)) = (api, fanout.host_of(stream)) {
+                    self.tell(api, &ToApi::Ranges(host, ask));
+                }
+            }
+            FromAgent::Answer { id, body } => {
+                let index =
+                    self.queries.iter().position(|query| (query.id, query.agent) == (id, stream));
+                if let Some(query) = index.and_then(|index| self.queries.remove(index)) {
+                    self.tell(query.api, &ToApi::Answer { id: query.api_id, body: Some(body) });
+                }
+            }
+        }
+    }
+
+    pub fn on_api(&mut self, fanout: &Fanout, api: StreamId, message: FromApi, now: Now) {
+        match message {
+            FromApi::Hello { .. } => drop(self.apis.insert(api, ApiServer::default())),
+            FromApi::Unknown => {}
+            FromApi::Lags { id } => self.tell(api, &ToApi::Lags { id, hosts: fanout.lags(now) }),
+            FromApi::Query { id: api_id, host, body } => {
+                let Some(agent) = fanout.stream_of(host) else {
+                    return self.tell(api, &ToApi::Answer { id: api_id, body: None });
+                };
+                if self.queries.len() == MAX_OPEN_QUERIES {
+                    self.queries.pop_front();
+                }
+                self.last_query += 1;
+                self.queries.push_back(OpenQuery { id: self.last_query, agent, api, api_id });
+                let mut bytes = Vec::new();
+                put_message(&mut bytes, &ToAgent::Query { id: self.last_query, body: &body });
+                self.outbox.push((agent, bytes));
+            }
+        }
+    }
+
+    /// Tells each API server what changed.
+    pub fn report(&mut self, fanout: &Fanout, format: Format, now: Now) {
+        let mut due = Vec::new();
+        for (stream, api) in &mut self.apis {
+            let progress = Progress { format, ..fanout.progress(&mut api.presence, now) };
+            let (presence, devices) = Default::default();
+            let gist = Progress { stale_ms: 0, presence, devices, ..progress.clone() };
+            if gist != api.told
+                || !progress.presence.is_empty()
+                || !progress.devices.is_empty()
+                || api.told_at + PROGRESS_HEARTBEAT <= now
+            {
+                (api.told, api.told_at) = (gist, now);
+                due.push((*stream, progress));
+            }
+        }
+        due.into_iter().for_each(|(api, progress)| self.tell(api, &ToApi::Progress(progress)));
+    }
+
+    pub fn close(&mut self, stream: StreamId) {
+        self.apis.remove(&stream);
+    }
+
+    fn tell(&mut self, api: StreamId, message: &ToApi) {
+        let mut bytes = Vec::new();
+        put_message(&mut bytes, message);
+        self.outbox.push((api, bytes));
+    }
+}

@@ -1,0 +1,177 @@
+//! Whether a member may start on the disk that it has. Pure: it sees only what it is given.
+//!
+//! Raft is safe only if members remember what they acknowledged. With at most a minority of disks
+//! old or empty, every saved write is still on some disk, and so it is in the most advanced log.
+//! A member in doubt therefore starts only if no majority could then form without such a log.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+
+use super::quorum::{LastQuorum, outvoted};
+
+/// An entry of the Raft log. The order is the one that elections use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Log {
+    pub cluster_id: u64,
+    /// The latest term that the member took part in. A new cluster's first election is term 2.
+    pub term: u64,
+    pub last: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Disk {
+    Empty,
+    Damaged,
+    /// It had no vote, so no write depended on it.
+    Learner,
+    Voter(Log),
+}
+
+impl Disk {
+    /// Where a voter's log ends.
+    pub fn log_end(self) -> Option<Position> {
+        match self {
+            Self::Voter(log) => Some(log.last),
+            Self::Empty | Self::Damaged | Self::Learner => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Stage {
+    Waiting,
+    /// etcd keeps exiting on this disk.
+    Failing,
+    /// etcd runs, or is about to, and has no leader.
+    Started,
+    /// etcd has a leader, or cannot be shown to have none.
+    Led,
+}
+
+/// What one supervisor tells the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub disk: Disk,
+    pub stage: Stage,
+    /// `None` if the disk is a copy, or has no such record.
+    pub last_quorum: Option<LastQuorum>,
+}
+
+/// Stands in for the report of a member that no saved write depends on.
+const OUTVOTED: Report = Report { disk: Disk::Learner, stage: Stage::Waiting, last_quorum: None };
+
+/// What the supervisor of a member whose disk is not proved current knows.
+#[derive(Clone, Debug)]
+pub(super) struct Situation {
+    pub me: usize,
+    /// One for each member, `None` if its supervisor did not answer.
+    pub reports: Vec<Option<Report>>,
+    /// A majority confirmed a read while this member was not running.
+    pub others_have_majority: bool,
+    /// An operator vouched for this disk.
+    pub forced: bool,
+    /// Those picked to go first have had time to elect a leader and have not. One of them may
+    /// have lost its vote since its disk was written.
+    pub stalled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Decision {
+    /// Give up this identity and disk, and come back as a learner.
+    Rejoin,
+    /// Take part in the birth of the cluster.
+    Found,
+    Start,
+    Wait(Wait),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Wait {
+    /// For these members' reports.
+    Reports(Vec<usize>),
+    /// For others to form a majority.
+    Majority,
+    /// For an operator: too few disks hold this cluster's log.
+    Operator,
+}
+
+pub(super) fn decide(situation: &Situation) -> Decision {
+    let Situation { me, reports, .. } = situation;
+    if situation.others_have_majority {
+        return Decision::Rejoin;
+    }
+    let own = reports[*me];
+    if situation.forced && own.is_some_and(|own| matches!(own.disk, Disk::Voter(_))) {
+        return Decision::Start;
+    }
+    let stand_in = outvoted(*me, reports).then_some(OUTVOTED);
+    let Some(reports) = reports.iter().map(|it| it.or(stand_in)).collect::<Option<Vec<_>>>() else {
+        let silent = (0..reports.len()).filter(|&member| reports[member].is_none());
+        return Decision::Wait(Wait::Reports(silent.collect()));
+    };
+    // A leader may still count on entries that this disk has forgotten.
+    if reports[*me].stage == Stage::Failing || reports.iter().any(|it| it.stage == Stage::Led) {
+        return Decision::Wait(Wait::Majority);
+    }
+    if reports.iter().all(|report| is_unused(report.disk)) {
+        return if reports[*me].disk == Disk::Empty { Decision::Found } else { Decision::Start };
+    }
+    match positions(&reports) {
+        None => Decision::Wait(Wait::Operator),
+        Some(positions) if may_start(situation, &reports, &positions) => Decision::Start,
+        Some(_) => Decision::Wait(Wait::Majority),
+    }
+}
+
+pub(super) fn majority(members: usize) -> usize {
+    members / 2 + 1
+}
+
+fn is_unused(disk: Disk) -> bool {
+    matches!(disk, Disk::Empty | Disk::Voter(Log { term: 0 | 1, .. }))
+}
+
+/// The end of each voter's log, if a majority of disks belong to one cluster.
+fn positions(reports: &[Report]) -> Option<Vec<Option<Position>>> {
+    let log = |report: &Report| match report.disk {
+        Disk::Voter(log) => Some(log),
+        _ => None,
+    };
+    let within = |cluster_id| -> Vec<_> {
+        let last = |report| log(report).filter(|it| it.cluster_id == cluster_id).map(|it| it.last);
+        reports.iter().map(last).collect()
+    };
+    let mut candidates = reports.iter().filter_map(log).map(|log| within(log.cluster_id));
+    candidates.find(|positions| positions.iter().flatten().count() >= majority(reports.len()))
+}
+
+/// The most advanced logs start. Laggards make up the majority, and never are one by themselves.
+fn may_start(situation: &Situation, reports: &[Report], positions: &[Option<Position>]) -> bool {
+    let me = situation.me;
+    let best = positions.iter().flatten().max().copied();
+    if positions[me].is_none() || positions[me] == best {
+        return positions[me].is_some();
+    }
+    let (foremost, laggards): (Vec<_>, Vec<_>) = (0..reports.len())
+        .filter(|&member| reports[member].stage != Stage::Failing)
+        .filter(|&member| reports[member].disk != Disk::Learner)
+        .partition(|&member| positions[member] == best);
+    let rank = |member: usize| (positions[member], Reverse(member));
+    let goes_first = |&&other: &&usize| {
+        other != me && (reports[other].stage == Stage::Started || rank(other) > rank(me))
+    };
+    let laggards_with_me = laggards.iter().filter(goes_first).count() + 1;
+    let majority = majority(reports.len());
+    let needed = foremost.len() + laggards_with_me <= majority || situation.stalled;
+    needed && laggards_with_me < majority
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,119 @@
+use super::*;
+
+const EMPTY: Disk = Disk::Empty;
+
+fn log(index: u64) -> Disk {
+    Disk::Voter(Log { cluster_id: 1, term: 2, last: Position { term: 2, index } })
+}
+
+fn report(disk: Disk, stage: Stage) -> Report {
+    Report { disk, stage, last_quorum: None }
+}
+
+fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
+    disks.iter().map(|&disk| Some(report(disk, Stage::Waiting))).collect()
+}
+
+fn situation(me: usize, reports: &[Option<Report>]) -> Situation {
+    let reports = reports.to_vec();
+    Situation { me, reports, others_have_majority: false, forced: false, stalled: false }
+}
+
+fn decisions(reports: &[Option<Report>]) -> Vec<Decision> {
+    (0..reports.len()).map(|me| decide(&situation(me, reports))).collect()
+}
+
+const LATER: Decision = Decision::Wait(Wait::Majority);
+
+#[test]
+fn a_cluster_is_founded_only_if_no_disk_was_ever_used() {
+    assert_eq!(decisions(&waiting(&[EMPTY; 3])), vec![Decision::Found; 3]);
+    assert_eq!(decisions(&waiting(&[EMPTY])), [Decision::Found]);
+    let newborn = Disk::Voter(Log { term: 1, ..Log::default() });
+    assert_eq!(decisions(&waiting(&[EMPTY, newborn, EMPTY]))[0], Decision::Found);
+    for used in [log(9), Disk::Damaged, Disk::Learner] {
+        let operator = Decision::Wait(Wait::Operator);
+        assert_eq!(decisions(&waiting(&[EMPTY, EMPTY, used])), vec![operator; 3]);
+    }
+}
+
+#[test]
+fn one_silent_member_holds_up_those_in_doubt_until_an_operator_vouches() {
+    for (disk, if_forced) in [(log(5), true), (EMPTY, false)] {
+        let mut reports = waiting(&[disk; 3]);
+        reports[2] = None;
+        assert_eq!(decide(&situation(0, &reports)), Decision::Wait(Wait::Reports(vec![2])));
+        let forced = Situation { forced: true, ..situation(0, &reports) };
+        assert_eq!(decide(&forced) == Decision::Start, if_forced);
+        assert_eq!(decide(&Situation { others_have_majority: true, ..forced }), Decision::Rejoin);
+    }
+}
+
+#[test]
+fn the_most_advanced_majority_goes_first() {
+    use Decision::Start;
+    assert_eq!(decisions(&waiting(&[log(7), log(7), log(7)])), [Start, Start, Start]);
+    assert_eq!(decisions(&waiting(&[log(3), log(9), log(7)])), [LATER, Start, Start]);
+    assert_eq!(decisions(&waiting(&[log(9), log(9), log(7)])), [Start, Start, LATER]);
+    assert_eq!(decisions(&waiting(&[log(9), Disk::Learner, log(7)])), [Start, LATER, Start]);
+}
+
+#[test]
+fn another_clusters_disk_counts_for_nothing() {
+    let last = Position { term: 99, index: 99 };
+    let foreign = Disk::Voter(Log { cluster_id: 2, term: 99, last });
+    let expected = [LATER, Decision::Start, Decision::Start];
+    assert_eq!(decisions(&waiting(&[foreign, log(3), log(4)])), expected);
+}
+
+#[test]
+fn nobody_in_doubt_starts_under_a_leader() {
+    let mut reports = waiting(&[log(7); 3]);
+    reports[2] = Some(report(log(7), Stage::Led));
+    assert_eq!(decide(&situation(0, &reports)), LATER);
+}
+
+/// Tries every mix of disks and stages, for three members and for five.
+#[test]
+fn no_majority_with_a_doubted_member_lacks_the_best_log() {
+    let disks = [EMPTY, log(1), log(2), log(3)];
+    let stages = [Stage::Waiting, Stage::Started, Stage::Failing];
+    let kinds: Vec<_> = disks
+        .iter()
+        .flat_map(|&disk| stages.map(|stage| report(disk, stage)))
+        .filter(|report| report.disk != EMPTY || report.stage == Stage::Waiting)
+        .collect();
+    for members in [3, 5] {
+        for case in 0..kinds.len().pow(members) {
+            let kind = |member| kinds[case / kinds.len().pow(member) % kinds.len()];
+            let reports: Vec<_> = (0..members).map(kind).collect();
+            check_start_up(&reports, false);
+            check_start_up(&reports, true);
+        }
+    }
+}
+
+fn check_start_up(before: &[Report], stalled: bool) {
+    let index = |report: &Report| match report.disk {
+        Disk::Voter(log) => log.last.index,
+        _ => 0,
+    };
+    let best = before.iter().map(index).max().unwrap();
+    let mut after: Vec<_> = before.iter().copied().map(Some).collect();
+    let mut admitted_laggard = false;
+    for me in (0..before.len()).rev().chain(0..before.len()) {
+        let decision = decide(&Situation { stalled, ..situation(me, &after) });
+        if before[me].stage == Stage::Waiting && decision == Decision::Start {
+            after[me] = Some(Report { stage: Stage::Started, ..before[me] });
+            admitted_laggard |= index(&before[me]) < best;
+        }
+    }
+    let started = || after.iter().flatten().filter(|report| report.stage == Stage::Started);
+    let majority = majority(before.len());
+    let laggards = started().filter(|report| index(report) < best).count();
+    assert!(!admitted_laggard || laggards < majority, "unsafe: {before:?}");
+
+    let able = before.iter().filter(|report| report.disk != EMPTY).count() >= majority
+        && before.iter().all(|report| report.stage != Stage::Failing);
+    assert!(!able || started().count() >= majority, "stuck: {before:?}");
+}

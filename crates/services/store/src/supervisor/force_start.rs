@@ -1,0 +1,40 @@
+//! `meshgate force-start`: an operator takes the risk that a supervisor will not.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::anyhow;
+use meshgate_pki::Credentials;
+
+use super::config::first_of_three;
+use super::peers::{Ask, ask};
+use super::state::ForceStart;
+
+/// Starts a store member that is held back. If its disk is old, saved writes can be lost.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ForceStartArgs {
+    /// The member's address, as in --members
+    #[arg(long, value_name = "IP:PORT", value_parser = first_of_three)]
+    pub member: SocketAddr,
+    /// Folder with ca.pem, cert.pem and key.pem, from the store's authority
+    #[arg(long, value_name = "DIR")]
+    pub credentials: PathBuf,
+    /// Most disks are gone for good: rebuild the store from this member's alone
+    #[arg(long)]
+    pub alone: bool,
+}
+
+/// Passes the operator's word to the member's supervisor.
+pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
+    let credentials = Credentials::load(&args.credentials)?;
+    let word = Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current });
+    let answer: Result<(), String> = ask(args.member, &credentials, &word).await?;
+    answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
+    println!("{} is starting on its disk.", args.member);
+    println!(
+        "If that disk lacks changes that hosts have seen, they will ignore the store. To make them \
+         follow it, run `meshgate backup` and then `meshgate restore --replace`{}.",
+        if args.alone { "; after --alone, always do" } else { "" }
+    );
+    Ok(())
+}

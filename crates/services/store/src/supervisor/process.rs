@@ -1,0 +1,143 @@
+//! Starting and stopping etcd.
+
+use std::fmt;
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use meshgate_model::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
+use meshgate_pki::{CA_FILE, CERT_FILE, KEY_FILE};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Child;
+use tokio::time::timeout;
+
+use super::config::{Config, Member, raft_address};
+use super::data::DataDir;
+use crate::etcd::check_release;
+
+/// Time to hand over leadership. etcd would also wait for its watchers to leave, which they don't.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Election timeouts are drawn in whole heartbeats, so more of them means fewer split votes.
+const HEARTBEATS_PER_ELECTION: u64 = 12;
+
+/// More threads only spin, on a machine that the member shares.
+const MAX_THREADS: usize = 8;
+
+/// How etcd is to find its cluster.
+pub(super) enum Launch {
+    Resume,
+    Found,
+    /// With the members that the cluster has now, this one included.
+    Join(Vec<Member>),
+    /// Drop every other member.
+    Alone,
+}
+
+impl fmt::Display for Launch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Resume => "on its disk",
+            Self::Found => "for a new store",
+            Self::Join(_) => "as a learner",
+            Self::Alone => "as the only member",
+        })
+    }
+}
+
+/// Finds at once the mistakes that would otherwise look like a failing disk.
+pub(super) fn preflight(config: &Config) -> anyhow::Result<()> {
+    let etcd = &config.args.etcd;
+    let output = Command::new(etcd).arg("--version").output().with_context(|| {
+        format!("cannot run {}; `make build` leaves bin/etcd, name it with --etcd", etcd.display())
+    })?;
+    let output = String::from_utf8_lossy(&output.stdout);
+    let version = output.lines().find_map(|line| line.strip_prefix("etcd Version: "));
+    let version = version.with_context(|| format!("{} is not etcd", etcd.display()))?;
+    check_release(version).map_err(|reason| anyhow!(reason))?;
+    let addresses = [config.listen(), raft_address(config.listen())];
+    for address in addresses.into_iter().chain(config.args.etcd_metrics_listen) {
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    }
+    Ok(())
+}
+
+/// etcd stays in the supervisor's process group, and dies with the supervisor.
+pub(super) fn start(config: &Config, data: &DataDir, launch: &Launch) -> std::io::Result<Child> {
+    let mut command = Command::new(&config.args.etcd);
+    command.arg("--data-dir").arg(data.etcd_dir());
+    command.stdin(data.share_lock()?).stdout(Stdio::null());
+    command.args(cluster_flags(config, launch)).args(tuning_flags(config));
+    let metrics = config.args.etcd_metrics_listen;
+    command.args(metrics.map(|address| format!("--listen-metrics-urls=http://{address}")));
+    for side in ["", "peer-"] {
+        let file = |name| config.args.credentials.join(name);
+        command.arg(format!("--{side}client-cert-auth"));
+        command.arg(format!("--{side}trusted-ca-file")).arg(file(CA_FILE));
+        command.arg(format!("--{side}cert-file")).arg(file(CERT_FILE));
+        command.arg(format!("--{side}key-file")).arg(file(KEY_FILE));
+    }
+    command.envs(environment().into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
+    meshgate_sys::die_with_parent(&mut command);
+    tokio::process::Command::from(command).kill_on_drop(true).spawn()
+}
+
+pub(super) async fn stop(child: &mut Child) {
+    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+        let _ = kill_process(pid, Signal::TERM);
+    }
+    if timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+        let _ = child.kill().await;
+    }
+}
+
+/// Settings that an operator can override in the supervisor's environment.
+fn environment() -> [(&'static str, String); 3] {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    [
+        ("ETCD_LOG_LEVEL", "error".into()),
+        ("GOGC", "200".into()),
+        ("GOMAXPROCS", cores.min(MAX_THREADS).to_string()),
+    ]
+}
+
+fn cluster_flags(config: &Config, launch: &Launch) -> Vec<String> {
+    let own = config.own();
+    let (state, members) = match launch {
+        Launch::Found => ("new", &config.args.members[..]),
+        Launch::Join(members) => ("existing", &members[..]),
+        // etcd reads the members from its data. Should the data be gone, this cannot start.
+        Launch::Resume | Launch::Alone => ("existing", std::slice::from_ref(own)),
+    };
+    let members: Vec<_> =
+        members.iter().map(|it| format!("{}={}", it.name, it.peer_url())).collect();
+    vec![
+        format!("--name={}", own.name),
+        format!("--listen-client-urls=https://{}", config.listen()),
+        format!("--advertise-client-urls=https://{}", own.address),
+        format!("--listen-peer-urls=https://{}", raft_address(config.listen())),
+        format!("--initial-advertise-peer-urls={}", own.peer_url()),
+        format!("--initial-cluster={}", members.join(",")),
+        format!("--initial-cluster-state={state}"),
+        format!("--force-new-cluster={}", matches!(launch, Launch::Alone)),
+        format!("--max-learners={}", config.args.members.len()),
+        // The authority is the store's own. A peer's source address need not be in its certificate.
+        "--peer-skip-client-san-verification".into(),
+        // The supervisor changes members only under a majority. etcd's own check adds a 5 s wait.
+        "--strict-reconfig-check=false".into(),
+        // Sharing a TLS port with HTTP puts gRPC behind Go's slower, general HTTP/2 server.
+        "--listen-client-http-urls=https://127.0.0.1:0".into(),
+        "--enable-grpc-gateway=false".into(),
+    ]
+}
+
+fn tuning_flags(config: &Config) -> Vec<String> {
+    let election_ms = config.args.election_timeout_ms;
+    vec![
+        format!("--election-timeout={election_ms}"),
+        format!("--heartbeat-interval={}", election_ms / HEARTBEATS_PER_ELECTION),
+        format!("--max-txn-ops={MAX_TRANSACTION_KEYS}"),
+        format!("--max-request-bytes={}", MAX_TRANSACTION_BYTES + (1 << 20)),
+        format!("--quota-backend-bytes={}", config.quota_bytes()),
+    ]
+}

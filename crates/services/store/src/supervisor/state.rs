@@ -1,0 +1,100 @@
+//! What the supervisor's tasks share.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use meshgate_telemetry::Health;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::config::Config;
+use super::data::DataDir;
+use super::decision::{Disk, Report, Stage};
+use super::metrics::Metrics;
+use crate::etcd::Connection;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// An operator's word, good for one start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ForceStart {
+    /// This disk is current.
+    Current,
+    /// This disk is all that is left.
+    Alone,
+}
+
+pub(super) struct Supervisor {
+    pub config: Config,
+    pub data: Mutex<DataDir>,
+    pub stage: Mutex<Stage>,
+    pub forced: watch::Sender<Option<ForceStart>>,
+    pub metrics: Metrics,
+    pub health: Health,
+    said: Mutex<Option<String>>,
+}
+
+impl Supervisor {
+    pub fn new(config: Config, data: DataDir, stage: Stage) -> Self {
+        Self {
+            config,
+            data: Mutex::new(data),
+            stage: Mutex::new(stage),
+            forced: watch::Sender::new(None),
+            metrics: Metrics::default(),
+            health: Health::default(),
+            said: Mutex::default(),
+        }
+    }
+
+    /// The log is read now: others must not take a running member for less advanced than it is.
+    pub fn report(&self) -> Report {
+        let stage = *self.stage.lock();
+        let mut data = self.data.lock();
+        Report { stage, disk: data.inspect(), last_quorum: data.last_quorum() }
+    }
+
+    pub fn set_stage(&self, stage: Stage) {
+        *self.stage.lock() = stage;
+    }
+
+    pub fn force_start(&self, force_start: ForceStart) -> Result<(), String> {
+        let Report { stage, disk, .. } = self.report();
+        match (stage, disk, force_start) {
+            (Stage::Led, ..) => Err("it is already running under a leader".into()),
+            (Stage::Started, _, ForceStart::Current) => {
+                Err("it is running already; name a member that waits".into())
+            }
+            (_, Disk::Voter(_), _) => {
+                tracing::warn!(?force_start, "an operator forced this member to start");
+                self.forced.send_replace(Some(force_start));
+                Ok(())
+            }
+            _ => Err("it has no usable log; name a member that has one".into()),
+        }
+    }
+
+    /// Says, in the log and at `/healthz`, what the member waits for; or that it serves.
+    pub fn say(&self, waiting_for: Option<String>) {
+        let mut said = self.said.lock();
+        match &waiting_for {
+            _ if *said == waiting_for => return,
+            Some(reason) => {
+                tracing::info!("{reason}");
+                self.health.set_waiting(reason);
+            }
+            None => {
+                tracing::info!("serving");
+                self.health.set_ready();
+            }
+        }
+        *said = waiting_for;
+    }
+
+    pub async fn connect(&self, member: SocketAddr) -> anyhow::Result<Connection> {
+        let tls = Some(self.config.credentials.client_config());
+        Ok(timeout(CONNECT_TIMEOUT, Connection::open(&member.to_string(), &tls)).await??)
+    }
+}
