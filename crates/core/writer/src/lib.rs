@@ -1,15 +1,16 @@
 //! How an API server decides writes, with no I/O.
 //!
 //! ```text
-//!  store's feed, relays' progress --> StoreCache --> View --> WriteQueue (one a tenant) --> Step --> store
-//!                                                  |        ^ Write   | Answer
-//!                                                reads      '- client -'
+//!  store's feed,      --> StoreCache --> View --> WriteQueue (one per tenant) --> Step --> store
+//!  relays' progress                       |         ^ Write   | Answer
+//!                                       reads       '- client -'
 //! ```
 //!
-//! The [`StoreCache`] follows the store and publishes immutable [`View`]s. A [`WriteQueue`] decides one
-//! tenant's writes against the latest view, which may be stale, and relies on the store's guards
-//! to catch that. So a write costs one transaction and no read. Only an answer that writes
-//! nothing has no guard to vouch for it, and waits until the view is confirmed current.
+//! The [`StoreCache`] follows the store and publishes immutable [`View`]s. A [`WriteQueue`] decides
+//! one tenant's writes against the latest view, with optimistic concurrency: the view may be stale,
+//! and the transaction's conditions (etcd's compares) then make it fail. So a write costs one
+//! transaction and no read. An answer that writes nothing, such as a 404, has no transaction to check
+//! it. It waits until a linearizable read shows that the view is current.
 //!
 //! A [`Notifier`] compares one view with the next, to find what Nova must be told.
 //!

@@ -33,7 +33,7 @@ const SENDS_PER_TURN: usize = 512;
 const HANDSHAKES_PER_TURN: usize = 2;
 const PROBES_PER_TURN: usize = 256;
 
-/// A long fan-out looks at the store's feed this often, for a change with more urgent subscribers.
+/// A long fan-out looks at the store's feed this often, for a change with more urgent recipients.
 const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
 
 const REPORT_PERIOD: Duration = Duration::from_millis(100);

@@ -145,7 +145,8 @@ impl Fanout {
         }
     }
 
-    /// Lets a host linger in a tenant that it does not hold, if one of its VMs lately ran there.
+    /// Sends a host a tenant that it does not hold, for a short while, if one of the tenant's VMs ran
+    /// on it lately. The host needs the tenant's key to answer that VM's new host.
     pub(super) fn subscribe_temporarily(&mut self, stream: StreamId, id: TenantId, now: Now) {
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         let names =

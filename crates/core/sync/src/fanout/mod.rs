@@ -59,7 +59,7 @@ struct Followers {
 #[derive(Debug, Default)]
 pub struct Fanout {
     catalog: Catalog,
-    /// When the question was put that the store's leader last confirmed.
+    /// When the last read began that showed this copy to be complete.
     fresh_at: Option<Now>,
     subscribers: BTreeMap<StreamId, Subscriber>,
     by_host: BTreeMap<HostId, StreamId>,
@@ -94,7 +94,7 @@ impl Fanout {
         self.fresh_at.map_or(u32::MAX, |at| whole_ms(now.saturating_sub(at)))
     }
 
-    /// The leader said, in answer to a question put at `asked_at`, that nothing is missing.
+    /// A linearizable read that began at `asked_at` showed that this copy lacks nothing.
     pub fn confirm_fresh(&mut self, revision: Revision, asked_at: Now, now: Now) {
         self.catalog.revision = self.catalog.revision.max(revision);
         self.fresh_at = self.fresh_at.max(Some(asked_at));

@@ -8,7 +8,8 @@ use std::{
 use super::StreamId;
 use crate::timing::{MERGE_PERIOD, Now};
 
-/// A queue of agents that are served now. Whoever is in none waits for its turn on the [`Wheel`].
+/// How urgently an agent is served, most urgent first. An agent that is in none of these queues
+/// waits for its turn in the periodic round (see [`Wheel`]).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
     /// A change's own hosts, the gateways, and hosts whose traffic waits for it.
@@ -23,7 +24,8 @@ pub(super) enum Priority {
     Join,
 }
 
-/// The 3 s are owed to every agent, so a storm of urgent sends leaves one in this many to turns.
+/// Every agent must have a change within 3 s. So however many urgent sends wait, one send in this
+/// many goes to the periodic round.
 const TURN_EVERY: u64 = 3;
 
 #[derive(Debug, Default)]

@@ -1,4 +1,4 @@
-//! What a relay knows about one agent: what it holds, what it is owed, and what it has confirmed.
+//! What a relay knows about one agent: what it holds, what it lacks, and what it has confirmed.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -34,8 +34,8 @@ pub(super) struct Backlog {
     pub since: Now,
 }
 
-/// When an agent started without proof of what it held before. A copy that the store's leader has
-/// confirmed since then is no older than that.
+/// The start of an agent that does not know which versions it held before, as after a reboot. Once
+/// the store's leader has confirmed this relay's copy after that moment, the copy is at least as new.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Reboot {
     at: Now,

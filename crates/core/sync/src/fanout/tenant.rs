@@ -118,7 +118,7 @@ struct Tombstone {
     was_ever_public: bool,
 }
 
-/// A host's share in a tenant.
+/// How many of a tenant's objects refer to one host.
 #[derive(Debug, Default)]
 struct HostRefs {
     /// How many objects it is sent the detail of.

@@ -58,7 +58,8 @@ pub struct Resume {
 /// How long a relay remembers a [`Want`].
 pub const WANT_LIFE: Duration = Duration::from_secs(1);
 
-/// A hint that puts a host in the fast lane for one thing. Nothing depends on an answer.
+/// A priority hint: it asks the relay to send one thing at once, instead of merging it with later
+/// changes. It only saves time, so it needs no answer and may be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
 pub struct Want {
     /// In which tenant.

@@ -1,4 +1,4 @@
-//! Messages between a relay and an API server: who has applied what, and errands for agents.
+//! Messages between a relay and an API server: who has applied what, and requests to and from agents.
 
 use meshgate_model::{Format, Formats, HostId, RangeRequest, Revision};
 use meshgate_schema::Schema;

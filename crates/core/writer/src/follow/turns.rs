@@ -1,8 +1,9 @@
-//! Lines of servers that wait to write the same tenant.
+//! Fair retry between API servers that write the same tenant, in the manner of a ticket lock.
 //!
-//! A server that has just won a race for a tenant's head hears so first, and would win every
-//! later race too. So a loser sends a ticket through the store, where all servers see tickets in
-//! one order, and they take turns in that order. Turns are manners; safety is the head's guard.
+//! A server whose compare-and-swap has just succeeded learns the new version first, and so would win
+//! every later race too. A server that keeps losing therefore writes a ticket to the store. All servers
+//! see tickets in one order, and take turns in that order. This is only for fairness: the condition
+//! on the tenant's version keeps writes correct even if a server ignores its turn.
 
 use std::{collections::BTreeMap, time::Duration};
 

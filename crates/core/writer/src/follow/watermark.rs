@@ -1,5 +1,5 @@
-//! Hosts report progress in store revisions, and objects are dated in tenant versions. A watermark tracker
-//! translates the one into the other.
+//! Hosts report progress in store revisions, while objects are dated in tenant versions. This turns
+//! a revision that everyone has reached into a watermark: the version reached in each tenant.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,7 +7,7 @@ use meshgate_model::{Revision, TenantId, Version};
 
 use crate::view::Watermark;
 
-/// Past this many changes (a gateway has been down for long) they are merged to one a tenant.
+/// Past this many changes (a gateway has been down for long) they are merged to one per tenant.
 const MAX_WAITING_CHANGES: usize = 1 << 19;
 
 /// The changes that have yet to be reached, oldest first.

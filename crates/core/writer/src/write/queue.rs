@@ -19,7 +19,7 @@ use crate::{
 /// A write that has waited this long is refused, rather than sent with no time left to hear back.
 const QUEUE_TIME: Duration = Duration::from_millis(4000);
 const MAX_QUEUED_WRITES: usize = 20_000;
-/// One lost race is chance. After this many in a row, the server asks for a turn.
+/// After this many conflicts in a row, the server takes a ticket and waits for its turn.
 const LOSSES_BEFORE_TICKET: u32 = 2;
 
 /// What a write queue needs from the store.
@@ -42,12 +42,14 @@ pub struct WriteQueue<T> {
     throttle: Throttle,
     queue: VecDeque<Job<T>>,
     in_flight: Option<InFlight<T>>,
-    /// Jobs that would change nothing, set aside until the view is known to be as new as they are.
+    /// Jobs that would write nothing. Each waits until a read shows that the view has every write
+    /// which was acknowledged before the job came.
     awaiting_read: Vec<(Check, Job<T>)>,
-    /// Set by a conflict: the version that lost, and a check in case the tenant was not the cause.
+    /// The last compare-and-swap failed at this version. Retry when the cache has passed it, or after
+    /// a linearizable read, in case a global key was the cause.
     conflict: Option<(Check, Version)>,
     confirming: bool,
-    /// This write queue's saved changes, until the feed brings them.
+    /// Changes that this queue has saved and that the cache has not observed yet.
     unobserved: Option<Unobserved>,
     last_saved: Version,
     losses: u32,
@@ -61,7 +63,7 @@ struct Job<T> {
     client: Option<T>,
     came: Duration,
     confirmed: bool,
-    /// Its batch was too large, and it may not be the one to blame.
+    /// Its batch was too large for the store, so it is tried in a transaction of its own.
     alone: bool,
 }
 
@@ -297,9 +299,13 @@ impl<T> WriteQueue<T> {
         if self.confirming {
             return None;
         }
-        let wanted = self.checks().filter(|check| **check == Check::Wanted);
-        self.confirming = wanted.map(|check| *check = Check::Asked).count() > 0;
-        self.confirming.then_some(Step::Confirm)
+        let mut is_wanted = false;
+        for check in self.checks().filter(|check| **check == Check::Wanted) {
+            *check = Check::Asked;
+            is_wanted = true;
+        }
+        self.confirming = is_wanted;
+        is_wanted.then_some(Step::Confirm)
     }
 
     /// The store's answer to [`Step::Confirm`]: `None` if no majority gave one.

@@ -1,4 +1,4 @@
-//! Real ledgers and write queues against a modelled store. Each test chooses who hears what, and when.
+//! Real caches and write queues against a modelled store. Each test chooses who hears what, and when.
 
 #![allow(clippy::unwrap_used, clippy::panic, reason = "helpers of tests")]
 

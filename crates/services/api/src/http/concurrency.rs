@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// Projects share this many limits by a hash, so nothing is kept for each project.
+/// Projects share this many semaphores by a hash, so nothing is kept for each project.
 const LIMITS: usize = 256;
 const REQUESTS_PER_LIMIT: usize = 4;
 

@@ -21,7 +21,7 @@ const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// Less than the time that an API server keeps in hand for a write that it has queued for long.
 const READ_FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// What a tenant's history says about the version that a change tried to write.
+/// Who wrote the version that a change tried to write, according to the tenant's history.
 enum Author {
     Ours(Revision),
     Anothers,
@@ -43,7 +43,7 @@ impl Client {
         }
         let author = async || self.author(transaction.changes.first()?, token, deadline).await;
         // Whether an earlier attempt may have been applied, or may yet be.
-        let mut in_doubt = false;
+        let mut may_be_applied = false;
         let refusal = loop {
             let route = timeout_at(deadline, self.router.route()).await;
             let (Ok(route), true) = (route, Instant::now() < deadline) else {
@@ -56,9 +56,9 @@ impl Client {
                     let epoch = transaction.basis.epoch();
                     return Outcome::Saved(Revision::new(epoch, done.header.revision));
                 }
-                Ok(_) if in_doubt => return settle(author().await, Outcome::Unknown),
+                Ok(_) if may_be_applied => return settle(author().await, Outcome::Unknown),
                 Ok(_) => return Outcome::Conflict,
-                Err(CallError::NoSpace) if in_doubt => {
+                Err(CallError::NoSpace) if may_be_applied => {
                     return settle(author().await, Outcome::Unknown);
                 }
                 Err(CallError::NoSpace) => {
@@ -68,11 +68,11 @@ impl Client {
                 Err(CallError::Rejected(reason)) => break Refusal::Rejected(reason),
                 Err(CallError::NotTaken(_)) => {}
                 Err(_) if transaction.changes.is_empty() => return Outcome::Unknown,
-                Err(CallError::Uncertain(_) | CallError::Compacted) => in_doubt = true,
+                Err(CallError::Uncertain(_) | CallError::Compacted) => may_be_applied = true,
             }
             self.router.pause().await;
         };
-        if in_doubt { Outcome::Unknown } else { Outcome::Refused(refusal) }
+        if may_be_applied { Outcome::Unknown } else { Outcome::Refused(refusal) }
     }
 
     /// Walks back through the tenant's heads to the change's version. `None` if it cannot.

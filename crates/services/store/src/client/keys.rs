@@ -1,7 +1,7 @@
 //! Where things are kept under the prefix.
 //!
 //! ```text
-//! epoch key                          the epoch; put by every transaction
+//! tip                          the epoch key; put by every transaction
 //! restoring                    which restore may write the next epoch
 //! e/EPOCH/t/TENANT             the tenant's head; put once for each version
 //! e/EPOCH/t/TENANT/ID          a record

@@ -15,7 +15,7 @@ const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// More would take the leader's cores from writes when many readers start at once.
 const PARALLEL_PAGES: usize = 4;
 
-/// The epoch key, and a revision of etcd at which it was the epoch key.
+/// The epoch key's value, and a revision of etcd at which it had that value.
 #[derive(Clone, Copy)]
 pub(crate) struct TipRead {
     pub epoch_key: EpochKey,

@@ -1,4 +1,4 @@
-//! Holds back a member in doubt: gathers what [`decide`] needs, until it allows a start.
+//! Holds back a member whose disk is unverified: gathers what [`decide`] needs, until it allows a start.
 
 use std::time::Duration;
 

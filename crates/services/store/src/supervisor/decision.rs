@@ -2,7 +2,7 @@
 //!
 //! Raft is safe only if members remember what they acknowledged. With at most a minority of disks
 //! old or empty, every saved write is still on some disk, and so it is in the most advanced log.
-//! A member in doubt therefore starts only if no majority could then form without such a log.
+//! So a member whose disk is unverified starts only if no majority could then form without such a log.
 
 use std::cmp::Reverse;
 
@@ -75,7 +75,7 @@ pub(super) struct Situation {
     pub reports: Vec<Option<Report>>,
     /// A majority confirmed a read while this member was not running.
     pub others_have_majority: bool,
-    /// An operator vouched for this disk.
+    /// An operator has said that this disk is current, with `meshgate force-start`.
     pub forced: bool,
     /// Those picked to go first have had time to elect a leader and have not. One of them may
     /// have lost its vote since its disk was written.

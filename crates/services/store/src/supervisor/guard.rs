@@ -75,7 +75,7 @@ impl RollbackGuard {
             fs::write(&draft, serde_json::to_vec(&self.evidence(data, mark)?)?)?;
             fs::rename(&draft, &self.path)
         };
-        // A rollback guard that has fallen behind would vouch for an old disk.
+        // A rollback guard that has fallen behind would pass an old disk as current.
         write().inspect_err(|_| drop(self.forget()))?;
         self.recorded = Some(mark.clone());
         Ok(())

@@ -40,7 +40,7 @@ use self::process::Launch;
 use self::state::{ForceStart, Supervisor};
 
 const WITNESS_INTERVAL: Duration = Duration::from_millis(50);
-/// This many short runs in a row put the disk in doubt.
+/// This many short runs in a row make the disk count as unverified.
 const MAX_SHORT_RUNS: u32 = 2;
 const SHORT_RUN: Duration = Duration::from_secs(30);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);

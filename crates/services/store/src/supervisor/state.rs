@@ -17,7 +17,7 @@ use crate::etcd::Connection;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// An operator's word, good for one start.
+/// An operator's override, which applies to one start only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ForceStart {
     /// This disk is current.

@@ -38,7 +38,7 @@ pub(super) async fn enrol(admin: Admin, body: Body) -> Result<Reply, Reply> {
 
 pub(super) async fn remove(admin: Admin) -> Result<Reply, Reply> {
     let force = admin.parameter("force")?.unwrap_or(false);
-    // Whether it has ports is a question about other tenants, which no guard vouches for.
+    // Whether it has ports is a question about other tenants, and the transaction's conditions do not cover them.
     admin.server.engine.current().await?;
     Ok(write(&admin, Work::Remove { name: admin.host.clone(), force }, admin.key.clone()).await)
 }
