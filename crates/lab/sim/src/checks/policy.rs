@@ -44,7 +44,9 @@ pub fn stands(connection: &Connection, history: &History) -> bool {
 /// Whether one change has replaced all of a VM's NAT ranges. Its router then gave up its gateway and
 /// took one again, perhaps with the same address, and no state shows the gap.
 fn has_new_ranges_only(party: Party, since: Version, history: &History) -> bool {
-    let Some(vm) = party else { return false };
+    let Some(vm) = party.filter(|vm| history.gateway_removals.contains(&vm.tenant)) else {
+        return false;
+    };
     let ranges = |state: &State| -> Vec<Id> {
         let detail = state.port(vm.id).and_then(|port| port.detail.as_ref());
         detail.iter().flat_map(|detail| &detail.ranges).map(|range| range.id).collect()

@@ -103,7 +103,7 @@ impl Clients {
     }
 
     /// Returns `None` if the cloud offers nothing to do it to.
-    pub fn run(&mut self, errand: Errand, history: &History, io: &mut Io) -> Option<()> {
+    pub fn run(&mut self, errand: Errand, history: &mut History, io: &mut Io) -> Option<()> {
         if let Errand::Retry(number) = errand {
             return (!self.calls[number].is_settled).then(|| self.attempt(number, io));
         }
@@ -117,6 +117,14 @@ impl Clients {
             _ => io.random.random_range(0..self.projects.len()),
         };
         let (method, path, mut body) = self.compose(errand, project, history, &mut io.random)?;
+        let tenant = TenantId::of_project(&self.projects[project].name);
+        match errand {
+            Errand::RollBack(vm) => _ = history.binding_deletions.insert(vm),
+            Errand::ToggleGateway if history.latest(tenant)?.is_external() => {
+                history.gateway_removals.insert(tenant);
+            }
+            _ => {}
+        }
         let number = self.calls.len();
         let creates = method == "POST" && !path.contains('/');
         if creates {

@@ -207,7 +207,11 @@ impl Guests {
 
     /// A rollback that loses a race with an activation deletes the active binding. Another request
     /// in the same change may bind the port again, and then only its history shows the gap.
+    /// That history is written by the code under test, so a gap alone must not end the checks.
     fn destroy_if_unbound(&mut self, id: ObjectRef, port: &Port, history: &History) {
+        if !history.binding_deletions.contains(&id) {
+            return;
+        }
         let [.., before, now] = history.since(id.tenant, Version::ZERO) else { return };
         let was = before.port(id.id).and_then(|port| port.binding);
         let earlier = port.detail.iter().flat_map(|detail| &detail.previous);

@@ -1,7 +1,10 @@
 //! Every version that the store has had of every tenant. It is what users go by, and what the
 //! checks hold agents against.
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use meshgate_model::{Change, Id, Object, ObjectRef, Port, TenantId, Version};
 
@@ -45,12 +48,18 @@ impl State {
 }
 
 #[derive(Debug, Default)]
-pub struct History(BTreeMap<TenantId, Vec<State>>);
+pub struct History {
+    states: BTreeMap<TenantId, Vec<State>>,
+    /// Ports with a binding that a client has asked to delete. No other port may become unbound.
+    pub binding_deletions: BTreeSet<ObjectRef>,
+    /// Tenants that have asked to remove their router's gateway. No other may lose its NAT ranges.
+    pub gateway_removals: BTreeSet<TenantId>,
+}
 
 impl History {
     /// Adds the next version, or with `is_whole`, one that builds on nothing.
     pub fn push(&mut self, change: &Change, is_whole: bool) {
-        let states = self.0.entry(change.tenant).or_default();
+        let states = self.states.entry(change.tenant).or_default();
         let mut state = states.last().filter(|_| !is_whole).cloned().unwrap_or_default();
         state.version = change.head.version;
         for (id, record) in &change.records {
@@ -63,12 +72,12 @@ impl History {
     }
 
     pub fn latest(&self, tenant: TenantId) -> Option<&State> {
-        self.0.get(&tenant)?.last()
+        self.states.get(&tenant)?.last()
     }
 
     /// `version` and all later ones, oldest first.
     pub fn since(&self, tenant: TenantId, version: Version) -> &[State] {
-        let states = self.0.get(&tenant).map_or(&[][..], Vec::as_slice);
+        let states = self.states.get(&tenant).map_or(&[][..], Vec::as_slice);
         &states[states.partition_point(|state| state.version < version)..]
     }
 

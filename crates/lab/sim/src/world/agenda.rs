@@ -193,7 +193,7 @@ impl World {
             let held = self.held_by_vms();
             return self.guests.speak(vm, &self.history, held, &mut self.io);
         }
-        self.clients.run(errand, &self.history, &mut self.io);
+        self.clients.run(errand, &mut self.history, &mut self.io);
         for (delay, errand) in std::mem::take(&mut self.clients.follow_ups) {
             if self.io.now + delay < self.scenario.storm_ends {
                 self.plan(self.io.now + delay, Event::Errand(errand));
