@@ -264,14 +264,17 @@ impl World {
                 })
         };
         // Without the store, a host that lost its state may have no NAT range that it knows is unused.
+        // The gateways can tell it that its spare is, unless one has restarted or the store was restored.
+        let is_spare_known = is_record_whole && faults().all(|it| it.fault != Fault::Restore);
         let outage = self.scenario.outage_begins..self.io.now;
         let may_lack_ranges = |guests: &Guests, vm| {
-            self.scenario.faults_in(outage.clone()).any(|fault| match *fault {
-                Fault::Kill(Node::Agent(host), Damage::PowerLoss) => {
-                    guests.has_run_on(Some(vm), host)
-                }
-                _ => false,
-            })
+            !is_spare_known
+                && self.scenario.faults_in(outage.clone()).any(|fault| match *fault {
+                    Fault::Kill(Node::Agent(host), Damage::PowerLoss) => {
+                        guests.has_run_on(Some(vm), host)
+                    }
+                    _ => false,
+                })
         };
         let excuses = (may_bar_datagrams, may_lack_ranges);
         let state = (&mut self.guests, &self.history);
