@@ -13,10 +13,10 @@ endif
 
 .PHONY: build product guest demo test lint explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
 
-build: bin/etcd ## Build bin/meshgate, bin/meshgate-agent and bin/etcd
-	$(CARGO) build --release -p meshgate-cli
+build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
+	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
 	$(CARGO) rustc --profile agent -p meshgate-agent --bin meshgate-agent -- $(AGENT_FLAGS)
-	install $(TARGET)/release/meshgate $(TARGET)/agent/meshgate-agent bin/
+	install $(TARGET)/release/meshgate $(TARGET)/release/meshgate-lab $(TARGET)/agent/meshgate-agent bin/
 
 product: bin/etcd ## Build what real machines run into bin/product/, with nothing of the lab
 	$(CARGO) build --release -p meshgate-cli

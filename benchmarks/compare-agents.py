@@ -24,7 +24,7 @@ EVEN = ["traffic.source_zipf", "traffic.target_zipf", "tenants.size_zipf"]
 
 def install(folder, builds):
     """The launcher looks for the agent beside itself, and finds a script that picks a build."""
-    for name in ("meshgate", "etcd"):
+    for name in ("meshgate", "meshgate-lab", "etcd"):
         shutil.copy(ROOT / "bin" / name, folder)
     for index, build in enumerate(builds):
         shutil.copy(build, folder / f"agent-{index}")

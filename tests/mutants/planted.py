@@ -47,9 +47,10 @@ def build_with(hooks):
         lib.write("pub mod planted;\n")
     for hook in hooks:
         plant(hook)
-    build("build", "-p", "meshgate-cli", "-p", "meshgate-agent")
+    build("build", "-p", "meshgate-cli", "-p", "meshgate-lab", "-p", "meshgate-agent")
     BIN.mkdir(exist_ok=True)
-    for program in [TARGET / "debug/meshgate", TARGET / "debug/meshgate-agent", ROOT / "bin/etcd"]:
+    built = [TARGET / "debug" / name for name in ("meshgate", "meshgate-lab", "meshgate-agent")]
+    for program in [*built, ROOT / "bin/etcd"]:
         shutil.copy(program, BIN)
 
 

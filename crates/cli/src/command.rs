@@ -2,12 +2,12 @@
 
 use std::io::Write;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{CommandFactory, Parser, Subcommand};
 use meshgate_telemetry::LogFormat;
 
 use crate::exit::{self, Exit};
-use crate::{cluster, guest, operator};
+use crate::operator;
 
 /// Isolated virtual networks for every tenant of a cloud, with no central controller.
 #[derive(Parser)]
@@ -15,22 +15,30 @@ use crate::{cluster, guest, operator};
 pub struct Cli {
     #[command(subcommand)]
     pub command: Command,
+    #[command(flatten)]
+    pub log: LogArgs,
+}
+
+/// The flags that every command takes.
+#[derive(clap::Args)]
+pub struct LogArgs {
     /// How log lines look; RUST_LOG sets their level
     #[arg(long, global = true, env = "MESHGATE_LOG_FORMAT", default_value = "text")]
     #[arg(value_name = "FORMAT", display_order = 900)]
     pub log_format: LogFormat,
 }
 
+// The commands of the lab are here only to be listed by `--help`; see lab.rs.
 #[derive(Subcommand)]
 pub enum Command {
     /// Start a whole cluster on this machine
-    Up(cluster::UpArgs),
+    Up,
     /// Stop a cluster that `up` started, and keep its data
-    Down(cluster::DownArgs),
+    Down,
     /// Show a small cluster at work, and remove it
     Demo,
     /// Run a small VM on a port of such a cluster, without root
-    Guest(guest::Args),
+    Guest,
 
     /// Show the store, relays, gateways and hosts, and who lags
     Status(operator::status::Args),
@@ -67,12 +75,9 @@ pub enum Command {
     Relay(meshgate_relay::Args),
 
     /// Start a cluster, play a workload file against it, and report
-    #[command(
-        after_help = "Example:\n  meshgate bench workloads/corvale.toml --scale 0.05 --out /tmp/run"
-    )]
-    Bench(meshgate_bench::BenchArgs),
+    Bench,
     /// Make one report from the result files of a benchmark's machines
-    Merge(meshgate_bench::MergeArgs),
+    Merge,
 
     /// Print a script that completes commands and flags
     #[command(after_help = "Example:\n  source <(meshgate completion bash)")]
@@ -85,10 +90,9 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> Result<Exit> {
         Ok(match self {
-            Self::Up(args) => cluster::up(args).await?.into(),
-            Self::Down(args) => cluster::down(args).await?.into(),
-            Self::Demo => meshgate_demo::play().await?.into(),
-            Self::Guest(args) => guest::run(args).await?.into(),
+            Self::Up | Self::Down | Self::Demo | Self::Guest | Self::Bench | Self::Merge => {
+                bail!("this command is in meshgate-lab; put its name first")
+            }
             Self::Status(args) => operator::status::run(args).await?.into(),
             Self::Wait(args) => operator::wait::run(args).await?.into(),
             Self::Trace(args) => operator::trace::run(args).await?.into(),
@@ -103,16 +107,15 @@ impl Command {
             Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
-            Self::Bench(args) => meshgate_bench::bench(args).await?.into(),
-            Self::Merge(args) => meshgate_bench::merge(args).await?.into(),
-            Self::Completion { shell } => print_completion(shell)?.into(),
+            Self::Completion { shell } => print_completion(shell, Cli::command())?.into(),
         })
     }
 }
 
-fn print_completion(shell: clap_complete::Shell) -> Result<()> {
+/// Prints the script that completes `commands` in `shell`.
+pub fn print_completion(shell: clap_complete::Shell, mut commands: clap::Command) -> Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Cli::command(), "meshgate", &mut script);
+    clap_complete::generate(shell, &mut commands, "meshgate", &mut script);
     Ok(std::io::stdout().write_all(&script)?)
 }
 

@@ -2,7 +2,6 @@
 
 use std::process::ExitCode;
 
-use meshgate_bench::report::Verdict;
 use meshgate_client::StatusCode;
 
 /// The part of `--help` that explains [`Exit`].
@@ -16,6 +15,7 @@ Exit codes:
   5  a benchmark run is invalid: its generator lagged, lost frames, or checked nothing";
 
 /// How a command ended.
+#[allow(missing_docs, reason = "HELP explains each")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     Success = 0,
@@ -23,16 +23,6 @@ pub enum Exit {
     Unavailable = 3,
     Error = 4,
     Invalid = 5,
-}
-
-impl From<Verdict> for Exit {
-    fn from(verdict: Verdict) -> Self {
-        match verdict {
-            Verdict::Passed => Self::Success,
-            Verdict::Failed => Self::No,
-            Verdict::Invalid => Self::Invalid,
-        }
-    }
 }
 
 impl From<bool> for Exit {

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use meshgate_client::{Client, Transport};
 
-use crate::cluster::Manifest;
+use crate::local_cluster::{ApiAccess, read_manifest};
 
 const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 
+/// The flags that say which cluster to talk to.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct Connection {
@@ -27,8 +28,9 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// A client that calls the API as an admin.
     pub fn client(&self) -> Result<Client> {
-        let manifest = self.dir.as_deref().map(Manifest::load).transpose()?;
+        let manifest = self.dir.as_deref().map(read_manifest::<ApiAccess>).transpose()?;
         let manifest = manifest.as_ref();
         let urls = Some(&self.api).filter(|urls| !urls.is_empty()).or(manifest.map(|m| &m.api));
         let urls = urls.context("which cluster? Give --dir, or --api and --token")?;

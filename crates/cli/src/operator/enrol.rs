@@ -9,7 +9,7 @@ use meshgate_pki::{Authority, Secret};
 use serde_json::json;
 
 use super::Connection;
-use crate::cluster::SECRET_FILE;
+use crate::local_cluster::SECRET_FILE;
 
 const EXAMPLES: &str = "\
 It writes OUT/credentials; for an API server or relay also OUT/store-credentials.

@@ -87,5 +87,5 @@ fn mistakes_get_one_clear_line() {
         assert_eq!(cloud.run(line).expect(4, &[words]).err.lines().count(), 1);
     }
     cloud.run("trace a b").expect(2, &["--tcp"]);
-    cloud.run("completion bash").expect(0, &["evacuate"]);
+    cloud.run("completion bash").expect(0, &["evacuate", "--store-replicas"]);
 }

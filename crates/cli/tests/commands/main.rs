@@ -8,3 +8,4 @@ mod faults;
 mod lifecycle;
 mod newer_release;
 mod tools;
+mod without_lab;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::tree::{files, root};
 
 /// The folders of `crates/`, from the bottom up.
-const FLOORS: [&str; 4] = ["core", "services", "lab", "cli"];
+const FLOORS: [&str; 4] = ["core", "services", "cli", "lab"];
 
 /// The libraries that a core may use. Add one only if it does no I/O and reads no clock unasked.
 const PURE_LIBRARIES: &[&str] = &[
@@ -50,6 +50,8 @@ struct Crate {
     floor: usize,
     /// Not those of its tests.
     uses: Vec<String>,
+    /// Those of `uses` that only a Cargo feature brings in.
+    optional: Vec<String>,
 }
 
 fn crates() -> BTreeMap<String, Crate> {
@@ -58,8 +60,14 @@ fn crates() -> BTreeMap<String, Crate> {
             move |(_, text)| {
                 let manifest: toml::Table = text.parse().unwrap();
                 let uses = manifest.get("dependencies").and_then(toml::Value::as_table);
+                let optional = uses.into_iter().flatten();
+                let optional = optional.filter(|(_, how)| how.get("optional").is_some());
+                let optional = optional.map(|(name, _)| name.clone()).collect();
                 let uses = uses.into_iter().flat_map(toml::Table::keys).cloned().collect();
-                (manifest["package"]["name"].as_str().unwrap().to_owned(), Crate { floor, uses })
+                (
+                    manifest["package"]["name"].as_str().unwrap().to_owned(),
+                    Crate { floor, uses, optional },
+                )
             },
         )
     };
@@ -78,6 +86,19 @@ fn no_crate_reaches_upward() {
     for (name, Crate { floor, .. }) in &crates {
         for used in reach(&crates, name) {
             assert!(crates[&used].floor <= *floor, "{name} reaches up to {used}");
+        }
+    }
+}
+
+#[test]
+fn what_real_machines_run_holds_nothing_of_the_lab() {
+    let mut crates = crates();
+    let Crate { uses, optional, .. } = crates.get_mut("meshgate-agent").unwrap();
+    uses.retain(|used| !optional.contains(used));
+    for program in ["meshgate-cli", "meshgate-agent"] {
+        for used in reach(&crates, program) {
+            let is_lab = FLOORS[crates[&used].floor] == "lab" || used == "meshgate-ring";
+            assert!(!is_lab, "{program} is built from {used}");
         }
     }
 }

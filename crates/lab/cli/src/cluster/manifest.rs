@@ -1,17 +1,16 @@
 //! `cluster.json` and `clouds.yaml`: how to reach a cluster that `up` started.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
+use meshgate_cli::local_cluster::{ApiAccess, MANIFEST_FILE, read_manifest};
 use meshgate_launcher::{Cluster, Launch, User};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-const MANIFEST_FILE: &str = "cluster.json";
 const CLOUDS_FILE: &str = "clouds.yaml";
 
 /// Enough for a test outside this code to use the cluster, and to kill and restart its parts.
@@ -19,12 +18,8 @@ const CLOUDS_FILE: &str = "clouds.yaml";
 pub struct Manifest {
     /// The process that ran `up`.
     pub launcher_pid: u32,
-    /// The API servers' URLs.
-    pub api: Vec<String>,
-    /// The authority behind their certificates.
-    pub ca_file: PathBuf,
-    /// Each user's `X-Auth-Token`.
-    pub tokens: BTreeMap<String, String>,
+    #[serde(flatten)]
+    pub access: ApiAccess,
     /// The id of the external network.
     pub public_network: String,
     pub processes: Vec<Process>,
@@ -40,10 +35,7 @@ pub struct Process {
 
 impl Manifest {
     pub fn load(dir: &Path) -> Result<Self> {
-        let text = fs::read(dir.join(MANIFEST_FILE));
-        let text =
-            text.with_context(|| format!("`meshgate up` has not run in {}", dir.display()))?;
-        serde_json::from_slice(&text).with_context(|| format!("cannot read {MANIFEST_FILE}"))
+        read_manifest(dir)
     }
 
     /// Writes both files. The manifest comes last, because it tells that the cluster is ready.
@@ -54,9 +46,14 @@ impl Manifest {
             |id| Some(Process { pid: cluster.pid(id), launch: cluster.launch(id)?.clone() });
         let manifest = Self {
             launcher_pid: std::process::id(),
-            api: options.api_urls(),
-            ca_file: cluster.ca_file(),
-            tokens: users.iter().map(|user| (user.name.to_owned(), user.token.clone())).collect(),
+            access: ApiAccess {
+                api: options.api_urls(),
+                ca_file: cluster.ca_file(),
+                tokens: users
+                    .iter()
+                    .map(|user| (user.name.to_owned(), user.token.clone()))
+                    .collect(),
+            },
             public_network: cluster.public_network().await?,
             processes: cluster.processes().filter_map(process).collect(),
         };
@@ -69,8 +66,8 @@ impl Manifest {
     fn cloud(&self, User { name, password, project, .. }: &User) -> String {
         let cloud =
             if *name == "demo" { "meshgate".to_owned() } else { format!("meshgate-{name}") };
-        let url = self.api.first().map_or("", String::as_str);
-        let ca_file = json!(self.ca_file.to_string_lossy());
+        let url = self.access.api.first().map_or("", String::as_str);
+        let ca_file = json!(self.access.ca_file.to_string_lossy());
         format!(
             "  {cloud}:
     auth_type: v3password
@@ -95,7 +92,7 @@ impl Manifest {
   meshgate status
   openstack --os-cloud meshgate network list",
             self.processes.len(),
-            self.api.join(" and "),
+            self.access.api.join(" and "),
         )
     }
 }

@@ -6,11 +6,12 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use meshgate_cli::local_cluster::SECRET_FILE;
 use meshgate_launcher::{Cluster, Options, Secret};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::settings::{self, Size};
-use super::{Manifest, SECRET_FILE, lock};
+use super::{Manifest, lock};
 
 const EXAMPLES: &str = "\
 The folder gets clouds.yaml (clouds meshgate, meshgate-admin, meshgate-reader and

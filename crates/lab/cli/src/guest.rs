@@ -4,12 +4,12 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use meshgate_cli::{Connection, lookup, parse_seconds};
 use meshgate_client::{Client, Port};
 use meshgate_demo::{Greeting, Guest};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::Manifest;
-use crate::operator::{Connection, lookup, parse_seconds};
 
 const EXAMPLES: &str = "\
 The guest has a real TCP stack, and answers each line with its name and its caller's address.

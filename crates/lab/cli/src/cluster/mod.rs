@@ -9,6 +9,3 @@ mod up;
 pub use down::{DownArgs, down};
 pub use manifest::Manifest;
 pub use up::{UpArgs, up};
-
-/// The file in a cluster's folder that its certificates and passwords derive from.
-pub const SECRET_FILE: &str = "secret";

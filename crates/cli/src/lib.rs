@@ -1,0 +1,43 @@
+//! `meshgate`: the control plane's roles and the operator's tools.
+//!
+//! The lab's commands are in a program of their own, `meshgate-lab`. What this library exports
+//! is what that program shares with this one.
+
+mod command;
+mod exit;
+mod lab;
+pub mod local_cluster;
+mod operator;
+
+use std::time::Duration;
+
+use clap::{CommandFactory, Parser};
+pub use command::{LogArgs, print_completion};
+pub use exit::Exit;
+pub use lab::LAB_COMMANDS;
+pub use operator::{Connection, lookup, parse_seconds};
+
+/// Runs the command that this process was given.
+pub fn main() -> Exit {
+    if let Err(error) = lab::exec_if_needed() {
+        return exit::report(Err(error));
+    }
+    let cli = command::Cli::parse();
+    run(&cli.log, cli.command.run())
+}
+
+/// Runs one command to its end, and prints its error if it fails.
+pub fn run(log: &LogArgs, command: impl Future<Output = anyhow::Result<Exit>>) -> Exit {
+    meshgate_telemetry::init_logging(log.log_format);
+    let result = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+        let result = runtime.block_on(command);
+        runtime.shutdown_timeout(Duration::from_secs(2));
+        result
+    });
+    exit::report(result)
+}
+
+/// Every command and flag. The lab's commands are listed without their flags.
+pub fn command_line() -> clap::Command {
+    command::Cli::command()
+}

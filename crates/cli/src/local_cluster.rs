@@ -1,0 +1,32 @@
+//! The folder of a cluster that `meshgate up` started, which `--dir` or `MESHGATE_DIR` names.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+/// The file that describes the cluster. It appears once the cluster is ready.
+pub const MANIFEST_FILE: &str = "cluster.json";
+
+/// The file that the cluster's certificates and passwords derive from.
+pub const SECRET_FILE: &str = "secret";
+
+/// The part of the manifest that says how to reach the API.
+#[derive(Serialize, Deserialize)]
+pub struct ApiAccess {
+    /// The API servers' URLs.
+    pub api: Vec<String>,
+    /// The authority behind their certificates.
+    pub ca_file: PathBuf,
+    /// Each user's `X-Auth-Token`.
+    pub tokens: BTreeMap<String, String>,
+}
+
+/// Reads those fields of the manifest that `T` has.
+pub fn read_manifest<T: DeserializeOwned>(dir: &Path) -> Result<T> {
+    let text = fs::read(dir.join(MANIFEST_FILE));
+    let text = text.with_context(|| format!("`meshgate up` has not run in {}", dir.display()))?;
+    serde_json::from_slice(&text).with_context(|| format!("cannot read {MANIFEST_FILE}"))
+}
