@@ -18,6 +18,9 @@ use crate::{Cluster, ProcessId, Role};
 
 /// A member that takes longer to answer is paused, and leads nobody.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(500);
+/// For a figure that is read only once. On a busy machine a running member can be this slow, and
+/// would otherwise count as 0.
+const SLOW_SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// User and kernel time by role, since the cluster started. The store's includes etcd's.
 pub type CpuTime = BTreeMap<Role, Duration>;
@@ -77,13 +80,14 @@ impl Cluster {
 
     /// The store member that leads, on whichever machine.
     pub async fn store_leader(&self) -> Option<ProcessId> {
-        let members = self.etcd_metric("etcd_server_is_leader").await;
+        let members = self.etcd_metric("etcd_server_is_leader", SCRAPE_TIMEOUT).await;
         members.into_iter().find_map(|(id, leads)| (leads > 0.0).then_some(id))
     }
 
     /// The number of watches on the whole store, by etcd's own count.
     pub async fn store_watches(&self) -> u64 {
-        let members = self.etcd_metric("etcd_debugging_mvcc_watcher_total").await;
+        let members =
+            self.etcd_metric("etcd_debugging_mvcc_watcher_total", SLOW_SCRAPE_TIMEOUT).await;
         members.into_iter().map(|(_, watches)| watches as u64).sum()
     }
 
@@ -98,25 +102,26 @@ impl Cluster {
     }
 
     async fn largest(&self, metric: &str) -> u64 {
-        let members = self.etcd_metric(metric).await;
+        let members = self.etcd_metric(metric, SCRAPE_TIMEOUT).await;
         members.into_iter().map(|(_, bytes)| bytes as u64).max().unwrap_or_default()
     }
 
     /// A metric of a relay or API server, summed over its labels. `None` if it does not answer.
     pub async fn metric_of(&self, place: &crate::Place, name: &str) -> Option<f64> {
-        self.scrape(format!("http://{}", place.metrics()), name).await
+        self.scrape(format!("http://{}", place.metrics()), name, SCRAPE_TIMEOUT).await
     }
 
-    async fn etcd_metric(&self, name: &str) -> Vec<(ProcessId, f64)> {
+    async fn etcd_metric(&self, name: &str, timeout: Duration) -> Vec<(ProcessId, f64)> {
         let scrapes = self.layout().of_role(Role::Store).iter().map(async |place| {
-            Some((place.id, self.scrape(format!("http://{}", place.etcd_metrics()), name).await?))
+            let url = format!("http://{}", place.etcd_metrics());
+            Some((place.id, self.scrape(url, name, timeout).await?))
         });
         join_all(scrapes).await.into_iter().flatten().collect()
     }
 
-    async fn scrape(&self, url: String, name: &str) -> Option<f64> {
+    async fn scrape(&self, url: String, name: &str, timeout: Duration) -> Option<f64> {
         let request = Request::get("/metrics");
-        let outcome = self.probe().send(&url, None, &request, SCRAPE_TIMEOUT).await;
+        let outcome = self.probe().send(&url, None, &request, timeout).await;
         Some(sum_of(std::str::from_utf8(&outcome.into_result().ok()?.body).ok()?, name))
     }
 }
