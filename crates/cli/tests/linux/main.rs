@@ -10,6 +10,7 @@
 
 mod addresses;
 mod cloud;
+mod control_thread;
 mod devices;
 mod echoes;
 mod faults;

@@ -247,6 +247,11 @@ impl Args {
         };
     }
 
+    /// Whether it serves TAP or TUN devices, and not only the sockets of an emulation.
+    pub(crate) fn has_real_devices(&self) -> bool {
+        self.taps.is_some() || self.outside_tun.is_some()
+    }
+
     pub(crate) fn config_dir(&self) -> &std::path::Path {
         self.config_dir.as_ref().unwrap_or(&self.dir)
     }

@@ -1,30 +1,40 @@
 //! The agent of a host or gateway: the thin shell around `meshgate-datapath`.
 //!
-//! Thousands share a machine, and waking one costs more than all it then does. So it is one
-//! thread, and a packet takes three system calls: wait, receive a batch, send a batch. It has no
-//! shutdown, because its files are valid after every instruction; any signal may end it.
+//! `packet_loop` forwards packets. `control_loop` follows a relay, keeps the config log and
+//! answers operators, and `worker` is all that lies between the two. With real devices each loop
+//! has a thread. An emulated agent runs both on one, because thousands of those share a machine.
+//!
+//! The agent has no shutdown, because its files are valid after every instruction; any signal may
+//! end it.
 
+mod admin;
 mod args;
 mod clock;
 mod control;
-mod event_loop;
+mod control_loop;
+mod control_thread;
 mod folders;
 #[cfg_attr(not(feature = "lab"), path = "lab/absent.rs")]
 mod lab;
 mod net;
-mod operator;
+mod packet_loop;
 mod role;
+mod worker;
 
 use std::convert::Infallible;
 
 pub use args::Args;
-use meshgate_model::HostRole;
+use meshgate_model::{HostRole, Trust};
 use mio::Poll;
 
 use crate::{
-    event_loop::EventLoop,
+    control_loop::ControlLoop,
+    control_thread::ControlThread,
     folders::Folders,
-    role::{GatewayShell, HostShell},
+    net::Tunnel,
+    packet_loop::PacketLoop,
+    role::{GatewayShell, HostShell, Role, Uplink},
+    worker::Worker,
 };
 
 /// Runs an agent. It returns only if it cannot start or cannot go on.
@@ -36,11 +46,28 @@ pub fn run(args: Args) -> anyhow::Result<Infallible> {
     match args.role {
         HostRole::Host => {
             let role = HostShell::open(&args, &folders, poll.registry())?;
-            EventLoop::open(&args, poll, role)?.run()
+            run_role(&args, poll, role)
         }
         HostRole::Gateway => {
             let role = GatewayShell::open(&args, &folders, poll.registry())?;
-            EventLoop::open(&args, poll, role)?.run()
+            run_role(&args, poll, role)
         }
+    }
+}
+
+/// Binds every socket before it replays the config log, so that packets queue meanwhile.
+fn run_role(args: &Args, poll: Poll, mut role: impl Role) -> anyhow::Result<Infallible> {
+    role.set_trust(Trust::Empty);
+    let mut worker = Worker { role, uplink: Uplink::new(Tunnel::open(args, poll.registry())?) };
+    let control_poll = args.has_real_devices().then(Poll::new).transpose()?;
+    let registry = control_poll.as_ref().unwrap_or(&poll).registry();
+    let control = ControlLoop::open(args, registry, &mut worker)?;
+    tracing::info!(name = args.name, role = ?args.role, tunnel = %args.tunnel, "started");
+    match control_poll {
+        Some(control_poll) => {
+            let control = ControlThread::spawn(control, control_poll, poll.registry())?;
+            PacketLoop::new(args, poll, worker, control).run()
+        }
+        None => PacketLoop::new(args, poll, worker, control).run(),
     }
 }

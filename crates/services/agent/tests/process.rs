@@ -170,3 +170,35 @@ fn rings_stand_in_for_an_address_until_either_side_ends() {
         socket.recv(&mut [0; vm::TAG_BYTES]).is_ok()
     });
 }
+
+/// The names of an agent's threads.
+fn threads(agent: &Running) -> Vec<String> {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", agent.0.id())).unwrap();
+    let name = |task: std::fs::DirEntry| std::fs::read_to_string(task.path().join("comm")).unwrap();
+    tasks.map(|task| name(task.unwrap()).trim().to_owned()).collect()
+}
+
+#[test]
+fn only_a_host_with_real_devices_has_a_control_thread() {
+    let site = Site::new();
+    assert_eq!(threads(&site.start(&format!("{HOST} --no-config-sync"))), ["meshgate-agent"]);
+    assert!(threads(&site.start(&format!("{HOST} --taps"))).contains(&"control".into()));
+}
+
+#[test]
+fn a_client_that_floods_or_never_reads_does_not_shut_out_the_others() {
+    const QUERY: &str = "{\"query\":\"counters\"}\n";
+    for flags in [HOST.to_owned(), format!("{HOST} --taps")] {
+        let site = Site::new();
+        let _agent = site.start(&flags);
+        let connect = || UnixStream::connect(site.dir.path().join("admin")).unwrap();
+        let _idle: Vec<_> = (0..100).map(|_| connect()).collect();
+        let mut flood = connect();
+        flood.write_all(QUERY.repeat(500).as_bytes()).unwrap();
+
+        assert!(matches!(site.ask(QUERY.trim()), Answer::Counters(_)));
+        assert!(site.get("/metrics").starts_with("HTTP/1.1 200"));
+        flood.shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(BufReader::new(flood).lines().count(), 500);
+    }
+}

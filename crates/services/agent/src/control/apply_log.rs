@@ -12,7 +12,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::Context;
 use meshgate_model::Revision;
 use meshgate_sync::follow::Follower;
-use meshgate_wire::stream::{Batch, UpdateKind};
+use meshgate_wire::stream::{Batch, Update, UpdateKind};
 
 const STARTED: u64 = u64::MAX;
 
@@ -38,19 +38,25 @@ impl ApplyLog {
         self.write(restored.held().iter().map(|(tenant, version)| [tenant.0, 0, version.0]));
     }
 
-    /// Notes a batch that is now in use. `before` has not been advanced over it yet.
-    pub fn note(&mut self, batch: &Batch, before: &Follower) {
-        self.write(batch.updates.iter().map(|update| {
+    /// The records for a batch, to [`write`](Self::write) once it is in use. `before` has not been
+    /// advanced over it yet.
+    pub fn records(&self, batch: &Batch, before: &Follower) -> Vec<[u64; 3]> {
+        if self.0.is_none() {
+            return Vec::new();
+        }
+        let record = |update: &Update| {
             let from = before.held().get(&update.tenant).map_or(0, |version| version.0);
             [
                 update.tenant.0,
                 from,
                 if update.kind == UpdateKind::Leave { 0 } else { update.version.0 },
             ]
-        }));
+        };
+        batch.updates.iter().map(record).collect()
     }
 
-    fn write(&mut self, records: impl Iterator<Item = [u64; 3]>) {
+    /// Appends records, with the time now.
+    pub fn write(&mut self, records: impl Iterator<Item = [u64; 3]>) {
         let Some(file) = &mut self.0 else { return };
         let micros =
             SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64;

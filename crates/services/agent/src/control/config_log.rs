@@ -43,7 +43,7 @@ impl ConfigLog {
     /// be told, and the log is kept for [`use_saved`](Self::use_saved).
     pub fn open(
         options: &ControlOptions,
-        apply: impl FnMut(&Update),
+        apply: impl FnOnce(&[Update]),
     ) -> anyhow::Result<(Self, Follower)> {
         let ControlOptions { dir, runtime_dir, name, .. } = options;
         let cannot_write = |dir: &Path| {
@@ -78,7 +78,7 @@ impl ConfigLog {
                 Follower::after_loss(fresh)
             }
         };
-        log.guard_file.write_all_at(&owner, WITNESS_HEAD_BYTES as u64)?;
+        log.guard_file.write_all_at(&owner, GUARD_HEAD_BYTES as u64)?;
         // A process that died in a checkpoint may have left the link without replacing the log.
         let inode = |path| fs::metadata(path).ok().map(|file| file.ino());
         if inode(&log.previous) == inode(&log.path) {
@@ -91,18 +91,18 @@ impl ConfigLog {
         Ok((log, follower))
     }
 
-    fn replay(&mut self, apply: impl FnMut(&Update)) -> Option<Follower> {
+    fn replay(&mut self, apply: impl FnOnce(&[Update])) -> Option<Follower> {
         let bytes = fs::read(&self.path).unwrap_or_default();
         let replay = Replay::read(&bytes, self.guard)
             .inspect_err(|why| tracing::warn!(path = %self.path.display(), %why, "refused the config log; catching up from a relay"))
             .ok()?;
         let file = private().append(true).open(&self.path).ok()?;
         file.set_len(replay.good_bytes as u64).ok()?;
-        // A crash between the log and the rollback guard left the rollback guard behind what is about to be used.
+        // A crash between the two writes may have left the guard behind the log that is about to be used.
         self.guard.revision = replay.follower.revision();
         self.write_guard().ok()?;
         if self.guard.stage > Stage::Waiting {
-            replay.batches.iter().flat_map(|batch| &batch.updates).for_each(apply);
+            apply(&all_updates(&replay));
         } else if !replay.batches.is_empty() {
             self.saved = Some(bytes.clone());
         }
@@ -117,14 +117,14 @@ impl ConfigLog {
     }
 
     /// Puts that config into use, together with a relay's `first` batch, which it logs.
-    pub fn use_saved(&mut self, first: Option<&Batch>, apply: impl FnMut(&Update)) {
+    pub fn use_saved(&mut self, first: Option<&Batch>, apply: impl FnOnce(&[Update])) {
         let config = first_config(&self.saved.take().unwrap_or_default(), self.guard, first);
         let Ok(replay) = Replay::read(&config, self.guard) else { return };
         self.guard.stage = Stage::Unconfirmed;
         // If this fails, the next start only waits for a relay again.
         let _ = self.write_guard();
         first.into_iter().for_each(|batch| self.append(batch));
-        replay.batches.iter().flat_map(|batch| &batch.updates).for_each(apply);
+        apply(&all_updates(&replay));
     }
 
     /// A full disk must not stop changes from taking effect. The rollback guard still moves on, so the
@@ -211,6 +211,10 @@ fn private() -> OpenOptions {
     options
 }
 
+fn all_updates<'a>(replay: &Replay<'a>) -> Vec<Update<'a>> {
+    replay.batches.iter().flat_map(|batch| &batch.updates).copied().collect()
+}
+
 fn snapshot_bytes(batch: &Batch) -> usize {
     batch
         .updates
@@ -220,11 +224,11 @@ fn snapshot_bytes(batch: &Batch) -> usize {
         .sum()
 }
 
-const WITNESS_HEAD_BYTES: usize = 3 * 8;
+const GUARD_HEAD_BYTES: usize = 3 * 8;
 
 /// The revision, the log's id, the stage, and then the boot and agent that the rollback guard speaks for.
 fn read_guard(bytes: &[u8], owner: &[u8]) -> Option<RollbackGuard> {
-    let (head, rest) = bytes.split_at_checked(WITNESS_HEAD_BYTES)?;
+    let (head, rest) = bytes.split_at_checked(GUARD_HEAD_BYTES)?;
     let mut words = head.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
     let (revision, log, stage) = (Revision(words.next()?), words.next()?, words.next()?);
     let stage = *STAGES.get(usize::try_from(stage).ok()?)?;
@@ -305,7 +309,7 @@ mod tests {
         let (mut log, follower) = ConfigLog::open(&options(root.path()), |_| panic!()).unwrap();
         assert_eq!((follower.revision(), follower.trust()), (Revision(2), Trust::Saved));
         let mut versions = Vec::new();
-        log.use_saved(None, |update| versions.push(update.version));
+        log.use_saved(None, |updates| versions.extend(updates.iter().map(|update| update.version)));
         assert_eq!(versions, [Version(2)]);
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Link {
     selector: RelaySelector,
     probes: UdpSocket,
     stream: Option<Stream>,
+    /// How many streams it has opened, which identifies the latest.
+    pub streams_opened: u64,
     devices: DeviceReport,
     scratch: Vec<u8>,
     cut: bool,
@@ -74,6 +76,7 @@ impl Link {
             ),
             probes,
             stream: None,
+            streams_opened: 0,
             devices: DeviceReport::default(),
             scratch: vec![0; SCRATCH_BYTES],
             cut: false,
@@ -88,9 +91,10 @@ impl Link {
         self.started + self.selector.deadline()
     }
 
-    pub fn serving_relay(&self) -> Option<SocketAddr> {
-        let stream = self.stream.as_ref().filter(|stream| stream.served);
-        stream.filter(|_| self.selector.is_connected(self.now())).map(|stream| stream.relay)
+    /// Whether a relay has served the stream, and has not fallen silent since.
+    pub fn is_connected(&self) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.served)
+            && self.selector.is_connected(self.now())
     }
 
     /// See [`RelaySelector::no_relay_is_ahead_of`].
@@ -157,29 +161,36 @@ impl Link {
         replies.iter().try_for_each(|reply| stream.channel.send(reply))
     }
 
-    /// Sends a message that may be lost.
+    /// Sends a message, unless the stream is busy or has not been served yet.
     pub fn offer(&mut self, message: &FromAgent) {
-        let Some(stream) =
-            self.stream.as_mut().filter(|stream| stream.served && !stream.channel.is_blocked())
-        else {
-            return;
-        };
-        if !self.cut
+        if self.has_room() {
+            self.send(message);
+        }
+    }
+
+    /// Sends a message, or queues it if the stream is busy. It is lost if there is no stream.
+    pub fn send(&mut self, message: &FromAgent) {
+        if let Some(stream) = self.stream.as_mut().filter(|_| !self.cut)
             && let Err(error) = stream.channel.send(message)
         {
             self.fail(&error);
         }
     }
 
+    fn has_room(&self) -> bool {
+        let has_room = |stream: &Stream| stream.served && !stream.channel.is_blocked();
+        !self.cut && self.stream.as_ref().is_some_and(has_room)
+    }
+
     /// Takes the host's devices if they have changed, and sends them if the relay lacks them.
     pub fn report_devices(&mut self, changed: Option<Devices>) {
-        changed.into_iter().for_each(|devices| self.devices.set(devices));
-        let has_room = |stream: &Stream| stream.served && !stream.channel.is_blocked();
-        if !self.cut
-            && self.stream.as_ref().is_some_and(has_room)
+        if let Some(devices) = changed {
+            self.devices.set(devices);
+        }
+        if self.has_room()
             && let Some(message) = self.devices.poll()
         {
-            self.offer(&message);
+            self.send(&message);
         }
     }
 
@@ -216,6 +227,7 @@ impl Link {
 
     fn connect(&mut self, relay: SocketAddr, follower: &Follower) -> io::Result<()> {
         self.stream = None;
+        self.streams_opened += 1;
         self.devices.on_new_stream();
         let tls =
             ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;

@@ -1,25 +1,35 @@
 //! The agent's side of the control plane: a stream to one relay, and the log that outlives it.
 //!
-//! Every batch is checked, logged, and only then used. No packet ever waits for anything here.
+//! Each batch of config goes through four steps, always in this order:
+//!
+//! 1. *Check* that it follows from the versions held, so that no version goes back or skips a gap.
+//! 2. *Log* it, so that an agent that is killed never restarts on older config than it has used.
+//! 3. *Apply* it, and wait until the workers have it in use.
+//! 4. *Confirm* it to the relay. Ports become `ACTIVE`, and addresses are reused, on that word.
 
 mod apply_log;
 mod config_log;
 mod flusher;
 mod link;
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use meshgate_model::{HostRole, RangeRequest, Revision, Trust};
+use meshgate_model::{HostRole, Revision, Trust};
 use meshgate_sync::{follow::Follower, timing::RELAY_WAIT};
 use meshgate_wire::stream::{
-    Batch, Devices, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, Want, take_message,
+    Batch, Devices, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, take_message,
 };
 use mio::{Registry, Token};
 
 use self::{apply_log::ApplyLog, config_log::ConfigLog, link::Link};
+use crate::worker::{Config, Workers};
+
+/// After this much config has been decoded and freed, it is worth giving pages back to the kernel.
+const TRIM_AFTER_BYTES: usize = 256 << 10;
 
 /// Where the control plane is, and where its config is kept.
 #[derive(Clone, Debug)]
@@ -42,21 +52,21 @@ pub struct ControlOptions {
     pub apply_log: Option<PathBuf>,
 }
 
-/// The rest of the agent.
-pub trait Listener {
-    /// Puts one update into use.
-    fn apply(&mut self, update: &Update);
-    /// Answers an operator's question. Both are JSON.
-    fn answer(&mut self, query: &str) -> String;
+/// Identifies an operator's query that came through a relay.
+#[derive(Clone, Copy, Debug)]
+pub struct QueryId {
+    /// The relay's id means something only on the stream that it came on.
+    stream: u64,
+    id: u64,
 }
 
-/// How the control side is doing.
+/// How the link to the relays is doing.
 #[derive(Clone, Copy, Debug)]
-pub struct ControlStatus {
-    /// The host has all that it needs up to this.
+pub struct RelayStatus {
+    /// The agent has all the config that it needs up to this store revision.
     pub revision: Revision,
-    /// The relay that is serving it.
-    pub relay: Option<SocketAddr>,
+    /// Whether a relay is serving it.
+    pub is_connected: bool,
     /// How old that relay last said its copy is.
     pub stale_ms: u32,
     /// Whether its config is no older than any that it has held before.
@@ -68,10 +78,12 @@ pub struct ControlStatus {
 }
 
 /// Follows the store through a relay.
-pub struct Control {
+pub struct RelayClient {
     link: Link,
     state: State,
     role: HostRole,
+    /// Operators' queries, as JSON, until the admin handler takes them later in the same turn.
+    queries: VecDeque<(QueryId, String)>,
 }
 
 struct State {
@@ -83,33 +95,51 @@ struct State {
     stale_ms: u32,
     received_bytes: u64,
     rejected: u64,
+    /// Bytes of config applied since free memory was last given back.
+    untrimmed_bytes: usize,
 }
 
-impl Control {
-    /// Replays the log into `listener`, if it is current. All its sockets use `token`.
+impl RelayClient {
+    /// Replays the log into `workers`, if it is current. All its sockets use `token`.
     pub fn open(
         options: &ControlOptions,
         registry: &Registry,
         token: Token,
-        listener: &mut impl Listener,
+        workers: &mut impl Workers,
     ) -> anyhow::Result<Self> {
         let link = Link::new(options, registry, token)?;
-        let (log, follower) = ConfigLog::open(options, |update| listener.apply(update))?;
+        let mut untrimmed_bytes = 0;
+        // No packet is read before this returns, so the trust can follow in a call of its own.
+        let (log, follower) = ConfigLog::open(options, |updates| {
+            untrimmed_bytes = size_of_updates(updates);
+            workers.apply(Config { updates, trust: Trust::Empty, relay_staleness: None });
+        })?;
         let waits_until = log.has_saved().then(|| Instant::now() + RELAY_WAIT);
         let in_use = if waits_until.is_some() { &Follower::default() } else { &follower };
+        workers.apply(Config { updates: &[], trust: in_use.trust(), relay_staleness: None });
         let apply_log = ApplyLog::open(options.apply_log.as_deref(), in_use)?;
         let (stale_ms, received_bytes, rejected) = (u32::MAX, 0, 0);
-        let state =
-            State { follower, log, waits_until, apply_log, stale_ms, received_bytes, rejected };
-        Ok(Self { link, state, role: options.role })
+        let mut state = State {
+            follower,
+            log,
+            waits_until,
+            apply_log,
+            stale_ms,
+            received_bytes,
+            rejected,
+            untrimmed_bytes,
+        };
+        state.trim_memory();
+        Ok(Self { link, state, role: options.role, queries: VecDeque::new() })
     }
 
-    /// Call on each event for the token.
-    pub fn ready(&mut self, listener: &mut impl Listener) {
+    /// Takes in all that has arrived. Call it on each event for the token.
+    pub fn receive(&mut self, workers: &mut impl Workers) {
         let received = self.link.receive();
-        if let Err(error) = self.read_messages(listener).and(received) {
+        if let Err(error) = self.read_messages(workers).and(received) {
             self.link.fail(&error);
         }
+        self.state.trim_memory();
     }
 
     /// When [`on_timer`](Self::on_timer) is next due.
@@ -118,28 +148,35 @@ impl Control {
     }
 
     /// Looks for a relay, if it is time to.
-    pub fn on_timer(&mut self, listener: &mut impl Listener) {
+    pub fn on_timer(&mut self, workers: &mut impl Workers) {
         if self.deadline() <= Instant::now() {
-            self.ready(listener);
+            self.receive(workers);
             self.link.seek(&self.state.follower);
             if self.state.waits_until.take_if(|until| *until <= Instant::now()).is_some() {
                 tracing::warn!(
                     "no relay has newer config; using the config from before the reboot"
                 );
-                self.state.log.use_saved(None, |update| listener.apply(update));
-                self.state.apply_log.note_all(&self.state.follower);
+                self.state.use_saved_log(None, workers);
+                self.state.trim_memory();
             }
         }
     }
 
-    /// Asks for the fast lane. It is dropped if the stream is busy or down.
-    pub fn want(&mut self, want: Want) {
-        self.link.offer(&FromAgent::Want(want));
+    /// Sends a request from the datapath. It is dropped if the stream is busy or down.
+    pub fn offer(&mut self, request: &FromAgent) {
+        self.link.offer(request);
     }
 
-    /// Asks about NAT ranges. It is dropped if the stream is busy or down.
-    pub fn ask(&mut self, ask: RangeRequest) {
-        self.link.offer(&FromAgent::Ranges(ask));
+    /// The next query that an operator has sent through the relay.
+    pub fn next_query(&mut self) -> Option<(QueryId, String)> {
+        self.queries.pop_front()
+    }
+
+    /// Answers such a query, unless the stream that it came on has ended.
+    pub fn answer(&mut self, query: QueryId, body: String) {
+        if query.stream == self.link.streams_opened {
+            self.link.send(&FromAgent::Answer { id: query.id, body });
+        }
     }
 
     /// Keeps the relay informed of the host's devices. Call it on every turn, with any new list.
@@ -153,21 +190,14 @@ impl Control {
     }
 
     /// How it is doing.
-    pub fn status(&self) -> ControlStatus {
-        let State { follower, stale_ms, received_bytes, rejected, .. } = &self.state;
-        let follower =
-            if self.state.waits_until.is_some() { &Follower::default() } else { follower };
-        ControlStatus {
-            revision: follower.revision(),
-            relay: self.link.serving_relay(),
-            stale_ms: *stale_ms,
-            trust: follower.trust(),
-            received_bytes: *received_bytes,
-            rejected: *rejected,
-        }
+    pub fn status(&self) -> RelayStatus {
+        let State { stale_ms, received_bytes, rejected, .. } = self.state;
+        let (revision, trust) = self.state.in_use();
+        let is_connected = self.link.is_connected();
+        RelayStatus { revision, is_connected, stale_ms, trust, received_bytes, rejected }
     }
 
-    fn read_messages(&mut self, listener: &mut impl Listener) -> io::Result<()> {
+    fn read_messages(&mut self, workers: &mut impl Workers) -> io::Result<()> {
         let (mut used, mut served, mut replies) = (0, None, Vec::new());
         loop {
             let next = take_message(&self.link.inbox()[used..], MAX_DOWN_BYTES)
@@ -177,12 +207,13 @@ impl Control {
             match message {
                 ToAgent::Batch(mut batch) => {
                     batch.current |= self.link.no_relay_is_ahead_of(batch.revision);
-                    self.state.take(&batch, length, listener)?;
+                    self.state.take(&batch, length, workers)?;
                     served = Some(batch.stale_ms);
                     replies.extend(batch.confirm.then_some(FromAgent::Applied));
                 }
                 ToAgent::Query { id, body } => {
-                    replies.push(FromAgent::Answer { id, body: listener.answer(body) })
+                    let id = QueryId { stream: self.link.streams_opened, id };
+                    self.queries.push_back((id, body.to_owned()));
                 }
                 ToAgent::Unknown => {}
                 ToAgent::Refused(why) => {
@@ -201,33 +232,64 @@ impl Control {
 }
 
 impl State {
-    fn take(
-        &mut self,
-        batch: &Batch,
-        bytes: usize,
-        listener: &mut impl Listener,
-    ) -> io::Result<()> {
+    /// The revision and trust of the config that the workers have.
+    fn in_use(&self) -> (Revision, Trust) {
+        match self.waits_until {
+            Some(_) => (Revision::ZERO, Trust::Empty),
+            None => (self.follower.revision(), self.follower.trust()),
+        }
+    }
+
+    /// Checks, logs and applies one batch, which took `bytes` on the stream.
+    fn take(&mut self, batch: &Batch, bytes: usize, workers: &mut impl Workers) -> io::Result<()> {
         self.stale_ms = batch.stale_ms;
         self.received_bytes += bytes as u64;
         self.follower.check(batch).map_err(|error| self.reject(error))?;
         // A relay that is serving the agent has no less than the saved log, and builds on it.
         if self.waits_until.take_if(|_| batch.revision > Revision::ZERO).is_some() {
-            self.log.use_saved(Some(batch), |update| listener.apply(update));
             self.follower.advance(batch);
-            self.apply_log.note_all(&self.follower);
+            self.use_saved_log(Some(batch), workers);
             return Ok(());
         }
         if self.follower.must_log(batch) {
             self.log.append(batch);
-            batch.updates.iter().for_each(|update| listener.apply(update));
-            self.apply_log.note(batch, &self.follower);
         }
+        let records = self.apply_log.records(batch, &self.follower);
         self.follower.advance(batch);
+        let (updates, (_, trust)) = (&batch.updates, self.in_use());
+        workers.apply(Config { updates, trust, relay_staleness: Some(staleness(batch)) });
+        self.apply_log.write(records.into_iter());
+        self.untrimmed_bytes += size_of_updates(updates);
         Ok(())
+    }
+
+    /// Puts the log from before a reboot into use, together with a relay's `first` batch if any.
+    fn use_saved_log(&mut self, first: Option<&Batch>, workers: &mut impl Workers) {
+        let (trust, relay_staleness) = (self.follower.trust(), first.map(staleness));
+        self.log.use_saved(first, |updates| {
+            self.untrimmed_bytes += size_of_updates(updates);
+            workers.apply(Config { updates, trust, relay_staleness });
+        });
+        self.apply_log.note_all(&self.follower);
+    }
+
+    fn trim_memory(&mut self) {
+        if self.untrimmed_bytes >= TRIM_AFTER_BYTES {
+            self.untrimmed_bytes = 0;
+            meshgate_sys::release_free_memory();
+        }
     }
 
     fn reject(&mut self, error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
         self.rejected += 1;
         io::Error::new(io::ErrorKind::InvalidData, error)
     }
+}
+
+fn staleness(batch: &Batch) -> Duration {
+    Duration::from_millis(batch.stale_ms.into())
+}
+
+fn size_of_updates(updates: &[Update]) -> usize {
+    updates.iter().map(|update| update.entries.len()).sum()
 }

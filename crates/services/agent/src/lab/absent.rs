@@ -16,12 +16,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use crate::{
-    Args,
-    control::Control,
-    folders::Folders,
-    net::{Losses, Tunnel},
-};
+use crate::{Args, control::RelayClient, folders::Folders, net::Losses, worker::Workers};
 
 pub enum VmSocket {}
 
@@ -142,7 +137,12 @@ impl PacketLoss {
     pub fn report(&self, _: &mut Counters) {}
 }
 
-pub fn inject_fault(_: &Query, _: Option<&mut Control>, _: &mut Tunnel) -> Result<Answer, String> {
+pub fn inject_fault(
+    _: &Query,
+    _: bool,
+    _: &mut RelayClient,
+    _: &mut impl Workers,
+) -> Result<Answer, String> {
     Err("this agent was built without fault injection; use the one from `make build`".into())
 }
 

@@ -2,7 +2,7 @@
 
 use meshgate_wire::admin::{Answer, Counters, Query};
 
-use crate::{control::Control, net::Tunnel};
+use crate::{control::RelayClient, worker::Workers};
 
 /// Loses a share of the datagrams that are sent to other agents.
 #[derive(Default)]
@@ -24,21 +24,23 @@ impl PacketLoss {
     }
 }
 
-/// Carries out a `cut` or a `lose`. `control` is `None` if the caller may not inject faults.
+/// Carries out a `cut` or a `lose`.
 pub fn inject_fault(
     query: &Query,
-    control: Option<&mut Control>,
-    tunnel: &mut Tunnel,
+    is_allowed: bool,
+    relay: &mut RelayClient,
+    workers: &mut impl Workers,
 ) -> Result<Answer, String> {
-    let control =
-        control.ok_or("faults need the admin socket of an agent started with --allow-faults")?;
+    if !is_allowed {
+        return Err("faults need the admin socket of an agent started with --allow-faults".into());
+    }
     match *query {
         Query::Cut { on } => {
-            control.set_cut(on);
+            relay.set_cut(on);
             tracing::warn!(on, "fault: the control link is cut");
         }
         Query::Lose { share } if (0.0..=1.0).contains(&share) => {
-            tunnel.loss.share = share;
+            workers.inspect(move |_, tunnel| tunnel.loss.share = share);
             tracing::warn!(share, "fault: datagrams are lost");
         }
         _ => return Err("share must be from 0 to 1".into()),

@@ -24,11 +24,13 @@ pub use tunnel::Tunnel;
 pub use unix::listen_unix;
 pub use uplink_check::{Traffic, UplinkCheck, Verdict};
 
-/// Something that the event loop waits on.
+/// Something that a thread waits on with epoll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
-    /// The link to the relays.
-    Control,
+    /// The stream to a relay, or the socket that probes the relays.
+    Relay,
+    /// A wake-up between the control thread and the packet thread.
+    OtherThread,
     /// The socket for other agents.
     Tunnel,
     /// The socket for emulated VMs, or for an emulated outside.
@@ -41,23 +43,24 @@ pub enum Source {
     Links,
     /// A TAP or the TUN, by its number here.
     Device(usize),
-    /// An operator's listener or connection, by its number here.
-    Operator(usize),
+    /// A listener or connection of the admin socket or the HTTP port, by its number here.
+    Admin(usize),
 }
 
-const KINDS: usize = 8;
+const KINDS: usize = 16;
 
 impl From<Source> for Token {
     fn from(source: Source) -> Self {
         Self(match source {
-            Source::Control => 0,
+            Source::OtherThread => 8,
+            Source::Relay => 0,
             Source::Tunnel => 1,
             Source::EdgeSocket => 2,
             Source::Links => 3,
             Source::RingSocket => 6,
             Source::RingBell => 7,
             Source::Device(number) => 4 + KINDS * number,
-            Source::Operator(number) => 5 + KINDS * number,
+            Source::Admin(number) => 5 + KINDS * number,
         })
     }
 }
@@ -65,20 +68,21 @@ impl From<Source> for Token {
 impl From<Token> for Source {
     fn from(Token(token): Token) -> Self {
         match token % KINDS {
-            0 => Self::Control,
+            0 => Self::Relay,
             1 => Self::Tunnel,
             2 => Self::EdgeSocket,
             3 => Self::Links,
             4 => Self::Device(token / KINDS),
             6 => Self::RingSocket,
             7 => Self::RingBell,
-            _ => Self::Operator(token / KINDS),
+            8 => Self::OtherThread,
+            _ => Self::Admin(token / KINDS),
         }
     }
 }
 
 impl Source {
-    /// Wakes the event loop when `file` becomes readable.
+    /// Wakes the thread of `registry` when `file` becomes readable.
     pub fn watch(self, file: &impl AsRawFd, registry: &Registry) -> io::Result<()> {
         let fd = file.as_raw_fd();
         registry.register(&mut SourceFd(&fd), self.into(), Interest::READABLE)

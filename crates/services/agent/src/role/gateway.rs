@@ -14,7 +14,7 @@ use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     offload::Framing,
     packet::Ipv4,
-    stream::{Update, Want},
+    stream::{FromAgent, Update, Want},
 };
 use mio::Registry;
 
@@ -213,7 +213,7 @@ impl Inspect for GatewayShell {
         self.gateway.id()
     }
 
-    fn trouble(&self) -> Option<&'static str> {
+    fn why_out_of_service(&self) -> Option<&'static str> {
         if self.tun_gone {
             Some("the TUN device was deleted; restart the agent")
         } else if self.trust == Trust::Empty {
@@ -228,9 +228,9 @@ impl Inspect for GatewayShell {
         }
     }
 
-    fn complaint(&self, now: Duration) -> Option<String> {
+    fn why_unhealthy(&self, now: Duration) -> Option<String> {
         let withdrawal = || self.gateway.withdrawal(now).map(|why| self.explain(why));
-        self.trouble().map(str::to_owned).or_else(withdrawal)
+        self.why_out_of_service().map(str::to_owned).or_else(withdrawal)
     }
 
     fn versions(&self) -> Vec<(TenantId, Version)> {
@@ -259,6 +259,6 @@ impl GatewaySink for Outputs<'_> {
     }
 
     fn want(&mut self, want: Want) {
-        self.uplink.wants.push(want);
+        self.uplink.requests.push(FromAgent::Want(want));
     }
 }

@@ -8,7 +8,7 @@ use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
     offload::Framing,
-    stream::{Devices, Update, Want},
+    stream::{Devices, FromAgent, Update, Want},
     vm::TAG_BYTES,
 };
 use mio::Registry;
@@ -147,7 +147,7 @@ impl Inspect for HostShell {
         self.host.id()
     }
 
-    fn trouble(&self) -> Option<&'static str> {
+    fn why_out_of_service(&self) -> Option<&'static str> {
         self.id().is_none().then_some("waiting for a relay to say that this host is enrolled")
     }
 
@@ -175,8 +175,14 @@ impl Inspect for HostShell {
         self.vms.check_trace(query, self.host.trace(query, now))
     }
 
-    fn flows(&mut self, port: ObjectRef, limit: usize, now: Duration) -> Option<Flows> {
-        Some(self.host.flows(port, limit, now))
+    fn flows(
+        &mut self,
+        port: ObjectRef,
+        _: u32,
+        limit: usize,
+        now: Duration,
+    ) -> Option<(Flows, Option<u32>)> {
+        Some((self.host.flows(port, limit, now), None))
     }
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {
@@ -205,11 +211,11 @@ impl Sink for Outputs<'_> {
     }
 
     fn want(&mut self, want: Want) {
-        self.uplink.wants.push(want);
+        self.uplink.requests.push(FromAgent::Want(want));
     }
 
     fn ask_ranges(&mut self, ask: RangeRequest) {
-        self.uplink.asks.push(ask);
+        self.uplink.requests.push(FromAgent::Ranges(ask));
     }
 
     fn port_present(&mut self, port: ObjectRef, present: bool) {

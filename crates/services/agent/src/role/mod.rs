@@ -8,20 +8,19 @@ use std::{net::SocketAddr, time::Duration};
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
-use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
+use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Flows, Trace, TraceQuery},
-    stream::{Devices, Update, Want},
+    stream::{Devices, FromAgent, Update},
 };
 
 use crate::{
-    control::Control,
     lab::Rings,
     net::{Source, Tunnel},
 };
 
-/// What the event loop drives.
+/// What the packet loop drives.
 pub trait Role: Inspect {
     /// Puts one frame of config into use.
     fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink);
@@ -75,16 +74,16 @@ pub trait Role: Inspect {
     fn flush(&mut self);
 }
 
-/// What operators ask of a role.
+/// What operators ask of a role. Packets wait during each call, so none may walk a large table.
 pub trait Inspect {
     fn id(&self) -> Option<HostId>;
 
     /// Why it does not forward, if it does not.
-    fn trouble(&self) -> Option<&'static str>;
+    fn why_out_of_service(&self) -> Option<&'static str>;
 
-    /// Why it is unhealthy: its trouble, or why it should get no traffic although it forwards.
-    fn complaint(&self, _now: Duration) -> Option<String> {
-        self.trouble().map(str::to_owned)
+    /// Why `/healthz` fails: it is out of service, or it forwards but should be sent no traffic.
+    fn why_unhealthy(&self, _now: Duration) -> Option<String> {
+        self.why_out_of_service().map(str::to_owned)
     }
 
     fn versions(&self) -> Vec<(TenantId, Version)>;
@@ -93,8 +92,15 @@ pub trait Inspect {
 
     fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace;
 
-    /// `None` on a gateway, which has no VMs.
-    fn flows(&mut self, _port: ObjectRef, _limit: usize, _now: Duration) -> Option<Flows> {
+    /// One page of a port's flows, and the cursor of the next page if there is one. The first cursor
+    /// is zero. `None` on a gateway, which has no VMs.
+    fn flows(
+        &mut self,
+        _port: ObjectRef,
+        _cursor: u32,
+        _limit: usize,
+        _now: Duration,
+    ) -> Option<(Flows, Option<u32>)> {
         None
     }
 
@@ -107,18 +113,13 @@ pub trait Inspect {
 /// The way to the rest of the fleet.
 pub struct Uplink {
     pub tunnel: Tunnel,
-    /// These wait for the end of the turn, because the control link may be what is running.
-    wants: Vec<Want>,
-    asks: Vec<RangeRequest>,
+    /// Priority hints and requests for NAT ranges. The control side takes them for the relay at the
+    /// end of each turn.
+    pub requests: Vec<FromAgent>,
 }
 
 impl Uplink {
     pub fn new(tunnel: Tunnel) -> Self {
-        Self { tunnel, wants: Vec::new(), asks: Vec::new() }
-    }
-
-    pub fn send_requests(&mut self, control: &mut Control) {
-        self.wants.drain(..).for_each(|want| control.want(want));
-        self.asks.drain(..).for_each(|ask| control.ask(ask));
+        Self { tunnel, requests: Vec::new() }
     }
 }

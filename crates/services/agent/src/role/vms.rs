@@ -9,7 +9,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use crate::{Args, folders::Folders, lab::VmSocket, net::Taps, operator::Captures};
+use crate::{Args, admin::Captures, folders::Folders, lab::VmSocket, net::Taps};
 
 /// A port's frames go to its device if it has one, and otherwise to the socket.
 pub struct Vms {

@@ -1,0 +1,47 @@
+//! A real host forwards whatever its control side is busy with.
+
+use std::{
+    fs::OpenOptions,
+    io::{Read, Write},
+    os::unix::fs::OpenOptionsExt,
+};
+
+use meshgate_client::Request;
+use rustix::fs::OFlags;
+use serde_json::json;
+
+use crate::{
+    cloud::Cloud,
+    eventually,
+    tenant::{Tenant, id},
+};
+
+/// The agent writes its apply log between applying a change and confirming it. Here that file is a
+/// full pipe, which stops the writer as a hung disk would.
+#[test]
+fn packets_pass_while_a_write_to_disk_hangs() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let path = cloud.dir.path().join("pipe");
+    cloud.fleet.run(&format!("mkfifo {}", path.display()));
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).custom_flags(OFlags::NONBLOCK.bits() as i32);
+    let mut pipe = options.open(&path).unwrap();
+    let flag: &str = format!("--apply-log={}", path.display()).leak();
+    cloud.kill("host-0");
+    cloud.restart_with("host-0", move |word| if word == "--allow-faults" { flag } else { word });
+
+    let tenant = Tenant::new(&cloud, "a");
+    let here = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    let changed = tenant.boot(&cloud, "10.1.0.11", "host-0");
+    let there = tenant.boot(&cloud, "10.2.0.10", "host-1");
+    there.ping(changed.address(), "");
+
+    while pipe.write(&[0]).is_ok() {}
+    let path = format!("/v2.0/ports/{}", id(&changed.port));
+    cloud.call(Request::put(path, &json!({"port": {"security_groups": []}})));
+    eventually("the change is in effect", || here.try_run("ping -c 1 -W 1 10.1.0.11").is_err());
+    there.ping(here.address(), "");
+
+    while pipe.read(&mut [0; 4096]).is_ok() {}
+    cloud.settle();
+}

@@ -1,0 +1,188 @@
+//! Answers operators' requests.
+//!
+//! Parsing and formatting happen here, on the control side. A worker is asked only for the values.
+
+use meshgate_model::{HostRole, ObjectRef, Trust};
+use meshgate_wire::admin::{Answer, Counters, Flows, Query, Versions};
+use uuid::Uuid;
+
+use super::metrics;
+use crate::{
+    Args,
+    clock::now,
+    control::{RelayClient, RelayStatus},
+    lab::inject_fault,
+    worker::Workers,
+};
+
+/// This many still fit in one message to a relay.
+const MAX_FLOWS_LISTED: usize = 10_000;
+
+const NO_VMS: &str = "a gateway has no VMs; ask the port's host";
+
+pub enum Request {
+    /// The head of an HTTP request.
+    Http(String),
+    /// A [`Query`]. Only one from this machine's admin socket may inject faults.
+    Query { json: String, is_local: bool },
+    /// The rest of a `flows` query.
+    Flows(FlowListing),
+}
+
+pub enum Progress {
+    /// The text to send back.
+    Done(String),
+    /// The request needs another step.
+    Unfinished(Request),
+}
+
+/// A walk through the flow table, one page at a time, with packets forwarded between the pages.
+pub struct FlowListing {
+    port: ObjectRef,
+    limit: usize,
+    cursor: u32,
+    found: Flows,
+}
+
+pub struct Handler {
+    name: String,
+    role: HostRole,
+    allow_faults: bool,
+}
+
+impl Handler {
+    pub fn new(args: &Args) -> Self {
+        Self { name: args.name.clone(), role: args.role, allow_faults: args.allow_faults }
+    }
+
+    /// Takes a request one step further, with at most one call to the workers.
+    pub fn step(
+        &self,
+        request: Request,
+        relay: &mut RelayClient,
+        workers: &mut impl Workers,
+    ) -> Progress {
+        let progress = match request {
+            Request::Http(head) => Ok(Progress::Done(serve_http(&head, relay.status(), workers))),
+            Request::Query { json, is_local } => serde_json::from_str(&json)
+                .map_err(|error| format!(r#"bad query: {error}; try {{"query":"counters"}}"#))
+                .and_then(|query| self.start_query(query, is_local, relay, workers)),
+            Request::Flows(listing) => listing.step(workers),
+        };
+        progress.unwrap_or_else(|message| Progress::Done(error(message)))
+    }
+
+    fn start_query(
+        &self,
+        query: Query,
+        is_local: bool,
+        relay: &mut RelayClient,
+        workers: &mut impl Workers,
+    ) -> Result<Progress, String> {
+        let answer = match query {
+            Query::Counters => Answer::Counters(collect_metrics(relay.status(), workers)),
+            Query::Versions => Answer::Versions(self.versions(relay.status(), workers)),
+            Query::Trace(query) => {
+                Answer::Trace(workers.inspect(move |role, _| role.trace(&query, now())))
+            }
+            Query::Flows { port, limit } => {
+                let (port, limit) = (port_of(port)?, limit.min(MAX_FLOWS_LISTED));
+                return FlowListing { port, limit, cursor: 0, found: Flows::default() }
+                    .step(workers);
+            }
+            Query::Capture { port, from } => {
+                let port = port_of(port)?;
+                let capture = workers.inspect(move |role, _| role.capture(port, from, now()));
+                Answer::Capture(capture.ok_or(NO_VMS)?)
+            }
+            Query::Cut { .. } | Query::Lose { .. } => {
+                inject_fault(&query, is_local && self.allow_faults, relay, workers)?
+            }
+        };
+        Ok(Progress::Done(to_json(&answer)))
+    }
+
+    fn versions(&self, status: RelayStatus, workers: &mut impl Workers) -> Versions {
+        let (name, own_role) = (self.name.clone(), self.role);
+        workers.inspect(move |role, _| Versions {
+            name,
+            role: own_role,
+            host: role.id(),
+            connected: status.is_connected,
+            in_service: role.why_out_of_service().is_none(),
+            trouble: role.why_unhealthy(now()),
+            revision: status.revision,
+            tenants: role.versions(),
+        })
+    }
+}
+
+impl FlowListing {
+    fn step(mut self, workers: &mut impl Workers) -> Result<Progress, String> {
+        let (port, cursor, room) = (self.port, self.cursor, self.limit - self.found.flows.len());
+        let page = workers.inspect(move |role, _| role.flows(port, cursor, room, now()));
+        let (page, next) = page.ok_or(NO_VMS)?;
+        self.found.total += page.total;
+        self.found.flows.extend(page.flows);
+        Ok(match next {
+            Some(cursor) => Progress::Unfinished(Request::Flows(Self { cursor, ..self })),
+            None => Progress::Done(to_json(&Answer::Flows(self.found))),
+        })
+    }
+}
+
+/// An agent without a relay is healthy for as long as it forwards on the config that it has.
+fn serve_http(head: &str, status: RelayStatus, workers: &mut impl Workers) -> String {
+    let mut words = head.split([' ', '?']);
+    let (status, body) = match (words.next(), words.next()) {
+        (Some("GET"), Some("/metrics")) => {
+            ("200 OK", metrics::render(&collect_metrics(status, workers)))
+        }
+        (Some("GET"), Some("/healthz")) => {
+            match workers.inspect(|role, _| role.why_unhealthy(now())) {
+                None => ("200 OK", "ok\n".into()),
+                Some(why) => ("503 Service Unavailable", format!("{why}\n")),
+            }
+        }
+        _ => ("404 Not Found", "try GET /metrics or GET /healthz\n".into()),
+    };
+    format!(
+        "HTTP/1.1 {status}\r\nContent-Type: text/plain; version=0.0.4\r\n\
+         Content-Length: {}\r\nConnection: close\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters {
+    let (mut counters, is_healthy) = workers.inspect(|role, tunnel| {
+        let mut counters = role.counters(now());
+        tunnel.report(&mut counters);
+        (counters, role.why_unhealthy(now()).is_none())
+    });
+    let totals =
+        [("control_received_bytes", status.received_bytes), ("control_rejected", status.rejected)];
+    let levels = [
+        ("healthy", is_healthy.into()),
+        ("connected", status.is_connected.into()),
+        ("config_confirmed", (status.trust == Trust::Confirmed).into()),
+        ("revision", status.revision.number()),
+        ("relay_stale_ms", status.stale_ms.into()),
+    ];
+    counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
+    counters.gauges.extend(levels.map(|(name, level)| (name.into(), level)));
+    counters
+}
+
+/// The JSON that refuses a query.
+pub fn error(message: impl Into<String>) -> String {
+    to_json(&Answer::Error { message: message.into() })
+}
+
+fn to_json(answer: &Answer) -> String {
+    // These types have only string keys, so encoding them cannot fail.
+    serde_json::to_string(answer).unwrap_or_default()
+}
+
+fn port_of(uuid: Uuid) -> Result<ObjectRef, String> {
+    ObjectRef::from_uuid(uuid).ok_or_else(|| format!("{uuid} is not the id of a Meshgate port"))
+}

@@ -1,0 +1,96 @@
+//! All of the agent's work that is not forwarding: following a relay, and answering operators.
+//!
+//! On a real host or gateway, [`control_thread`](crate::control_thread) runs this. An emulated one
+//! must stay a single thread, because thousands share a machine, so there the packet loop polls it.
+
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
+
+use meshgate_wire::stream::{Devices, FromAgent};
+use mio::Registry;
+
+use crate::{
+    Args,
+    admin::Admin,
+    control::RelayClient,
+    net::Source,
+    packet_loop::ControlSide,
+    role::Role,
+    worker::{Worker, Workers},
+};
+
+pub struct ControlLoop {
+    relay: RelayClient,
+    relay_is_ready: bool,
+    admin: Admin,
+}
+
+impl ControlLoop {
+    /// Binds the admin sockets, and then replays the config log into `workers`.
+    pub fn open(
+        args: &Args,
+        registry: &Registry,
+        workers: &mut impl Workers,
+    ) -> anyhow::Result<Self> {
+        let admin = Admin::open(args, registry)?;
+        let mut relay =
+            RelayClient::open(&args.control(), registry, Source::Relay.into(), workers)?;
+        relay.set_cut(args.start_cut);
+        Ok(Self { relay, relay_is_ready: false, admin })
+    }
+
+    /// Checks, logs, applies and confirms what the relay has sent, and looks for another if it is due.
+    pub fn follow_relay(&mut self, workers: &mut impl Workers) {
+        if mem::take(&mut self.relay_is_ready) {
+            self.relay.receive(workers);
+        }
+        self.relay.on_timer(workers);
+    }
+
+    /// Passes on the datapath's requests, and the host's devices if they have changed.
+    pub fn tell_relay(
+        &mut self,
+        requests: impl Iterator<Item = FromAgent>,
+        devices: Option<Devices>,
+    ) {
+        requests.for_each(|request| self.relay.offer(&request));
+        self.relay.report_devices(devices);
+    }
+
+    /// Does one bounded step for one operator, so that config never waits behind many.
+    pub fn serve_admin(&mut self, workers: &mut impl Workers) {
+        self.admin.step(&mut self.relay, workers);
+    }
+}
+
+impl ControlSide for ControlLoop {
+    fn mark_ready(&mut self, source: Source) {
+        match source {
+            Source::Relay => self.relay_is_ready = true,
+            Source::Admin(socket) => self.admin.mark_ready(socket),
+            _ => {}
+        }
+    }
+
+    fn before_tunnel<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()> {
+        if self.relay_is_ready {
+            worker.flush();
+        }
+        self.follow_relay(worker);
+        Ok(())
+    }
+
+    fn end_turn<R: Role>(&mut self, worker: &mut Worker<R>) {
+        self.tell_relay(worker.uplink.requests.drain(..), worker.role.take_changed_devices());
+        self.serve_admin(worker);
+    }
+
+    fn timeout(&self) -> Option<Duration> {
+        if self.admin.has_work() {
+            return Some(Duration::ZERO);
+        }
+        Some(self.relay.deadline().saturating_duration_since(Instant::now()))
+    }
+}

@@ -1,0 +1,81 @@
+//! A packet worker, and the two things that the control side may do to it.
+//!
+//! The agent has two sides. The *packet side* is a [`Worker`]: the datapath with its sockets and
+//! devices. The *control side* is a [`ControlLoop`](crate::control_loop::ControlLoop): the relay's
+//! stream, the config log, and the admin and HTTP sockets. They share no table. The control side
+//! reaches the packet side only through [`Workers`], and so does not know whether the two run on
+//! the same thread.
+
+use std::time::Duration;
+
+use meshgate_model::Trust;
+use meshgate_wire::stream::Update;
+
+use crate::{
+    clock::now,
+    net::Tunnel,
+    role::{Inspect, Role, Uplink},
+};
+
+/// The control side's handle on the packet side.
+///
+/// Both calls return only when the work is done. That is why the control side can be plain
+/// sequential code (log, apply, confirm), with no state for work that is under way. The packet
+/// side never waits for the control side.
+pub trait Workers {
+    /// Puts config into use, with no packet between its parts. Once this returns, no worker judges
+    /// a packet by older config.
+    fn apply(&mut self, config: Config<'_>);
+
+    /// Runs `read` between two batches of packets. Packets wait meanwhile, so it must only copy out
+    /// a bounded amount, and leave formatting to the caller.
+    fn inspect<T: Send + 'static>(
+        &mut self,
+        read: impl FnOnce(&mut dyn Inspect, &mut Tunnel) -> T + Send + 'static,
+    ) -> T;
+}
+
+/// Config that has been checked and logged.
+#[derive(Clone, Copy)]
+pub struct Config<'a> {
+    /// In the order in which they apply. A relay's heartbeat has none.
+    pub updates: &'a [Update<'a>],
+    /// How far the config can be relied on, with these updates.
+    pub trust: Trust,
+    /// How old the relay says that its copy of the store is. `None` if this came from the log.
+    pub relay_staleness: Option<Duration>,
+}
+
+/// Everything that a packet touches.
+pub struct Worker<R> {
+    pub role: R,
+    pub uplink: Uplink,
+}
+
+impl<R: Role> Worker<R> {
+    /// Sends all queued packets.
+    pub fn flush(&mut self) {
+        self.uplink.tunnel.flush();
+        self.role.flush();
+    }
+}
+
+/// On the worker's own thread, these are direct calls.
+impl<R: Role> Workers for Worker<R> {
+    fn apply(&mut self, config: Config<'_>) {
+        for update in config.updates {
+            self.role.apply(update, now(), &mut self.uplink);
+        }
+        self.role.set_trust(config.trust);
+        if let Some(staleness) = config.relay_staleness {
+            self.role.heard_relay(staleness, now());
+        }
+    }
+
+    fn inspect<T: Send + 'static>(
+        &mut self,
+        read: impl FnOnce(&mut dyn Inspect, &mut Tunnel) -> T + Send + 'static,
+    ) -> T {
+        read(&mut self.role, &mut self.uplink.tunnel)
+    }
+}
