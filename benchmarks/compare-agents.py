@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Compares builds of meshgate-agent by CPU for each packet, inside one run of the benchmark.
+"""Compares builds of meshgate-agent by CPU per packet and memory, inside one run of the benchmark.
 
 Hosts take the builds in turn, so whatever else the machine does slows them all alike. Traffic
 is even, and each host gets the 12.5 connections a second that it has at 50,000 on 4,000 hosts.
@@ -37,7 +37,7 @@ exec {folder}/agent-$((${{number:-0}} % {len(builds)})) "$@"
 
 
 def read_hosts(folder):
-    """For each host: its build, packets read, CPU in nanoseconds, and times it ran."""
+    """For each host: its build, packets read, CPU in nanoseconds, times it ran, and private KiB."""
     hosts = {}
     for process in Path("/proc").glob("[0-9]*"):
         try:
@@ -49,10 +49,11 @@ def read_hosts(folder):
                 admin.sendall(b'{"query":"counters"}\n')
                 counters = json.loads(admin.makefile().readline())["counters"]
             cpu, _, runs = map(int, (process / "schedstat").read_text().split())
+            memory = (process / "smaps_rollup").read_text().split()
         except OSError:
             continue
         packets = counters["vm_received"] + counters["tunnel_received"]
-        hosts[process.name] = int(words[0].rsplit("-", 1)[1]), packets, cpu, runs
+        hosts[process.name] = int(words[0].rsplit("-", 1)[1]), packets, cpu, runs, int(memory[memory.index("Anonymous:") + 1])
     return hosts
 
 
@@ -79,14 +80,15 @@ def main():
             after = read_hosts(folder)
 
     samples = defaultdict(list)
-    for pid, (build, *totals) in after.items():
+    for pid, (build, *totals, kib) in after.items():
         packets, cpu, runs = (now - then for now, then in zip(totals, before[pid][1:]))
-        samples[build].append((cpu / 1000 / packets, packets / runs))
+        samples[build].append((cpu / 1000 / packets, packets / runs, kib))
     for index, build in enumerate(options.builds):
-        costs, batches = zip(*samples[index])
+        costs, batches, memories = zip(*samples[index])
         low, median, high = statistics.quantiles(costs)
         batch = statistics.median(batches)
-        print(f"{median:6.2f} us a packet (quartiles {low:.2f} to {high:.2f}), {batch:.2f} a wake-up: {build}")
+        cost = f"{median:6.2f} us per packet (quartiles {low:.2f} to {high:.2f})"
+        print(f"{cost}, {batch:.2f} per wake-up, {statistics.median(memories):.0f} KiB private: {build}")
     raise SystemExit(bench.returncode)
 
 

@@ -13,9 +13,7 @@ from rig import Agent, Tenant, address_of, until
 def measure(rig, seconds, device):
     tenant, agents, guests = Tenant(rig, f"linux-{device}"), [], []
     subnet = 16 if device == "tap" else 17
-    rig.shell(f"""ip link add br-{device} up type bridge
-                  ip address add 172.{subnet}.0.254/24 dev br-{device}
-                  echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet""")
+    make_bridge(rig, f"br-{device}", f"172.{subnet}.0")
     for number in (1, 2):
         name = f"{device}-{number}"
         host, agent = start_host(rig, name, f"br-{device}", f"172.{subnet}.0", number)
@@ -59,7 +57,13 @@ def measure(rig, seconds, device):
     }
 
 
-def start_host(rig, name, bridge, prefix, number):
+def make_bridge(rig, bridge, prefix):
+    rig.shell(f"""ip link add {bridge} up type bridge
+                  ip address add {prefix}.254/24 dev {bridge}
+                  echo 1 > /proc/sys/net/ipv4/conf/all/route_localnet""")
+
+
+def start_host(rig, name, bridge, prefix, number, flags=""):
     """Its loopback stays down, so that 127.0.0.0/8 leads over the bridge to the relays."""
     host, home, tunnel = rig.namespace(name), rig.folder / name, f"{prefix}.{number}:6081"
     rig.shell(f"""ip link add {name} up master {bridge} type veth peer eth0 netns {host}
@@ -70,7 +74,7 @@ def start_host(rig, name, bridge, prefix, number):
                   ip route add default via {prefix}.254""", host)
     command = f"""{rig.programs}/meshgate-agent --name {name} --role host --tunnel {tunnel} --taps
         --relays {rig.agents["host-0"].flag("--relays")} --credentials {home}/credentials
-        --dir {home}/data --runtime-dir {home}/run --admin-socket {home}/admin""".split()
+        --dir {home}/data --runtime-dir {home}/run --admin-socket {home}/admin {flags}""".split()
     agent = Agent(command, rig.spawn(command, host).pid)
     until((home / "admin").exists, "the agent listens")
     return host, agent

@@ -7,6 +7,7 @@ All of it happens in network namespaces of its own.
   tap, veth  two Linux guests through a router and firewall: latency, throughput, connections
   ceilings   the most packets a second that one agent and one gateway carry
   tables     a first packet's cost as rules and VMs grow; restart with 100,000 flows
+  interference  ping times during scrapes, flow listings and checkpoints, with a million flows
 """
 
 import argparse
@@ -20,6 +21,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 import emulated
+import interference
 import linux
 from rig import HERE, Rig
 
@@ -28,6 +30,7 @@ PARTS = {
     "veth": lambda rig, seconds: linux.measure(rig, seconds, "veth"),
     "ceilings": emulated.ceilings,
     "tables": lambda rig, _: emulated.first_packets_and_restart(rig),
+    "interference": interference.measure,
 }
 
 
