@@ -245,10 +245,8 @@ fn a_guest_that_has_just_booted_waits_for_no_gateway() {
 
     let guest = cut_power(&mut cloud, guest);
     plug_without_dhcp(&guest);
-    let data = cloud.process("host-0")["data_dir"].as_str().unwrap();
-    fs::write(format!("{data}/last.boot"), "00000000-0000-0000-0000-000000000000\n").unwrap();
     cloud.restart("host-0");
-    check(&cloud, &guest, "a power cut, by the machine's boot id");
+    check(&cloud, &guest, "a power cut, by a device that has carried nothing");
 
     let guest = cut_power(&mut cloud, guest);
     cloud.restart("host-0");
@@ -264,6 +262,43 @@ fn a_guest_that_has_just_booted_waits_for_no_gateway() {
     bind(&cloud, &guest, "host-1");
     guest.plug_tap();
     check(&cloud, &guest, "an evacuation with a gateway dead");
+}
+
+#[test]
+fn a_guest_that_was_resumed_before_its_agent_came_back_is_not_taken_for_a_new_one() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let mut sender = Sender::on_port(&guest, 500);
+    sender.is_heard_as_before("the start");
+
+    // Its device is replaced while the host knows nothing, and what it sends first is lost.
+    kill_and_empty_run(&mut cloud, "host-0");
+    cloud.kill("gateway-0");
+    kill_and_empty_run(&mut cloud, "gateway-1");
+    cloud.restart("gateway-1");
+    let (device, mac, address) = (guest.device(), &guest.port["mac_address"], guest.address());
+    guest.run(&format!("ip link delete {device}"));
+    cloud.fleet.run(&format!("ip link add {device} up type veth peer eth0 netns {}", guest.name));
+    guest.run(&format!(
+        "ip link set eth0 address {mac} mtu 1370 up
+         ip address add {address}/24 dev eth0
+         ip route add default via 10.1.0.1"
+    ));
+    eventually("it has spoken", || {
+        sender.is_answered();
+        let links = cloud.fleet.run(&format!("ip -json -stats link show {device}"));
+        serde_json::from_str::<Value>(&links).unwrap()[0]["stats64"]["rx"]["packets"] != 0
+    });
+
+    // It restarts its DHCP client too, which is the first thing that the agent sees.
+    guest.run("ip neighbour flush all");
+    cloud.restart("host-0");
+    guest.run("udhcpc --interface eth0 --script /bin/true --foreground --quit --now -t 60 -T 1");
+    eventually("its flow is refused", || {
+        assert!(!sender.is_answered(), "a second translation: {:?}", sender.seen_as);
+        cloud.counters("host-0").unwrap_or_default()["drops"]["unconfirmed"].as_u64() > Some(0)
+    });
 }
 
 #[test]

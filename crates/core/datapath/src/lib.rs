@@ -18,3 +18,4 @@ pub mod timeouts;
 pub use drops::{DropCounts, DropReason};
 pub use host::{ApplyError, Host, Settings, Stats};
 pub use io::{FlowMemory, PersistentMemory, Sink};
+pub use recovery::Device;

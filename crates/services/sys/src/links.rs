@@ -1,6 +1,8 @@
 //! The kernel's news of the network devices in this namespace.
 
 use std::{
+    collections::BTreeMap,
+    fs,
     io::{self, ErrorKind, Read},
     mem,
     os::fd::{AsRawFd, RawFd},
@@ -26,6 +28,30 @@ pub struct Link {
     pub ifindex: u32,
     /// Whether it is up and has carrier, which a TAP has while some program holds its file.
     pub carrier: bool,
+}
+
+/// How many frames a device has carried since it was made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameCounts {
+    /// With those that it dropped, as a TAP does while it is down.
+    pub received: u64,
+    /// A TAP counts a frame once a program has read it.
+    pub sent: u64,
+}
+
+impl FrameCounts {
+    /// By name, in the calling thread's namespace. Empty if `/proc` cannot be read.
+    pub fn of_all_devices() -> BTreeMap<String, Self> {
+        let table = fs::read_to_string("/proc/thread-self/net/dev").unwrap_or_default();
+        table.lines().filter_map(Self::parse).collect()
+    }
+
+    fn parse(line: &str) -> Option<(String, Self)> {
+        let (name, columns) = line.split_once(':')?;
+        let column = |at| columns.split_whitespace().nth(at)?.parse::<u64>().ok();
+        let received = column(1)?.saturating_add(column(3)?);
+        Some((name.trim().to_owned(), Self { received, sent: column(9)? }))
+    }
 }
 
 /// What the kernel reports.

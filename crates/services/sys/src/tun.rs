@@ -96,7 +96,8 @@ fn set(device: &File, request: libc::Ioctl, value: libc::c_ulong) -> io::Result<
     check(unsafe { libc::ioctl(device.as_raw_fd(), request, value) }).map(drop)
 }
 
-pub(crate) fn index(name: &str) -> Option<u32> {
+/// A device's interface index, in the calling thread's namespace.
+pub fn index(name: &str) -> Option<u32> {
     let name = CString::new(name).ok()?;
     // SAFETY: `name` ends in a zero and outlives the call.
     Some(unsafe { libc::if_nametoindex(name.as_ptr()) }).filter(|&index| index != 0)

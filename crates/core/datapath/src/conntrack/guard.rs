@@ -274,6 +274,7 @@ mod tests {
                 spare: id,
             },
             retiring: Some(id),
+            device: Some(std::num::NonZeroU32::MAX),
         };
         let guard = RollbackGuard::open(PersistentMemory::Heap(FlowMemory::heap_words(64 << 10)));
         let port_index = guard.add(&ownership).unwrap();
@@ -302,6 +303,6 @@ mod tests {
         guard.set_digest(16);
         let digest =
             words.iter().fold(0u64, |sum, word| sum.wrapping_mul(257).wrapping_add(load(word)));
-        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "3c0ee428dadf48be"));
+        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "3521f567b02871b4"));
     }
 }

@@ -1,5 +1,7 @@
 //! What a host must never forget about a port, even if it loses its data folder.
 
+use std::num::NonZeroU32;
+
 use meshgate_model::{Binding, Id, ObjectRef, Version};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,7 @@ pub struct Ownership {
     /// Its epoch is the latest restore that the rest allows for.
     pub known_at: Version,
     /// The generation of the binding whose flows are in the table, or zero.
+    #[serde(with = "postcard::fixint::le")]
     pub holds: u64,
     /// No earlier host has anything to add to them.
     pub settled: bool,
@@ -24,13 +27,17 @@ pub struct Ownership {
     pub successor: Option<Binding>,
     /// The fence that it had when this host last forgot it, or the generation of a prepared binding
     /// on this host under which the guest has spoken.
+    #[serde(with = "postcard::fixint::le")]
     pub floor: u64,
     /// The generation of a move that was already prepared when this record began, after a reboot.
     /// This host cannot know whether it had stopped the port for that move, or taken it over.
+    #[serde(with = "postcard::fixint::le")]
     pub unknown_move: u64,
     pub state_loss: StateLoss,
     /// A range that is being given back, and must not be used again.
     pub retiring: Option<Id>,
+    /// The device that the guest has stayed on since these were known to be all its flows.
+    pub device: Option<NonZeroU32>,
 }
 
 impl Ownership {

@@ -108,6 +108,12 @@ impl Held {
         }
     }
 
+    /// Drops the frames that a VM has sent.
+    pub fn discard_from_vm(&mut self, id: ObjectRef, drops: &mut DropCounts) {
+        let taken = self.take(|it| matches!(it.entry, Entry::Vm { port, .. } if port == id));
+        taken.iter().for_each(|packet| drops.count(packet.reason));
+    }
+
     /// The reasons of those whose time is up, but that nothing has yet come by to drop.
     pub fn overdue(&self, now: Millis) -> impl Iterator<Item = DropReason> {
         self.packets.iter().filter(move |packet| now >= packet.deadline()).map(|p| p.reason)

@@ -54,6 +54,7 @@ impl Host {
             Some(Phase::Active) => {
                 self.start_quarantine(port_index);
                 let has_recovered = self.reconcile_recovery(port_index, was_active, sink);
+                self.save_attachment(port_index);
                 self.reconcile_ranges(port_index, sink);
                 if !was_active || has_recovered {
                     self.retry_port(id, sink);
@@ -87,8 +88,6 @@ impl Host {
         let Some(port) = self.ports.get_mut(port_index).filter(is_news) else { return };
         // Earlier hosts may have answered before they knew, so they are asked again.
         port.import = None;
-        // The same generation no longer means that the VM has stayed here.
-        port.found_at = 0;
         self.update_ownership(port_index, |ownership| {
             ownership.known_at = version;
             if ownership.holds != 0 {

@@ -239,6 +239,9 @@ impl Host {
         let Some(port) = self.ports.get_mut(port_index) else { return };
         let is_first = port.phase == Phase::Importing;
         (port.phase, port.sync_epoch) = (Phase::Active, sync_epoch);
+        if is_first {
+            port.attachment.migrated(self.now);
+        }
         let ranges = port.config.iter().flat_map(|c| &c.detail).flat_map(|detail| &detail.ranges);
         let spare = ranges.filter(|range| range.state == RangeState::Spare).map(|r| r.id).max();
         let mut ownership = inherit(port.ownership, is_first, import, outcome);

@@ -11,7 +11,7 @@ use crate::{
     conntrack::{FlowTable, Millis, Ownership, PortIndex},
     migration::{Announcer, Import, Switchover},
     pipeline::{SnatPool, View},
-    recovery::Recovery,
+    recovery::{Attachment, Recovery},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +36,7 @@ pub struct LocalPort {
     pub announcer: Announcer,
     /// Only while it is active, after a loss of state.
     pub recovery: Option<Box<Recovery>>,
-    /// The generation that it already had here when this process first met it, or zero.
-    pub found_at: u64,
+    pub attachment: Attachment,
     /// See [`Cursor::sync_epoch`](crate::migration::Cursor::sync_epoch).
     pub sync_epoch: u64,
     /// Its flows are safe on a later host.
@@ -56,7 +55,7 @@ impl LocalPort {
             import: None,
             announcer: Announcer::default(),
             recovery: None,
-            found_at: ownership.holds,
+            attachment: Attachment::default(),
             sync_epoch: seed,
             handed_over: false,
             present: false,
@@ -80,6 +79,15 @@ impl LocalPort {
         let mut details = self.config.iter().flat_map(|config| &config.detail);
         holds == generation
             || holds > generation && settled && details.any(|it| it.abandoned.contains(&holds))
+    }
+
+    /// Whether the guest's next frame may show that it has just booted.
+    pub fn awaits_guest(&self) -> bool {
+        if self.attachment.has_device() {
+            self.attachment.awaits_guest()
+        } else {
+            self.recovery.as_ref().is_some_and(|recovery| recovery.awaits_guest())
+        }
     }
 
     pub fn end(&self) -> End {
@@ -137,6 +145,10 @@ impl LocalPorts {
             .map(PortIndex)
             .zip(&self.by_index)
             .filter_map(|(port_index, port)| Some((port_index, port.as_deref()?)))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut LocalPort> {
+        self.by_index.iter_mut().filter_map(Option::as_deref_mut)
     }
 
     pub fn of_tenant(&self, tenant: TenantId) -> impl Iterator<Item = PortIndex> {

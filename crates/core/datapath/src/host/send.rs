@@ -55,6 +55,9 @@ impl Host {
         let link = Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?;
         let is_announcement = !relayed && link.ether_type == EtherType::RARP;
         if is_announcement {
+            if let Some(port_index) = self.ports.index_of(id) {
+                self.observe_guest(port_index, Sign::Resumed, sink);
+            }
             self.follow_guest(id, link, came, sink);
             // A port that ends up without its flows must still learn that its guest was resumed.
             if self.ports.find(id).is_none_or(|(_, port)| matches!(port.phase, Phase::Away(_))) {
@@ -63,7 +66,13 @@ impl Host {
         }
         // The VM may be here before its binding or its flows are.
         let early = DropOrDefer::wait(DropReason::NotHere, Wait::Migration, id);
-        let (port_index, local) = self.ports.find(id).ok_or(early)?;
+        let (port_index, mut local) = self.ports.find(id).ok_or(early)?;
+        if local.awaits_guest()
+            && let Some(sign) = Sign::of(link, frame).filter(|_| !relayed)
+        {
+            self.observe_guest(port_index, sign, sink);
+            local = self.ports.get(port_index).ok_or(early)?;
+        }
         let successor = match local.phase {
             Phase::Active => None,
             Phase::Away(_) if !relayed && self.is_expected(local) => {
@@ -79,11 +88,6 @@ impl Host {
             }
             Phase::Away(_) | Phase::Importing => return Err(early),
         };
-        if local.recovery.as_ref().is_some_and(|recovery| recovery.awaits_guest())
-            && let Some(sign) = Sign::of(link, frame)
-        {
-            self.observe_guest(port_index, sign);
-        }
         let sender = Sender { id, port_index, successor };
         match link.ether_type {
             EtherType::IPV4 => self.send_ipv4(sender, link, frame, sink),
@@ -173,6 +177,17 @@ impl Host {
             self.ports.get(sender.port_index).zip(self.id()).ok_or(DropReason::NotHere)?;
         let view = self.view(sender.port_index, local)?;
         let plan = view.egress(link, packet)?;
+        if local.attachment.unverified_since().is_some()
+            && plan
+                .ct_state
+                .flow()
+                .is_some_and(|it| it.is_translated_datagram() && it.opener == Side::Vm)
+        {
+            return Err(Rejection {
+                reason: DropReason::Unconfirmed,
+                follow_up: FollowUp::Recover,
+            });
+        }
         let (to, destination) = match plan.path.destination {
             Destination::Router => return Ok(None),
             Destination::Outside { .. } => (None, outside_for(plan.ct_state, packet, self.now)),

@@ -7,8 +7,6 @@ use crate::services::dhcp;
 /// What shows whether a guest can have connections from before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sign {
-    /// Its device was made after the last agent that could have served it had ended.
-    NewDevice,
     /// A DHCP DISCOVER, which a client sends when it has no address (RFC 2131, section 4.4.1).
     SeeksAddress,
     /// An IP or ARP packet from an address.
@@ -40,45 +38,20 @@ impl Sign {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guest {
-    Silent {
-        has_new_device: bool,
-    },
+    Silent,
     Booted,
     /// It may have connections from before.
     Running,
 }
 
 impl Guest {
-    /// The first frame that shows anything decides. So a running guest that restarts its DHCP
-    /// client is not taken for a new one.
+    /// For an emulated VM, which has no device to go by. It says that it has booted by a DISCOVER,
+    /// if that is the first frame that shows anything.
     pub fn after(self, sign: Sign) -> Self {
-        let Self::Silent { has_new_device } = self else { return self };
-        match sign {
-            Sign::NewDevice => Self::Silent { has_new_device: true },
-            Sign::SeeksAddress => Self::Booted,
-            Sign::UsesAddress if has_new_device => Self::Booted,
-            Sign::UsesAddress | Sign::Resumed => Self::Running,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::{Guest::*, Sign::*};
-
-    #[test]
-    fn the_first_frame_decides() {
-        for (signs, expected) in [
-            (&[SeeksAddress, UsesAddress][..], Booted),
-            (&[NewDevice, UsesAddress], Booted),
-            (&[NewDevice], Silent { has_new_device: true }),
-            (&[UsesAddress, SeeksAddress], Running),
-            (&[UsesAddress, NewDevice, UsesAddress], Running),
-            (&[NewDevice, Resumed, SeeksAddress], Running),
-        ] {
-            let start = Silent { has_new_device: false };
-            let guest = signs.iter().fold(start, |guest, &sign| guest.after(sign));
-            assert_eq!(guest, expected, "{signs:?}");
+        match (self, sign) {
+            (Self::Silent, Sign::SeeksAddress) => Self::Booted,
+            (Self::Silent, Sign::UsesAddress | Sign::Resumed) => Self::Running,
+            (Self::Booted | Self::Running, _) => self,
         }
     }
 }

@@ -9,10 +9,12 @@
 //! to have no connections. Only for a guest that kept running does the host then wait, until any
 //! flow that it does not know must have timed out.
 
+mod attachment;
 mod guest;
 mod message;
 mod state;
 
+pub use attachment::{Attachment, Device};
 pub use guest::Sign;
 pub use message::{FlowKey, Query, Report, Translation, digest_of, private_source};
 pub use state::Recovery;

@@ -94,7 +94,7 @@ impl Recovery {
                 Box::new(Self {
                     loss,
                     round: seed,
-                    guest: guest.unwrap_or(Guest::Silent { has_new_device: false }),
+                    guest: guest.unwrap_or(Guest::Silent),
                     began: None,
                     last_report: 0,
                     gateways: BTreeMap::new(),
@@ -125,10 +125,15 @@ impl Recovery {
     }
 
     pub fn awaits_guest(&self) -> bool {
-        matches!(self.guest, Guest::Silent { .. })
+        self.guest == Guest::Silent
     }
 
-    /// Returns whether the guest turns out to have just booted.
+    /// The guest's device proves that it has just booted.
+    pub fn note_boot(&mut self) {
+        self.guest = Guest::Booted;
+    }
+
+    /// For an emulated VM. Returns whether it turns out to have just booted.
     pub fn observe(&mut self, sign: Sign) -> bool {
         let before = self.guest;
         self.guest = before.after(sign);

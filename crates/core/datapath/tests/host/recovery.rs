@@ -1,5 +1,7 @@
 //! A host has lost or missed a VM's flows, and asks the gateways. The VM starts on host 0.
 
+use std::time::Duration;
+
 use meshgate_datapath::timeouts::{TCP_ESTABLISHED, UDP_SHORT, UDP_STREAM};
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 
@@ -212,26 +214,128 @@ fn a_guest_that_has_just_booted_needs_neither_the_record_nor_the_store() {
     for (loss, gap) in
         [Loss::Reboot, Loss::SilentHost].into_iter().flat_map(|l| GAPS.map(|g| (l, g)))
     {
-        for has_dhcp in [true, false] {
+        for is_emulated in [true, false] {
             let (mut world, vm, _) = lose(loss, |world, vm| {
                 stream_by_second_gateway(world, vm);
                 gap(world);
                 // An evacuation is a write, so the store is up for that.
                 world.store_down = loss == Loss::Reboot;
             });
-            if has_dhcp {
+            if is_emulated {
                 send_discover(&mut world, vm);
             } else {
-                let host = world.hosts[world.cloud.runs_on[&vm]].host.as_mut().unwrap();
-                host.note_new_device(vm);
+                world.plug(vm, 1, true);
             }
             world.connect(vm, RESOLVER, UDP);
             world.wait(400);
-            // A live migration makes a new device too.
-            let is_new = has_dhcp || loss == Loss::Reboot;
-            assert_eq!(world.connect(vm, SERVER, UDP).is_some(), is_new, "{loss:?}");
-            assert!(!is_new || world.connect(vm, SERVER, TCP).is_some(), "{loss:?}");
+            assert!(world.connect(vm, SERVER, UDP).is_some(), "{loss:?}");
+            assert!(world.connect(vm, SERVER, TCP).is_some(), "{loss:?}");
         }
+    }
+}
+
+#[test]
+fn a_running_guest_does_not_pass_for_one_that_has_booted() {
+    // The agent has missed the RARP on a device that was used already, and reads it on another.
+    for (loss, is_unused) in LOSSES.into_iter().flat_map(|loss| [(loss, false), (loss, true)]) {
+        let (mut world, vm, stream) = lose(loss, |world, vm| {
+            let stream = stream_by_second_gateway(world, vm);
+            world.gateways[1].is_dead = true;
+            stream
+        });
+        world.plug(vm, 1, is_unused);
+        if is_unused {
+            world.send_rarp(vm);
+        }
+        send_discover(&mut world, vm);
+        world.connect(vm, RESOLVER, UDP);
+        world.wait(400);
+        world.arrived.clear();
+        assert!(!world.client_speaks(&stream), "{loss:?}");
+    }
+}
+
+#[test]
+fn a_host_that_sees_a_guest_come_back_needs_no_gateway_to_stop_it() {
+    // It is back on a new device, unseen or announced, or announced on the device that it had.
+    for (device, is_announced) in [(2, false), (2, true), (1, true)] {
+        for restarts in [false, true] {
+            let mut world = World::new();
+            let vm = world.vm(0, "10.0.0.5");
+            world.plug(vm, 1, true);
+            world.connect(vm, SERVER, UDP).unwrap();
+            world.cut(0, true);
+            world.gateways[0].is_cut = true;
+            // The first host and the first gateway hear only each other.
+            let is_apart = |agent| [0, HOSTS].contains(&agent);
+            world.network =
+                Box::new(move |it| (usize::from(is_apart(it.from) == is_apart(it.to)), false));
+            world.edit(|cloud| cloud.bind(vm, 1));
+            world.wait(600);
+            send_discover(&mut world, vm);
+            world.connect(vm, RESOLVER, UDP);
+            world.wait(2_000);
+            world.connect(vm, RESOLVER, UDP);
+            world.wait(400);
+            let stream = world.connect(vm, SERVER, UDP).unwrap();
+
+            world.edit(|cloud| cloud.bind(vm, 0));
+            if device != 1 {
+                world.plug(vm, device, is_announced);
+            }
+            if is_announced {
+                world.send_rarp(vm);
+            }
+            if restarts {
+                world.restart(0, Disk::Kept);
+                world.plug(vm, device, false);
+            }
+            for _ in 0..10 {
+                world.inject(vm, &stream.request.bytes());
+                world.wait(300);
+                assert_eq!(world.arrival(), None);
+            }
+            world.network = Box::new(|_| (1, false));
+            world.gateways[0].is_cut = false;
+            world.cut(0, false);
+            world.wait(1_500);
+            assert!(world.works(&stream));
+        }
+    }
+}
+
+#[test]
+fn a_guest_that_reappears_goes_on_once_a_relay_or_all_gateways_are_heard_or_after_an_idle_time() {
+    let ways: [fn(&mut World); 3] = [
+        |world| world.hosts[0].host.as_mut().unwrap().heard_relay(Duration::ZERO, world.now),
+        |world| world.gateways[1].is_dead = false,
+        |world| world.wait(LONGEST_WAIT),
+    ];
+    for verify in ways {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.gateways[1].is_dead = true;
+        world.plug(vm, 1, false);
+        world.wait(1_000);
+        // This relay last heard from the store before the guest appeared.
+        world.hosts[0].host.as_mut().unwrap().heard_relay(Duration::from_secs(2), world.now);
+        world.connect(vm, SERVER, TCP);
+        world.wait(400);
+        assert!(world.connect(vm, SERVER, TCP).is_some());
+        assert!(world.connect(vm, SERVER, UDP).is_none());
+        verify(&mut world);
+        world.wait(2_000);
+        world.connect(vm, RESOLVER, UDP);
+        world.wait(400);
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+
+        // A restart of the agent needs nobody's word.
+        world.ignore_queries();
+        world.restart(0, Disk::Kept);
+        world.plug(vm, 1, false);
+        world.connect(vm, RESOLVER, UDP);
+        world.wait(400);
+        assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_some());
     }
 }
 

@@ -132,8 +132,11 @@ impl Agent {
             out.tell_relay(FromAgent::Synced(synced));
         }
         out.report_devices();
-        if let Role::Gateway(gateway) = &mut self.role {
-            gateway.heard_relay(ms(batch.stale_ms.into()), out.io.now);
+        let stale = ms(batch.stale_ms.into());
+        match &mut self.role {
+            Role::Gateway(gateway) => gateway.heard_relay(stale, out.io.now),
+            Role::Host(host) if batch.current => host.heard_relay(stale, out.io.now),
+            Role::Host(_) => {}
         }
         if batch.confirm {
             out.tell_relay(FromAgent::Applied);

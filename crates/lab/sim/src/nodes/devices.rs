@@ -1,6 +1,9 @@
 //! The devices of a host's VMs, and the agent's report of them.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+};
 
 use meshgate_model::ObjectRef;
 use meshgate_sync::follow::DeviceReport;
@@ -12,7 +15,16 @@ use crate::checks::status::has_device;
 pub struct HostDevices {
     agent: usize,
     ports: BTreeSet<ObjectRef>,
+    /// Each port that is placed here, and the device that the datapath was last told of.
+    attached: BTreeMap<ObjectRef, Option<NonZeroU32>>,
     pub report: DeviceReport,
+}
+
+pub enum Attach {
+    Now,
+    Already,
+    /// The agent does not know of the port.
+    NotYet,
 }
 
 impl HostDevices {
@@ -20,7 +32,21 @@ impl HostDevices {
         Self { agent, ..Self::default() }
     }
 
+    /// The agent notices a device as late as it can, which is just before it reads a frame.
+    pub fn attach(&mut self, port: ObjectRef, device: meshgate_datapath::Device) -> Attach {
+        match self.attached.get_mut(&port).map(|known| known.replace(device.id)) {
+            None => Attach::NotYet,
+            Some(known) if known == Some(device.id) => Attach::Already,
+            Some(_) => Attach::Now,
+        }
+    }
+
     pub fn set_present(&mut self, port: ObjectRef, present: bool) {
+        if present {
+            self.attached.entry(port).or_default();
+        } else {
+            self.attached.remove(&port);
+        }
         if present && has_device(port, self.agent) {
             self.ports.insert(port);
         } else {

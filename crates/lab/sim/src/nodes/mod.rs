@@ -91,7 +91,8 @@ pub enum Message {
     Gone,
     // From users. An API request has its client's number.
     Request(usize, Box<Write>),
-    FromVm(ObjectRef, Vec<u8>),
+    /// With the device that it is on. An empty frame only makes the agent notice that device.
+    FromVm(ObjectRef, Vec<u8>, Option<meshgate_datapath::Device>),
     FromOutside(Vec<u8>),
     Tunnel(Vec<u8>),
 }

@@ -15,7 +15,10 @@ use meshgate_wire::{
 };
 use rand::Rng;
 
-use super::{AppliedFrame, Disk, Io, Message, Observation, devices::HostDevices};
+use super::{
+    AppliedFrame, Disk, Io, Message, Observation,
+    devices::{Attach, HostDevices},
+};
 use crate::scenario::{Fleet, Node, ms};
 
 pub enum Role {
@@ -85,8 +88,19 @@ impl Role {
     pub fn carry(&mut self, from: Node, packet: Message, out: &mut Outputs) {
         let now = out.io.now;
         match (self, from, packet) {
-            (Self::Host(host), _, Message::FromVm(port, mut frame)) => {
-                host.from_vm(port, &mut frame, now, out);
+            (Self::Host(host), _, Message::FromVm(port, mut frame, device)) => {
+                let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));
+                match (attach, device) {
+                    (Some(Attach::Now), Some(device)) => host.plug(port, device, now, out),
+                    // The agent misses a DISCOVER or a RARP. Other frames are passed on, so that
+                    // the hold for config is tried too, as an emulated VM's frames would.
+                    (Some(Attach::NotYet), _) if frame.starts_with(&[0xff; 6]) => return,
+                    (Some(Attach::NotYet), Some(device)) if device.is_unused => return,
+                    _ => {}
+                }
+                if !frame.is_empty() {
+                    host.from_vm(port, &mut frame, now, out);
+                }
             }
             (Self::Host(host), Node::Agent(from), Message::Tunnel(mut bytes)) => {
                 host.from_tunnel(Fleet::tunnel(from), &mut bytes, now, out);

@@ -12,7 +12,9 @@ use rand::Rng;
 
 use super::{
     CLOSED_PORT, FIRST_OPEN_PORT, FRIENDS_PORT, History, MigrationStep, OPEN_PORT, Packet,
-    Protocol, Step, TOGGLED_PORT, migration, packet::discover,
+    Protocol, Step, TOGGLED_PORT, migration,
+    packet::discover,
+    taps::{Taps, Use},
 };
 use crate::{
     nodes::{Io, Message},
@@ -128,8 +130,9 @@ struct Vm {
     is_move_in_doubt: bool,
     /// When it last booted afresh with its host, and under which generation.
     booted: Option<(Now, u64)>,
-    /// It has booted, and sends nothing but DHCP until it has an answer.
+    /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an answer.
     needs_lease: bool,
+    taps: Taps,
 }
 
 impl Vm {
@@ -192,6 +195,11 @@ impl Guests {
             {
                 vm.leave(state.version, io);
             }
+            if vm.hosts_ever.is_empty() {
+                vm.taps.make(host, Use::Booted);
+            } else if vm.host != host || !vm.is_running {
+                vm.taps.make(host, Use::Resumed);
+            }
             (vm.host, vm.migrated_to, vm.is_running) = (host, migrated_to, true);
             // Moves that share a change show only among the earlier bindings.
             let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
@@ -239,11 +247,14 @@ impl Guests {
         let host = Fleet::agent_at(to.host.tunnel);
         match (step, vm.migrated_to) {
             (MigrationStep::Noise, None) | (MigrationStep::Announce, Some(_)) => {
-                io.send(Node::Agent(host), Message::FromVm(id, migration::frame(step, port.mac)));
+                let device = vm.migrated_to.and_then(|_| vm.taps.send(host, true));
+                let frame = migration::frame(step, port.mac);
+                io.send(Node::Agent(host), Message::FromVm(id, frame, device));
             }
             (MigrationStep::Resume, None) => {
                 vm.leave(version, io);
                 vm.paused_on = Some(vm.host);
+                vm.taps.make(host, Use::Resumed);
                 (vm.host, vm.generation, vm.migrated_to) = (host, to.generation, Some(to));
                 vm.hosts_ever.insert(host);
             }
@@ -320,6 +331,7 @@ impl Guests {
         let is_here = |vm: &Vm| vm.is_running && vm.host == host && has_settled(vm);
         for (&id, vm) in self.vms.iter_mut().filter(|(_, vm)| is_here(vm)) {
             (vm.stopped_at, vm.booted, vm.needs_lease) = (now, Some((now, vm.generation)), true);
+            vm.taps.make(host, Use::Booted);
             for connection in &mut self.connections {
                 let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
                 connection.is_closed |= ends.contains(&Some(id));
@@ -336,7 +348,28 @@ impl Guests {
     pub fn seek_leases(&self, history: &History, io: &mut Io) {
         for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running && vm.needs_lease) {
             let Some(port) = history.port(id) else { continue };
-            io.send(Node::Agent(vm.place(io.now)), Message::FromVm(id, discover(port.mac)));
+            let host = vm.place(io.now);
+            let device = vm.taps.find(host, false);
+            io.send(Node::Agent(host), Message::FromVm(id, discover(port.mac), device));
+        }
+    }
+
+    /// Agents notice the devices of guests that have been silent.
+    pub fn show_devices(&self, io: &mut Io) {
+        for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running) {
+            let host = vm.place(io.now);
+            io.send(Node::Agent(host), Message::FromVm(id, Vec::new(), vm.taps.find(host, false)));
+        }
+    }
+
+    /// The VMs on this host keep their connections, though they may look new: some were saved over
+    /// its reboot and announced before the agent was there, and some restart their DHCP clients.
+    pub fn disguise(&mut self, host: usize, io: &mut Io) {
+        for vm in self.vms.values_mut().filter(|vm| vm.is_running && vm.host == host) {
+            if !vm.needs_lease && io.random.random() {
+                vm.taps.make(host, Use::Resumed);
+            }
+            vm.needs_lease |= io.random.random::<bool>();
         }
     }
 
@@ -348,6 +381,7 @@ impl Guests {
                 vm.migrated_to.is_none() && known.map(|it| it.generation) < Some(vm.generation);
             vm.booted.take_if(|_| vm.needs_lease && is_behind);
             vm.needs_lease = false;
+            vm.taps.send(vm.host, false);
         });
     }
 
@@ -591,7 +625,8 @@ impl Guests {
             Some(vm) if self.vms.get(&vm)?.needs_lease => return None,
             Some(vm) => {
                 let frame = [&link_header(vm, packet, history)?[..], &bytes].concat();
-                (self.host_of(vm, io.now)?, Message::FromVm(vm, frame))
+                let host = self.host_of(vm, io.now)?;
+                (host, Message::FromVm(vm, frame, self.vms.get_mut(&vm)?.taps.send(host, false)))
             }
         };
         self.sent.push(Sent { connection: index, side, step, at: io.now, has_arrived: false });

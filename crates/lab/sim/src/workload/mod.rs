@@ -6,6 +6,7 @@ mod guests;
 mod history;
 mod migration;
 mod packet;
+mod taps;
 
 pub use changes::{Clients, Errand};
 pub use founding::found;

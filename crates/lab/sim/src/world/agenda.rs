@@ -94,6 +94,7 @@ impl World {
                 for vm in self.guests.vms() {
                     self.errand(Errand::Hypervisor(vm, MigrationStep::Announce));
                 }
+                self.guests.show_devices(&mut self.io);
             }
             Event::AuditBegins => self.begin_audit()?,
             Event::AuditTurns => {
@@ -163,6 +164,8 @@ impl World {
                 self.checks.order.lose_guard(agent);
                 if self.io.random.among([false, true]) {
                     self.guests.reboot(agent, self.io.now);
+                } else {
+                    self.guests.disguise(agent, &mut self.io);
                 }
             }
             self.guests.forget(agent, &self.history);

@@ -46,7 +46,7 @@ impl World {
 
 fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
-        Message::FromVm(port, frame) => {
+        Message::FromVm(port, frame, _) => {
             format!("{}/{} {}", port.tenant, port.id.0, describe_packet(&frame[ETHERNET_BYTES..]))
         }
         Message::FromOutside(packet) => describe_packet(packet),

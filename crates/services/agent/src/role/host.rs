@@ -65,6 +65,10 @@ impl Role for HostShell {
         self.host.set_current(trust == Trust::Confirmed);
     }
 
+    fn heard_relay(&mut self, stale: Duration, now: Duration) {
+        self.host.heard_relay(stale, now);
+    }
+
     fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         // The control link has checked the same thing, so this would be a bug.
@@ -124,9 +128,10 @@ impl Role for HostShell {
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
-        if let Some(taps) = &mut self.vms.taps {
-            taps.on_timer(now);
-            taps.unserved.drain(..).for_each(|port| self.host.note_new_device(port));
+        self.vms.taps.iter_mut().for_each(|taps| taps.on_timer(now));
+        while let Some((port, device)) = self.vms.taps.as_mut().and_then(|taps| taps.plugged.pop())
+        {
+            self.host.plug(port, device, now, &mut Outputs { vms: &mut self.vms, uplink, now });
         }
         self.host.on_timer(now, &mut Outputs { vms: &mut self.vms, uplink, now });
     }

@@ -75,6 +75,21 @@ impl World {
         self.hosts[host].send(vm, frame, self.now);
     }
 
+    /// The VM's host attaches to the device with that number.
+    pub fn plug(&mut self, vm: ObjectRef, id: u32, is_unused: bool) {
+        let node = &mut self.hosts[self.cloud.runs_on[&vm]];
+        let device = meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused };
+        node.host.as_mut().unwrap().plug(vm, device, self.now, &mut node.outputs);
+        self.settle();
+    }
+
+    /// As QEMU does for a guest that it has resumed.
+    pub fn send_rarp(&mut self, vm: ObjectRef) {
+        let frame = [&[0xff; 6][..], &self.cloud.read(vm).mac.0, &[0x80, 0x35], &[0; 46]].concat();
+        self.hosts[self.cloud.runs_on[&vm]].send(vm, frame, self.now);
+        self.settle();
+    }
+
     /// The one packet that has arrived since the last look, if any.
     pub fn arrival(&mut self) -> Option<(Party, Packet)> {
         self.settle();

@@ -45,24 +45,15 @@ pub struct Taps {
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
-    /// Those of them whose device was found not to exist. An emulated VM never has one.
-    absent: BTreeSet<ObjectRef>,
-    /// Ports that have just got a device which no earlier agent can have served. The owner takes them.
-    pub unserved: Vec<ObjectRef>,
-    /// No device is older than the machine's boot, and no agent has run since.
-    has_rebooted: bool,
+    /// The devices that have just been attached. The owner takes them before it reads any.
+    pub plugged: Vec<(ObjectRef, meshgate_datapath::Device)>,
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
 }
 
 impl Taps {
-    pub fn open(
-        args: &Args,
-        side: TapSide,
-        has_rebooted: bool,
-        registry: &Registry,
-    ) -> anyhow::Result<Self> {
+    pub fn open(args: &Args, side: TapSide, registry: &Registry) -> anyhow::Result<Self> {
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
         Ok(Self {
@@ -76,9 +67,7 @@ impl Taps {
             has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
-            absent: BTreeSet::new(),
-            unserved: Vec::new(),
-            has_rebooted,
+            plugged: Vec::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
             writer: Writer::start().context("cannot start a thread")?,
@@ -88,7 +77,6 @@ impl Taps {
     pub fn set_present(&mut self, port: ObjectRef, present: bool, now: Duration) {
         if !present {
             self.missing.remove(&port);
-            self.absent.remove(&port);
             self.detach(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
             self.has_yet_to_search = true;
@@ -138,12 +126,10 @@ impl Taps {
         let taken: BTreeSet<_> = self.numbers.keys().map(|port| port.tap_name()).collect();
         let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
         let mut wanted = wanted.filter(|(name, _)| !taken.contains(name)).collect();
-        for (port, file) in self.search.run(&mut wanted) {
-            let is_new = self.absent.remove(&port) || self.has_rebooted;
-            self.unserved.extend(is_new.then_some(port));
+        for (port, file, device) in self.search.run(&mut wanted) {
+            self.plugged.push((port, device));
             self.attach(port, file);
         }
-        self.absent.extend(wanted.into_values());
         let lasted = now.saturating_sub(self.searching_since);
         self.next_search = now + (lasted / RETRY_SHARE).clamp(MIN_RETRY, MAX_RETRY);
     }

@@ -4,13 +4,18 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
+    num::NonZeroU32,
     os::fd::AsFd,
     path::{Path, PathBuf},
     thread,
 };
 
+use meshgate_datapath::Device;
 use meshgate_model::ObjectRef;
-use meshgate_sys::tun::{self, Kind};
+use meshgate_sys::{
+    links::FrameCounts,
+    tun::{self, Kind},
+};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use crate::args::TapSide;
@@ -23,7 +28,7 @@ pub(super) struct Search {
 }
 
 type Wanted = BTreeMap<String, ObjectRef>;
-type Found = Vec<(ObjectRef, File)>;
+type Found = Vec<(ObjectRef, File, Device)>;
 
 impl Search {
     pub fn new(side: TapSide, namespaces: Option<PathBuf>) -> Self {
@@ -57,23 +62,39 @@ impl Search {
     }
 
     fn here(&mut self, wanted: &mut Wanted, found: &mut Found) {
+        let mut attached = Vec::new();
         wanted.retain(|name, port| match self.attach(name) {
-            Ok(file) => file.map(|file| found.push((*port, file))).is_none(),
+            Ok(file) => file.map(|file| attached.push((*port, file))).is_none(),
             Err(error) => {
                 self.complain(name, &error);
                 false
             }
         });
+        if attached.is_empty() {
+            return;
+        }
+        // Read after attaching, so that each frame is either counted or will be read.
+        let counts = FrameCounts::of_all_devices();
+        for (port, (file, side)) in attached {
+            let name = port.tap_name();
+            let is_unused = counts.get(&name).is_some_and(|counts| match side {
+                TapSide::Link => counts.received == 0,
+                TapSide::File => counts.sent == 0,
+            });
+            let id = tun::index(&name).and_then(NonZeroU32::new).unwrap_or(NonZeroU32::MAX);
+            found.push((port, file, Device { id, is_unused }));
+        }
     }
 
-    fn attach(&self, name: &str) -> io::Result<Option<File>> {
+    fn attach(&self, name: &str) -> io::Result<Option<(File, TapSide)>> {
+        let link = || Ok(tun::attach_link(name)?.map(|file| (file, TapSide::Link)));
         if self.side == TapSide::Link {
-            return tun::attach_link(name);
+            return link();
         }
         match tun::attach_existing(name, Kind::Tap) {
             // It is not a TAP, so it has no file.
-            Err(error) if error.kind() == ErrorKind::InvalidInput => tun::attach_link(name),
-            result => result,
+            Err(error) if error.kind() == ErrorKind::InvalidInput => link(),
+            result => Ok(result?.map(|file| (file, TapSide::File))),
         }
     }
 
