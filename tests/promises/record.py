@@ -6,9 +6,11 @@ It is a folder of JSON lines, `[type, field, ...]`. Times are Unix seconds on on
 import gzip
 import json
 from collections import defaultdict, namedtuple
+from contextlib import suppress
 
 TYPES = {}
 OUTSIDE = "outside"
+BEAT = 0.25  # How often an emulated client sends.
 
 
 def entry(name, fields):
@@ -38,6 +40,24 @@ NoMajority = entry("NoMajority", "start end")
 Calm = entry("Calm", "after start end healed")
 Applied = entry("Applied", "agent tenant_id before version time")
 
+# How busy the machine was, and each span for which the recorder itself did not get to run.
+Load = entry("Load", "time average")
+Stall = entry("Stall", "start end")
+
+# The scenarios. A probe is one socket's numbered messages, each of which its server echoes.
+Probe = entry("Probe", "id protocol client server destination")
+Message = entry("Message", "probe number reply time")
+Arrival = entry("Arrival", "probe number reply receiver source time")
+Sighting = entry("Sighting", "probe guest time")  # On the guest's NIC, whether or not it listens.
+Failure = entry("Failure", "probe error time")
+# What a `claim` of the documents requires. A probe of None stands for the API's writes.
+Due = entry("Due", "claim probe start end limit")
+Barred = entry("Barred", "claim probe start end")
+Exchange = entry("Exchange", "claim client start end limit outcome")
+Reading = entry("Reading", "claim subject got wanted")
+Event = entry("Event", "text time")
+Finished = entry("Finished", "time")
+
 
 class Recorder:
     """Appends entries to one file. Threads may share it; processes may not."""
@@ -46,7 +66,9 @@ class Recorder:
         self._file = open(folder / f"{name}.jsonl", "ab")  # noqa: SIM115 (closed on exit)
 
     def add(self, item):
-        self._file.write(json.dumps((type(item).__name__, *item)).encode() + b"\n")
+        line = json.dumps((type(item).__name__, *item)).encode() + b"\n"
+        with suppress(ValueError):  # A thread may outlive a run that has stopped early.
+            self._file.write(line)
 
     def __enter__(self):
         return self

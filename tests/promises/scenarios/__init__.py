@@ -1,0 +1,1 @@
+"""Short scenarios with Linux at both ends, each on a cloud of its own. They only record."""

@@ -1,0 +1,87 @@
+"""Live migrations of Linux guests, with the store or one of the hosts away."""
+
+import time
+
+from .lab import scenario
+
+
+def _connections(lab, guest, peer):
+    probes = []
+    for protocol in ("udp", "tcp"):
+        probes += [lab.call(guest, peer, protocol), lab.call(peer, guest, protocol)]
+        probes += [lab.call_out(guest, protocol)]
+        probes += [lab.call_in(guest, protocol)] if guest.floating else []
+    return probes
+
+
+@scenario(45)
+def migration_in_outage(lab):
+    tenant, (old, new, third) = lab.tenant("a"), lab.hosts
+    *movers, peer = tenant.boot(old), tenant.boot(old), tenant.boot(third)
+    movers[0].claim()
+    time.sleep(1)
+    probes = lab.established(*(p for guest in movers for p in _connections(lab, guest, peer)))
+    for guest in movers:
+        guest.prepare(new)
+    with lab.store_outage():
+        with lab.expecting("a prepared move completes without the store", probes, 0.5):
+            for guest in movers:
+                guest.resume_on(new)
+                guest.unplug(old)
+            time.sleep(3)
+        fresh = [probe for guest in movers for probe in _connections(lab, guest, peer)]
+        lab.expect("the moved guest opens new connections", fresh, 0.5)
+        probes += fresh
+        lab.restart(*lab.hosts, *lab.gateways)
+        lab.expect("the move outlasts a restart of every agent", probes, 2)
+    lab.heal()
+    with lab.expecting("recording the move interrupts nothing", probes, 0.5):
+        for guest in movers:
+            guest.activate(new)
+            guest.unbind(old)
+        time.sleep(2)
+
+
+@scenario(35)
+def rollback(lab):
+    tenant, (old, new, third) = lab.tenant("a"), lab.hosts
+    guest, peer = tenant.boot(old), tenant.boot(third)
+    probes = lab.established(*_connections(lab, guest, peer))
+    with lab.expecting("a move that is called off loses nothing", probes, 0.4):
+        guest.prepare(new)
+        time.sleep(1.5)
+        with lab.powered_off(new):
+            guest.unbind(new)
+            time.sleep(2)
+    lab.heal()
+
+    guest.prepare(new)
+    time.sleep(1.5)
+    guest.resume_on(new)
+    fresh = _connections(lab, guest, peer)
+    lab.expect("a move needs no activation", probes + fresh, 0.5)
+    guest.resume_on(old)
+    guest.unbind(new)
+    lab.expect("a rollback brings back the connections opened meanwhile", probes + fresh, 1)
+
+
+@scenario(30)
+def there_and_back(lab):
+    """A guest leaves a host that hears only the gateways, and returns with new UDP flows."""
+    tenant, (home, away, _) = lab.tenant("a"), lab.hosts
+    guest = tenant.boot(home)
+    probes = lab.established(lab.call_out(guest))
+    with lab.cut(home, "relay", "host"):
+        guest.bind(away)
+        guest.resume_on(away)
+        probes[0].paused = True
+        give_up = time.time() + 45
+        while not (trial := lab.call_out(guest, every=60)).answered.wait(1):
+            if time.time() > give_up:
+                raise TimeoutError("the guest has no UDP on its new host")
+        trial.stopped = True
+        probes = lab.established(*(lab.call_out(guest) for _ in range(10)))
+        guest.bind(home)
+        guest.resume_on(home)
+        time.sleep(4)
+    lab.expect("its flows go on once the host is back in touch", probes, 3)

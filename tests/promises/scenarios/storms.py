@@ -1,0 +1,184 @@
+"""Seeded combinations of faults and moves, while every guest keeps opening connections.
+
+The rules that always hold are judged throughout. After each round, all must work again that the
+documents do not excuse.
+"""
+
+import threading
+import time
+from contextlib import ExitStack, contextmanager
+
+from live.faults import together
+
+from .lab import scenario
+
+ROUNDS = 7
+NEW_FLOW_EVERY, FLOWS_KEPT, PACE = 0.4, 12, 0.2
+
+
+class Storm:
+    def __init__(self, lab, gateways_restart):
+        self.lab, self.random, self._gateways_restart = lab, lab.random, gateways_restart
+        self.guests, self._lost, self._lock = [], set(), threading.Lock()
+        for tenant in (lab.tenant("a"), lab.tenant("b")):
+            self.guests += [tenant.boot(host) for host in lab.hosts[:3]]
+            tenant.vms[0].claim()
+        time.sleep(1)
+        self._off = set()
+        self._probes = {guest: [] for guest in self.guests}
+        self._lasting = [probe for guest in self.guests for probe in self._open_all(guest)]
+        lab.established(*self._lasting)
+        threading.Thread(target=self._keep_opening, daemon=True).start()
+
+    def _open_all(self, guest):
+        lab, peer = self.lab, next(vm for vm in guest.tenant.vms[::-1] if vm is not guest)
+        probes = []
+        for protocol in ("udp", "tcp"):
+            probes += [lab.call(guest, peer, protocol, every=PACE)]
+            probes += [lab.call_out(guest, protocol, every=PACE)]
+            probes += [lab.call_in(guest, protocol, every=PACE)] if guest.floating else []
+        return probes
+
+    def _keep_opening(self):
+        while not self.lab.stop.wait(NEW_FLOW_EVERY):
+            with self._lock:
+                for guest, probes in self._probes.items():
+                    if guest.machine in self._off:
+                        continue
+                    probes.append(self.lab.call_out(guest, every=PACE))
+                    # Most end young, but some live to see several rounds.
+                    if len(probes) > FLOWS_KEPT:
+                        probes.pop(probes[-1].id % (FLOWS_KEPT - 2)).stopped = True
+
+    def play(self):
+        for _ in range(ROUNDS):
+            self._round()
+        self.lab.stop.set()
+
+    def _round(self):
+        lab, random = self.lab, self.random
+        self._lost = set()
+        moves = {}
+        for guest in random.sample(self.guests, 4):
+            moves[guest] = guest.machine, self._elsewhere(guest)
+            guest.prepare(moves[guest][1])
+        for agent in lab.hosts + lab.gateways:
+            if random.random() < 0.5:
+                agent.copy_disk()
+        time.sleep(random.choice([0, 0.3, 1.5]))
+
+        outage = random.random() < 0.5
+        with ExitStack() as control:
+            if outage:
+                control.enter_context(lab.store_outage())
+            if random.random() < 0.25:
+                control.enter_context(lab.killed(*random.sample(lab.relays, random.choice([1, 2]))))
+            for _ in range(2):
+                victims = random.sample(lab.hosts, random.choice([1, 2]))
+                victims += random.sample(lab.gateways, random.choice([0, 1, 1, 2]))
+                with together([self._fault(victim) for victim in victims]):
+                    for guest in self.guests:
+                        time.sleep(random.uniform(0, 0.5))
+                        if random.random() < 0.5:
+                            self._move(guest, moves, outage)
+                time.sleep(random.choice([0, 0.5, 2.5]))
+        for guest, (source, target) in moves.items():
+            self._settle(guest, source, target)
+        lab.heal()
+        self._judge()
+
+    def _elsewhere(self, guest):
+        return self.random.choice(
+            [host for host in self.lab.hosts if host not in (guest.machine, *self._off)]
+        )
+
+    def _move(self, guest, moves, outage):
+        if self._off & {guest.machine, *moves.get(guest, ())}:
+            pass
+        elif guest in moves and guest.machine is moves[guest][0]:
+            guest.resume_on(moves[guest][1])
+        elif outage:
+            pass
+        elif guest in moves:
+            self._settle(guest, *moves.pop(guest))
+        else:
+            target = self._elsewhere(guest)
+            guest.bind(target)
+            guest.resume_on(target)
+
+    def _settle(self, guest, source, target):
+        if guest.machine is target and self.random.random() < 0.7:
+            guest.activate(target)
+            guest.unbind(source)
+        else:
+            guest.unbind(target)
+            if guest.machine is target:
+                guest.resume_on(source)
+
+    def _fault(self, agent):
+        lab = self.lab
+        faults = [
+            lambda: lab.paused(agent),
+            lambda: lab.cut(agent, "relay"),
+            lambda: lab.cut(agent, "relay", "host"),
+            lambda: lab.cut(agent, "relay", "host", "gateway"),
+        ]
+        if agent.role == "host" or self._gateways_restart:
+            faults += [lambda: lab.killed(agent), *[lambda: self._power_cut(agent)] * 2]
+        if agent.role == "host":
+            faults += [lambda: self._lose_state(agent)] * 2
+        return self.random.choice(faults)()
+
+    @contextmanager
+    def _power_cut(self, agent):
+        disks = ["intact", "intact", "empty"] + ["old"] * (
+            agent.role == "host" and agent.has_copy()
+        )
+        with self._lock:
+            self._off.add(agent)
+        with self.lab.powered_off(agent, disk=self.random.choice(disks)):
+            yield
+        self._off.remove(agent)
+        self._lost.add(agent)
+
+    @contextmanager
+    def _lose_state(self, host):
+        with self.lab.state_lost(host):
+            yield
+        self._lost.add(host)
+
+    def _judge(self):
+        lab = self.lab
+        if any(agent.role == "host" for agent in self._lost):
+            for probe in self._lasting:
+                probe.stopped |= probe.entry.protocol == "tcp"
+        self._lasting = [probe for probe in self._lasting if not probe.stopped]
+        time.sleep(1)
+        with self._lock:
+            fresh = [probe for guest in self.guests for probe in self._open_all(guest)]
+            recent = [probe for probes in self._probes.values() for probe in probes]
+            recent = [probe for probe in recent if not probe.stopped]
+            with (
+                lab.expecting("old connections resume", self._due(self._lasting + recent), 3),
+                lab.expecting("new connections open", self._due(fresh), 3),
+            ):
+                time.sleep(4.5)
+        for probe in fresh:
+            probe.stopped = probe.entry.protocol == "udp" or len(self._lasting) > 40
+        self._lasting += fresh
+
+    def _due(self, probes):
+        """With a gateway's record gone, UDP to the outside may have to wait for 180 s."""
+        if not self._gateways_restart:
+            return probes
+        return [p for p in probes if p.entry.protocol == "tcp" or "outside" not in p.entry]
+
+
+@scenario(150, hosts=4)
+def storm_of_hosts(lab):
+    Storm(lab, gateways_restart=False).play()
+
+
+@scenario(150, hosts=4)
+def storm_of_hosts_and_gateways(lab):
+    Storm(lab, gateways_restart=True).play()
