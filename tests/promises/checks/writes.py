@@ -23,7 +23,11 @@ def _may_have_happened(attempts):
 
 def _lose_port(h):
     listing = h[Listing][0]
-    kept = next(n for n in listing.names if not h.attempts.get(("delete", listing.tenant, n)))
+    made = {
+        c.subject for c in h.acknowledged if c.action == "create" and c.tenant == listing.tenant
+    }
+    names = (name for name in listing.names if name in made)
+    kept = next(n for n in names if not h.attempts.get(("delete", listing.tenant, n)))
     return replacing(h, listing, names=[name for name in listing.names if name != kept])
 
 
