@@ -72,7 +72,10 @@ linearizability: build ## Record API histories under faults, and check them with
 
 promises: build ## Check the five promises from outside, under faults; needs root
 	rm -rf out/promises
-	for seed in $(SEEDS); do python3 tests/promises --seed $$seed out/promises/$$seed || exit; done
+	for seed in $(SEEDS); do \
+		python3 tests/promises --seed $$seed out/promises/$$seed/episodes || exit; \
+		python3 tests/promises --seed $$seed out/promises/$$seed/scenarios --scenario all || exit; \
+	done
 
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0

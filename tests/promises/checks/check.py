@@ -8,11 +8,15 @@ from collections import namedtuple
 
 Check = namedtuple("Check", "promise judge forge")
 CHECKS = []
+# Evidence that is about time, not about a wrong answer: nothing came from `start` to `end`, which is
+# longer than `limit`. It is `dead` if nothing came afterwards either, for as long as we looked.
+# A stall of the recorder may explain it, unless `limit` is None.
+Slow = namedtuple("Slow", "start end limit dead evidence")
 
 
-def check(promise, forge):
+def check(promise, forge, checks=CHECKS):
     def register(judge):
-        CHECKS.append(Check(promise, judge, forge))
+        checks.append(Check(promise, judge, forge))
         return judge
 
     return register

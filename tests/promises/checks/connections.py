@@ -1,8 +1,8 @@
 """Promise 3: a connection keeps its translation and verdict, or is dropped; never mistranslated."""
 
-from record import Calm, Got, Sent, Served, Stream
+from record import BEAT, Calm, Got, Sent, Served, Stream
 
-from .check import adding, check, replacing, without
+from .check import Slow, adding, check, replacing, without
 from .history import STATE_LOST, group
 
 LASTING = ("inside", "nat")
@@ -73,6 +73,11 @@ def is_answered(h, flow, start, end):
     return heard and any(start < sent.time and got.time < end for sent, got in h.replies[flow.id])
 
 
+def unanswered(h, flow, start, end, evidence):
+    """The evidence if no call was answered. A recorder that had a beat to itself would have seen it."""
+    return not is_answered(h, flow, start, end) and Slow(start, end, BEAT, True, evidence)
+
+
 def established(h, start, end):
     """The flows that were answered before `start`, and were still in use at `end`."""
     for flow in h.flows.values():
@@ -90,7 +95,7 @@ def with_state_intact_every_connection_resumes(h):
     for calm in h[Calm]:
         for flow in established(h, calm.start, calm.end):
             if not state_may_be_gone(h, flow, calm.end):
-                yield not is_answered(h, flow, calm.start, calm.end) and (flow, calm)
+                yield unanswered(h, flow, calm.start, calm.end, (flow, calm))
 
 
 def _damage_stream(h):

@@ -6,7 +6,7 @@ from itertools import accumulate, pairwise
 
 from record import Applied, Calm, Got, Sent
 
-from .check import adding, check, replacing, without
+from .check import Slow, adding, check, replacing, without
 from .history import TIME_TO_APPLY, group, is_acknowledged
 
 START = 2**64 - 1
@@ -70,8 +70,11 @@ def slowest(h):
 @check(1, _delay_agent)
 def connected_agents_apply_within_3_s(h):
     for applied, agent, call in _applications(h):
-        late = applied - h.deadline(agent, call.end)
-        yield late > 0 and (f"{agent} was {late:.3f} s late", call)
+        deadline = h.deadline(agent, call.end)
+        late = applied - deadline
+        # The agent noted this time itself, so no stall of the recorder explains it.
+        evidence = f"{agent} was {late:.3f} s late", call
+        yield late > 0 and Slow(deadline, applied, None, applied == math.inf, evidence)
 
 
 def _rule(h, flow, action):

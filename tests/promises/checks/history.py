@@ -4,8 +4,9 @@ import math
 from bisect import bisect_left
 from collections import defaultdict
 from functools import cached_property
+from itertools import pairwise
 
-from record import Call, Closed, Fault, Flow, Got, Move, NoMajority, Sent, Vm
+from record import BEAT, Call, Closed, Fault, Flow, Got, Move, NoMajority, Sent, Stall, Vm
 
 TIME_TO_APPLY = 3
 READS = ("read", "look")
@@ -40,7 +41,7 @@ class History:
         return self._entries[kind]
 
     def changed(self, kind, entries):
-        return History(defaultdict(list, {**self._entries, kind: entries}))
+        return type(self)(defaultdict(list, {**self._entries, kind: entries}))
 
     @cached_property
     def vms(self):
@@ -100,6 +101,27 @@ class History:
     @cached_property
     def faults(self):
         return group(self[Fault], lambda fault: fault.target)
+
+    @cached_property
+    def stalls(self):
+        """The spans in which the recorder was behind with its own work, merged and in order.
+
+        A client that misses a whole beat shows that too, whatever has become of its packets.
+        """
+        spans = list(self[Stall])
+        for calls in group((s for s in self[Sent] if not s.reply), lambda s: s.flow).values():
+            gaps = ((earlier.time + BEAT, later.time) for earlier, later in pairwise(calls))
+            spans += [Stall(due, sent) for due, sent in gaps if sent - due > BEAT]
+        merged = []
+        for span in sorted(spans):
+            if merged and span.start <= merged[-1].end:
+                merged[-1] = Stall(merged[-1].start, max(merged[-1].end, span.end))
+            else:
+                merged.append(span)
+        return merged
+
+    def stalled(self, start, end):
+        return sum(max(0, min(end, s.end) - max(start, s.start)) for s in self.stalls)
 
     def hosts_of(self, vm, start, end):
         """Every host that the VM was on, or on its way to or from, between two times."""

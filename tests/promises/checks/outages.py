@@ -3,7 +3,7 @@
 from record import Call, NoMajority
 
 from .check import check, replacing
-from .connections import LASTING, established, is_answered, silence, state_may_be_gone
+from .connections import LASTING, established, silence, state_may_be_gone, unanswered
 from .history import is_acknowledged
 
 # A server goes on believing in the store for this long; see "Metrics" in docs/api-server.md.
@@ -46,7 +46,7 @@ def connections_go_on_without_a_majority(h):
     for start, end in _windows(h):
         for flow in established(h, start, end):
             if _is_steady(h, flow, start, end) and not state_may_be_gone(h, flow, end):
-                yield not is_answered(h, flow, start, end) and (flow, f"silent from {start}")
+                yield unanswered(h, flow, start, end, (flow, f"silent from {start}"))
 
 
 @check(5, silence(lambda h: h[NoMajority][0]))
@@ -57,4 +57,4 @@ def new_tcp_connections_open_without_a_majority(h):
             if flow.kind in LASTING and flow.protocol == "tcp" and start < flow.opened < end - 0.5:
                 ends = {flow.client, flow.server} & h.vms.keys()
                 if all(h.vms[vm].part == "fixed" for vm in ends):
-                    yield not is_answered(h, flow, start, end) and flow
+                    yield unanswered(h, flow, flow.opened, end, flow)

@@ -1,23 +1,51 @@
 """Runs every check on the record, and again on a forged one."""
 
 from collections import Counter
+from enum import IntEnum
 
-from record import Call, Fault, Flow, Got, Move, Sent, Stream
+from record import Call, Fault, Flow, Got, Load, Message, Move, Probe, Sent, Stream
 
-from . import connections, convergence, isolation, loops, outages, writes  # noqa: F401 (register)
-from .check import CHECKS
+from . import connections, convergence, isolation, loops, outages, scenarios, writes  # noqa: F401
+from .check import CHECKS, Slow
 from .history import History
 
 EVIDENCE_SHOWN = 3
+MOST_STALLED = 0.2  # Beyond this share of a run, its load was not the one that we describe.
+
+
+class Outcome(IntEnum):
+    """Also the exit code. An invalid run shows nothing either way, and is no pass."""
+
+    PASSED = 0
+    FAILED = 1
+    INVALID = 3
 
 
 def report(entries):
     """Prints the verdicts. Returns whether every check passed."""
-    history = History(entries)
-    _describe(history)
-    verdicts = [_run(check, history) for check in sorted(CHECKS, key=lambda c: str(c.promise))]
-    print("Every check passed." if all(verdicts) else f"FAILED: {verdicts.count(False)} checks.")
-    return all(verdicts)
+    return judge(entries) == Outcome.PASSED
+
+
+def judge(entries):
+    if entries[Sent]:
+        history, checks = History(entries), CHECKS
+        _describe(history)
+    else:
+        history = scenarios.ScenarioHistory(entries)
+        checks = scenarios.checks_for(history)
+        print(f"Call {len(history[Call]):,}; Probe {len(history[Probe]):,}", end="; ")
+        print(f"Message {len(history[Message]):,}")
+    starved = _was_starved(history)
+    verdicts = [_run(check, history) for check in sorted(checks, key=lambda c: str(c.promise))]
+    excused = ("ok", "INVALID", "UNTESTED") if starved else ("ok", "INVALID")
+    if failed := sum(verdict not in excused for verdict in verdicts):
+        print(f"FAILED: {failed} checks.")
+        return Outcome.FAILED
+    if starved or "INVALID" in verdicts:
+        print("INVALID: no wrong answer, but the recorder was starved. Give it more CPU.")
+        return Outcome.INVALID
+    print("Every check passed.")
+    return Outcome.PASSED
 
 
 def _describe(h):
@@ -28,6 +56,17 @@ def _describe(h):
     print(f"slowest apply while connected: {convergence.slowest(h):.3f} s")
 
 
+def _was_starved(h):
+    sends = h[Sent] or h[Message]
+    if not sends:
+        return False
+    start, end = sends[0].time, sends[-1].time
+    loads = [load.average for load in h[Load]]
+    print(f"load average {min(loads):.0f} to {max(loads):.0f}; " if loads else "", end="")
+    print(f"the recorder was behind for {h.stalled(start, end):.1f} s of {end - start:.0f}")
+    return h.stalled(start, end) > MOST_STALLED * (end - start)
+
+
 def _forge(check, history):
     """None if the record has nothing to falsify, so that the check could not have failed."""
     try:
@@ -36,17 +75,30 @@ def _forge(check, history):
         return None
 
 
+def _blame(h, evidence):
+    """A wrong answer is never excused. A silence is, if the recorder's own stall accounts for it."""
+    if not isinstance(evidence, Slow):
+        return "BROKEN"
+    start, end, limit, dead, _ = evidence
+    if limit is not None and (stalled := h.stalled(start, end)) and end - start - stalled <= limit:
+        return "INVALID"
+    return "DEAD" if dead else "LATE"
+
+
 def _run(check, history):
     results = list(check.judge(history))
-    wrong = [evidence for evidence in results if evidence]
+    order = ["BROKEN", "DEAD", "LATE", "INVALID"].index
+    wrong = [(_blame(history, evidence), evidence) for evidence in results if evidence]
+    wrong.sort(key=lambda pair: order(pair[0]))
     if wrong:
-        verdict = f"BROKEN {len(wrong):,} of"
+        verdict = wrong[0][0]
     elif not results or (forged := _forge(check, history)) is None:
         verdict = "UNTESTED"
     else:
         verdict = "ok" if any(check.judge(forged)) else "BLIND TO FORGERY"
+    counts = ", ".join(f"{blame} {n:,}" for blame, n in Counter(b for b, _ in wrong).items())
     name = check.judge.__name__.replace("_", " ")
-    print(f"{check.promise:>4}  {verdict} {len(results):>9,}  {name}")
-    for evidence in wrong[:EVIDENCE_SHOWN]:
-        print(f"        {evidence}")
-    return verdict == "ok"
+    print(f"{check.promise:>4}  {counts + ' of' if wrong else verdict} {len(results):>9,}  {name}")
+    for _, evidence in wrong[:EVIDENCE_SHOWN]:
+        print(f"        {evidence.evidence if isinstance(evidence, Slow) else evidence}")
+    return verdict

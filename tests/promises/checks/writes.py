@@ -7,7 +7,7 @@ from itertools import accumulate
 
 from record import Call, Calm, Listing
 
-from .check import check, replacing
+from .check import Slow, check, replacing
 from .history import group, is_acknowledged, is_unknown
 
 ANSWER_WITHIN = 5
@@ -92,7 +92,9 @@ def a_running_server_answers_a_write_within_5_s(h):
     for call in h.writes:
         if not h.suffered([call.server], call.start - 1, call.end, ("kill", "pause")):
             took = call.end - call.start if call.status else math.inf
-            yield took > ANSWER_WITHIN + RECORDER_SLACK and (call, f"took {took:.2f} s")
+            evidence = call, f"took {took:.2f} s"
+            late = took > ANSWER_WITHIN + RECORDER_SLACK
+            yield late and Slow(call.start, call.end, None, not call.status, evidence)
 
 
 @check("docs", lambda h: replacing(h, h[Calm][0], healed=False))

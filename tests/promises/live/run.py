@@ -9,7 +9,7 @@ from random import Random
 
 from record import Recorder
 
-from . import agent_logs, cuts, guests, tenants, writers
+from . import agent_logs, cuts, guests, tenants, vitals, writers
 from .client import Client
 from .cluster import Cluster
 from .episodes import EPISODES
@@ -138,7 +138,7 @@ def _write(world):
 
 
 def _talk(world):
-    with Recorder(world.out, "packets") as recorder:
+    with Recorder(world.out, "packets") as recorder, vitals.watched(recorder):
         random = world.random("traffic")
         Traffic(world, recorder, random, Wires(world, recorder, random)).run()
 

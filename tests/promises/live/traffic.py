@@ -5,7 +5,7 @@ import itertools
 import time
 from collections import defaultdict
 
-from record import OUTSIDE, Closed, Flow
+from record import BEAT, OUTSIDE, Closed, Flow
 
 from .packets import ACK, MARK, RST, SYN, Packet, Tcp
 from .tenants import OPEN_PORT
@@ -14,7 +14,6 @@ from .writers import FLOATING_ADDRESSES
 # All call one server, so that a reused NAT port would collide.
 OUTSIDE_SERVER, OUTSIDE_CALLER = "192.0.2.1", "192.0.2.2"
 CLOSED_PORT = 7999
-BEAT = 0.25
 LONG_LIFE, SHORT_LIFE = (20, 60), 0.6
 ANSWERED = ("inside", "nat", "floating")
 

@@ -1,8 +1,10 @@
 """The VMs' and the outside's sockets. Every marked packet that crosses one is recorded."""
 
+import ctypes
 import itertools
 import select
 import socket
+import struct
 import time
 import uuid
 
@@ -14,6 +16,8 @@ from .cluster import OUTSIDE_DEVICES, endpoint
 IPV4 = 0x0800
 PORT_ID, ETHERNET_HEADER = 16, 14
 SO_RCVBUFFORCE, RECEIVE_BUFFER = 33, 8 << 20
+BATCH = 2000
+SO_ATTACH_FILTER, LONGEST_MARKED = 26, 128
 
 
 def _mac(text):
@@ -38,7 +42,10 @@ class Wires:
 
     def _plug_in(self):
         inside = open_wire(socket.AF_INET, ("127.0.0.1", 0))
-        return inside, [open_wire(socket.AF_PACKET, (device, IPV4)) for device in OUTSIDE_DEVICES]
+        outside = [open_wire(socket.AF_PACKET, (device, IPV4)) for device in OUTSIDE_DEVICES]
+        for wire in outside:
+            _leave_out_streams(wire)
+        return inside, outside
 
     def attach(self, vm):
         """Listens for the VM on every host, so that a delivery on the wrong one is seen too."""
@@ -86,9 +93,20 @@ def open_wire(family, address):
     return wire
 
 
+def _leave_out_streams(wire):
+    """Has the kernel drop the Linux guests' data, which is longer than any marked packet."""
+    load_length, jump_if_greater, keep = 0x80, 0x25, 0x06
+    steps = [(load_length, 0, 0, 0), (jump_if_greater, 0, 1, LONGEST_MARKED)]
+    steps += [(keep, 0, 0, 0), (keep, 0, 0, LONGEST_MARKED)]
+    program = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    where = struct.pack("HP", len(steps), ctypes.addressof(program))
+    wire.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, where)
+
+
 def _drain(wire):
+    """Takes a bounded batch, so that one busy wire cannot keep the clients from sending."""
     try:
-        while True:
+        for _ in range(BATCH):
             yield wire.recvfrom(2048)
     except (BlockingIOError, ConnectionRefusedError):
         return
