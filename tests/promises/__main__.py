@@ -26,7 +26,7 @@ def main():
         metavar="NAME,...",
         help=f"run scenarios and no episodes: all, or some of {', '.join(scenarios.SCENARIOS)}",
     )
-    parser.add_argument("--jobs", type=int, default=3, help="how many scenarios run at once")
+    parser.add_argument("--jobs", type=int, default=4, help="how many scenarios run at once")
     parser.add_argument("--recheck", action="store_true", help="only check the record in OUT")
     args = parser.parse_args()
     names = args.scenario.split(",") if args.scenario else []

@@ -97,6 +97,28 @@ def restore(lab):
         time.sleep(1)
 
 
+@scenario(20, known_gap=True, api_flags="--hold-down-ms 1000")
+def restore_returns_address(lab):
+    """An address has changed tenants since the backup, and servers still answer the later one."""
+    earlier, later = lab.tenant("a").boot(lab.hosts[0]), lab.tenant("b").boot(lab.hosts[1])
+    earlier.claim()
+    address = earlier.floating
+    lab.cloud.on_store(f"backup {SCRATCH}/backup")
+    earlier.release()
+    while not later.claim(address):
+        time.sleep(0.2)
+    time.sleep(1)
+    (call,) = lab.established(lab.call_out(later, source=("", 5000)))
+    call.paused = True
+    lab.restore(SCRATCH / "backup", epoch=1000)
+    lab.cloud.meshgate("wait")
+    earlier.tenant.allow("udp", 5000)
+    with lab.barring("a restore brings no tenant another's replies", [call]):
+        for _ in range(20):
+            lab.probes.push(call)
+            time.sleep(0.1)
+
+
 @scenario(75, hosts=6)
 def gateway_withdraws(lab):
     tenant, border = lab.tenant("a"), lab.cloud.border

@@ -9,6 +9,7 @@ import time
 from contextlib import ExitStack, contextmanager
 
 from live.faults import together
+from live.sandbox import SCRATCH
 
 from .lab import scenario
 
@@ -17,14 +18,15 @@ NEW_FLOW_EVERY, FLOWS_KEPT, PACE = 0.4, 12, 0.2
 
 
 class Storm:
-    def __init__(self, lab, gateways_restart):
-        self.lab, self.random, self._gateways_restart = lab, lab.random, gateways_restart
+    def __init__(self, lab, gateways_restart=False, restores=False):
+        self.lab, self.random = lab, lab.random
+        self._gateways_restart, self._restores = gateways_restart, restores
         self.guests, self._lost, self._lock = [], set(), threading.Lock()
         for tenant in (lab.tenant("a"), lab.tenant("b")):
             self.guests += [tenant.boot(host) for host in lab.hosts[:3]]
             tenant.vms[0].claim()
         time.sleep(1)
-        self._off = set()
+        self._off, self._visited = set(), {}
         self._probes = {guest: [] for guest in self.guests}
         self._lasting = [probe for guest in self.guests for probe in self._open_all(guest)]
         lab.established(*self._lasting)
@@ -51,17 +53,24 @@ class Storm:
                         probes.pop(probes[-1].id % (FLOWS_KEPT - 2)).stopped = True
 
     def play(self):
-        for _ in range(ROUNDS):
-            self._round()
+        for number in range(ROUNDS):
+            if self._gateways_restart and number == ROUNDS // 2:
+                self.lab.gateways.append(self.lab.cloud.add_agent("gateway"))
+                self.lab.note("a gateway joins")
+            self._round(number)
         self.lab.stop.set()
 
-    def _round(self):
+    def _round(self, number):
         lab, random = self.lab, self.random
         self._lost = set()
-        moves = {}
+        moves, places = {}, {guest: guest.machine for guest in self.guests}
+        self._visited = {guest.name: {guest.machine} for guest in self.guests}
+        if self._restores:
+            lab.cloud.on_store(f"backup {SCRATCH}/backup-{number}")
         for guest in random.sample(self.guests, 4):
             moves[guest] = guest.machine, self._elsewhere(guest)
             guest.prepare(moves[guest][1])
+            self._visited[guest.name].add(moves[guest][1])
         for agent in lab.hosts + lab.gateways:
             if random.random() < 0.5:
                 agent.copy_disk()
@@ -85,7 +94,22 @@ class Storm:
         for guest, (source, target) in moves.items():
             self._settle(guest, source, target)
         lab.heal()
+        if self._restores:
+            self._restore(number, places)
         self._judge()
+
+    def _restore(self, number, places):
+        """One agent is away meanwhile. Then the bindings are put right, as the guide says."""
+        lab = self.lab
+        with lab.cut(self.random.choice(lab.hosts + lab.gateways), "relay"):
+            lab.restore(SCRATCH / f"backup-{number}", epoch=1000 + number)
+            time.sleep(self.random.choice([0, 2]))
+            for guest, place in places.items():
+                if guest.machine is not place:
+                    guest.bind(guest.machine)
+                    self._lost.add(place)
+            time.sleep(2)
+        lab.heal()
 
     def _elsewhere(self, guest):
         return self.random.choice(
@@ -103,6 +127,7 @@ class Storm:
             self._settle(guest, *moves.pop(guest))
         else:
             target = self._elsewhere(guest)
+            self._visited[guest.name].add(target)
             guest.bind(target)
             guest.resume_on(target)
 
@@ -149,9 +174,13 @@ class Storm:
 
     def _judge(self):
         lab = self.lab
-        if any(agent.role == "host" for agent in self._lost):
-            for probe in self._lasting:
-                probe.stopped |= probe.entry.protocol == "tcp"
+        forgotten = {name for name, hosts in self._visited.items() if hosts & self._lost}
+        for probe in self._lasting:
+            if probe.entry.protocol == "tcp" and forgotten & {
+                probe.entry.client,
+                probe.entry.server,
+            }:
+                probe.stopped = True
         self._lasting = [probe for probe in self._lasting if not probe.stopped]
         time.sleep(1)
         with self._lock:
@@ -168,17 +197,51 @@ class Storm:
         self._lasting += fresh
 
     def _due(self, probes):
-        """With a gateway's record gone, UDP to the outside may have to wait for 180 s."""
-        if not self._gateways_restart:
+        """While a gateway is new, UDP to the outside may have to wait for 180 s."""
+        if not (self._gateways_restart or self._restores):
             return probes
         return [p for p in probes if p.entry.protocol == "tcp" or "outside" not in p.entry]
 
 
 @scenario(150, hosts=4)
 def storm_of_hosts(lab):
-    Storm(lab, gateways_restart=False).play()
+    Storm(lab).play()
 
 
 @scenario(150, hosts=4)
 def storm_of_hosts_and_gateways(lab):
     Storm(lab, gateways_restart=True).play()
+
+
+@scenario(150, hosts=4)
+def storm_of_restores(lab):
+    Storm(lab, restores=True).play()
+
+
+@scenario(90)
+def storm_of_members(lab):
+    """Members die, reboot and are cut off in turn, for long enough to be noted as absent.
+
+    One of them may come back with an old or empty disk, so most disks are always current.
+    """
+    random = lab.random
+    for _ in range(4):
+        forgetful, away = random.choice(lab.members), {}
+        for _ in range(10):
+            member = random.choice(lab.members)
+            if member in away:
+                away.pop(member).close()
+            else:
+                if member is forgetful and random.random() < 0.5:
+                    member.copy_disk()
+                disks = ["intact", "empty"] + ["old"] * 2 * member.has_copy()
+                disk = random.choice(disks) if member is forgetful else "intact"
+                faults = [lab.killed(member), lab.cut(member, "store")]
+                faults += [lab.powered_off(member, disk=disk)] * 2
+                away[member] = ExitStack()
+                away[member].enter_context(random.choice(faults))
+            time.sleep(random.choice([0, 0.3, 1.2, 3]))
+        for fault in away.values():
+            fault.close()
+        lab.heal()
+        lab.expect("writes resume once all members are back", [None], 1)
