@@ -1,6 +1,7 @@
 """One run: a cluster, three processes of load, and the episodes one after another."""
 
 import multiprocessing
+import os
 import shutil
 import threading
 import time
@@ -138,6 +139,8 @@ def _write(world):
 
 
 def _talk(world):
+    # Where the kernel shares CPU out by session, this gets as much as each process of the cluster.
+    os.setsid()
     with Recorder(world.out, "packets") as recorder, vitals.watched(recorder):
         random = world.random("traffic")
         Traffic(world, recorder, random, Wires(world, recorder, random)).run()

@@ -122,6 +122,8 @@ def restore_returns_address(lab):
 @scenario(75, hosts=6)
 def gateway_withdraws(lab):
     tenant, border = lab.tenant("a"), lab.cloud.border
+    for bystander in lab.guests:  # What the outside repeats to them would show hosts the way.
+        bystander.power_off()
     guests = [tenant.boot(host) for host in lab.hosts]
     probes = lab.established(*(lab.call_out(guest) for guest in guests))
 
@@ -142,9 +144,9 @@ def gateway_withdraws(lab):
     }
     for number, (fault, cause) in enumerate(faults.items()):
         gateway, other = lab.gateways[number % 2], lab.gateways[1 - number % 2]
-        border.force([other])
         lab.note(f"{gateway.name}: {fault}")
         cause(gateway)
+        border.force([other])
         lab.expect("hosts leave a gateway without an uplink within 1 s", probes, 1)
         says_why(gateway, fault)
         border.mend(gateway)

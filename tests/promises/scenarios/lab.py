@@ -136,6 +136,8 @@ class Lab:
 
     def heal(self):
         well = self._nemesis.wait_until_well()
+        if not well:
+            self.note(self.cloud.meshgate("status").stdout)
         self.read("the cloud heals by itself", time.time(), well, True)
 
     @contextmanager
