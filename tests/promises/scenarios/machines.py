@@ -1,4 +1,4 @@
-"""Machines: a network namespace, a disk, a /run, a boot id, and one of Meshgate's programs."""
+"""Machines: a network namespace, a disk, a /run, a boot id, an uptime, and one of Meshgate's programs."""
 
 import ctypes
 import os
@@ -14,6 +14,7 @@ from live.cluster import end, family
 from live.guests import CLONE_NEWNET
 from live.sandbox import SCRATCH, sh, sysctl
 
+BOOT_TAKES = 1
 _LIBC = ctypes.CDLL(None, use_errno=True)
 _WITH_BOOT_ID = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
 
@@ -74,7 +75,8 @@ class Machine(Namespace):
 
     def start(self):
         self.started = time.time()
-        shell = ["sh", "-c", _WITH_BOOT_ID, self.folder / "boot_id"]
+        clocks = f"unshare --time --monotonic=-{self._booted} --boottime=-{self._booted}".split()
+        shell = [*clocks, "sh", "-c", _WITH_BOOT_ID, self.folder / "boot_id"]
         with open(self._log, "ab") as log:
             self._process = subprocess.Popen(
                 ["ip", "netns", "exec", self.name, *shell, *self.command.split()],
@@ -99,7 +101,8 @@ class Machine(Namespace):
         self.run.mkdir()
 
     def lose_memory(self):
-        """What a reboot does to a machine's files."""
+        """What a reboot does to a machine's files and clocks."""
+        self._booted = max(0, int(time.monotonic()) - BOOT_TAKES)
         self.empty_run()
         (self.folder / "boot_id").write_text(f"{uuid.uuid4()}\n")
 

@@ -85,3 +85,23 @@ def there_and_back(lab):
         guest.resume_on(home)
         time.sleep(4)
     lab.expect("its flows go on once the host is back in touch", probes, 3)
+
+
+@scenario(30)
+def all_forget(lab):
+    """Neither their host nor a gateway knows the guests' flows, which must wait. Then they move."""
+    tenant, (first, second, third) = lab.tenant("a"), lab.hosts
+    guests = [tenant.boot(first) for _ in range(2)]
+    lab.established(*(lab.call_out(guest) for guest in guests for _ in range(5)))
+    with lab.state_lost(first), lab.powered_off(*lab.gateways):
+        pass
+    time.sleep(5)
+    for host in (second, third):
+        guests[0].bind(host)
+        guests[0].resume_on(host)
+        guests[1].prepare(host)
+        time.sleep(1.5)
+        guests[1].resume_on(host)
+        guests[1].activate(host)
+        time.sleep(1)
+    lab.expect("their new TCP works", [lab.call_out(guest, "tcp") for guest in guests], 1)
