@@ -1,6 +1,7 @@
 //! What one host costs, without I/O: `cargo bench -p meshgate-datapath`.
 //!
 //! "Cold" figures write over 64 MiB before each packet, as thousands of other processes would.
+//! The argument `warm` leaves those out, so that valgrind can count instructions; see journal/flow-key.md.
 
 #![allow(clippy::unwrap_used, missing_docs, reason = "a benchmark")]
 
@@ -160,12 +161,13 @@ fn datagram(from: u32, to: u32, ports: (u16, u16)) -> Vec<u8> {
 }
 
 /// The median time of a call, in nanoseconds. Each must pass its packet on.
+#[inline(never)] // So that a profiler can tell one figure from the next.
 fn median(frames: &[Vec<u8>], is_cold: bool, mut call: impl FnMut(&mut [u8], &mut Wire)) -> u128 {
     let (mut wire, mut junk) = (Wire::default(), vec![0_u8; usize::from(is_cold) << 26]);
     let time = |frame: &Vec<u8>| {
         black_box(&mut junk).chunks_mut(64).for_each(|line| line[0] ^= 1);
         let (mut frame, began) = (frame.clone(), Instant::now());
-        call(&mut frame, &mut wire);
+        one_packet(&mut || call(&mut frame, &mut wire));
         began.elapsed().as_nanos()
     };
     let mut times: Vec<_> = frames.iter().map(time).collect();
@@ -174,12 +176,22 @@ fn median(frames: &[Vec<u8>], is_cold: bool, mut call: impl FnMut(&mut [u8], &mu
     times[times.len() / 2]
 }
 
+/// A name by which a profiler can count the host's own work.
+#[inline(never)]
+fn one_packet(call: &mut dyn FnMut()) {
+    call();
+    black_box(());
+}
+
 fn packets(vms: u32, rules: u32) {
     let (entries, last) = (tenant(vms, rules), vms - 1);
     let (mut sender, mut random) = (start(0, files(), &entries), SmallRng::seed_from_u64(2));
     let mut receiver = start(last % HOSTS, files(), &entries);
     print!("{vms:>6} {rules:>6}");
     for (is_cold, ports) in [(false, 1..10_000), (true, 20_000..20_200)] {
+        if is_cold && std::env::args().any(|argument| argument == "warm") {
+            break;
+        }
         let peer = |port| datagram(0, random.random_range(1..vms) | 1, (port, 80));
         let frames: Vec<_> = ports.clone().map(peer).collect();
         let mut send =
