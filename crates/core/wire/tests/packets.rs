@@ -97,7 +97,8 @@ proptest! {
         let mut packet = Ipv4::parse(error(old)).unwrap();
         packet.set_quoted(new);
         prop_assert_eq!(packet.bytes(), error(new));
-        prop_assert_eq!(packet.transport(), Ipv4::parse(error(new)).unwrap().transport());
+        prop_assert_eq!(packet.meta(), Ipv4::parse(error(new)).unwrap().meta());
+        prop_assert_eq!(packet.meta().quoted, Some(new.into()));
     }
 
     #[test]

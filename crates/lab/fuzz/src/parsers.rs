@@ -11,7 +11,7 @@ use meshgate_sync::follow::{
 use meshgate_wire::{
     admin::{Answer, Query},
     offload::{Coalescer, Framing, expand},
-    packet::{Arp, Ethernet, Ipv4, Transport, checksum::Sum},
+    packet::{Arp, Ethernet, Ipv4, checksum::Sum},
     stream::{FromAgent, FromApi, RelayProbe, ToAgent, ToApi, take_message},
     tunnel::Sealed,
     vm::{Announcement, VmDatagram},
@@ -42,13 +42,13 @@ pub fn packet(input: &[u8]) {
     packet.split(input.len() / 2, |_, piece| pieces.extend_from_slice(piece));
     assert_eq!(pieces, packet.payload());
 
-    if let Transport::IcmpError { quoted, .. } = packet.transport() {
+    if let Some(quoted) = packet.quoted() {
         packet.set_quoted(quoted.reversed());
     }
     packet.set_tuple(packet.tuple().reversed());
     packet.set_ttl(packet.ttl().wrapping_sub(1));
-    let again = Ipv4::parse(packet.bytes()).map(|again| again.transport());
-    assert_eq!(again, Ok(packet.transport()), "a rewrite spoiled the packet");
+    let again = Ipv4::parse(packet.bytes()).map(|again| again.meta());
+    assert_eq!(again, Ok(packet.meta()), "a rewrite spoiled the packet");
 }
 
 pub fn offload(input: &[u8]) {

@@ -1,10 +1,12 @@
-//! The small file that says which flow table is current, and what each local port is owed.
+//! The rollback guard: a small file, outside the data folder, that says which flow table is the
+//! current one. It also holds each local port's [`Ownership`].
 //!
-//! A counter would tell an old copy of the table from a current one. A digest of its records also
-//! catches a copy that is part old and part new, or has lost a page.
+//! It has a digest of the table's records. A counter would tell an old copy of the table from the
+//! current one, but a digest also catches a copy that is part old and part new, or has lost a page.
 //!
 //! It also has a *tombstone* of each translated flow that is not TCP: the VM's tuple, without the
-//! translation. Such a flow has no SYN, so nothing else could tell it from a new one after a loss.
+//! translation. Such a flow has no SYN, so after a loss of the table nothing else could tell its
+//! next packet from the first of a new connection.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -119,7 +121,8 @@ impl RollbackGuard {
         self.set(DIGEST_AT, digest);
     }
 
-    /// Lets `commit` make one store, which changes the digest by `check`. Meanwhile both are right.
+    /// Lets `commit` make one store to the table, which changes its digest by XOR with `check`. A kill
+    /// may come just before or after that store, so until it is done both digests are accepted.
     pub fn toggle(&self, check: u64, commit: impl FnOnce()) {
         let digest = self.get(DIGEST_AT) ^ check;
         self.set(NEXT_DIGEST_AT, digest);

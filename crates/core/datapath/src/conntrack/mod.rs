@@ -1,22 +1,29 @@
-//! Connection state, in memory that outlives the process.
+//! Connection tracking, in memory that outlives the process.
+//!
+//! A [`Flow`] is one connection of one local port. As in Linux's conntrack it has two tuples: that
+//! of the packet that opened it, and the one that replies will have. Without NAT each is the other
+//! reversed. Every kind of NAT only makes them differ, and a packet that matches one tuple is
+//! rewritten to the reverse of the other.
 //!
 //! The [table](FlowTable) is in the data folder, which may be lost or replaced by an old copy. The
-//! rollback guard is not. It holds a digest of the table, and each local port's [`Ownership`].
+//! rollback guard is kept elsewhere. It holds a digest of the table, by which such a copy is
+//! recognised, and each local port's [`Ownership`].
 
 mod flow;
 mod guard;
-mod keys;
-mod mappings;
 mod ownership;
 mod proto_state;
+mod record;
 mod slots;
+mod snat_usage;
 mod table;
 mod tcp;
 
-pub use flow::{Flow, Nat, NatKind, Packed};
+pub use flow::{Flow, NatKind};
 pub use guard::PortIndex;
 pub use ownership::{LossExtent, Ownership, Rotation, StateLoss, Superseded};
 pub use proto_state::{DATAGRAM_IDLE, ESTABLISHED_IDLE, ProtoState, Side, State};
+pub use record::Packed;
 pub use table::{FlowTable, Found};
 
 /// A time or a span, in milliseconds. The clock stands still while the agent is down or

@@ -1,4 +1,4 @@
-//! How far a connection has got, which decides its quota and how long it may stay idle.
+//! The protocol state of a connection, which decides its quota and how long it may stay idle.
 
 use meshgate_wire::packet::{Transport, protocol};
 
@@ -13,8 +13,16 @@ pub const ESTABLISHED_IDLE: Millis = timeouts::TCP_ESTABLISHED;
 /// Who sent a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
+    /// The local VM whose port the flow belongs to.
     Vm,
+    /// The other end: another port, or the outside.
     Peer,
+}
+
+impl Side {
+    pub fn other(self) -> Self {
+        if self == Self::Vm { Self::Peer } else { Self::Vm }
+    }
 }
 
 /// The bits of [`ProtoState`]. A record has room for [`COUNT`](flag::COUNT), and all are taken.
@@ -48,10 +56,12 @@ pub(super) mod flag {
     /// The VM has sent data during the handshake, as TCP Fast Open does.
     pub const EARLY_DATA: u16 = 1 << 12;
 
-    /// During the handshake the VM has reset an earlier connection.
+    /// During the handshake the peer sent an ACK of an earlier connection, and the VM answered that
+    /// with a reset.
     pub const CHALLENGED: u16 = 1 << 13;
 
-    /// It has then repeated its SYN, which clears `CHALLENGED` once.
+    /// After such a reset the VM has repeated its SYN. The first repeat clears `CHALLENGED`, so both
+    /// bits together mean that the server has ignored a reset.
     pub const RETRIED: u16 = 1 << 14;
 }
 
@@ -104,6 +114,13 @@ impl ProtoState {
         }
     }
 
+    /// The last instant of a flow whose timer was renewed at `changed`. Packets may have come for
+    /// a sixteenth of the idle time after that without renewing it, so that much is added.
+    pub(super) fn expiry(self, protocol: u8, changed: Millis) -> Millis {
+        let limit = self.idle_limit(protocol);
+        changed + limit + limit / 16
+    }
+
     /// Whether the config refused its latest packet.
     pub fn is_cut(self) -> bool {
         self.has(flag::CUT)
@@ -113,7 +130,7 @@ impl ProtoState {
         self.bits = if cut { self.bits | flag::CUT } else { self.bits & !flag::CUT };
     }
 
-    /// For datagrams.
+    /// Whether a flow of datagrams has the long idle timeout.
     pub fn is_stream(self) -> bool {
         self.has(flag::MATURE)
     }

@@ -2,16 +2,11 @@
 //!
 //! No timer expires flows. A lookup ignores one that has expired, and new flows sweep a few each.
 
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
-use meshgate_wire::packet::{Tuple, protocol};
+use meshgate_wire::packet::{FlowKey, protocol};
 
 use super::{
-    Flow, Millis, NatKind, Ownership, PortIndex, Side, State,
-    guard::RollbackGuard,
-    keys::{Key, destination_key, key, private_key, public_key},
-    mappings::Mappings,
-    slots::Slots,
+    Flow, Millis, Ownership, Packed, PortIndex, Side, State, guard::RollbackGuard, record::Key,
+    slots::Slots, snat_usage::SnatUsage,
 };
 use crate::{
     DropReason, FlowMemory,
@@ -33,13 +28,15 @@ pub const HALF_OPEN_IN_PER_VM: u32 = 16_384;
 /// The last eighth of the table is kept for VMs with fewer flows than this.
 const MODEST_FLOWS: u32 = 2_048;
 
-/// How many flows each new one looks at. With 3, about a sixth of the table is waiting to go.
+/// How many flows are checked for expiry for each new one. With 3, about a sixth of the flows in a
+/// busy table have expired and have yet to be removed.
 const SWEEP_PER_INSERT: usize = 3;
 
-/// One in this many sweeps for them all, since neighbouring records come cheaply together.
+/// Those checks are made in batches, once in this many new flows, because records that lie side by
+/// side are cheaper to read together.
 const INSERTS_PER_SWEEP: usize = 8;
 
-/// How often pressure may cause a sweep of the whole table.
+/// The least time between two sweeps of the whole table, which a quota or a shortage of ports causes.
 const FULL_SWEEP_GAP: Millis = 1_000;
 
 /// A flow and where it is.
@@ -49,9 +46,11 @@ pub struct Found {
     pub flow: Flow,
 }
 
+/// What one local port has in the table.
 #[derive(Clone, Copy, Debug, Default)]
 struct Usage {
     flows: u32,
+    /// Flows whose translations were lost.
     blocks: u32,
     /// By opener.
     half_open: [u32; 2],
@@ -62,33 +61,39 @@ struct Usage {
 pub struct FlowTable {
     slots: Slots,
     pub guard: RollbackGuard,
-    by_private: Index,
-    by_public: Index,
+    /// Every flow, by the tuple that its VM sends.
+    by_vm: Index,
+    /// Translated flows, by the tuple that their peer sends. The others need no second entry, since
+    /// theirs is the VM's reversed.
+    by_peer: Index,
+    /// By port index.
     usage: Vec<Usage>,
-    /// How many source NAT ports each VM uses towards each destination.
-    nat_usage: HashMap<Key, u32, FixedState>,
-    pub mappings: Mappings,
+    pub snat: SnatUsage,
+    /// Where the next check for expired flows starts.
     hand: Slot,
+    /// When the whole table was last swept.
     swept: Millis,
     /// When the last translated flow that is not TCP will have expired.
     pub datagrams_until: Millis,
+    /// How many flows have been opened since the start.
     pub opened: u64,
+    /// How many times the file has been refused since the start.
     pub losses: u64,
 }
 
 impl FlowTable {
-    /// Takes up what the memory holds, or refuses it and records which ports that harms.
+    /// Resumes the flows in the file. If it is not the current one, it is emptied, and each port that
+    /// had translated flows is marked as having lost state.
     pub fn open(memory: FlowMemory, seed: u64) -> Self {
         let guard = RollbackGuard::open(memory.guard);
         let (slots, is_current) = Slots::open(memory.table, &guard);
         let mut table = Self {
             slots,
             guard,
-            by_private: Index::seeded(seed),
-            by_public: Index::seeded(seed),
+            by_vm: Index::seeded(seed),
+            by_peer: Index::seeded(seed),
             usage: Vec::new(),
-            nat_usage: HashMap::with_hasher(FixedState::with_seed(seed)),
-            mappings: Mappings::new(seed),
+            snat: SnatUsage::new(seed),
             hand: 0,
             swept: 0,
             datagrams_until: 0,
@@ -99,33 +104,33 @@ impl FlowTable {
             table.record_loss();
         }
         table.reserve(table.slots.len());
-        table.visit(|table, found| table.index(found));
+        table.visit(|table, found| table.index(found.slot, &found.flow));
         table
     }
 
+    /// In slots. An IPv4 flow takes one, and an IPv6 flow two.
     pub fn capacity(&self) -> usize {
         self.slots.capacity()
     }
 
     /// Makes room in the index for many flows in one step.
     pub fn reserve(&mut self, flows: usize) {
-        self.by_private.reserve(flows, |slot| private_key(&Flow::unpack(self.slots.read(slot))));
+        self.by_vm.reserve(flows, |slot| self.slots.read(slot).key(Side::Vm));
     }
 
-    /// The flow of a packet that the VM sends, or of the reverse of one that it is sent.
-    pub fn find(&self, port_index: PortIndex, tuple: Tuple, now: Millis) -> Option<Found> {
-        self.lookup_private(key(port_index, tuple)).filter(|found| !found.flow.is_expired(now))
+    /// The live flow whose VM sends this tuple.
+    pub fn find(&self, port_index: PortIndex, key: &FlowKey, now: Millis) -> Option<Found> {
+        self.if_alive(self.slot_of(Side::Vm, Key::new(port_index, key))?, now)
     }
 
-    /// The same, by the tuple that the outside sees.
-    pub fn find_public(&self, port_index: PortIndex, tuple: Tuple, now: Millis) -> Option<Found> {
-        self.lookup_public(key(port_index, tuple)).filter(|found| !found.flow.is_expired(now))
-    }
-
-    /// How many source NAT ports are taken towards the tuple's destination. It may count some that
-    /// have expired.
-    pub fn nat_ports_towards(&self, port_index: PortIndex, tuple: Tuple) -> u32 {
-        self.nat_usage.get(&destination_key(port_index, tuple)).copied().unwrap_or(0)
+    /// The live, translated flow whose peer sends this tuple.
+    pub fn find_translated(
+        &self,
+        port_index: PortIndex,
+        key: &FlowKey,
+        now: Millis,
+    ) -> Option<Found> {
+        self.if_alive(self.slot_of(Side::Peer, Key::new(port_index, key))?, now)
     }
 
     /// The flows in slots from `first` on, expired ones too.
@@ -158,6 +163,7 @@ impl FlowTable {
 
     /// Records a new connection, within its VM's quotas. It replaces any that shares a tuple.
     pub fn open_flow(&mut self, flow: &Flow, now: Millis) -> Result<(), DropReason> {
+        debug_assert!(flow.nat.is_some() || flow.reply == flow.original.reversed(), "{flow:?}");
         if self.opened.is_multiple_of(INSERTS_PER_SWEEP as u64) {
             self.sweep(INSERTS_PER_SWEEP * SWEEP_PER_INSERT, now);
         }
@@ -166,18 +172,27 @@ impl FlowTable {
             self.sweep_all(now);
             self.check_quota(flow.port_index, flow.opener)?;
         }
-        self.conflicts(flow).for_each(|found| self.remove(found));
-        self.insert(flow)?;
+        let packed = flow.pack();
+        for slot in self.conflicts(flow, &packed).into_iter().flatten() {
+            self.remove(self.at(slot));
+        }
+        if self.insert(flow, &packed).is_err() {
+            // There are free slots, but an IPv6 flow needs two side by side.
+            self.sweep_all(now);
+            self.insert(flow, &packed)?;
+        }
         self.opened += 1;
         Ok(())
     }
 
-    /// Takes in a flow from another host. Of two that share a tuple, one stays.
+    /// Takes in a flow from another host. If it shares a tuple with one that is here, they are merged
+    /// if they are the same connection, and otherwise [`Flow::precedence`] decides.
     pub fn import(&mut self, flow: &Flow) -> Result<(), DropReason> {
-        let conflicts = self.conflicts(flow);
-        for found in conflicts.clone() {
-            let held = found.flow;
-            // A tuple can be used again, and then the old progress is not the new connection's.
+        let packed = flow.pack();
+        let conflicts = self.conflicts(flow, &packed);
+        for slot in conflicts.into_iter().flatten() {
+            let found @ Found { flow: held, .. } = self.at(slot);
+            // After a close the tuple may have been used again, so the two states must not be merged.
             if held.is_same(flow) && held.state() != State::Closed && flow.state() != State::Closed
             {
                 let mut merged = Flow { changed: held.changed.max(flow.changed), ..held };
@@ -189,36 +204,48 @@ impl FlowTable {
                 return Ok(());
             }
         }
-        conflicts.for_each(|found| self.remove(found));
-        self.insert(flow)
+        for slot in conflicts.into_iter().flatten() {
+            self.remove(self.at(slot));
+        }
+        self.insert(flow, &packed)
     }
 
     /// Undoes an import, unless a later connection has taken the tuple since.
     pub fn withdraw(&mut self, flow: &Flow) {
-        let is_it = |found: &Found| found.flow.is_same(flow) && found.flow.changed <= flow.changed;
-        self.lookup_private(private_key(flow))
-            .filter(is_it)
-            .into_iter()
-            .for_each(|found| self.remove(found));
+        let found = self.slot_of(Side::Vm, flow.pack().key(Side::Vm)).map(|slot| self.at(slot));
+        if let Some(found) = found
+            && found.flow.is_same(flow)
+            && found.flow.changed <= flow.changed
+        {
+            self.remove(found);
+        }
     }
 
-    /// Stores a flow's new version, times and progress.
+    /// Stores a flow's new version, times and protocol state.
+    #[inline]
     pub fn update(&mut self, old: Found, new: &Flow) {
-        // First, so that a kill in between leaves a tombstone that blocks for too long, not too short.
-        if new.proto.is_stream() && !old.flow.proto.is_stream() {
-            new.tombstone()
-                .into_iter()
-                .for_each(|tombstone| self.guard.update_tombstone(old.slot, tombstone));
+        self.update_slot(old.slot, &old.flow, new);
+    }
+
+    fn update_slot(&mut self, slot: Slot, old: &Flow, new: &Flow) {
+        debug_assert_eq!(self.slots.read(slot).fixed_words(), new.pack().fixed_words());
+        // The tombstone goes first. A kill in between then leaves one that blocks for too long,
+        // which is safe, and never one that stops blocking too soon.
+        if new.proto.is_stream()
+            && !old.proto.is_stream()
+            && let Some(tombstone) = new.tombstone()
+        {
+            self.guard.update_tombstone(slot, tombstone);
         }
-        self.slots.update(old.slot, &new.pack(), &self.guard);
+        self.slots.update(slot, new, &self.guard);
         self.note_life(new);
-        if old.flow.state() != new.state() {
-            self.count(&old.flow, -1);
+        if old.state() != new.state() {
+            self.count(old, -1);
             self.count(new, 1);
         }
     }
 
-    /// Starts the timers of a port's lost flows.
+    /// Starts the timers of a port's lost flows, once the port is active.
     pub fn start_lost(&mut self, port_index: PortIndex, now: Millis) {
         self.visit(|table, found| {
             if (found.flow.port_index, found.flow.changed) == (port_index, Flow::NOT_YET) {
@@ -243,7 +270,7 @@ impl FlowTable {
         self.retain(port_index, |_| false);
     }
 
-    /// Removes a port's other flows. Returns whether any is left.
+    /// Removes those of a port's flows that are not to be kept. Returns whether any is left.
     pub fn retain(&mut self, port_index: PortIndex, is_kept: impl Fn(&Flow) -> bool) -> bool {
         let has_flows =
             |table: &Self| table.usage.get(port_index.as_usize()).is_some_and(|it| it.flows > 0);
@@ -271,16 +298,17 @@ impl FlowTable {
 
     fn sweep(&mut self, count: usize, now: Millis) {
         for _ in 0..count {
-            let Some(found) = self.next_round(self.hand) else { return };
-            self.hand = found.slot + 1;
-            if found.flow.is_expired(now) {
-                self.remove(found);
+            let Some(slot) = self.next_round(self.hand) else { return };
+            self.hand = slot + 1;
+            if now > self.slots.read(slot).expiry() {
+                self.remove(self.at(slot));
             }
         }
     }
 
-    /// At the half-open quota, looks at the next such flow and removes it if it may. The new flow
-    /// takes the freed slot, behind the hand, so each lives for a whole round.
+    /// If the port is at its quota of half-open flows, goes on to the next of them in the table, and
+    /// removes it if that is allowed. The new flow then takes the freed slot, which the search has
+    /// just passed, so it is the last to be replaced.
     fn make_room(&mut self, port_index: PortIndex, opener: Side, now: Millis) {
         let Some(&Usage { half_open, mut hands, .. }) = self.usage.get(port_index.as_usize())
         else {
@@ -290,14 +318,15 @@ impl FlowTable {
         if half_open[opener as usize] < quota {
             return;
         }
-        while let Some(found @ Found { slot, flow }) = self.next_round(hands[opener as usize]) {
+        while let Some(slot) = self.next_round(hands[opener as usize]) {
+            let found @ Found { flow, .. } = self.at(slot);
             hands[opener as usize] = slot + 1;
             if (flow.port_index, flow.opener, flow.state()) == (port_index, opener, State::HalfOpen)
             {
                 self.usage[port_index.as_usize()].hands = hands;
                 // A one-way stream of datagrams is live, and must keep its translation.
                 let is_stale_syn =
-                    flow.tuple.protocol == protocol::TCP && now >= flow.changed + STALE_SYN;
+                    flow.protocol() == protocol::TCP && now >= flow.changed + STALE_SYN;
                 if opener == Side::Peer || is_stale_syn {
                     self.remove(found);
                 }
@@ -310,7 +339,7 @@ impl FlowTable {
         for (port_index, ownership) in
             self.guard.ownerships().filter(|(_, ownership)| ownership.translated)
         {
-            // Nothing that an earlier host still sends can make up for it.
+            // Flows that an earlier host has yet to send cannot replace those opened here.
             let mut ownership = Ownership { settled: true, ..ownership };
             let is_cut_short = self.guard.slots() > self.slots.capacity() as u64;
             ownership.state_loss.lose_state(
@@ -322,49 +351,45 @@ impl FlowTable {
         self.slots.rebuild(&self.guard);
     }
 
-    fn conflicts(&self, flow: &Flow) -> impl Iterator<Item = Found> + Clone + use<> {
-        let private = self.lookup_private(private_key(flow));
-        let public = public_key(flow).and_then(|key| self.lookup_public(key));
-        let is_another = |public: &Found| private.is_none_or(|found| found.slot != public.slot);
-        [private, public.filter(is_another)].into_iter().flatten()
+    /// The flows that have one of the same tuples, expired ones too.
+    fn conflicts(&self, flow: &Flow, packed: &Packed) -> [Option<Slot>; 2] {
+        let by_vm = self.slot_of(Side::Vm, packed.key(Side::Vm));
+        let by_peer =
+            flow.is_translated().then(|| self.slot_of(Side::Peer, packed.key(Side::Peer)));
+        [by_vm, by_peer.flatten().filter(|&slot| Some(slot) != by_vm)]
     }
 
-    fn insert(&mut self, flow: &Flow) -> Result<(), DropReason> {
-        let slot = self.slots.insert(flow, &self.guard).ok_or(DropReason::TableFull)?;
-        self.index(Found { slot, flow: *flow });
+    fn insert(&mut self, flow: &Flow, packed: &Packed) -> Result<(), DropReason> {
+        debug_assert_eq!(self.conflicts(flow, packed), [None; 2], "a tuple has one flow");
+        let slot = self.slots.insert(flow, packed, &self.guard).ok_or(DropReason::TableFull)?;
+        self.index(slot, flow);
         Ok(())
     }
 
-    fn index(&mut self, Found { slot, flow }: Found) {
-        self.note_life(&flow);
-        let read = |slot| Flow::unpack(self.slots.read(slot));
-        self.by_private.insert(slot, |slot| private_key(&read(slot)));
-        if flow.public_tuple().is_some() {
-            self.by_public.insert(slot, |slot| public_key(&read(slot)).unwrap_or_default());
+    fn index(&mut self, slot: Slot, flow: &Flow) {
+        self.note_life(flow);
+        self.by_vm.insert(slot, |slot| self.slots.read(slot).key(Side::Vm));
+        if flow.is_translated() {
+            self.by_peer.insert(slot, |slot| self.slots.read(slot).key(Side::Peer));
         }
-        if flow.nat_kind() == Some(NatKind::Source) {
-            *self.nat_usage.entry(destination_key(flow.port_index, flow.tuple)).or_default() += 1;
-        }
-        self.mappings.add(&flow);
-        self.count(&flow, 1);
+        self.snat.add(flow);
+        self.count(flow, 1);
     }
 
     pub fn remove(&mut self, Found { slot, flow }: Found) {
+        let packed = self.slots.read(slot);
+        debug_assert_eq!(packed.fixed_words(), flow.pack().fixed_words());
         self.slots.remove(slot, &flow, &self.guard);
-        self.by_private.remove(slot, private_key(&flow));
-        if let Some(key) = public_key(&flow) {
-            self.by_public.remove(slot, key);
+        self.by_vm.remove(slot, packed.key(Side::Vm));
+        if flow.is_translated() {
+            self.by_peer.remove(slot, packed.key(Side::Peer));
         }
-        if flow.nat_kind() == Some(NatKind::Source) {
-            let entry = self.nat_usage.entry(destination_key(flow.port_index, flow.tuple));
-            entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
-        }
-        self.mappings.remove(&flow);
+        self.snat.remove(&flow);
         self.count(&flow, -1);
     }
 
     fn note_life(&mut self, flow: &Flow) {
-        if flow.tombstone().is_some() && flow.changed != Flow::NOT_YET {
+        if flow.nat.is_some() && flow.protocol() != protocol::TCP && flow.changed != Flow::NOT_YET {
             self.datagrams_until = self.datagrams_until.max(flow.expiry());
         }
     }
@@ -390,22 +415,26 @@ impl FlowTable {
         }
     }
 
-    fn next_round(&self, hand: Slot) -> Option<Found> {
-        self.slots.next_used(hand).or_else(|| self.slots.next_used(0)).map(|slot| self.at(slot))
+    /// The first record from `hand` on, going round to the start of the table if need be.
+    fn next_round(&self, hand: Slot) -> Option<Slot> {
+        self.slots.next_used(hand).or_else(|| self.slots.next_used(0))
     }
 
-    fn lookup_private(&self, key: Key) -> Option<Found> {
-        let mut found = self.by_private.candidates(key).map(|slot| self.at(slot));
-        found.find(|found| private_key(&found.flow) == key)
+    #[inline]
+    fn slot_of(&self, side: Side, key: Key) -> Option<Slot> {
+        let index = if side == Side::Vm { &self.by_vm } else { &self.by_peer };
+        index.find(key, |slot| self.slots.read(slot).key(side) == key)
     }
 
-    fn lookup_public(&self, key: Key) -> Option<Found> {
-        let mut found = self.by_public.candidates(key).map(|slot| self.at(slot));
-        found.find(|found| public_key(&found.flow) == Some(key))
+    fn if_alive(&self, slot: Slot, now: Millis) -> Option<Found> {
+        let packed = self.slots.read(slot);
+        (now <= packed.expiry()).then(|| Found { slot, flow: Flow::unpack(&packed) })
     }
 
-    fn at(&self, slot: Slot) -> Found {
-        Found { slot, flow: Flow::unpack(self.slots.read(slot)) }
+    /// The flow in a slot that a lookup has just given.
+    pub fn at(&self, slot: Slot) -> Found {
+        debug_assert_eq!(self.slots.next_used(slot), Some(slot), "no flow starts there");
+        Found { slot, flow: Flow::unpack(&self.slots.read(slot)) }
     }
 }
 

@@ -7,13 +7,13 @@ use std::{
 };
 
 use meshgate_model::{Id, Version};
-use meshgate_wire::packet::Transport;
+use meshgate_wire::packet::{Transport, Tuple};
 use proptest::{collection::vec, prelude::*};
 
 use super::*;
 use crate::{
     PersistentMemory,
-    conntrack::{Nat, ProtoState, guard::load},
+    conntrack::{NatKind, ProtoState, guard::load},
     timeouts::UDP_SHORT,
 };
 
@@ -42,37 +42,25 @@ fn open([table, guard]: Files) -> FlowTable {
 }
 
 fn flow(private: u16, public: u16, now: Millis) -> Flow {
-    let (source, destination) = (1.into(), 2.into());
-    Flow {
-        port_index: PortIndex(0),
-        tuple: Tuple {
-            protocol: 17,
-            source,
-            source_port: private,
-            destination,
-            destination_port: 53,
-        },
-        peer: Id(0),
-        opener: Side::Vm,
-        opening: 0,
-        nat: Some(Nat {
-            kind: NatKind::Source,
-            public: std::net::SocketAddrV4::new(3.into(), public),
-        }),
-        validated: Version(1),
-        changed: now,
-        seen: now,
-        proto: ProtoState::default(),
-    }
+    let (source, destination) = ([0, 0, 0, 1].into(), [0, 0, 0, 2].into());
+    let key =
+        Tuple { protocol: 17, source, source_port: private, destination, destination_port: 53 };
+    let translated = Tuple { source: [0, 0, 0, 3].into(), source_port: public, ..key };
+    let flow = Flow::new(PortIndex(0), Side::Vm, key, now).with_nat(NatKind::Source, translated);
+    Flow { validated: Version(1), ..flow }
+}
+
+fn without_nat(flow: Flow) -> Flow {
+    Flow { nat: None, reply: flow.original.reversed(), ..flow }
 }
 
 /// The public port of each private one.
 fn translations(table: &FlowTable, now: Millis) -> BTreeMap<u16, u16> {
-    let found = (0..12).filter_map(|port| table.find(PortIndex(0), flow(port, 0, 0).tuple, now));
-    let pair = |found: Found| {
-        let public = found.flow.public_tuple().unwrap();
-        assert_eq!(table.find_public(PortIndex(0), public, now).unwrap().slot, found.slot);
-        (found.flow.tuple.source_port, public.source_port)
+    let found =
+        (0..12).filter_map(|port| table.find(PortIndex(0), &flow(port, 0, 0).original, now));
+    let pair = |Found { slot, flow }| {
+        assert_eq!(table.find_translated(PortIndex(0), &flow.reply, now).unwrap().slot, slot);
+        (flow.original.source_port, flow.reply.destination_port)
     };
     found.map(pair).collect()
 }
@@ -97,7 +85,7 @@ proptest! {
                 table.open_flow(&flow(private, public, now), now).unwrap();
                 model.retain(|_, held| held.0 != public);
                 model.insert(private, (public, now));
-            } else if let Some(found) = table.find(port_index, flow(private, 0, 0).tuple, now) {
+            } else if let Some(found) = table.find(port_index, &flow(private, 0, 0).original, now) {
                 let mut flow = Flow { changed: now, ..found.flow };
                 flow.proto.advance(Side::Peer, Side::Vm, Transport::Udp);
                 table.update(found, &flow);
@@ -124,8 +112,8 @@ proptest! {
 
 #[test]
 fn of_two_peers_on_one_tuple_the_newer_config_decides_and_not_the_later_packet() {
-    let current = Flow { nat: None, peer: Id(2), validated: Version(9), ..flow(1, 1, 10) };
-    let stale = Flow { nat: None, peer: Id(1), ..flow(1, 1, 20) };
+    let current = Flow { peer: Id(2), validated: Version(9), ..without_nat(flow(1, 1, 10)) };
+    let stale = Flow { peer: Id(1), ..without_nat(flow(1, 1, 20)) };
     for order in [[current, stale], [stale, current]] {
         let mut table = open([(); 2].map(|()| FlowMemory::heap_words(64 << 10)));
         order.iter().for_each(|flow| table.import(flow).unwrap());

@@ -1,6 +1,6 @@
 //! Which TCP segments change a flow's state.
 //!
-//! The VM is believed, since it can harm only its own connections. The peer's segments may be
+//! The VM's segments are trusted, since the VM can harm only its own connections. The peer's segments may be
 //! forged by someone who knows the addresses and ports, so one counts only if its sequence
 //! number or its acknowledgement is exactly right, or once the VM has acknowledged it.
 //!
@@ -184,13 +184,14 @@ impl ProtoState {
         self.has(CHALLENGED | RETRIED) && !self.has(PEER_ANSWERED)
     }
 
-    /// The server has ignored a reset on another port, so it gets no second SYN on this one.
+    /// For a SYN that has moved to this SNAT port because the server ignored a reset on another. If
+    /// the server holds this port too, the SYN moves on at once and is not first repeated here.
     pub fn skip_retry(&mut self) {
         self.bits |= RETRIED;
     }
 
-    /// Adds what another host saw of the same connection. Each number comes from the copy that has
-    /// got further, or else from `other`.
+    /// Adds what another host saw of the same connection. Each sequence number comes from the copy
+    /// that is further on in the handshake or the close. If neither is, it comes from `other`.
     pub fn merge(&mut self, other: Self) {
         let is_ahead = |stages: [u16; 3]| {
             stages.map(|stage| self.has(stage)) > stages.map(|stage| other.has(stage))

@@ -279,8 +279,5 @@ fn parse(bytes: &[u8]) -> Result<Ipv4<&[u8]>, DropReason> {
 
 /// The connection that a packet belongs to, in the direction in which the packet travels.
 fn flow_of(packet: Ipv4<&[u8]>) -> Tuple {
-    match packet.transport() {
-        Transport::IcmpError { quoted, .. } => quoted.reversed(),
-        _ => packet.tuple(),
-    }
+    packet.quoted().map_or_else(|| packet.tuple(), Tuple::reversed)
 }

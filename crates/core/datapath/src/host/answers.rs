@@ -1,6 +1,6 @@
 //! What the host answers by itself: ARP, DHCP, and ICMP in its routers' name.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{Mac, ObjectRef};
 use meshgate_wire::{
@@ -28,8 +28,8 @@ const DHCP_MAC: Mac = Mac([0x02, 0x4d, 0x47, 0, 0, 0x43]);
 
 /// The MAC that a VM is told for an address on its network.
 pub fn resolve(view: &View<'_>, address: Ipv4Addr) -> Option<Mac> {
-    let (tenant, network) = (view.tenant, view.port.network);
-    if let Some(interface) = tenant.interfaces.on(network, |i| i.address == address) {
+    let (tenant, network, address) = (view.tenant, view.port.network, address.into());
+    if let Some(interface) = tenant.interfaces.with_address(network, address) {
         return Some(interface.mac);
     }
     let mut subnets = view.port.fixed_ips.iter().filter_map(|ip| tenant.cidr(ip.subnet));
@@ -114,7 +114,7 @@ impl Host {
                 && self.report_to_vm(
                     port,
                     link,
-                    packet.destination(),
+                    packet.destination().into(),
                     IcmpError::PortUnreachable,
                     packet,
                     sink,
@@ -128,7 +128,7 @@ impl Host {
         &mut self,
         port: ObjectRef,
         link: Ethernet,
-        from: Ipv4Addr,
+        from: IpAddr,
         error: IcmpError,
         cause: Ipv4<&[u8]>,
         sink: &mut dyn Sink,
@@ -146,7 +146,7 @@ impl Host {
         &mut self,
         port_index: PortIndex,
         header: &Header,
-        from: Ipv4Addr,
+        from: IpAddr,
         error: IcmpError,
         cause: Ipv4<&[u8]>,
         sink: &mut dyn Sink,

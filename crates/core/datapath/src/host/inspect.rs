@@ -66,7 +66,7 @@ impl Host {
     fn levels(&self, now: Millis) -> [(&'static str, usize); 8] {
         let flows = self.flows.iter_from(0).map(|found| found.flow).filter(|f| !f.is_expired(now));
         let (flows, nat_flows) = flows.fold((0, 0), |(all, nat), flow| {
-            (all + 1, nat + usize::from(flow.nat_kind() == Some(NatKind::Source)))
+            (all + 1, nat + usize::from(flow.nat == Some(NatKind::Source)))
         });
         let active =
             || self.ports.iter().map(|(_, port)| port).filter(|p| p.phase == Phase::Active);
@@ -101,12 +101,12 @@ fn describe(flow: &Flow, now: Millis) -> admin::Flow {
         State::Closing => "closing",
         State::Closed => "closed",
     };
-    let tuple = flow.tuple;
+    let tuple = flow.sent_by(Side::Vm);
     admin::Flow {
         protocol: tuple.protocol,
         local: SocketAddr::from((tuple.source, tuple.source_port)),
         remote: SocketAddr::from((tuple.destination, tuple.destination_port)),
-        public: flow.public_tuple().map(|public| (public.source, public.source_port).into()),
+        public: flow.public().map(Into::into),
         outbound: flow.opener == Side::Vm,
         state: state.to_owned(),
         idle_ms: now.saturating_sub(flow.seen),

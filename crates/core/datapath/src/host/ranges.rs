@@ -1,12 +1,12 @@
 //! Asking for NAT ranges ahead of need, turning to the spare, and giving back what lies idle.
 
 use meshgate_model::{Id, NatRange, RangeNeed, RangeRequest, RangeState};
-use meshgate_wire::packet::Tuple;
+use meshgate_wire::packet::FlowKey;
 
 use super::{Host, ports::LocalPort};
 use crate::{
     Sink,
-    conntrack::{ESTABLISHED_IDLE, Flow, Millis, NatKind, PortIndex, Rotation},
+    conntrack::{ESTABLISHED_IDLE, Flow, Millis, NatKind, PortIndex, Rotation, Side},
     pipeline::{PortOrder, SnatPool},
     tables::Interface,
 };
@@ -40,7 +40,7 @@ pub struct SnatDemand {
     pub is_starved: bool,
     review_at: Option<Millis>,
     /// A connection that found ports short, and when to look at its destination again.
-    shortage: Option<(Tuple, Millis)>,
+    shortage: Option<(FlowKey, Millis)>,
     /// The last request, when it may be repeated, and the wait before that.
     asked: Option<(RangeNeed, Millis, Millis)>,
 }
@@ -57,8 +57,8 @@ impl LocalPort {
     /// A new flow has taken a source NAT port.
     pub fn took_nat_port(&mut self, flow: &Flow, now: Millis) {
         let pool = self.pool();
-        let position = || pool.position(self.config.as_ref()?, flow.nat?.public);
-        self.demand.order.took(flow.tuple, position, now);
+        let position = || pool.position(self.config.as_ref()?, flow.public()?);
+        self.demand.order.took(*flow.sent_by(Side::Vm), position, now);
     }
 }
 
@@ -75,18 +75,18 @@ impl Host {
     pub(super) fn note_demand(
         &mut self,
         port_index: PortIndex,
-        tuple: Tuple,
+        tuple: FlowKey,
         is_exhausted: bool,
         sink: &mut dyn Sink,
     ) {
         let Some(port) = self.ports.get_mut(port_index) else { return };
         let usable = usable_ports(port);
-        if self.flows.nat_ports_towards(port_index, tuple) * 2 >= usable {
+        if self.flows.snat.ports_towards(port_index, tuple) * 2 >= usable {
             self.flows.sweep_all(self.now);
         }
         let demand = &mut port.demand;
         let resting = demand.order.recently_taken(tuple, self.now).min(MAX_PORTS_FOR_REST / 2 - 1);
-        let used = self.flows.nat_ports_towards(port_index, tuple).max(resting);
+        let used = self.flows.snat.ports_towards(port_index, tuple).max(resting);
         demand.peak = demand.peak.max(used);
         let is_short = is_exhausted || used * 2 >= usable;
         // Any request makes good a missing spare, without which no rotation can end.
@@ -170,10 +170,10 @@ impl Host {
         let Some((config, tenant)) = port.config.as_ref().zip(tenant) else { return false };
         let mut subnets = config.fixed_ips.iter().filter_map(|ip| tenant.cidr(ip.subnet));
         subnets.any(|cidr| {
-            let offers = |way: &Interface| {
+            let offers = |way: Interface| {
                 cidr.contains(&way.address) && tenant.outside_of(way.router) == Some(true)
             };
-            tenant.interfaces.on(config.network, offers).is_some()
+            tenant.interfaces.ipv4_on(config.network).any(offers)
         })
     }
 
@@ -224,10 +224,12 @@ impl Host {
         });
         let mut counts: Vec<_> = spared.map(|range| (0, range)).collect();
         if !counts.is_empty() {
-            let nats = self.flows.of(port_index, self.now).filter_map(|flow| flow.nat);
-            for nat in nats.filter(|nat| nat.kind == NatKind::Source) {
-                let holder =
-                    counts.iter_mut().find(|(_, range)| SnatPool::holds(range, nat.public));
+            let flows = self
+                .flows
+                .of(port_index, self.now)
+                .filter(|flow| flow.nat == Some(NatKind::Source));
+            for public in flows.filter_map(|flow| flow.public()) {
+                let holder = counts.iter_mut().find(|(_, range)| SnatPool::holds(range, public));
                 holder.into_iter().for_each(|(count, _)| *count += 1);
             }
         }

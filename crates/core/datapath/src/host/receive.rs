@@ -185,7 +185,7 @@ impl Host {
     ) -> Result<(FlowUpdate, Rewrite), Rejection> {
         let view = self.view(port_index, self.ports.get(port_index).ok_or(DropReason::NotHere)?)?;
         let (peer, version) = (header.source.port, view.tenant.version);
-        let plan = view.ingress(peer, packet)?;
+        let plan = view.ingress(peer, &packet.meta())?;
         let update =
             FlowUpdate { port_index, side: Side::Peer, peer, ct_state: plan.ct_state, version };
         Ok((update, plan.rewrite()))
@@ -208,7 +208,7 @@ impl Host {
             _ if reason == DropReason::OrphanFragment || self.is_behind(header) => {
                 return DropOrDefer::wait(reason, Wait::Config, id);
             }
-            FollowUp::Cut(found) => self.cut(found, Side::Peer),
+            FollowUp::Cut(slot) => self.cut(self.flows.at(slot), Side::Peer),
             _ => {}
         }
         reason.into()

@@ -35,7 +35,7 @@ impl FlowUpdate {
     /// Whether a packet from the outside keeps its flow for longer than a gateway's record would.
     pub fn outlasts_record(&self, now: Millis) -> bool {
         match self.ct_state {
-            CtState::New(flow) => flow.nat_kind() == Some(NatKind::Forward),
+            CtState::New(flow) => flow.nat == Some(NatKind::Forward),
             CtState::Established(Found { flow, .. }) => flow.is_due(flow.proto, now),
             _ => false,
         }
@@ -61,11 +61,11 @@ impl Host {
             CtState::New(flow) => {
                 check_checksum(update.side, packet)?;
                 self.open_flow(&flow)?;
-                if flow.nat_kind() == Some(NatKind::Source)
+                if flow.nat == Some(NatKind::Source)
                     && let Some(port) = self.ports.get_mut(flow.port_index)
                 {
                     port.took_nat_port(&flow, self.now);
-                    self.note_demand(flow.port_index, flow.tuple, false, sink);
+                    self.note_demand(flow.port_index, *flow.sent_by(Side::Vm), false, sink);
                 }
                 Some(flow)
             }
@@ -84,15 +84,11 @@ impl Host {
             CtState::Untracked | CtState::Related(_) | CtState::Fragment(_) => None,
         };
         if is_first_fragment(packet) {
-            let flow = update.ct_state.flow();
-            let address = match update.side {
-                Side::Vm => {
-                    flow.and_then(|f| f.public_tuple()).map_or(packet.source(), |t| t.source)
-                }
-                Side::Peer => flow.map_or(packet.destination(), |flow| flow.tuple.source),
-            };
+            let meta = packet.meta();
+            let key = update.ct_state.flow().map_or(meta.key, |flow| flow.translated(update.side));
+            let address = if update.side == Side::Vm { key.source } else { key.destination };
             let sender = (update.port_index, update.side);
-            self.fragments.remember(sender, packet, (update.peer, address), self.now);
+            self.fragments.remember(sender, &meta, (update.peer, address), self.now);
         }
         Ok(changed)
     }
@@ -118,7 +114,7 @@ impl Host {
     /// not renew it, or a steady sender would never be heard again.
     pub(super) fn cut(&mut self, found: Found, side: Side) {
         let (mut flow, mut proto) = (found.flow, found.flow.proto);
-        let is_tcp = flow.tuple.protocol == protocol::TCP;
+        let is_tcp = flow.protocol() == protocol::TCP;
         if is_tcp && side == Side::Vm || !proto.is_cut() {
             proto.set_cut(true);
             if is_tcp {

@@ -176,7 +176,7 @@ impl Host {
         let (local, me) =
             self.ports.get(sender.port_index).zip(self.id()).ok_or(DropReason::NotHere)?;
         let view = self.view(sender.port_index, local)?;
-        let plan = view.egress(link, packet)?;
+        let plan = view.egress(link, &packet.meta())?;
         if local.attachment.unverified_since().is_some()
             && plan
                 .ct_state
@@ -227,11 +227,13 @@ impl Host {
     ) -> DropOrDefer {
         match follow_up {
             FollowUp::Find(address) => {
-                self.output.want(sender.id.tenant, Wanted::Address(address.into()), self.now, sink);
+                self.output.want(sender.id.tenant, Wanted::Address(address), self.now, sink);
             }
-            FollowUp::Grow => self.note_demand(sender.port_index, packet.tuple(), true, sink),
-            FollowUp::Cut(found) => self.cut(found, Side::Vm),
-            FollowUp::Forget(found) => self.flows.remove(found),
+            FollowUp::Grow => {
+                self.note_demand(sender.port_index, packet.tuple().into(), true, sink)
+            }
+            FollowUp::Cut(slot) => self.cut(self.flows.at(slot), Side::Vm),
+            FollowUp::Forget(slot) => self.flows.remove(self.flows.at(slot)),
             FollowUp::Recover if self.wait_for_recovery(sender.port_index) => {
                 return DropOrDefer::wait(reason, Wait::Gateway, sender.id);
             }
@@ -279,7 +281,7 @@ fn is_for_successor(decision: &Result<Option<Departure>, Rejection>, now: Millis
             ..
         })) => {
             let flow = found.flow;
-            flow.tuple.protocol != protocol::TCP && flow.is_due(flow.proto, now)
+            flow.protocol() != protocol::TCP && flow.is_due(flow.proto, now)
         }
         Ok(Some(Departure { update: FlowUpdate { ct_state: CtState::New(flow), .. }, .. })) => {
             flow.nat.is_some()
@@ -293,7 +295,7 @@ fn is_for_successor(decision: &Result<Option<Departure>, Rejection>, now: Millis
 fn outside_for(ct_state: CtState, packet: &Ipv4<&[u8]>, now: Millis) -> End {
     let source = match ct_state {
         CtState::New(flow) => private_source(&flow),
-        CtState::Established(Found { flow, .. }) if flow.tuple.protocol != protocol::TCP => {
+        CtState::Established(Found { flow, .. }) if flow.protocol() != protocol::TCP => {
             let proto = flow.proto_after(Side::Vm, packet.transport(), now);
             private_source(&Flow { proto, ..flow })
         }

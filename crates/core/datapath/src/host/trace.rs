@@ -2,7 +2,7 @@
 
 use std::{net::Ipv4Addr, time::Duration};
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use meshgate_model::{Binding, Id, Mac, ObjectRef};
 use meshgate_wire::{
     admin::{Trace, TraceEntry, TraceOutcome, TraceQuery, TraceStep},
@@ -71,8 +71,8 @@ impl Host {
         let mut packet = Ipv4::parse(&mut bytes[..]).map_err(|_| DropReason::Malformed)?;
         let link = Ethernet::ipv4(view.port.mac, log.first_hop(&view, packet.destination())?);
         let start = Start::Network(view.port.network, link.destination);
-        log.routes(&view, RouteLookup { start, destination: packet.destination(), ttl: TTL });
-        let plan = log.verdict(&view, Side::Vm, view.egress(link, &packet.view()))?;
+        log.routes(&view, RouteLookup { start, destination: query.destination, ttl: TTL });
+        let plan = log.verdict(&view, Side::Vm, view.egress(link, &packet.meta()))?;
         plan.rewrite().translate(&mut packet, Side::Vm);
         let (host, destination) = match plan.path.destination {
             Destination::Router => return Ok(TraceOutcome::Answered),
@@ -122,7 +122,7 @@ impl Host {
         let view = self.active_view(log.port, now)?;
         let bytes = synthesize(query)?;
         let packet = Ipv4::parse(&bytes[..]).map_err(|_| DropReason::Malformed)?;
-        log.verdict(&view, Side::Peer, view.ingress(source, &packet))?;
+        log.verdict(&view, Side::Peer, view.ingress(source, &packet.meta()))?;
         Ok(TraceOutcome::Delivered { port: log.port.uuid() })
     }
 }
@@ -157,7 +157,7 @@ impl TraceLog {
 
     fn routes(&mut self, view: &View<'_>, lookup: RouteLookup) {
         let _ = view.tenant.lookup_route(lookup, &mut |Hop { router, route }| {
-            let net = |length| Ipv4Net::new(lookup.destination, length).unwrap_or_default().trunc();
+            let net = |length| IpNet::new(lookup.destination, length).unwrap_or_default().trunc();
             let detail = match route {
                 Some((length, next)) if next == lookup.destination => {
                     format!("{} is connected", net(length))
@@ -189,25 +189,23 @@ impl TraceLog {
             }
         })?;
         let flow = plan.ct_state.flow();
-        let rule = flow.and_then(|flow| view.rule_for(&flow));
+        let rule = flow.and_then(|flow| view.rule_for(flow));
         let (detail, object) = match plan.ct_state {
             _ if !view.port.port_security => ("port security is off", Some(view.id)),
             CtState::Established(_) => ("it belongs to a connection that a rule allows", rule),
             _ => ("a rule allows it", rule),
         };
         self.add(stage, detail.to_owned(), object);
-        if let Some((flow, nat)) = flow.and_then(|flow| Some((flow, flow.nat?))) {
-            let kind = match nat.kind {
+        if let Some(flow) = flow
+            && let Some((kind, public)) = flow.nat.zip(flow.public())
+        {
+            let kind = match kind {
                 NatKind::Floating => "floating IP",
                 NatKind::Forward => "port forwarding",
                 NatKind::Source | NatKind::Lost => "source NAT",
             };
-            let Tuple { source, source_port, .. } = flow.tuple;
-            self.add(
-                "nat",
-                format!("{source}:{source_port} is {} outside, by {kind}", nat.public),
-                None,
-            );
+            let Tuple { source, source_port, .. } = flow.sent_by(Side::Vm);
+            self.add("nat", format!("{source}:{source_port} is {public} outside, by {kind}"), None);
         }
         match plan.ct_state {
             CtState::New(flow) => {

@@ -12,8 +12,10 @@ use crate::conntrack::{FlowTable, Found, PortIndex};
 const BURST_CHUNKS: usize = 48;
 
 /// Keeps a chunk, with its headers, within a 1,500-byte underlay.
-const RUNS_BYTES: usize = 1_200;
-const CHANGED_BYTES: usize = 60;
+const RUNS_BYTES: usize = 1_260;
+
+/// The most that a changed flow takes for each of its slots, and that an unchanged run takes.
+const CHANGED_BYTES: usize = 69;
 const UNCHANGED_BYTES: usize = 8;
 
 /// `held` is the port's number and holding, if this host has the binding that `pull` asks for.
@@ -41,7 +43,8 @@ pub fn answer(
             })
         });
         for Found { slot, flow } in within {
-            if bytes >= RUNS_BYTES {
+            let changed_bytes = CHANGED_BYTES * flow.slots() as usize;
+            if bytes + changed_bytes > RUNS_BYTES {
                 chunk.slots.end = slot;
                 chunks.push(mem::replace(&mut chunk, start(slot..wanted.end)));
                 bytes = 0;
@@ -52,11 +55,13 @@ pub fn answer(
             match chunk.runs.last_mut() {
                 _ if flow.changed >= since => {
                     chunk.runs.push((slot, Run::Changed(Record::new(&flow, now))));
-                    bytes += CHANGED_BYTES;
+                    bytes += changed_bytes;
                 }
-                Some((first, Run::Unchanged(count))) if *first + *count == slot => *count += 1,
+                Some((first, Run::Unchanged(count))) if *first + *count == slot => {
+                    *count += flow.slots()
+                }
                 _ => {
-                    chunk.runs.push((slot, Run::Unchanged(1)));
+                    chunk.runs.push((slot, Run::Unchanged(flow.slots())));
                     bytes += UNCHANGED_BYTES;
                 }
             }

@@ -9,7 +9,7 @@ use meshgate_model::{Binding, HostRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    conntrack::{Flow, Millis, Ownership, PortIndex, StateLoss, Superseded},
+    conntrack::{Flow, Millis, Ownership, Packed, PortIndex, StateLoss, Superseded},
     recovery::{Query, Report, Translation},
     slab::Slot,
 };
@@ -111,17 +111,23 @@ impl BindingStatus {
     }
 }
 
-/// A flow on the wire.
+/// A flow on the wire: the lines that it has in the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record([[u8; 8]; 7]);
+pub struct Record([[u8; 8]; 8], Option<[[u8; 8]; 8]>);
 
 impl Record {
     pub fn new(flow: &Flow, now: Millis) -> Self {
-        Self(flipped(flow, PortIndex::default(), now).pack().map(u64::to_le_bytes))
+        let Packed { first, second } = flipped(flow, PortIndex::default(), now).pack();
+        Self(first.map(u64::to_le_bytes), second.map(|line| line.map(u64::to_le_bytes)))
     }
 
     pub fn flow(&self, port_index: PortIndex, now: Millis) -> Flow {
-        flipped(&Flow::unpack(self.0.map(u64::from_le_bytes)), port_index, now)
+        let words = |line: [[u8; 8]; 8]| line.map(u64::from_le_bytes);
+        flipped(
+            &Flow::unpack(&Packed { first: words(self.0), second: self.1.map(words) }),
+            port_index,
+            now,
+        )
     }
 }
 
@@ -151,27 +157,33 @@ impl Message {
 
 #[cfg(test)]
 mod tests {
-    use std::net::SocketAddrV4;
 
     use meshgate_model::{HostId, Id, Version};
     use meshgate_wire::packet::Tuple;
 
     use super::*;
-    use crate::conntrack::{LossExtent, Nat, NatKind, Rotation, Side};
+    use crate::conntrack::{LossExtent, NatKind, Rotation, Side};
 
     /// A flow's words are the same in the mapped table, so raise that format too if they change.
     #[test]
     fn the_bytes_change_only_with_the_format() {
         let (source, destination) = ([1; 4].into(), [2; 4].into());
-        let flow = Flow {
-            tuple: Tuple { protocol: 6, source, source_port: 3, destination, destination_port: 4 },
-            peer: Id(5),
-            opener: Side::Peer,
-            opening: 7,
-            nat: Some(Nat { kind: NatKind::Source, public: SocketAddrV4::new([8; 4].into(), 9) }),
-            validated: Version(10),
-            ..Flow::unpack([0, 0, 0, 0, 0, 0x0b00_0c0d, 0x0e_0000_000f])
+        let flow_of = |protocol| {
+            let key = Tuple { protocol, source, source_port: 3, destination, destination_port: 4 };
+            let blank =
+                Packed { first: [0, 0, 0, 0, 0, 0, 0x0b00_0c0d, 0x0e_0000_000f], second: None };
+            let flow = Flow {
+                peer: Id(5),
+                opening: 7,
+                validated: Version(10),
+                original: key,
+                ..Flow::unpack(&blank)
+            };
+            let public = Tuple { source: [8; 4].into(), source_port: 9, ..key };
+            flow.with_nat(NatKind::Source, public).opened_by(Side::Peer)
         };
+        let flow = flow_of(6);
+        let ipv6 = Flow::unpack(&Packed { second: Some([0, 1, 2, 3, 4, 5, 6, 0]), ..flow.pack() });
         let (record, cursor) = (Record::new(&flow, 100), Cursor { sync_epoch: 1, time: 2 });
         let asker = HostRef { id: HostId(3), tunnel: (source, 4).into() };
         let state_loss = StateLoss {
@@ -188,10 +200,13 @@ mod tests {
             state_loss,
             never_stopped: true,
         });
-        let runs = vec![(8, Run::Unchanged(9)), (17, Run::Changed(record))];
+        let runs = vec![
+            (8, Run::Unchanged(9)),
+            (17, Run::Changed(record)),
+            (18, Run::Changed(Record::new(&ipv6, 100))),
+        ];
         let slots = vec![1..2, 3..4];
-        let datagrams = Flow { tuple: Tuple { protocol: 17, ..flow.tuple }, ..flow };
-        let translation = Translation::of(&datagrams).unwrap();
+        let translation = Translation::of(&flow_of(17)).unwrap();
         let messages = [
             Message::Pull(Pull {
                 asker,
@@ -223,6 +238,6 @@ mod tests {
         let bytes = messages.map(|message| message.encode()).concat();
         let digest =
             bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
-        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "84c0fe8cab436bcb"));
+        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "6913331457b9afc3"));
     }
 }

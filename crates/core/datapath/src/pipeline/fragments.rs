@@ -2,11 +2,11 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    net::Ipv4Addr,
+    net::IpAddr,
 };
 
 use meshgate_model::Id;
-use meshgate_wire::packet::Ipv4;
+use meshgate_wire::packet::PacketMeta;
 
 use crate::conntrack::{Millis, PortIndex, Side};
 
@@ -16,14 +16,14 @@ const MAX_DATAGRAMS: usize = 1_024;
 /// How long after its first fragment a datagram's others may come.
 const FRAGMENT_LIFE: Millis = 2_000;
 
-type Key = (PortIndex, bool, Ipv4Addr, Ipv4Addr, u8, u16);
+type Key = (PortIndex, bool, IpAddr, IpAddr, u8, u32);
 
 /// What was decided for a first fragment.
 #[derive(Clone, Copy, Debug)]
 pub struct First {
     pub peer: Id,
     /// The VM's address, after any translation.
-    pub address: Ipv4Addr,
+    pub address: IpAddr,
     at: Millis,
 }
 
@@ -38,8 +38,8 @@ impl Fragments {
     pub fn remember(
         &mut self,
         (port_index, side): (PortIndex, Side),
-        packet: &Ipv4<&[u8]>,
-        (peer, address): (Id, Ipv4Addr),
+        packet: &PacketMeta,
+        (peer, address): (Id, IpAddr),
         now: Millis,
     ) {
         let key = key(port_index, side, packet);
@@ -57,7 +57,7 @@ impl Fragments {
         &self,
         port_index: PortIndex,
         side: Side,
-        packet: &Ipv4<&[u8]>,
+        packet: &PacketMeta,
         now: Millis,
     ) -> Option<First> {
         let first = self.firsts.get(&key(port_index, side, packet));
@@ -71,7 +71,7 @@ impl Fragments {
     }
 }
 
-fn key(port_index: PortIndex, side: Side, packet: &Ipv4<&[u8]>) -> Key {
-    let (source, destination) = (packet.source(), packet.destination());
-    (port_index, side == Side::Vm, source, destination, packet.protocol(), packet.identification())
+fn key(port_index: PortIndex, side: Side, packet: &PacketMeta) -> Key {
+    let PacketMeta { key, identification, .. } = *packet;
+    (port_index, side == Side::Vm, key.source, key.destination, key.protocol, identification)
 }

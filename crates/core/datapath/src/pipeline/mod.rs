@@ -1,6 +1,25 @@
-//! Decides what becomes of an IPv4 packet, and changes nothing.
+//! Decides what becomes of an IP packet, and changes nothing.
 //!
 //! The host carries a decision out. `trace` only prints it, so the two cannot disagree.
+//!
+//! Each stage is a file of plain functions over a [`View`] and the packet's metadata, which is the
+//! same for both address families. Three files call them, in a fixed order:
+//!
+//! ```text
+//! egress.rs      from a VM           antispoof > conntrack > route > ACL > NAT (SNAT)
+//! ingress.rs     from another port               conntrack >         ACL
+//!                from the outside    conntrack > NAT (DNAT) > antispoof > ACL > route
+//! established.rs takes the place of ACL and NAT for a packet that has a flow
+//! ```
+//!
+//! As in Linux, DNAT comes before routing and the ACL, and SNAT after them, so that both always
+//! see the VM's own address.
+
+mod acl;
+mod antispoof;
+mod conntrack;
+mod established;
+mod route;
 
 mod egress;
 mod fragments;
@@ -8,22 +27,22 @@ mod ingress;
 mod nat;
 mod port_order;
 mod rewrite;
-mod tracking;
 
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 
 pub use fragments::Fragments;
-use meshgate_model::{Id, Port};
-use meshgate_wire::packet::Ipv4;
+use meshgate_model::{Id, Mac, Port};
+
+pub use conntrack::CtState;
 pub use nat::SnatPool;
 pub use port_order::PortOrder;
 pub use rewrite::Rewrite;
-pub use tracking::CtState;
 
 use crate::{
     DropReason,
-    conntrack::{FlowTable, Found, Millis, PortIndex},
+    conntrack::{Flow, FlowTable, Millis, PortIndex},
     services::IcmpError,
+    slab::Slot,
     tables::{RoutePath, Tenant},
 };
 
@@ -41,14 +60,26 @@ pub struct View<'a> {
     pub now: Millis,
 }
 
-/// How a packet goes on.
+impl View<'_> {
+    /// Whether the port may use these source addresses together.
+    pub fn may_send_as(&self, mac: Mac, address: impl Into<IpAddr>) -> bool {
+        antispoof::may_send_as(self.port, mac, address.into())
+    }
+
+    /// The rule that allows a flow, for `trace`.
+    pub fn rule_for(&self, flow: &Flow) -> Option<Id> {
+        acl::rule_for(self, flow)
+    }
+}
+
+/// The decision to forward a packet.
 #[derive(Clone, Copy, Debug)]
 pub struct Plan<'a> {
     pub ct_state: CtState,
     pub path: RoutePath<'a>,
 }
 
-/// Why it does not, and what to do about that.
+/// The decision not to, and what the host should do about that.
 #[derive(Clone, Copy, Debug)]
 pub struct Rejection {
     pub reason: DropReason,
@@ -59,30 +90,22 @@ pub struct Rejection {
 pub enum FollowUp {
     None,
     /// Newer config may have a port with this address.
-    Find(Ipv4Addr),
+    Find(IpAddr),
     /// Ask for more NAT ports.
     Grow,
-    /// Keep this flow, so that the connection cannot come back as a new one, but not for long.
-    Cut(Found),
-    /// Remove this flow, which is not the one that its VM takes it for.
-    Forget(Found),
-    /// The gateways may know its translation, or that it has none.
+    /// Mark the flow in this slot as refused. It stays for a short while, so that its connection cannot come back
+    /// as a new one with another translation.
+    Cut(Slot),
+    /// Remove the flow in this slot. The VM's connection has another translation, which was lost.
+    Forget(Slot),
+    /// State was lost. Ask the gateways, which may know its translation or that it has none.
     Recover,
-    /// Tell the sender, from this address.
-    Report(Ipv4Addr, IcmpError),
+    /// Send the sender an ICMP error, from this address.
+    Report(IpAddr, IcmpError),
 }
 
 impl From<DropReason> for Rejection {
     fn from(reason: DropReason) -> Self {
         Self { reason, follow_up: FollowUp::None }
     }
-}
-
-/// The refusal of a packet that is too long for its trip and may not be split.
-fn check_mtu(packet: &Ipv4<&[u8]>, mtu: u16, from: Ipv4Addr) -> Result<(), Rejection> {
-    if packet.bytes().len() > mtu.into() && packet.dont_fragment() {
-        let follow_up = FollowUp::Report(from, IcmpError::TooBig { mtu });
-        return Err(Rejection { reason: DropReason::TooBig, follow_up });
-    }
-    Ok(())
 }

@@ -1,14 +1,17 @@
-//! Which public address and port a connection gets, and whether its port still owns them.
+//! NAT: which public address and port a connection gets, and whether its port still owns them.
+//!
+//! This only chooses a new flow's reply tuple. `rewrite.rs` then treats every kind of NAT alike.
+//! Only IPv4 is translated.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, SocketAddrV4};
 
 use meshgate_model::{Floating, Forward, Id, NatRange, Port, RangeState};
-use meshgate_wire::packet::{Transport, Tuple, icmp, protocol};
+use meshgate_wire::packet::{FlowKey, Transport, icmp, protocol};
 
-use super::{FollowUp, Rejection, View};
+use super::{FollowUp, Rejection, View, conntrack::Packet};
 use crate::{
     DropReason,
-    conntrack::{Flow, Nat, NatKind, Rotation, StateLoss},
+    conntrack::{Flow, NatKind, Rotation, Side, State, StateLoss},
     tables::v4,
 };
 
@@ -16,17 +19,18 @@ use crate::{
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SnatPool {
     pub state_loss: StateLoss,
-    /// Whatever else was lost, the table has every live translation that is not TCP.
+    /// The table has every live translation that is not TCP, even if TCP flows were lost.
     pub knows_datagrams: bool,
     /// A range that is being given back to the router.
     pub retiring: Option<Id>,
-    /// A range that takes no new sockets, in the hope that it empties.
+    /// A range that takes no new sockets, so that it empties and can be given back.
     pub draining: Option<Id>,
-    /// It is short of ports, and its requests for more get no answer.
+    /// The VM is short of ports, and the store does not answer its requests for more.
     pub is_starved: bool,
 }
 
 impl SnatPool {
+    /// The ranges that new connections may use.
     pub fn ranges(self, port: &Port) -> impl Iterator<Item = &NatRange> + Clone {
         let ranges = port.detail.iter().flat_map(|detail| &detail.ranges);
         ranges.filter(move |range| match self.state_loss.rotation {
@@ -46,7 +50,8 @@ impl SnatPool {
         self
     }
 
-    /// Where a port comes among those on its router. It undoes [`nth_port`].
+    /// The place of a public port, counting through the usable ranges on the same router. It undoes
+    /// [`nth_port`].
     pub fn position(self, port: &Port, public: SocketAddrV4) -> Option<u32> {
         let own = self.ranges(port).find(|range| Self::holds(range, public))?;
         let before = self.ranges(port).take_while(|range| range.id != own.id);
@@ -64,130 +69,164 @@ impl SnatPool {
     }
 }
 
-impl View<'_> {
-    /// Gives a new flow that leaves by `router` its translation.
-    pub(super) fn snat(
-        &self,
-        flow: Flow,
-        transport: Transport,
-        router: Id,
-        snat: bool,
-    ) -> Result<Flow, Rejection> {
-        let tuple = flow.tuple;
-        let floating = self.floating().find(|f| f.router == router && f.private == tuple.source);
-        if floating.is_none() && !snat {
-            return Err(DropReason::NoPublicAddress.into());
-        }
-        if tuple.protocol != protocol::TCP && self.pool.state_loss.quarantines_datagrams(self.now) {
-            return Err(Rejection {
-                reason: DropReason::Unconfirmed,
-                follow_up: FollowUp::Recover,
-            });
-        }
-        let nat = match (floating.and_then(|floating| v4(floating.public)), transport) {
-            (Some(address), _) => Nat {
-                kind: NatKind::Floating,
-                public: SocketAddrV4::new(address, tuple.source_port),
-            },
-            (
-                _,
-                Transport::Tcp(_)
-                | Transport::Udp
-                | Transport::Icmp { kind: icmp::ECHO_REQUEST, .. },
-            ) => {
-                let exhausted =
-                    Rejection { reason: DropReason::NatExhausted, follow_up: FollowUp::Grow };
-                self.free_port(tuple, router).ok_or(exhausted)?
-            }
-            _ => return Err(DropReason::Unsupported.into()),
-        };
-        Ok(Flow { nat: Some(nat), ..flow })
+/// SNAT for a new flow that leaves by `router`. It takes the VM's floating IP if there is one, and
+/// otherwise a port from its ranges, if the router `has_snat`.
+pub fn snat(
+    view: &View,
+    packet: &Packet,
+    flow: Flow,
+    router: Id,
+    has_snat: bool,
+) -> Result<Flow, Rejection> {
+    let key = packet.key;
+    let floating = floating_ips(view).find(|ip| ip.router == router && ip.private == key.source);
+    if key.source.is_ipv6() || floating.is_none() && !has_snat {
+        return Err(DropReason::NoPublicAddress.into());
     }
-
-    /// The private tuple and the translation of a connection that the outside opens.
-    pub(super) fn dnat_lookup(&self, public: Tuple) -> Option<(Tuple, Nat)> {
-        let forwarded = self.forwards().find_map(|forward| {
-            Some((&forward.via, forwarded_port(forward, public)?, NatKind::Forward))
-        });
-        let (via, source_port, kind) = forwarded.or_else(|| {
-            let floating = self.floating().find(|floating| floating.public == public.source)?;
-            Some((floating, public.source_port, NatKind::Floating))
-        })?;
-        let nat = Nat { kind, public: SocketAddrV4::new(public.source, public.source_port) };
-        Some((Tuple { source: v4(via.private)?, source_port, ..public }, nat))
+    if key.protocol != protocol::TCP && view.pool.state_loss.quarantines_datagrams(view.now) {
+        return Err(Rejection { reason: DropReason::Unconfirmed, follow_up: FollowUp::Recover });
     }
-
-    /// The router that a flow's translation goes through, unless the port has lost either.
-    pub(super) fn router_of(&self, flow: &Flow) -> Option<Id> {
-        let (nat, private) = (flow.nat?, flow.tuple);
-        let maps = |via: &Floating| via.public == *nat.public.ip() && via.private == private.source;
-        let router = match nat.kind {
-            NatKind::Source => {
-                self.ranges().find(|range| SnatPool::holds(range, nat.public))?.router
-            }
-            NatKind::Floating => self.floating().find(|via| maps(via))?.router,
-            NatKind::Forward => {
-                let port = |forward| forwarded_port(forward, nat.apply(private));
-                let mut forwards = self.forwards();
-                forwards.find(|&f| maps(&f.via) && port(f) == Some(private.source_port))?.via.router
-            }
-            NatKind::Lost => return None,
-        };
-        let snat = self.tenant.outside_of(router)?;
-        (snat || nat.kind != NatKind::Source).then_some(router)
+    if let Some(address) = floating.and_then(|floating| v4(floating.public)) {
+        return Ok(flow.with_nat(NatKind::Floating, FlowKey { source: address.into(), ..key }));
     }
-
-    /// The router of a public address that leads to this port.
-    pub(super) fn router_with(&self, public: Ipv4Addr) -> Option<Id> {
-        let vias = self.floating().chain(self.forwards().map(|forward| &forward.via));
-        let ranges = self.ranges().map(|range| (range.address, range.router));
-        let mut addresses = vias.map(|via| (via.public, via.router)).chain(ranges);
-        addresses.find(|(address, _)| *address == public).map(|(_, router)| router)
+    let has_port = matches!(
+        packet.transport,
+        Transport::Tcp(_) | Transport::Udp | Transport::Icmp { kind: icmp::ECHO_REQUEST, .. }
+    );
+    if !has_port {
+        return Err(DropReason::Unsupported.into());
     }
-
-    /// A port serves many destinations, so it need be free only towards this one.
-    fn free_port(&self, tuple: Tuple, router: Id) -> Option<Nat> {
-        let pool = self.pool.for_protocol(tuple.protocol);
-        let ranges = pool.ranges(self.port).filter(|range| range.router == router);
-        let total = ranges.clone().map(SnatPool::size).sum();
-        let positions = self.port_order.candidates(tuple, total);
-        let nat = |public| Nat { kind: NatKind::Source, public };
-        let candidates = positions.filter_map(|at| nth_port(ranges.clone(), at)).map(nat);
-        let user = |nat: Nat| self.flows.find_public(self.port_index, nat.apply(tuple), self.now);
-
-        let mut preferred = self.mapped_port(tuple, router).map(nat).into_iter();
-        let is_free = |nat: &Nat| user(*nat).is_none();
-        let free = preferred.find(is_free).or_else(|| candidates.clone().find(is_free));
-        if free.is_some() || !self.pool.is_starved {
-            return free;
-        }
-        let users = candidates.filter_map(user).map(|found| found.flow);
-        users.filter(|flow| flow.may_yield_port(self.now)).min_by_key(|flow| flow.seen)?.nat
-    }
-
-    /// The port that the same UDP socket has towards other destinations, if it may still be used.
-    fn mapped_port(&self, tuple: Tuple, router: Id) -> Option<SocketAddrV4> {
-        let public = self.flows.mappings.get(self.port_index, tuple)?;
-        let pool = SnatPool { draining: None, ..self.pool.for_protocol(tuple.protocol) };
-        let mut ranges = pool.ranges(self.port);
-        ranges
-            .any(|range| range.router == router && SnatPool::holds(range, public))
-            .then_some(public)
-    }
-
-    fn ranges(&self) -> impl Iterator<Item = &NatRange> {
-        self.port.detail.iter().flat_map(|detail| &detail.ranges)
-    }
-
-    fn floating(&self) -> impl Iterator<Item = &Floating> {
-        self.port.detail.iter().flat_map(|detail| &detail.floating)
-    }
-
-    fn forwards(&self) -> impl Iterator<Item = &Forward> {
-        self.port.detail.iter().flat_map(|detail| &detail.forwards)
+    match free_port(view, key, router) {
+        Some((kind, public)) => Ok(flow.with_nat(kind, with_source(key, public))),
+        None => Err(Rejection { reason: DropReason::NatExhausted, follow_up: FollowUp::Grow }),
     }
 }
 
+/// Gives a new flow the translation of the one that it replaces, if its packet may be a late copy
+/// of the SYN that opened that. Such a copy must keep its translation. It cannot be told from a
+/// quick reuse of the port, which may.
+pub fn snat_again(
+    view: &View,
+    packet: &Packet,
+    flow: &Flow,
+    router: Id,
+    replaced: Option<&Flow>,
+) -> Option<Flow> {
+    let old = replaced.filter(|old| packet.repeats(old) && !old.needs_another_port())?;
+    let kind = old.nat.filter(|_| router_of(view, old) == Some(router))?;
+    Some(flow.with_nat(kind, old.translated(Side::Vm)))
+}
+
+/// DNAT for a packet that opens a connection from the outside: the tuple that the VM is to get.
+/// A port forward goes before a floating IP.
+pub fn dnat(view: &View, key: FlowKey) -> Result<(NatKind, FlowKey), DropReason> {
+    let forwarded = forwards(view).find_map(|forward| {
+        Some((NatKind::Forward, forward.via.private, forwarded_port(forward, &key)?))
+    });
+    let target = forwarded.or_else(|| {
+        let floating = floating_ips(view).find(|floating| floating.public == key.destination)?;
+        Some((NatKind::Floating, floating.private, key.destination_port))
+    });
+    match target {
+        Some((kind, destination @ IpAddr::V4(_), destination_port)) if key.source.is_ipv4() => {
+            Ok((kind, FlowKey { destination, destination_port, ..key }))
+        }
+        _ if router_with(view, key.destination).is_some() => Err(DropReason::NoFlow),
+        _ => Err(DropReason::NotOwner),
+    }
+}
+
+/// Refuses a connection from the outside that, once translated, has the tuple of another of the
+/// VM's connections. The VM could not tell them apart.
+pub fn check_tuple_is_free(view: &View, flow: &Flow) -> Result<(), DropReason> {
+    let Some(found) = view.flows.find(view.port_index, flow.sent_by(Side::Vm), view.now) else {
+        return Ok(());
+    };
+    let other = &found.flow;
+    let is_live =
+        other.state() != State::Closed && (other.nat.is_none() || router_of(view, other).is_some());
+    let is_alike = other.nat == flow.nat && other.sent_by(Side::Peer) == flow.sent_by(Side::Peer);
+    if is_live && !is_alike { Err(DropReason::TupleTaken) } else { Ok(()) }
+}
+
+/// The router that a flow's translation goes through. `None` if the port no longer has that public
+/// address and port, or the router no longer has a gateway that offers them.
+pub fn router_of(view: &View, flow: &Flow) -> Option<Id> {
+    let (kind, public, private) = (flow.nat?, flow.public()?, flow.sent_by(Side::Vm));
+    let maps = |via: &Floating| via.public == *public.ip() && via.private == private.source;
+    let router = match kind {
+        NatKind::Source => ranges(view).find(|range| SnatPool::holds(range, public))?.router,
+        NatKind::Floating => floating_ips(view).find(|via| maps(via))?.router,
+        NatKind::Forward => {
+            let port = |forward| forwarded_port(forward, flow.sent_by(Side::Peer));
+            forwards(view)
+                .find(|&it| maps(&it.via) && port(it) == Some(private.source_port))?
+                .via
+                .router
+        }
+        NatKind::Lost => return None,
+    };
+    let has_snat = view.tenant.outside_of(router)?;
+    (has_snat || kind != NatKind::Source).then_some(router)
+}
+
+/// The router of a public address that leads to this port.
+pub fn router_with(view: &View, public: IpAddr) -> Option<Id> {
+    let vias = floating_ips(view).chain(forwards(view).map(|forward| &forward.via));
+    let ranges = ranges(view).map(|range| (range.address, range.router));
+    let mut addresses = vias.map(|via| (via.public, via.router)).chain(ranges);
+    addresses.find(|(address, _)| *address == public).map(|(_, router)| router)
+}
+
+/// A public port serves many destinations at once, so it need be free only towards this one.
+fn free_port(view: &View, key: FlowKey, router: Id) -> Option<(NatKind, SocketAddrV4)> {
+    let pool = view.pool.for_protocol(key.protocol);
+    let ranges = pool.ranges(view.port).filter(|range| range.router == router);
+    let total = ranges.clone().map(SnatPool::size).sum();
+    let positions = view.port_order.candidates(key, total);
+    let candidates = positions.filter_map(|at| nth_port(ranges.clone(), at));
+    let user = |public| {
+        view.flows.find_translated(view.port_index, &with_source(key, public).reversed(), view.now)
+    };
+
+    let is_free = |public: &SocketAddrV4| user(*public).is_none();
+    let free =
+        mapped_port(view, key, router).filter(is_free).or_else(|| candidates.clone().find(is_free));
+    if free.is_some() || !view.pool.is_starved {
+        return free.map(|public| (NatKind::Source, public));
+    }
+    // No more ports will come, so take that of the finished connection that has been quiet longest.
+    let users = candidates.filter_map(user).map(|found| found.flow);
+    let quietest =
+        users.filter(|flow| flow.may_yield_port(view.now)).min_by_key(|flow| flow.seen)?;
+    quietest.nat.zip(quietest.public())
+}
+
+/// The port that the same UDP socket has towards other destinations, if it may still be used.
+fn mapped_port(view: &View, key: FlowKey, router: Id) -> Option<SocketAddrV4> {
+    let public = view.flows.snat.mapping(view.port_index, key)?;
+    let pool = SnatPool { draining: None, ..view.pool.for_protocol(key.protocol) };
+    let mut ranges = pool.ranges(view.port);
+    ranges.any(|range| range.router == router && SnatPool::holds(range, public)).then_some(public)
+}
+
+fn with_source(key: FlowKey, public: SocketAddrV4) -> FlowKey {
+    FlowKey { source: IpAddr::V4(*public.ip()), source_port: public.port(), ..key }
+}
+
+fn ranges<'a>(view: &View<'a>) -> impl Iterator<Item = &'a NatRange> {
+    view.port.detail.as_deref().map_or(&[][..], |detail| &detail.ranges).iter()
+}
+
+fn floating_ips<'a>(view: &View<'a>) -> impl Iterator<Item = &'a Floating> {
+    view.port.detail.as_deref().map_or(&[][..], |detail| &detail.floating).iter()
+}
+
+fn forwards<'a>(view: &View<'a>) -> impl Iterator<Item = &'a Forward> {
+    view.port.detail.as_deref().map_or(&[][..], |detail| &detail.forwards).iter()
+}
+
+/// Counts through the ranges, from the first port of the first.
 fn nth_port<'a>(ranges: impl Iterator<Item = &'a NatRange>, mut n: u32) -> Option<SocketAddrV4> {
     for range in ranges {
         match n.checked_sub(SnatPool::size(range)) {
@@ -198,11 +237,11 @@ fn nth_port<'a>(ranges: impl Iterator<Item = &'a NatRange>, mut n: u32) -> Optio
     None
 }
 
-/// The private port, if `forward` covers the source of this public tuple.
-fn forwarded_port(forward: &Forward, public: Tuple) -> Option<u16> {
+/// The VM's port, if `forward` covers the destination of this packet from the outside.
+fn forwarded_port(forward: &Forward, key: &FlowKey) -> Option<u16> {
     let ((first, last), (low, high)) = (forward.public_ports, forward.private_ports);
-    let covers = forward.via.public == public.source
-        && forward.protocol == public.protocol
-        && (first..=last).contains(&public.source_port);
-    covers.then(|| low.saturating_add(public.source_port - first).min(high))
+    let covers = forward.via.public == key.destination
+        && forward.protocol == key.protocol
+        && (first..=last).contains(&key.destination_port);
+    covers.then(|| low.saturating_add(key.destination_port - first).min(high))
 }

@@ -1,6 +1,6 @@
 //! The order in which a VM's new connections try its source NAT ports.
 //!
-//! TCP goes round them, so that each rests for as long as it can: a server keeps a closed
+//! TCP takes them in turn, so that each stays unused for as long as it can: a server keeps a closed
 //! connection's port in TIME_WAIT for a minute or more. UDP and ICMP choose at random, because a
 //! DNS client relies on a port that is hard to guess (RFC 5452).
 //!
@@ -9,9 +9,9 @@
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use meshgate_wire::packet::{Tuple, protocol};
+use meshgate_wire::packet::{FlowKey, protocol};
 
-use crate::conntrack::Millis;
+use crate::{conntrack::Millis, tables::v4};
 
 /// How many ports a new connection tries. At nine tenths full, all fail once in 10^9 times.
 const MAX_PROBES: u64 = 256;
@@ -66,7 +66,7 @@ impl PortOrder {
     }
 
     /// The positions to try for a new connection, out of `total`.
-    pub fn candidates(&self, tuple: Tuple, total: u32) -> impl Iterator<Item = u32> + Clone {
+    pub fn candidates(&self, tuple: FlowKey, total: u32) -> impl Iterator<Item = u32> + Clone {
         let (start, in_turn) = match self.cursor_of(tuple) {
             Some(cursor) => (self.cursors[cursor].next.into(), PROBES_IN_TURN),
             None => (self.hasher.hash_one(self.draws) >> 32, 0),
@@ -77,7 +77,7 @@ impl PortOrder {
     }
 
     /// A new connection has taken a port. `position` is called only if it matters which.
-    pub fn took(&mut self, tuple: Tuple, position: impl FnOnce() -> Option<u32>, now: Millis) {
+    pub fn took(&mut self, tuple: FlowKey, position: impl FnOnce() -> Option<u32>, now: Millis) {
         let Some(index) = self.cursor_of(tuple) else { return self.draws += 1 };
         let mut cursor = self.cursors[index].at(now);
         cursor.next = position().map_or(cursor.next, |position| position + 1);
@@ -86,13 +86,13 @@ impl PortOrder {
     }
 
     /// About how many TCP ports were taken towards this destination in the last 30 s.
-    pub fn recently_taken(&self, tuple: Tuple, now: Millis) -> u32 {
+    pub fn recently_taken(&self, tuple: FlowKey, now: Millis) -> u32 {
         let taken = self.cursor_of(tuple).map(|index| self.cursors[index].at(now).taken);
         taken.map_or(0, |[current, previous]| current.max(previous).into())
     }
 
-    fn cursor_of(&self, tuple: Tuple) -> Option<usize> {
-        let destination = (tuple.destination.to_bits(), tuple.destination_port);
+    fn cursor_of(&self, tuple: FlowKey) -> Option<usize> {
+        let destination = (v4(tuple.destination)?.to_bits(), tuple.destination_port);
         (tuple.protocol == protocol::TCP)
             .then(|| self.hasher.hash_one(destination) as usize % CURSORS)
     }

@@ -1,22 +1,43 @@
 //! What a plan does to a frame's bytes.
 
-use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, Ipv4, Transport, Tuple};
+use std::net::IpAddr;
+
+use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, FlowKey, Ipv4, Transport, Tuple};
 
 use super::{CtState, Plan};
-use crate::conntrack::Side;
+use crate::{conntrack::Side, tables::v4};
 
+/// The changes that routers and NAT make to a packet. It borrows no table.
 #[derive(Clone, Copy, Debug)]
 pub struct Rewrite {
-    ct_state: CtState,
+    nat: Nat,
     link: Option<Ethernet>,
     hops: u8,
     mtu: u16,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Nat {
+    None,
+    /// The tuples that each side of its flow sends.
+    Flow {
+        vm: FlowKey,
+        peer: FlowKey,
+    },
+    /// A later fragment has no ports, and the VM's address in it becomes this.
+    Fragment(IpAddr),
+}
+
 impl Plan<'_> {
     pub fn rewrite(&self) -> Rewrite {
-        let Self { ct_state, path } = *self;
-        Rewrite { ct_state, link: path.link, hops: path.hops, mtu: path.mtu }
+        let nat = match (&self.ct_state, self.ct_state.flow()) {
+            (CtState::Fragment(address), _) => Nat::Fragment(*address),
+            (_, Some(flow)) if flow.is_translated() => {
+                Nat::Flow { vm: *flow.sent_by(Side::Vm), peer: *flow.sent_by(Side::Peer) }
+            }
+            _ => Nat::None,
+        };
+        Rewrite { nat, link: self.path.link, hops: self.path.hops, mtu: self.path.mtu }
     }
 }
 
@@ -26,29 +47,26 @@ impl Rewrite {
         if self.hops > 0 {
             packet.set_ttl(packet.ttl().saturating_sub(self.hops));
         }
-        let own = packet.tuple();
-        let with_vm_address = |address| match side {
-            Side::Vm => Tuple { source: address, ..own },
-            Side::Peer => Tuple { destination: address, ..own },
-        };
-        if let CtState::Fragment(address) = self.ct_state {
-            return packet.set_tuple(with_vm_address(address));
-        }
-        let Some(flow) = self.ct_state.flow() else { return };
-        let Some(public) = flow.public_tuple() else { return };
-        let (address, tuple) = match side {
-            Side::Vm => (public.source, public),
-            Side::Peer => (flow.tuple.source, flow.tuple.reversed()),
-        };
-        if let Transport::IcmpError { .. } = packet.transport() {
-            packet.set_quoted(tuple.reversed());
-            packet.set_tuple(with_vm_address(address));
-        } else {
-            packet.set_tuple(tuple);
+        // The plan was made for this packet, so its addresses are of the packet's family.
+        match &self.nat {
+            Nat::None => {}
+            Nat::Flow { vm, peer } => {
+                let Some((vm, peer)) = vm.ipv4().zip(peer.ipv4()) else { return };
+                let (own, other) = if side == Side::Vm { (vm, peer) } else { (peer, vm) };
+                translate(packet, side, own, other.reversed());
+            }
+            Nat::Fragment(address) => {
+                let Some(address) = v4(*address) else { return };
+                let own = packet.tuple();
+                packet.set_tuple(match side {
+                    Side::Vm => Tuple { source: address, ..own },
+                    Side::Peer => Tuple { destination: address, ..own },
+                });
+            }
         }
     }
 
-    /// Gives a translated frame its new header, and hands it on, in pieces if it is too long.
+    /// Gives a translated frame its new Ethernet header and hands it on, as fragments if it is too long.
     pub fn emit(&self, frame: &mut [u8], mut each: impl FnMut(&mut [u8])) {
         let Ok((link, packet)) = Ethernet::split(frame) else { return };
         if let Some(routed) = self.link {
@@ -63,4 +81,17 @@ impl Rewrite {
             });
         }
     }
+}
+
+/// Rewrites a packet of the connection whose packets from `side` have the tuple `old` into one of
+/// the connection `new`. SNAT and DNAT differ only in which half of the tuple changes.
+fn translate(packet: &mut Ipv4<&mut [u8]>, side: Side, old: Tuple, new: Tuple) {
+    let Transport::IcmpError { .. } = packet.transport() else { return packet.set_tuple(new) };
+    packet.set_quoted(new.reversed());
+    // An error may come from a router on the way, which keeps its own address. One from the VM
+    // always gets the public address, since the outside must see no private one.
+    let outer = packet.tuple();
+    let is_from_an_end = side == Side::Vm || outer.source == old.source;
+    let source = if is_from_an_end { new.source } else { outer.source };
+    packet.set_tuple(Tuple { source, destination: new.destination, ..outer });
 }

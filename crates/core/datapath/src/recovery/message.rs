@@ -9,7 +9,7 @@ use meshgate_wire::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::conntrack::{Flow, Millis, Nat, NatKind, PortIndex, Side};
+use crate::conntrack::{Flow, Millis, NatKind, PortIndex, Side};
 use crate::timeouts;
 
 /// Asks a gateway for its record of a port. From then on the gateway lets no earlier binding of
@@ -90,8 +90,8 @@ impl Translation {
     pub fn of(flow: &Flow) -> Option<Self> {
         Some(Self::seen(
             private_source(flow)?,
-            flow.public_tuple()?,
-            flow.nat_kind()?,
+            flow.translated(Side::Vm).ipv4().filter(|_| flow.is_translated())?,
+            flow.nat?,
             flow.validated,
         ))
     }
@@ -114,30 +114,28 @@ impl Translation {
     pub fn flow(&self, port_index: PortIndex, now: Millis) -> Flow {
         let FlowKey { private, remote, protocol } = self.key;
         let (changed, is_ping) = (now.saturating_sub(self.age), protocol == protocol::ICMP);
+        let sent_from = |source: SocketAddrV4| Tuple {
+            protocol,
+            source: (*source.ip()).into(),
+            source_port: source.port(),
+            destination: (*remote.ip()).into(),
+            destination_port: remote.port(),
+        };
+        let flow = Flow::new(port_index, Side::Vm, sent_from(private), changed)
+            .with_nat(self.kind, sent_from(self.public));
         Flow {
-            port_index,
-            tuple: Tuple {
-                protocol,
-                source: *private.ip(),
-                source_port: private.port(),
-                destination: *remote.ip(),
-                destination_port: remote.port(),
-            },
             peer: End::OUTSIDE.port,
-            opener: if self.is_inbound { Side::Peer } else { Side::Vm },
             opening: if is_ping { u16::from_be_bytes([icmp::ECHO_REQUEST, 0]) } else { 0 },
-            nat: Some(Nat { kind: self.kind, public: self.public }),
             validated: self.version,
-            changed,
-            seen: changed,
             proto: Flow::resumed_proto(self.longest_idle_limit()),
+            ..flow.opened_by(if self.is_inbound { Side::Peer } else { Side::Vm })
         }
     }
 }
 
 /// What a flow's packets tell their gateway. `None` for TCP, and for a flow that is not translated.
 pub fn private_source(flow: &Flow) -> Option<PrivateSource> {
-    let Tuple { protocol, source, source_port, .. } = flow.tuple;
+    let Tuple { protocol, source, source_port, .. } = flow.sent_by(Side::Vm).ipv4()?;
     (protocol != protocol::TCP && flow.nat.is_some()).then(|| PrivateSource {
         address: SocketAddrV4::new(source, source_port),
         is_inbound: flow.opener == Side::Peer,

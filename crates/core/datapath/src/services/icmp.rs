@@ -1,6 +1,6 @@
 //! A router's ICMP messages, RFC 792 and RFC 1812.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_wire::packet::{
     Ethernet, IPV4_BYTES, Ipv4, Ipv4Header, Transport, UDP_BYTES, checksum::Sum, icmp, protocol,
@@ -46,10 +46,11 @@ impl IcmpError {
 pub fn icmp_error(
     out: &mut Vec<u8>,
     link: Ethernet,
-    from: Ipv4Addr,
+    from: impl Into<IpAddr>,
     error: IcmpError,
     cause: Ipv4<&[u8]>,
 ) -> bool {
+    let IpAddr::V4(from) = from.into() else { return false };
     let is_one_host =
         |ip: Ipv4Addr| !(ip.is_multicast() || ip.is_broadcast() || ip.is_unspecified());
     let allowed = is_one_host(cause.source())

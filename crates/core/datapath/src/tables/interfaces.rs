@@ -1,53 +1,133 @@
-//! Where routers meet subnets. These rows are also each router's connected routes.
+//! Router interfaces: where routers meet subnets. These rows are also each router's connected routes.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use meshgate_model::{Id, Mac};
 
-use super::prefix;
+use super::prefixes::{Address, Lengths};
 use crate::slab::{Index, Slab};
 
 /// One address of a router's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Interface {
+pub struct Interface<A = IpAddr> {
     pub port: Id,
     pub router: Id,
     pub network: Id,
-    pub address: Ipv4Addr,
-    /// Of its subnet.
+    pub address: A,
+    /// The prefix length of its subnet.
     pub length: u8,
     pub mac: Mac,
     pub up: bool,
 }
 
-impl Interface {
-    fn route(&self) -> (Id, u32, u8) {
-        (self.router, prefix(self.address, self.length), self.length)
+impl<A: Copy> Interface<A> {
+    fn with_address<B>(&self, address: B) -> Interface<B> {
+        let Self { port, router, network, length, mac, up, .. } = *self;
+        Interface { port, router, network, address, length, mac, up }
     }
 }
 
+impl<A: Address> Interface<A> {
+    fn route(&self) -> (Id, A, u8) {
+        (self.router, self.address.network(self.length), self.length)
+    }
+
+    fn of_any_family(&self) -> Interface {
+        self.with_address(self.address.into())
+    }
+}
+
+/// The interfaces of all of a tenant's routers.
 #[derive(Debug, Default)]
 pub struct Interfaces {
-    rows: Slab<Interface>,
-    by_port: Index,
-    by_network: Index,
-    by_route: Index,
-    /// Bit `n` is set if a subnet of length `n` was ever attached.
-    pub lengths: u64,
+    v4: Rows<Ipv4Addr>,
+    v6: Option<Box<Rows<Ipv6Addr>>>,
+    /// The prefix length of every subnet that was ever attached.
+    pub lengths: Lengths,
 }
 
 impl Interfaces {
     pub fn add(&mut self, interface: Interface) {
+        match interface.address {
+            IpAddr::V4(ip) => self.v4.add(interface.with_address(ip)),
+            IpAddr::V6(ip) => self.v6.get_or_insert_default().add(interface.with_address(ip)),
+        }
+        self.lengths.insert(interface.length);
+    }
+
+    /// Removes every address of a port.
+    pub fn remove(&mut self, port: Id) {
+        self.v4.remove(port);
+        if let Some(v6) = &mut self.v6 {
+            v6.remove(port);
+        }
+    }
+
+    /// The interface that takes a frame for `mac`, which carries a packet for `destination`. If the
+    /// port has several addresses of that family, it is the one with the lowest.
+    #[inline]
+    pub fn with_mac(&self, network: Id, mac: Mac, destination: IpAddr) -> Option<Interface> {
+        match destination {
+            IpAddr::V4(_) => self.v4.with_mac(network, mac).map(Interface::of_any_family),
+            IpAddr::V6(_) => self.v6.as_ref()?.with_mac(network, mac).map(Interface::of_any_family),
+        }
+    }
+
+    /// The interface on a network that has this address.
+    pub fn with_address(&self, network: Id, address: IpAddr) -> Option<Interface> {
+        match address {
+            IpAddr::V4(ip) => self.v4.with_address(network, ip).map(Interface::of_any_family),
+            IpAddr::V6(ip) => {
+                self.v6.as_ref()?.with_address(network, ip).map(Interface::of_any_family)
+            }
+        }
+    }
+
+    /// All the IPv4 interfaces on a network.
+    pub fn ipv4_on(&self, network: Id) -> impl Iterator<Item = Interface> {
+        let rows = self.v4.by_network.candidates(network).map(|slot| &self.v4.rows[slot]);
+        rows.filter(move |row| row.network == network).map(Interface::of_any_family)
+    }
+
+    /// The router's interface on the subnet of this length that holds `address`.
+    #[inline]
+    pub fn connected(&self, router: Id, address: IpAddr, length: u8) -> Option<Interface> {
+        match address {
+            _ if !self.lengths.contains(length) => None,
+            IpAddr::V4(ip) => self.v4.connected(router, ip, length).map(Interface::of_any_family),
+            IpAddr::V6(ip) => {
+                self.v6.as_ref()?.connected(router, ip, length).map(Interface::of_any_family)
+            }
+        }
+    }
+}
+
+/// Those of one address family.
+#[derive(Debug)]
+struct Rows<A> {
+    rows: Slab<Interface<A>>,
+    by_port: Index,
+    by_network: Index,
+    by_route: Index,
+}
+
+impl<A> Default for Rows<A> {
+    fn default() -> Self {
+        let [by_port, by_network, by_route] = Default::default();
+        Self { rows: Slab::default(), by_port, by_network, by_route }
+    }
+}
+
+impl<A: Address> Rows<A> {
+    fn add(&mut self, interface: Interface<A>) {
         let slot = self.rows.insert(interface);
         let rows = &self.rows;
         self.by_port.insert(slot, |slot| rows[slot].port);
         self.by_network.insert(slot, |slot| rows[slot].network);
         self.by_route.insert(slot, |slot| rows[slot].route());
-        self.lengths |= 1 << interface.length;
     }
 
-    /// Removes every address of a port.
-    pub fn remove(&mut self, port: Id) {
+    fn remove(&mut self, port: Id) {
         while let Some(slot) = self.by_port.find(port, |slot| self.rows[slot].port == port) {
             let row = self.rows[slot];
             self.by_port.remove(slot, port);
@@ -57,18 +137,18 @@ impl Interfaces {
         }
     }
 
-    /// The interface on a network that `matches`; of several, the one with the lowest address.
-    pub fn on(&self, network: Id, matches: impl Fn(&Interface) -> bool) -> Option<&Interface> {
+    fn with_mac(&self, network: Id, mac: Mac) -> Option<&Interface<A>> {
         let rows = self.by_network.candidates(network).map(|slot| &self.rows[slot]);
-        rows.filter(|row| row.network == network && matches(row)).min_by_key(|row| row.address)
+        rows.filter(|row| (row.network, row.mac) == (network, mac)).min_by_key(|row| row.address)
     }
 
-    /// The router's interface on the subnet of this length that holds `address`.
-    pub fn connected(&self, router: Id, address: Ipv4Addr, length: u8) -> Option<&Interface> {
-        if self.lengths & 1 << length == 0 {
-            return None;
-        }
-        let route = (router, prefix(address, length), length);
+    fn with_address(&self, network: Id, address: A) -> Option<&Interface<A>> {
+        let mut rows = self.by_network.candidates(network).map(|slot| &self.rows[slot]);
+        rows.find(|row| (row.network, row.address) == (network, address))
+    }
+
+    fn connected(&self, router: Id, address: A, length: u8) -> Option<&Interface<A>> {
+        let route = (router, address.network(length), length);
         let rows = self.by_route.candidates(route).map(|slot| &self.rows[slot]);
         rows.filter(|row| row.route() == route).min_by_key(|row| (!row.up, row.address))
     }

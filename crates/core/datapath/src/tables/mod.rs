@@ -1,10 +1,14 @@
 //! What a host holds of each tenant, in the shape that packets look it up.
+//!
+//! Every lookup takes an address of either family. Inside, each table keeps IPv4 and IPv6 rows
+//! apart, so that an IPv4 address takes four bytes and a tenant without IPv6 allocates nothing for it.
 
 mod activity;
 mod fleet;
 mod interfaces;
 mod ports;
 mod prefixes;
+mod router;
 mod routing;
 mod rules;
 mod tenant;
@@ -12,18 +16,18 @@ mod tenant;
 mod tests;
 mod unreadable;
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 pub use fleet::{Fleet, Hosts};
 pub use interfaces::Interface;
-use ipnet::{IpNet, Ipv4Net};
+
 pub use ports::PortEntry;
 pub use routing::{Destination, Hop, RouteError, RouteLookup, RoutePath, Start};
 pub use rules::{RemoteEndpoint, Service};
 pub use tenant::{Tenant, Touched};
 pub use unreadable::Unreadable;
 
-/// The datapath is IPv4 for now. Whatever is IPv6 allows nothing.
+/// The address, for code that serves only IPv4: ARP, DHCP and NAT.
 pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {
     match address {
         IpAddr::V4(address) => Some(address),
@@ -31,14 +35,7 @@ pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {
     }
 }
 
-fn v4_net(net: IpNet) -> Option<Ipv4Net> {
-    match net {
-        IpNet::V4(net) => Some(net.trunc()),
-        IpNet::V6(_) => None,
-    }
-}
-
-/// The first `length` bits of an address.
-fn prefix(address: Ipv4Addr, length: u8) -> u32 {
-    address.to_bits() & (u64::MAX << (32 - length.min(32))) as u32
+/// `0.0.0.0` or `::`, whichever is of the same family as `like`.
+pub fn unspecified(like: IpAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }

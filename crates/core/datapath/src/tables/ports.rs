@@ -5,14 +5,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::Ipv4Addr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use meshgate_model::{Binding, Id, Mac, Port};
 use smallvec::SmallVec;
 
-use super::{Hosts, v4, v4_net};
+use super::{Hosts, v4};
 use crate::slab::{Index, Slab, Slot, Table};
 
 const UNBOUND: Slot = Slot::MAX;
@@ -22,7 +22,7 @@ struct Row {
     id_low: u32,
     network_low: u32,
     generation_low: u32,
-    /// Unspecified if it has none.
+    /// Its first IPv4 address, or `0.0.0.0` if it has none.
     address: Ipv4Addr,
     host: Slot,
     class: Slot,
@@ -42,7 +42,7 @@ struct Class {
 
 #[derive(Debug)]
 struct Extras {
-    addresses: Vec<Ipv4Addr>,
+    addresses: Vec<IpAddr>,
     macs: Vec<Mac>,
 }
 
@@ -98,10 +98,11 @@ pub struct Ports {
     by_address: Index,
     extras: BTreeMap<Slot, Extras>,
     by_extra_address: BTreeSet<(Id, Ipv4Addr, Slot)>,
+    by_ipv6_address: BTreeSet<(Id, Ipv6Addr, Slot)>,
     /// Only ports that may use an address that is not theirs. The rest are found by address.
     by_mac: BTreeSet<(Id, Mac, Slot)>,
     /// By network and port.
-    pairs: BTreeMap<(Id, Id), Vec<(Ipv4Net, Mac)>>,
+    pairs: BTreeMap<(Id, Id), Vec<(IpNet, Mac)>>,
     /// By port, the host and generation of a prepared move that is not known to have happened.
     pending: BTreeMap<Id, (Slot, u64)>,
 }
@@ -115,6 +116,7 @@ impl Ports {
             by_address: Index::seeded(seed),
             extras: BTreeMap::new(),
             by_extra_address: BTreeSet::new(),
+            by_ipv6_address: BTreeSet::new(),
             by_mac: BTreeSet::new(),
             pairs: BTreeMap::new(),
             pending: BTreeMap::new(),
@@ -130,13 +132,18 @@ impl Ports {
     }
 
     /// The bound port whose fixed IP this is.
-    pub fn with_address(&self, network: Id, address: Ipv4Addr) -> Option<PortEntry<'_>> {
-        let is_first = |slot| self.rows[slot].address == address && self.is_on(slot, network);
-        let slot = self.by_address.find(address_key(network.0 as u32, address), is_first);
-        let slot = slot.or_else(|| {
-            let others = (network, address, 0)..=(network, address, Slot::MAX);
-            self.by_extra_address.range(others).map(|&(.., slot)| slot).next()
-        });
+    pub fn with_address(&self, network: Id, address: IpAddr) -> Option<PortEntry<'_>> {
+        fn find<A: Copy + Ord>(set: &BTreeSet<(Id, A, Slot)>, network: Id, ip: A) -> Option<Slot> {
+            set.range((network, ip, 0)..=(network, ip, Slot::MAX)).map(|&(.., slot)| slot).next()
+        }
+        let slot = match address {
+            IpAddr::V4(ip) => {
+                let is_first = |slot| self.rows[slot].address == ip && self.is_on(slot, network);
+                let slot = self.by_address.find(address_key(network.0 as u32, ip), is_first);
+                slot.or_else(|| find(&self.by_extra_address, network, ip))
+            }
+            IpAddr::V6(ip) => find(&self.by_ipv6_address, network, ip),
+        };
         slot.map(|slot| self.at(slot)).filter(|port| port.is_bound())
     }
 
@@ -145,21 +152,21 @@ impl Ports {
     pub fn resolve(
         &self,
         network: Id,
-        address: Ipv4Addr,
+        address: IpAddr,
         subnet_length: u8,
     ) -> Option<(PortEntry<'_>, Mac)> {
         if let Some(port) = self.with_address(network, address) {
             return Some((port, port.mac()));
         }
         self.pairs.range((network, Id(0))..=(network, Id(u64::MAX))).find_map(|(key, pairs)| {
-            let claims = |net: &Ipv4Net| net.prefix_len() > subnet_length && net.contains(&address);
+            let claims = |net: &IpNet| net.prefix_len() > subnet_length && net.contains(&address);
             let &(_, mac) = pairs.iter().find(|(net, _)| claims(net))?;
             Some((self.get(key.1).filter(|port| port.is_bound() && port.is_up())?, mac))
         })
     }
 
     /// The bound port that takes a frame with these destinations.
-    pub fn switch(&self, network: Id, mac: Mac, address: Ipv4Addr) -> Option<PortEntry<'_>> {
+    pub fn switch(&self, network: Id, mac: Mac, address: IpAddr) -> Option<PortEntry<'_>> {
         self.with_address(network, address).filter(|port| port.mac() == mac).or_else(|| {
             let sharing = self.by_mac.range((network, mac, 0)..=(network, mac, Slot::MAX));
             let sharing = sharing.map(|&(.., slot)| self.at(slot));
@@ -198,12 +205,12 @@ impl Ports {
             up: port.up,
             groups: SmallVec::from_slice(&port.groups),
         });
-        let mut addresses = port.fixed_ips.iter().filter_map(|ip| v4(ip.address));
+        let first = port.fixed_ips.iter().find_map(|ip| v4(ip.address));
         let slot = self.rows.insert(Row {
             id_low: id.0 as u32,
             network_low: port.network.0 as u32,
             generation_low: generation as u32,
-            address: addresses.next().unwrap_or(Ipv4Addr::UNSPECIFIED),
+            address: first.unwrap_or(Ipv4Addr::UNSPECIFIED),
             host,
             class,
             mac: port.mac,
@@ -213,8 +220,11 @@ impl Ports {
         if !rows[slot].address.is_unspecified() {
             self.by_address.insert(slot, |slot| rows[slot].address_key());
         }
-        if port.fixed_ips.len() > 1 || !port.port_security || !port.address_pairs.is_empty() {
-            self.put_extras(slot, id, port, addresses.collect());
+        let others = port.fixed_ips.iter().map(|ip| ip.address);
+        let others: Vec<_> =
+            others.filter(|&address| Some(address) != first.map(IpAddr::V4)).collect();
+        if !others.is_empty() || !port.port_security || !port.address_pairs.is_empty() {
+            self.put_extras(slot, id, port, others);
         }
     }
 
@@ -248,13 +258,17 @@ impl Ports {
         self.release_class(old.class);
     }
 
-    fn put_extras(&mut self, slot: Slot, id: Id, port: &Port, addresses: Vec<Ipv4Addr>) {
-        let pairs = port.address_pairs.iter().filter_map(|p| Some((v4_net(p.cidr)?, p.mac)));
-        let pairs: Vec<_> = pairs.collect();
+    fn put_extras(&mut self, slot: Slot, id: Id, port: &Port, addresses: Vec<IpAddr>) {
+        let pairs: Vec<_> = port.address_pairs.iter().map(|pair| (pair.cidr, pair.mac)).collect();
         let own_mac = (!port.port_security || !pairs.is_empty()).then_some(port.mac);
         let macs: Vec<_> = pairs.iter().map(|&(_, mac)| mac).chain(own_mac).collect();
         self.by_mac.extend(macs.iter().map(|&mac| (port.network, mac, slot)));
-        self.by_extra_address.extend(addresses.iter().map(|&ip| (port.network, ip, slot)));
+        for &address in &addresses {
+            match address {
+                IpAddr::V4(ip) => self.by_extra_address.insert((port.network, ip, slot)),
+                IpAddr::V6(ip) => self.by_ipv6_address.insert((port.network, ip, slot)),
+            };
+        }
         self.extras.insert(slot, Extras { addresses, macs });
         if !pairs.is_empty() {
             self.pairs.insert((port.network, id), pairs);
@@ -265,7 +279,10 @@ impl Ports {
         let (row, id, network) = (self.rows[slot], self.at(slot).id(), self.at(slot).network());
         if let Some(extras) = self.extras.remove(&slot) {
             for address in extras.addresses {
-                self.by_extra_address.remove(&(network, address, slot));
+                match address {
+                    IpAddr::V4(ip) => self.by_extra_address.remove(&(network, ip, slot)),
+                    IpAddr::V6(ip) => self.by_ipv6_address.remove(&(network, ip, slot)),
+                };
             }
             for mac in extras.macs {
                 self.by_mac.remove(&(network, mac, slot));

@@ -1,61 +1,27 @@
-//! A packet's whole trip through a tenant's switches and routers, from one version.
+//! A packet's whole path through a tenant's switches and routers, computed from one version.
 //!
-//! Every packet takes the walk. It costs a few lookups, and leaves no cache to invalidate.
+//! Every packet is routed afresh. That costs a few lookups, and leaves no cache to invalidate.
 
-use std::net::Ipv4Addr;
+use std::{net::IpAddr, ops::Range};
 
-use meshgate_model::{self as model, Id, Mac};
+use meshgate_model::{Id, Mac};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
 
-use super::{Interface, PortEntry, Tenant, prefix, v4, v4_net};
+use super::{Interface, PortEntry, Tenant, prefixes::any_length, router::Router, unspecified};
 use crate::{DropReason, services::IcmpError};
 
-/// A walk through more routers than this is a loop, whatever its time to live.
+/// A path through more routers than this counts as a loop, whatever the packet's time to live.
 const MAX_HOPS: u8 = 32;
 
-const ANY_LENGTH: u64 = u64::MAX;
+/// A route shorter than this is a default route, or half of one. It does not mean that the
+/// addresses in it are the tenant's own.
+const SHORTEST_INSIDE_ROUTE: u8 = 8;
 
-/// A route shorter than a /8 is a default route, or half of one, and not a part of the tenant.
-const INSIDE_LENGTHS: u64 = u64::MAX << 8;
-
-#[derive(Debug)]
-pub(super) struct Router {
-    up: bool,
-    external: bool,
-    snat: bool,
-    /// Bit `n` is set if a static route has length `n`.
-    lengths: u64,
-    /// Length, prefix and next hop, sorted.
-    routes: Box<[(u8, u32, Ipv4Addr)]>,
-}
-
-impl Router {
-    pub fn new(router: &model::Router) -> Self {
-        let routes = router.routes.iter().filter_map(|route| {
-            let net = v4_net(route.destination)?;
-            Some((net.prefix_len(), net.network().to_bits(), v4(route.nexthop)?))
-        });
-        let mut routes: Box<[_]> = routes.collect();
-        routes.sort_unstable();
-        let lengths = routes.iter().fold(0, |lengths, route| lengths | 1 << route.0);
-        Self { up: router.up, external: router.external, snat: router.snat, lengths, routes }
-    }
-
-    fn next_hop(&self, address: Ipv4Addr, length: u8) -> Option<Ipv4Addr> {
-        if self.lengths & 1 << length == 0 {
-            return None;
-        }
-        let key = (length, prefix(address, length));
-        let at = self.routes.partition_point(|route| (route.0, route.1) < key);
-        self.routes.get(at).filter(|route| (route.0, route.1) == key).map(|route| route.2)
-    }
-}
-
-/// A packet, as far as its trip depends on it.
+/// The fields of a packet that decide its path.
 #[derive(Clone, Copy, Debug)]
 pub struct RouteLookup {
     pub start: Start,
-    pub destination: Ipv4Addr,
+    pub destination: IpAddr,
     pub ttl: u8,
 }
 
@@ -67,13 +33,15 @@ pub enum Start {
     Outside(Id),
 }
 
+/// Where a packet ends up, and what the routers on the way do to it.
 #[derive(Clone, Copy, Debug)]
 pub struct RoutePath<'a> {
     pub destination: Destination<'a>,
     /// The header that the last router gives it. A switched frame keeps its own.
     pub link: Option<Ethernet>,
+    /// How many routers it passes. Each takes one from its time to live.
     pub hops: u8,
-    /// The least of the networks that routers put it on.
+    /// The smallest MTU among the networks that routers put it on.
     pub mtu: u16,
 }
 
@@ -96,7 +64,7 @@ pub enum Destination<'a> {
 }
 
 impl Destination<'_> {
-    /// What a flow records of it.
+    /// The id that a flow records as its peer. A router's own traffic has no flows.
     pub fn peer(self) -> Option<Id> {
         match self {
             Self::Port(port) => Some(port.id()),
@@ -106,17 +74,17 @@ impl Destination<'_> {
     }
 }
 
-/// Why a walk ended early.
+/// Why a packet has no path.
 #[derive(Clone, Copy, Debug)]
 pub enum RouteError {
     /// Something on the way is down.
     Down,
     /// No bound port has this address, yet.
-    Nobody(Ipv4Addr),
-    /// A router, met at this address, has no route.
-    NoRoute(Ipv4Addr),
-    /// A router, met at this address, saw its time run out.
-    Expired(Ipv4Addr),
+    Nobody(IpAddr),
+    /// The router that it entered at this address has no route for it.
+    NoRoute(IpAddr),
+    /// Its time to live ran out at the router that it entered at this address.
+    Expired(IpAddr),
 }
 
 impl RouteError {
@@ -129,12 +97,12 @@ impl RouteError {
         }
     }
 
-    /// Who tells the sender, and what.
-    pub fn report(self) -> Option<(Ipv4Addr, IcmpError)> {
+    /// The ICMP error for the sender, if it gets one, and the address that it comes from.
+    pub fn report(self) -> Option<(IpAddr, IcmpError)> {
         match self {
             Self::NoRoute(from) => Some((from, IcmpError::NetworkUnreachable)),
             Self::Expired(from) => Some((from, IcmpError::TimeExceeded)),
-            // A VM that is booting would make its callers give up.
+            // The destination may only be booting, and an error would make its clients give up.
             Self::Down | Self::Nobody(_) => None,
         }
     }
@@ -145,125 +113,131 @@ impl RouteError {
 pub struct Hop {
     pub router: Id,
     /// The length of the route that matched and its next hop; `None` for the way outside.
-    pub route: Option<(u8, Ipv4Addr)>,
+    pub route: Option<(u8, IpAddr)>,
+}
+
+/// The route that a router chose.
+#[derive(Clone, Copy, Debug)]
+struct Route {
+    length: u8,
+    /// For a connected route, the destination itself.
+    next_hop: IpAddr,
+    out: Interface,
 }
 
 impl Tenant {
+    /// The path by the longest prefix at each router. `seen` is told of each router's choice.
     pub fn lookup_route(
         &self,
         lookup: RouteLookup,
         seen: &mut impl FnMut(Hop),
     ) -> Result<RoutePath<'_>, RouteError> {
-        self.lookup_route_by(lookup, ANY_LENGTH, seen)
+        self.lookup_route_by(lookup, any_length(lookup.destination), seen)
     }
 
-    /// The trip of a connection with `peer`. While the route that it was opened by exists, a more
-    /// specific one added to its first router does not take it away.
+    /// The path of an open connection to `peer`. If a more specific route at the first router now
+    /// leads elsewhere, the shorter routes there are tried, so that a new route cuts no connection.
     pub fn lookup_route_to(
         &self,
         lookup: RouteLookup,
         peer: Id,
     ) -> Result<RoutePath<'_>, RouteError> {
-        let arrives =
-            |path: &Result<RoutePath, _>| path.is_ok_and(|t| t.destination.peer() == Some(peer));
-        let best = self.lookup_route(lookup, &mut |_| ());
-        if arrives(&best) {
-            return best;
-        }
-        let mut lengths = ANY_LENGTH;
+        let (mut lengths, mut best) = (any_length(lookup.destination), None);
         loop {
             let mut first = None;
             let path =
                 self.lookup_route_by(lookup, lengths, &mut |hop| _ = first.get_or_insert(hop));
+            if path.is_ok_and(|path| path.destination.peer() == Some(peer)) {
+                return path;
+            }
+            let best = *best.get_or_insert(path);
             match first.and_then(|hop| hop.route) {
-                _ if arrives(&path) => return path,
-                Some((length, _)) => lengths = (1 << length) - 1,
+                Some((length, _)) => lengths = 0..length,
                 None => return best,
             }
         }
     }
 
-    /// Whether a router has a way outside, and if so whether it offers source NAT.
+    /// `None` if the router has no gateway to the outside, and otherwise whether it does source NAT.
     pub fn outside_of(&self, router: Id) -> Option<bool> {
         self.routers.get(&router).filter(|router| router.external).map(|router| router.snat)
     }
 
     /// Whether a router sends packets for `address` to one of the tenant's networks.
-    pub fn routes_inside(&self, id: Id, address: Ipv4Addr) -> bool {
-        let router = self.routers.get(&id);
-        router.is_some_and(|router| self.route(id, router, address, INSIDE_LENGTHS).is_some())
+    pub fn routes_inside(&self, id: Id, address: IpAddr) -> bool {
+        let lengths = SHORTEST_INSIDE_ROUTE..any_length(address).end;
+        self.routers
+            .get(&id)
+            .is_some_and(|router| self.route(id, router, address, lengths).is_some())
     }
 
-    /// The first router uses only routes whose length is among `lengths`.
+    /// The first router uses only routes whose prefix length is in `lengths`.
     fn lookup_route_by(
         &self,
-        lookup: RouteLookup,
-        mut lengths: u64,
+        RouteLookup { start, destination, ttl }: RouteLookup,
+        mut lengths: Range<u8>,
         seen: &mut impl FnMut(Hop),
     ) -> Result<RoutePath<'_>, RouteError> {
         let mut path = RoutePath::direct(Destination::Router);
-        let (mut id, mut met_at) = match lookup.start {
-            Start::Outside(router) => (router, Ipv4Addr::UNSPECIFIED),
-            Start::Network(network, mac) => match self.interfaces.on(network, |i| i.mac == mac) {
-                Some(interface) => enter(interface)?,
-                None => {
-                    let port = self.ports.switch(network, mac, lookup.destination);
-                    return arrive(path, port.ok_or(RouteError::Nobody(lookup.destination))?);
+        let (mut id, mut entered_at) = match start {
+            Start::Outside(router) => (router, unspecified(destination)),
+            Start::Network(network, mac) => {
+                match self.interfaces.with_mac(network, mac, destination) {
+                    Some(interface) => enter(interface)?,
+                    None => {
+                        let port = self.ports.switch(network, mac, destination);
+                        return arrive(path, port.ok_or(RouteError::Nobody(destination))?);
+                    }
                 }
-            },
+            }
         };
         loop {
             let router =
                 self.routers.get(&id).filter(|router| router.up).ok_or(RouteError::Down)?;
-            let route = self.route(id, router, lookup.destination, lengths);
-            seen(Hop { router: id, route: route.map(|(length, next, _)| (length, next)) });
-            if route.is_some_and(|(_, _, out)| out.address == lookup.destination) {
+            let route = self.route(id, router, destination, lengths);
+            seen(Hop { router: id, route: route.map(|route| (route.length, route.next_hop)) });
+            if route.is_some_and(|route| route.out.address == destination) {
                 return Ok(path);
             }
             path.hops += 1;
-            if lookup.ttl <= path.hops || path.hops > MAX_HOPS {
-                return Err(RouteError::Expired(met_at));
+            if ttl <= path.hops || path.hops > MAX_HOPS {
+                return Err(RouteError::Expired(entered_at));
             }
-            let Some((_, next, out)) = route else {
+            let Some(Route { next_hop, out, .. }) = route else {
                 let destination = Destination::Outside { router: id, snat: router.snat };
                 let way_out = router.external.then_some(RoutePath { destination, ..path });
-                return way_out.ok_or(RouteError::NoRoute(met_at));
+                return way_out.ok_or(RouteError::NoRoute(entered_at));
             };
             path.mtu =
                 path.mtu.min(self.mtu(out.network).filter(|_| out.up).ok_or(RouteError::Down)?);
-            if let Some((port, mac)) = self.ports.resolve(out.network, next, out.length) {
-                return arrive(
-                    RoutePath { link: Some(Ethernet::ipv4(out.mac, mac)), ..path },
-                    port,
-                );
+            if let Some((port, mac)) = self.ports.resolve(out.network, next_hop, out.length) {
+                let link = Some(Ethernet::ip(out.mac, mac, destination));
+                return arrive(RoutePath { link, ..path }, port);
             }
-            let interface = self.interfaces.on(out.network, |other| other.address == next);
-            (id, met_at) = enter(interface.ok_or(RouteError::Nobody(next))?)?;
-            lengths = ANY_LENGTH;
+            let interface = self.interfaces.with_address(out.network, next_hop);
+            (id, entered_at) = enter(interface.ok_or(RouteError::Nobody(next_hop))?)?;
+            lengths = any_length(destination);
         }
     }
 
-    /// The longest match: its length, the next hop and the interface that leads there.
-    fn route(
-        &self,
-        id: Id,
-        router: &Router,
-        address: Ipv4Addr,
-        lengths: u64,
-    ) -> Option<(u8, Ipv4Addr, &Interface)> {
-        longest_first((router.lengths | self.interfaces.lengths) & lengths).find_map(|length| {
+    /// The longest match. A connected route beats a static one of the same length, and a static
+    /// route counts only if its next hop is on a connected subnet.
+    fn route(&self, id: Id, router: &Router, address: IpAddr, lengths: Range<u8>) -> Option<Route> {
+        let connected = self.interfaces.lengths;
+        router.lengths.union(connected).longest_first(lengths).find_map(|length| {
             if let Some(out) = self.interfaces.connected(id, address, length) {
-                return Some((length, address, out));
+                return Some(Route { length, next_hop: address, out });
             }
-            let next = router.next_hop(address, length)?;
-            let out = longest_first(self.interfaces.lengths)
-                .find_map(|length| self.interfaces.connected(id, next, length))?;
-            Some((length, next, out))
+            let next_hop = router.next_hop(address, length)?;
+            let mut lengths = connected.longest_first(any_length(next_hop));
+            let out = lengths.find_map(|length| self.interfaces.connected(id, next_hop, length))?;
+            Some(Route { length, next_hop, out })
         })
     }
 }
 
-fn enter(interface: &Interface) -> Result<(Id, Ipv4Addr), RouteError> {
+/// The router behind an interface, and the address at which a packet enters it.
+fn enter(interface: Interface) -> Result<(Id, IpAddr), RouteError> {
     interface.up.then_some((interface.router, interface.address)).ok_or(RouteError::Down)
 }
 
@@ -271,13 +245,4 @@ fn arrive<'a>(path: RoutePath<'a>, port: PortEntry<'a>) -> Result<RoutePath<'a>,
     port.is_up()
         .then_some(RoutePath { destination: Destination::Port(port), ..path })
         .ok_or(RouteError::Down)
-}
-
-/// The set bits, from the top.
-pub(super) fn longest_first(mut lengths: u64) -> impl Iterator<Item = u8> {
-    std::iter::from_fn(move || {
-        let length = lengths.checked_ilog2()?;
-        lengths ^= 1 << length;
-        Some(length as u8)
-    })
 }

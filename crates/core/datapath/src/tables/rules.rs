@@ -7,14 +7,14 @@
 use std::{
     cell::OnceCell,
     collections::BTreeMap,
-    net::Ipv4Addr,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
     ops::{Range, RangeInclusive},
 };
 
+use ipnet::IpNet;
 use meshgate_model::{Direction, Id, Remote, Rule};
 use meshgate_wire::packet::protocol;
 
-use super::v4_net;
 use crate::slab::Table;
 
 /// What a connection asks for: a protocol with a port, or with an ICMP type and code.
@@ -42,8 +42,8 @@ impl Service {
 /// The other end of a connection, as rules see it.
 #[derive(Clone, Copy, Debug)]
 pub struct RemoteEndpoint<'a> {
-    pub address: Ipv4Addr,
-    /// Those of its port. The outside has none.
+    pub address: IpAddr,
+    /// The security groups of its port. The outside has none.
     pub groups: &'a [Id],
 }
 
@@ -89,7 +89,7 @@ impl Rules {
         })
     }
 
-    /// The oldest rule that allows it, found the slow and obvious way.
+    /// The oldest rule that allows it. This scans every rule, so it is only for `trace` and tests.
     pub fn explain(
         &self,
         groups: &[Id],
@@ -99,7 +99,7 @@ impl Rules {
     ) -> Option<Id> {
         let matching = self.rules.iter().filter(|(_, rule)| {
             let remote = match rule.remote {
-                Remote::Cidr(net) => v4_net(net).is_some_and(|net| net.contains(&other.address)),
+                Remote::Cidr(net) => net.contains(&other.address),
                 Remote::Group(group) => other.groups.contains(&group),
             };
             let applies = groups.contains(&rule.group) && rule.direction == way;
@@ -109,22 +109,50 @@ impl Rules {
     }
 }
 
+/// The rules of one security group, for one direction.
 #[derive(Debug, Default)]
 struct Compiled {
-    /// By first address, then from short to long.
-    prefixes: Vec<Prefix>,
+    v4: NestedPrefixes<Ipv4Addr>,
+    v6: NestedPrefixes<Ipv6Addr>,
+    /// Remote groups, sorted, each with its part of `services`.
     groups: Vec<(Id, Range<u32>)>,
-    /// Each remote's share is sorted, and its runs do not overlap.
+    /// Runs of allowed services. Each remote's part is sorted, and its runs do not overlap.
     services: Vec<(Service, Service)>,
 }
 
+/// Remote prefixes, sorted by first address and then from short to long.
 #[derive(Debug)]
-struct Prefix {
-    first: u32,
-    last: u32,
+struct NestedPrefixes<A>(Vec<Prefix<A>>);
+
+#[derive(Debug)]
+struct Prefix<A> {
+    first: A,
+    last: A,
     /// The next shorter prefix that holds this one.
     parent: Option<u32>,
     services: Range<u32>,
+}
+
+impl<A> Default for NestedPrefixes<A> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<A: Copy + Ord> NestedPrefixes<A> {
+    fn push(&mut self, first: A, last: A, services: Range<u32>) {
+        debug_assert!(self.0.last().is_none_or(|before| before.first <= first), "not sorted");
+        let parent = self.holding(first).next().map(|(at, _)| at);
+        self.0.push(Prefix { first, last, parent, services });
+    }
+
+    /// The prefixes that hold an address, longest first.
+    fn holding(&self, address: A) -> impl Iterator<Item = (u32, &Prefix<A>)> {
+        let nearest = self.0.partition_point(|prefix| prefix.first <= address) as u32;
+        std::iter::successors(nearest.checked_sub(1), |&at| self.0[at as usize].parent)
+            .map(|at| (at, &self.0[at as usize]))
+            .filter(move |(_, prefix)| address <= prefix.last)
+    }
 }
 
 impl Compiled {
@@ -133,10 +161,7 @@ impl Compiled {
         for rule in rules {
             let runs: &mut Vec<_> = match rule.remote {
                 Remote::Group(group) => by_group.entry(group).or_default(),
-                Remote::Cidr(net) => match v4_net(net) {
-                    Some(net) => by_prefix.entry(net).or_default(),
-                    None => continue,
-                },
+                Remote::Cidr(net) => by_prefix.entry(net.trunc()).or_default(),
             };
             runs.push(Service::allowed_by(rule).into_inner());
         }
@@ -146,10 +171,11 @@ impl Compiled {
             compiled.groups.push((group, services));
         }
         for (net, runs) in by_prefix {
-            let (first, last) = (net.network().to_bits(), net.broadcast().to_bits());
-            let parent = compiled.holding(first).next().map(|(at, _)| at);
             let services = compiled.add_services(runs);
-            compiled.prefixes.push(Prefix { first, last, parent, services });
+            match net {
+                IpNet::V4(net) => compiled.v4.push(net.network(), net.broadcast(), services),
+                IpNet::V6(net) => compiled.v6.push(net.network(), net.broadcast(), services),
+            }
         }
         compiled
     }
@@ -167,44 +193,45 @@ impl Compiled {
         start as u32..self.services.len() as u32
     }
 
-    /// The prefixes that hold an address, longest first.
-    fn holding(&self, address: u32) -> impl Iterator<Item = (u32, &Prefix)> {
-        let nearest = self.prefixes.partition_point(|prefix| prefix.first <= address) as u32;
-        std::iter::successors(nearest.checked_sub(1), |&at| self.prefixes[at as usize].parent)
-            .map(|at| (at, &self.prefixes[at as usize]))
-            .filter(move |(_, prefix)| address <= prefix.last)
-    }
-
     fn allow(&self, other: RemoteEndpoint, service: Service) -> bool {
-        let by_prefix = self.holding(other.address.to_bits()).map(|(_, prefix)| &prefix.services);
-        let by_group = other.groups.iter().filter_map(|group| {
-            let at = self.groups.binary_search_by_key(group, |&(id, _)| id).ok()?;
-            Some(&self.groups[at].1)
-        });
-        by_prefix.chain(by_group).any(|share| {
-            let runs = &self.services[share.start as usize..share.end as usize];
+        let has_service = |part: &Range<u32>| {
+            let runs = &self.services[part.start as usize..part.end as usize];
             let next = runs.partition_point(|&(_, high)| high < service);
             runs.get(next).is_some_and(|&(low, _)| low <= service)
-        })
+        };
+        let by_prefix = match other.address {
+            IpAddr::V4(ip) => self.v4.holding(ip).any(|(_, prefix)| has_service(&prefix.services)),
+            IpAddr::V6(ip) => self.v6.holding(ip).any(|(_, prefix)| has_service(&prefix.services)),
+        };
+        by_prefix
+            || other.groups.iter().any(|group| {
+                let at = self.groups.binary_search_by_key(group, |&(id, _)| id);
+                at.is_ok_and(|at| has_service(&self.groups[at].1))
+            })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ipnet::Ipv4Net;
+
     use proptest::{collection::vec, option, prelude::*};
 
     use super::*;
 
-    fn address() -> impl Strategy<Value = Ipv4Addr> {
-        (0u8..2, 0u8..32).prop_map(|(net, host)| Ipv4Addr::new(10, 0, net, host))
+    fn address() -> impl Strategy<Value = IpAddr> {
+        (any::<bool>(), 0u8..2, 0u8..32).prop_map(|(is_ipv4, net, host)| match is_ipv4 {
+            true => IpAddr::from([10, 0, net, host]),
+            false => IpAddr::from([0xfd00, 0, 0, net.into(), 0, 0, 0, host.into()]),
+        })
     }
 
     fn rule() -> impl Strategy<Value = Rule> {
-        let length = prop_oneof![Just(0), 22u8..=32];
-        let cidr = (address(), length).prop_map(|(ip, length)| Ipv4Net::new(ip, length).unwrap());
+        let host_bits = prop_oneof![1 => Just(128), 4 => 0u8..=10, 1 => 63u8..=66];
+        let cidr = (address(), host_bits).prop_map(|(ip, host_bits)| {
+            IpNet::new(ip, IpNet::from(ip).prefix_len().saturating_sub(host_bits)).unwrap()
+        });
         let remote = prop_oneof![
-            3 => cidr.prop_map(|net| Remote::Cidr(net.into())),
+            3 => cidr.prop_map(Remote::Cidr),
             1 => (0u64..3).prop_map(|group| Remote::Group(Id(group))),
         ];
         let protocol = option::weighted(0.95, prop_oneof![Just(1), Just(6), Just(17)]);

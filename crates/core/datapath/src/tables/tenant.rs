@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, net::Ipv4Addr};
 
-use ipnet::Ipv4Net;
+use ipnet::{IpNet, Ipv4Net};
 use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
 use meshgate_wire::stream::Update;
 
 use super::{
     Hosts, Interface, Unreadable, activity::Activity, interfaces::Interfaces, ports::Ports,
-    prefixes::Prefixes, routing::Router, rules::Rules, v4, v4_net,
+    prefixes::Prefixes, router::Router, rules::Rules, v4,
 };
 use crate::slab::Table;
 
@@ -26,11 +26,11 @@ pub struct Tenant {
     pub(super) routers: Table<Id, Router>,
     networks: Table<Id, Network>,
     subnets: Table<Id, CompactSubnet>,
-    /// The ranges of its subnets, but for those on external networks.
+    /// The prefixes of its subnets, except those on external networks.
     pub private_ranges: Prefixes,
 }
 
-/// Most subnets are no more than a range and a gateway.
+/// Most subnets are no more than an IPv4 range and a gateway. The others are kept `whole`.
 #[derive(Debug)]
 struct CompactSubnet {
     cidr: Ipv4Net,
@@ -38,6 +38,24 @@ struct CompactSubnet {
     dhcp: bool,
     is_private: bool,
     whole: Option<Box<Subnet>>,
+}
+
+impl CompactSubnet {
+    fn new(subnet: Subnet) -> Self {
+        let (gateway, dhcp) = (subnet.gateway.and_then(v4), subnet.dhcp);
+        let is_private = subnet.public_pools.is_none();
+        let (cidr, is_plain) = match subnet.cidr {
+            IpNet::V4(cidr) => {
+                (cidr.trunc(), subnet.dns.is_empty() && subnet.host_routes.is_empty())
+            }
+            IpNet::V6(_) => (Ipv4Net::default(), false),
+        };
+        Self { cidr, gateway, dhcp, is_private, whole: (!is_plain).then(|| Box::new(subnet)) }
+    }
+
+    fn cidr(&self) -> IpNet {
+        self.whole.as_ref().map_or(self.cidr.into(), |whole| whole.cidr.trunc())
+    }
 }
 
 /// What a frame did to a port.
@@ -109,13 +127,13 @@ impl Tenant {
         self.version = frame.version;
     }
 
-    /// `None` unless it exists and is up.
+    /// A network's MTU, or `None` if it does not exist or is down.
     pub fn mtu(&self, network: Id) -> Option<u16> {
         self.networks.get(&network).filter(|network| network.up).map(|network| network.mtu)
     }
 
-    pub fn cidr(&self, subnet: Id) -> Option<Ipv4Net> {
-        self.subnets.get(&subnet).map(|subnet| subnet.cidr)
+    pub fn cidr(&self, subnet: Id) -> Option<IpNet> {
+        self.subnets.get(&subnet).map(CompactSubnet::cidr)
     }
 
     /// The whole of a subnet on `network`, for DHCP.
@@ -135,10 +153,10 @@ impl Tenant {
         self.interfaces.remove(id);
         let Port { network, mac, up, .. } = *port;
         for ip in &port.fixed_ips {
-            if let (Some(router), Some(address), Some(cidr)) =
-                (port.router, v4(ip.address), self.cidr(ip.subnet))
+            if let Some((router, cidr)) = port.router.zip(self.cidr(ip.subnet))
+                && cidr.addr().is_ipv4() == ip.address.is_ipv4()
             {
-                let length = cidr.prefix_len();
+                let (address, length) = (ip.address, cidr.prefix_len());
                 self.interfaces.add(Interface {
                     port: id,
                     router,
@@ -161,16 +179,12 @@ impl Tenant {
             Object::Rule(rule) => self.rules.put(id, rule),
             Object::Secret(secret) if id == Id::SECRET => self.secret = Some(secret),
             Object::Subnet(subnet) => {
-                let Some(cidr) = v4_net(subnet.cidr) else { return };
-                let (gateway, dhcp) = (subnet.gateway.and_then(v4), subnet.dhcp);
-                let is_plain = subnet.dns.is_empty() && subnet.host_routes.is_empty();
-                let is_private = subnet.public_pools.is_none();
+                let subnet = CompactSubnet::new(subnet);
                 self.forget_range(id);
-                if is_private {
-                    self.private_ranges.insert(cidr);
+                if subnet.is_private {
+                    self.private_ranges.insert(subnet.cidr());
                 }
-                let whole = (!is_plain).then(|| Box::new(subnet));
-                self.subnets.insert(id, CompactSubnet { cidr, gateway, dhcp, is_private, whole });
+                self.subnets.insert(id, subnet);
             }
             Object::Port(_) | Object::Secret(_) | Object::Host(_) | Object::Unknown(_) => {}
         }
@@ -190,7 +204,7 @@ impl Tenant {
 
     fn forget_range(&mut self, subnet: Id) {
         if let Some(old) = self.subnets.get(&subnet).filter(|old| old.is_private) {
-            self.private_ranges.remove(old.cidr);
+            self.private_ranges.remove(old.cidr());
         }
     }
 }

@@ -1,8 +1,11 @@
 //! The compact tables, edited frame by frame, against plain scans of the objects.
 
-use std::{collections::BTreeMap, net::Ipv4Addr};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
 
-use ipnet::Ipv4Net;
+use ipnet::IpNet;
 use meshgate_model::{
     Binding, FixedIp, HostId, HostRef, Id, Mac, Network, Object, Port, Route, Router, Subnet,
     TenantId, Version,
@@ -15,8 +18,28 @@ use super::{Destination, Hosts, RouteLookup, Start, Tenant};
 const ROUTER: Id = Id(1);
 const NETWORKS: u8 = 3;
 
-fn address(network: u8, station: u8) -> Ipv4Addr {
-    Ipv4Addr::new(10, 0, network, station)
+/// Each network has a subnet of each family, and each station an address in both.
+#[derive(Clone, Copy, Debug)]
+struct Family {
+    is_ipv4: bool,
+}
+
+impl Family {
+    const BOTH: [Self; 2] = [Self { is_ipv4: true }, Self { is_ipv4: false }];
+
+    fn address(self, network: u8, station: u8) -> IpAddr {
+        let v6 = Ipv6Addr::new(0xfd00, 0, 0, network.into(), 0, 0, 0, station.into());
+        if self.is_ipv4 { Ipv4Addr::new(10, 0, network, station).into() } else { v6.into() }
+    }
+
+    fn subnet(self, network: u8) -> (Id, IpNet) {
+        let (kind, length) = if self.is_ipv4 { (3, 24) } else { (6, 64) };
+        (id(kind, network), IpNet::new(self.address(network, 0), length).unwrap())
+    }
+}
+
+fn family() -> impl Strategy<Value = Family> {
+    any::<bool>().prop_map(|is_ipv4| Family { is_ipv4 })
 }
 
 /// Networks and ports whose ids differ only in the high half, which the rows do not hold.
@@ -25,9 +48,14 @@ fn id(kind: u64, number: u8) -> Id {
 }
 
 fn port(network: u8, stations: &[u8]) -> Port {
-    let ip =
-        |&station| FixedIp { subnet: id(3, network), address: address(network, station).into() };
-    let fixed_ips = stations.iter().map(ip).collect();
+    let ip = |family: Family, station| FixedIp {
+        subnet: family.subnet(network).0,
+        address: family.address(network, station),
+    };
+    let fixed_ips = stations
+        .iter()
+        .flat_map(|&station| Family::BOTH.map(|family| ip(family, station)))
+        .collect();
     Port { network: id(2, network), mac: Mac([2; 6]), fixed_ips, up: true, ..Port::default() }
 }
 
@@ -50,12 +78,15 @@ fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
     let interface = (0..NETWORKS, option::weighted(0.8, Just(()))).prop_map(|(n, present)| {
         (id(4, n), present.map(|()| Object::Port(Port { router: Some(ROUTER), ..port(n, &[1]) })))
     });
-    let route =
-        (any_address(), 20u8..=32, 0..NETWORKS, 10u8..16).prop_map(|(to, length, n, station)| {
-            let destination = Ipv4Net::new(to, length).unwrap().trunc().into();
-            Route { destination, nexthop: address(n, station).into() }
-        });
-    let router = vec(route, 0..6).prop_map(|mut routes| {
+    let host_bits = prop_oneof![3 => 0u8..=12, 1 => 62u8..=68];
+    let route = (any_address(), host_bits, 0..NETWORKS, 10u8..16).prop_map(
+        |(to, host_bits, n, station)| {
+            let length = IpNet::from(to).prefix_len().saturating_sub(host_bits);
+            let nexthop = Family { is_ipv4: to.is_ipv4() }.address(n, station);
+            Route { destination: IpNet::new(to, length).unwrap().trunc(), nexthop }
+        },
+    );
+    let router = vec(route, 0..12).prop_map(|mut routes| {
         routes.sort();
         routes.dedup_by_key(|route| route.destination);
         (
@@ -72,20 +103,23 @@ fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
     prop_oneof![4 => vm, 2 => interface, 1 => router]
 }
 
-fn any_address() -> impl Strategy<Value = Ipv4Addr> {
-    (0..NETWORKS + 2, 8u8..28).prop_map(|(network, station)| address(network, station))
+fn any_address() -> impl Strategy<Value = IpAddr> {
+    (family(), 0..NETWORKS + 2, 8u8..28)
+        .prop_map(|(family, network, station)| family.address(network, station))
 }
 
 /// The port that the router sends to, the outside's id, or nothing.
-fn route_slowly(objects: &BTreeMap<Id, Object>, to: Ipv4Addr) -> Option<Id> {
+fn route_slowly(objects: &BTreeMap<Id, Object>, to: IpAddr) -> Option<Id> {
     let Some(Object::Router(router)) = objects.get(&ROUTER) else { return None };
-    let is_connected = |ip: Ipv4Addr| objects.contains_key(&id(4, ip.octets()[2]));
-    let routes =
-        router.routes.iter().filter(|route| route.destination.contains(&std::net::IpAddr::V4(to)));
-    let routes =
-        routes.map(|route| (route.destination.prefix_len(), super::v4(route.nexthop).unwrap()));
+    let subnet = |network| Family { is_ipv4: to.is_ipv4() }.subnet(network).1;
+    let is_connected = |ip: IpAddr| {
+        (0..NETWORKS).any(|n| subnet(n).contains(&ip) && objects.contains_key(&id(4, n)))
+    };
+    let routes = router.routes.iter().filter(|route| route.destination.contains(&to));
+    let routes = routes.map(|route| (route.destination.prefix_len(), route.nexthop));
     // Of two with the same length, the connected one comes last and wins.
-    let routes = routes.chain([(24, to)]).filter(|&(_, next)| is_connected(next));
+    let routes =
+        routes.chain([(subnet(0).prefix_len(), to)]).filter(|&(_, next)| is_connected(next));
     let Some((_, next)) = routes.max_by_key(|&(length, _)| length) else { return Some(Id::SECRET) };
     let has_it =
         |port: &Port| port.binding.is_some() && port.fixed_ips.iter().any(|ip| ip.address == next);
@@ -99,14 +133,16 @@ proptest! {
     #[test]
     fn lookups_and_routes_agree_with_a_scan_after_every_frame(
         frames in vec(vec(edit(), 1..6), 1..20),
-        destinations in vec(any_address(), 30),
+        destinations in vec(any_address(), 60),
     ) {
         let (mut tenant, mut hosts, mut objects) = (Tenant::new(0), Hosts::default(), BTreeMap::new());
         for edits in frames {
             // Networks come last, as they may in a merged frame.
             let networks = (0..NETWORKS).flat_map(|n| {
-                let subnet = Subnet { cidr: Ipv4Net::new(address(n, 0), 24).unwrap().into(), ..Subnet::default() };
-                [(id(2, n), Object::Network(Network { up: true, mtu: 1400, unknown: Default::default() })), (id(3, n), Object::Subnet(subnet))]
+                let subnets = Family::BOTH.map(|family| family.subnet(n));
+                let subnets = subnets.map(|(id, cidr)| (id, Object::Subnet(Subnet { cidr, ..Subnet::default() })));
+                let network = Network { up: true, mtu: 1400, unknown: Default::default() };
+                subnets.into_iter().chain([(id(2, n), Object::Network(network))])
             });
             let mut entries = Vec::new();
             for (id, object) in edits.into_iter().chain(networks.map(|(id, object)| (id, Some(object)))) {

@@ -1,5 +1,7 @@
 //! Ethernet II.
 
+use std::net::IpAddr;
+
 use meshgate_model::Mac;
 
 use super::{BadPacket, array, be16, put16};
@@ -14,6 +16,8 @@ pub struct EtherType(pub u16);
 impl EtherType {
     /// An [`Ipv4`](super::Ipv4) packet.
     pub const IPV4: Self = Self(0x0800);
+    /// An IPv6 packet.
+    pub const IPV6: Self = Self(0x86dd);
     /// An [`Arp`](super::Arp) message.
     pub const ARP: Self = Self(0x0806);
     /// Reverse ARP, which a hypervisor broadcasts for a guest that it has just received.
@@ -50,6 +54,12 @@ impl Ethernet {
     /// The header of an IPv4 frame.
     pub fn ipv4(source: Mac, destination: Mac) -> Self {
         Self { destination, source, ether_type: EtherType::IPV4 }
+    }
+
+    /// The header of a frame for an IP packet of the same family as `address`.
+    pub fn ip(source: Mac, destination: Mac, address: IpAddr) -> Self {
+        let ether_type = if address.is_ipv4() { EtherType::IPV4 } else { EtherType::IPV6 };
+        Self { destination, source, ether_type }
     }
 
     /// The header on the wire.

@@ -88,9 +88,17 @@ impl<B: AsRef<[u8]>> Ipv4<B> {
         self.transport
     }
 
-    /// Its own addresses and ports. An ICMP error has the cause's in its [`Transport`].
+    /// Its own addresses and ports.
     pub fn tuple(&self) -> Tuple {
         Tuple::read(self.bytes(), PortOffsets::of(self.bytes()))
+    }
+
+    /// For an ICMP error, the tuple of the packet that caused it, which travelled the other way.
+    pub fn quoted(&self) -> Option<Tuple> {
+        matches!(self.transport, Transport::IcmpError { .. }).then(|| {
+            let quote = self.transport_payload();
+            Tuple::read(quote, PortOffsets::of(quote))
+        })
     }
 
     /// The source address.

@@ -1,12 +1,13 @@
 //! Ethernet, ARP and IPv4 with the transports that Meshgate looks into.
 //!
-//! A view checks its bytes once, in `parse`. After that no accessor or rewrite can fail, and a
-//! rewrite keeps every checksum as right, or as wrong, as it was.
+//! A view checks its bytes once, in `parse`. After that no accessor or rewrite can fail. A rewrite
+//! adjusts checksums, so one that was right stays right, and one that was wrong stays wrong.
 
 mod arp;
 pub mod checksum;
 mod ethernet;
 mod ipv4;
+mod meta;
 mod rewrite;
 mod transport;
 
@@ -14,6 +15,7 @@ pub use arp::{ARP_BYTES, Arp, ArpOperation};
 pub use ethernet::{ETHERNET_BYTES, EtherType, Ethernet};
 pub(crate) use ipv4::fill_checksum;
 pub use ipv4::{Fragment, IPV4_BYTES, Ipv4, Ipv4Header};
+pub use meta::{FlowKey, PacketMeta};
 pub use transport::{Tcp, TcpFlags, Transport, Tuple};
 
 /// IP protocol numbers.

@@ -36,14 +36,12 @@ impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
 
     /// Does the same to the packet that an ICMP error quotes. Any other packet stays as it is.
     pub fn set_quoted(&mut self, new: Tuple) {
-        let Transport::IcmpError { kind, code, .. } = self.transport else { return };
+        let Transport::IcmpError { .. } = self.transport else { return };
         let at = self.header_len();
         let (icmp, quote) = self.bytes_mut()[at..].split_at_mut(UDP_BYTES);
         let before = Sum::of(quote).fold();
         set_tuple(quote, new);
         adjust(icmp, 2, Sum::default().replace(before, Sum::of(quote).fold()));
-        let quoted = Tuple::read(quote, PortOffsets::of(quote));
-        self.transport = Transport::IcmpError { kind, code, quoted };
     }
 }
 

@@ -10,15 +10,15 @@ use super::{BadPacket, TCP_BYTES, UDP_BYTES, array, be16, be32, icmp, ipv4, prot
 /// port, so each is the other reversed. Every other port that does not exist is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[allow(missing_docs, reason = "the five of a five-tuple")]
-pub struct Tuple {
+pub struct Tuple<A = Ipv4Addr> {
     pub protocol: u8,
-    pub source: Ipv4Addr,
+    pub source: A,
     pub source_port: u16,
-    pub destination: Ipv4Addr,
+    pub destination: A,
     pub destination_port: u16,
 }
 
-impl Tuple {
+impl<A> Tuple<A> {
     /// The other direction.
     #[must_use]
     pub fn reversed(self) -> Self {
@@ -30,8 +30,11 @@ impl Tuple {
             destination_port: self.source_port,
         }
     }
+}
 
+impl Tuple {
     /// Reads it from a checked IP header and as much of what follows as `ports` points into.
+    #[inline]
     pub(super) fn read(packet: &[u8], ports: PortOffsets) -> Self {
         let port = |at: Option<usize>| at.map_or(0, |at| be16(packet, at));
         Self {
@@ -60,6 +63,7 @@ pub(super) struct PortOffsets {
 
 impl PortOffsets {
     /// Needs a checked IP header and, for TCP, UDP and ICMP, eight bytes after it.
+    #[inline]
     pub fn of(packet: &[u8]) -> Self {
         let at = ipv4::header_len(packet);
         let (source, destination) = match packet[9] {
@@ -140,8 +144,6 @@ pub enum Transport {
         kind: u8,
         /// Its code.
         code: u8,
-        /// The packet that caused it, which travelled the other way.
-        quoted: Tuple,
     },
     /// A protocol without ports.
     Other,
@@ -202,5 +204,5 @@ fn parse_icmp(body: &[u8], whole: bool) -> Result<Transport, BadPacket> {
     if has_ports && quote.len() < header_len + UDP_BYTES {
         return Err(BadPacket::Truncated);
     }
-    Ok(Transport::IcmpError { kind, code, quoted: Tuple::read(quote, PortOffsets::of(quote)) })
+    Ok(Transport::IcmpError { kind, code })
 }

@@ -1,0 +1,142 @@
+//! Conntrack: which connection a packet belongs to, and whether it starts a new one.
+
+use std::net::IpAddr;
+
+use meshgate_model::Id;
+use meshgate_wire::{
+    packet::{FlowKey, PacketMeta, Transport, icmp, protocol},
+    tunnel::End,
+};
+
+use super::View;
+use crate::{
+    DropReason,
+    conntrack::{Flow, Found, Side, State},
+};
+
+/// How a packet that passes relates to the flow table. The names are those of Linux's conntrack.
+#[derive(Clone, Copy, Debug)]
+pub enum CtState {
+    /// It has no flow, and needs none.
+    Untracked,
+    /// It belongs to this flow, whose handshake may or may not be over.
+    Established(Found),
+    /// It opens this flow, which must be recorded before the packet leaves.
+    New(Flow),
+    /// It is an ICMP error about this flow.
+    Related(Flow),
+    /// It is a later fragment whose first has passed. NAT turns the VM's address in it into this.
+    Fragment(IpAddr),
+}
+
+impl CtState {
+    pub fn flow(&self) -> Option<&Flow> {
+        match self {
+            Self::Established(Found { flow, .. }) | Self::New(flow) | Self::Related(flow) => {
+                Some(flow)
+            }
+            Self::Untracked | Self::Fragment(_) => None,
+        }
+    }
+}
+
+/// A packet, as the connection tracking of one port sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet {
+    pub side: Side,
+    /// The tuple of its connection, in the direction that the packet travels and before NAT. For an
+    /// ICMP error it is that of the connection which the error is about.
+    pub key: FlowKey,
+    pub transport: Transport,
+}
+
+/// The other end of a packet.
+#[derive(Clone, Copy, Debug)]
+pub struct Peer<'a> {
+    pub id: Id,
+    /// Its security groups.
+    pub groups: &'a [Id],
+}
+
+impl Peer<'_> {
+    pub const OUTSIDE: Self = Self { id: End::OUTSIDE.port, groups: &[] };
+}
+
+impl Packet {
+    #[inline]
+    pub fn new(side: Side, meta: &PacketMeta) -> Result<Self, DropReason> {
+        let key = match &meta.quoted {
+            None => meta.key,
+            // An ICMP error must go back to whoever sent the packet that it quotes.
+            Some(quoted) if quoted.source == meta.key.destination => quoted.reversed(),
+            Some(_) => return Err(DropReason::Malformed),
+        };
+        Ok(Self { side, key, transport: meta.transport })
+    }
+
+    /// Whether it is the kind of packet that can be the first of a connection.
+    pub fn can_open(&self) -> bool {
+        match self.transport {
+            Transport::Tcp(tcp) => tcp.flags.is_opening(),
+            Transport::Icmp { kind, .. } => kind != icmp::ECHO_REPLY,
+            Transport::Udp | Transport::Other => true,
+            Transport::IcmpError { .. } | Transport::LaterFragment => false,
+        }
+    }
+
+    /// Whether it starts another connection on the tuple of `flow`.
+    pub fn reopens(&self, flow: &Flow) -> bool {
+        match self.transport {
+            Transport::Tcp(tcp) if tcp.flags.is_opening() => {
+                let is_over = flow.state() == State::Closed || flow.proto.is_cut();
+                // A new SYN from the VM shows that its old connection is gone. One from the peer
+                // may be forged, and replaces a live flow only once the VM has answered it.
+                let is_gone = || !self.repeats(flow) || flow.proto.vm_has_finished();
+                is_over || self.side == Side::Vm && (is_gone() || flow.needs_another_port())
+            }
+            // Another ICMP type may need another rule.
+            Transport::Icmp { .. } if !flow.is_block() => {
+                self.side == flow.opener && self.opening() != flow.opening
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether it may be another copy of the packet that opened `flow`.
+    pub fn repeats(&self, flow: &Flow) -> bool {
+        self.side == flow.opener && self.opening() == flow.opening
+    }
+
+    /// See [`Flow::opening`].
+    fn opening(&self) -> u16 {
+        match self.transport {
+            Transport::Icmp { kind, code } => u16::from_be_bytes([kind, code]),
+            Transport::Tcp(tcp) => (tcp.sequence >> 16) as u16,
+            _ => 0,
+        }
+    }
+}
+
+/// The flow that a packet would open, before the ACL and NAT.
+pub fn new_flow(view: &View, packet: &Packet, peer: Id) -> Result<Flow, DropReason> {
+    if !packet.can_open() {
+        return Err(DropReason::NoFlow);
+    }
+    let mut flow = Flow::new(view.port_index, packet.side, packet.key, view.now);
+    (flow.peer, flow.opening, flow.validated) = (peer, packet.opening(), view.tenant.version);
+    flow.proto.advance(packet.side, packet.side, packet.transport);
+    Ok(flow)
+}
+
+/// Whether a packet from another port starts a new connection in place of `flow`, which has the
+/// same tuple. The flow may be with a different port, which had the address before.
+pub fn replaces(view: &View, packet: &Packet, peer: Id, flow: &Flow) -> bool {
+    if flow.peer == peer {
+        return packet.reopens(flow);
+    }
+    let is_in_use = flow.nat.is_some()
+        || flow.protocol() == protocol::TCP
+            && flow.state() == State::Established
+            && view.tenant.ports.get(flow.peer).is_some();
+    packet.can_open() && !is_in_use
+}

@@ -1,0 +1,108 @@
+//! Routing: which port or gateway a packet goes to, and whether it fits on the way there.
+//!
+//! The lookups themselves are in `tables/routing.rs`.
+
+use std::net::IpAddr;
+
+use meshgate_model::Id;
+use meshgate_wire::packet::{Ethernet, PacketMeta};
+
+use super::{FollowUp, Rejection, View};
+use crate::{
+    DropReason,
+    services::IcmpError,
+    tables::{RouteError, RouteLookup, RoutePath, Start, unspecified},
+};
+
+/// The path of a packet from the VM. If it must stay with a `peer`, a route that leads there is
+/// preferred to a more specific one.
+pub fn from_vm<'a>(
+    view: &View<'a>,
+    link: Ethernet,
+    meta: &PacketMeta,
+    peer: Option<Id>,
+) -> Result<RoutePath<'a>, RouteError> {
+    let destination = meta.key.destination;
+    let path_to = |mac| {
+        let lookup = RouteLookup {
+            start: Start::Network(view.port.network, mac),
+            destination,
+            ttl: meta.ttl,
+        };
+        match peer {
+            Some(peer) => view.tenant.lookup_route_to(lookup, peer),
+            None => view.tenant.lookup_route(lookup, &mut |_| ()),
+        }
+    };
+    let path = path_to(link.destination);
+    if let Err(RouteError::Nobody(_)) = path
+        && let Some(link) = correct_stale_mac(view, link, destination)
+    {
+        return Ok(RoutePath { link: Some(link), ..path_to(link.destination)? });
+    }
+    path
+}
+
+/// A new VM often gets a deleted one's address. On a real Ethernet its ARP requests would refresh
+/// its neighbours' caches, but here its own host answers them. So a frame for a MAC that nobody has
+/// goes to the port on this network that has its IP address.
+fn correct_stale_mac(view: &View, link: Ethernet, address: IpAddr) -> Option<Ethernet> {
+    let (tenant, network) = (view.tenant, view.port.network);
+    if tenant.interfaces.with_mac(network, link.destination, address).is_some() {
+        return None;
+    }
+    let port = tenant.ports.with_address(network, address)?;
+    Some(Ethernet { destination: port.mac(), ..link })
+}
+
+/// The path of a packet from the outside, which enters at `router` and which DNAT has sent to the
+/// VM's address `private`.
+pub fn from_outside<'a>(
+    view: &View<'a>,
+    meta: &PacketMeta,
+    router: Id,
+    private: IpAddr,
+) -> Result<RoutePath<'a>, Rejection> {
+    let lookup = RouteLookup { start: Start::Outside(router), destination: private, ttl: meta.ttl };
+    // To the outside, every router of the tenant is at the public address.
+    let public = meta.key.destination;
+    let path = view.tenant.lookup_route_to(lookup, view.id).map_err(|failure| {
+        let follow_up = match failure {
+            RouteError::Expired(_) => FollowUp::Report(public, IcmpError::TimeExceeded),
+            _ => FollowUp::None,
+        };
+        Rejection { reason: failure.reason(), follow_up }
+    })?;
+    if path.destination.peer() != Some(view.id) {
+        return Err(DropReason::NoRoute.into());
+    }
+    if is_too_big(meta, &path) {
+        return Err(too_big(&path, public));
+    }
+    Ok(path)
+}
+
+/// Refuses a packet from the VM that is too long for its path and may not be fragmented.
+pub fn check_mtu(
+    view: &View,
+    link: Ethernet,
+    meta: &PacketMeta,
+    path: &RoutePath,
+) -> Result<(), Rejection> {
+    if !is_too_big(meta, path) {
+        return Ok(());
+    }
+    let destination = meta.key.destination;
+    let first_router =
+        view.tenant.interfaces.with_mac(view.port.network, link.destination, destination);
+    Err(too_big(path, first_router.map_or(unspecified(destination), |interface| interface.address)))
+}
+
+fn is_too_big(meta: &PacketMeta, path: &RoutePath) -> bool {
+    meta.length > path.mtu.into() && meta.dont_fragment
+}
+
+fn too_big(path: &RoutePath, from: IpAddr) -> Rejection {
+    let follow_up = FollowUp::Report(from, IcmpError::TooBig { mtu: path.mtu });
+    Rejection { reason: DropReason::TooBig, follow_up }
+}

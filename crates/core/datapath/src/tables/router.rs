@@ -1,0 +1,58 @@
+//! One router's settings and static routes. Its connected routes are in the table of interfaces.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use meshgate_model as model;
+
+use super::prefixes::{Address, Lengths};
+
+#[derive(Debug)]
+pub struct Router {
+    pub up: bool,
+    /// It has a gateway to the outside.
+    pub external: bool,
+    pub snat: bool,
+    /// The prefix lengths of its static routes.
+    pub lengths: Lengths,
+    v4: Routes<Ipv4Addr>,
+    v6: Routes<Ipv6Addr>,
+}
+
+/// Prefix length, network address and next hop, sorted.
+type Routes<A> = Box<[(u8, A, A)]>;
+
+impl Router {
+    pub fn new(router: &model::Router) -> Self {
+        let (mut v4, mut v6, mut lengths) = (Vec::new(), Vec::new(), Lengths::default());
+        for route in &router.routes {
+            let length = route.destination.prefix_len();
+            match (route.destination.network(), route.nexthop) {
+                (IpAddr::V4(network), IpAddr::V4(next)) => v4.push((length, network, next)),
+                (IpAddr::V6(network), IpAddr::V6(next)) => v6.push((length, network, next)),
+                // A next hop of the other family leads nowhere.
+                _ => continue,
+            }
+            lengths.insert(length);
+        }
+        v4.sort_unstable();
+        v6.sort_unstable();
+        let model::Router { up, external, snat, .. } = *router;
+        Self { up, external, snat, lengths, v4: v4.into(), v6: v6.into() }
+    }
+
+    /// That of its static route with this prefix length that holds `address`. Of several next
+    /// hops, the lowest is used.
+    pub fn next_hop(&self, address: IpAddr, length: u8) -> Option<IpAddr> {
+        match address {
+            _ if !self.lengths.contains(length) => None,
+            IpAddr::V4(ip) => next_hop(&self.v4, ip, length),
+            IpAddr::V6(ip) => next_hop(&self.v6, ip, length),
+        }
+    }
+}
+
+fn next_hop<A: Address>(routes: &Routes<A>, address: A, length: u8) -> Option<IpAddr> {
+    let key = (length, address.network(length));
+    let at = routes.partition_point(|route| (route.0, route.1) < key);
+    routes.get(at).filter(|route| (route.0, route.1) == key).map(|route| route.2.into())
+}
