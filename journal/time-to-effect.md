@@ -58,8 +58,9 @@ duplicate, so those fail even an invalid run.
 Frames that found an agent's ring full used to count among the generator's own losses. A paused gateway
 would then have made a run invalid. They are `ring_drops` now, and count against Meshgate.
 
-`idle.toml` checks nothing on purpose, and has to say so. We first thought of inferring that from a rate
-of 0, but a mistyped `--set` would look the same.
+`idle.toml` checks nothing on purpose. It first had to say so with a key, for fear of a mistyped `--set`,
+but that made older copies of the file invalid. Now a plan with no traffic and no changes at all is valid.
+No single typo gives such a plan: it takes seven zeros.
 
 ## The hold-down
 

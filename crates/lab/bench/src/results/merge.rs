@@ -165,6 +165,7 @@ impl Run<'_> {
             connections_judged: all.offered - all.excused + tally.standing_gap.count(),
             changes_probed: probed.count() as u64,
             changes_timed,
+            is_idle: self.plan.is_idle(),
         }
     }
 

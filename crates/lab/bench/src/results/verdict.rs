@@ -23,6 +23,8 @@ pub(super) struct Diligence {
     /// Saved changes that had probers.
     pub changes_probed: u64,
     pub changes_timed: u64,
+    /// The workload has no traffic and no changes, so there is nothing to check.
+    pub is_idle: bool,
 }
 
 /// Fills in the report's verdict, and the reasons for it.
@@ -59,12 +61,13 @@ fn flaws(report: &Report, diligence: &Diligence) -> Vec<String> {
         ));
     }
     let unchecked = match (diligence.connections_judged, diligence.changes_timed) {
+        (0, 0) if diligence.is_idle => None,
         (0, 0) => Some("no connection was judged and no change was timed"),
         (0, _) if diligence.connections_offered > 0 => Some("no connection was judged"),
         (_, 0) if diligence.changes_probed > 0 => Some("no change was timed"),
         _ => None,
     };
-    flaws.extend(unchecked.filter(|_| !report.limits.may_check_nothing).map(str::to_owned));
+    flaws.extend(unchecked.map(str::to_owned));
     flaws
 }
 
@@ -86,6 +89,7 @@ mod tests {
             (Diligence { lag_max_ms: 1001.0, ..sound }, None, 1.0, Invalid, false),
             (Diligence { frames_lost: 1, ..sound }, None, 1.0, Invalid, false),
             (Diligence::default(), None, 1.0, Invalid, false),
+            (Diligence { is_idle: true, ..Diligence::default() }, None, 1.0, Passed, true),
             (Diligence { changes_timed: 0, ..sound }, None, 1.0, Passed, true),
             (Diligence { changes_timed: 0, changes_probed: 9, ..sound }, None, 1.0, Invalid, false),
         ] {

@@ -64,6 +64,13 @@ impl Plan {
         crate::planner::plan(spec)
     }
 
+    /// Whether the workload asks for no traffic and no changes, and so only measures idling.
+    pub fn is_idle(&self) -> bool {
+        let traffic = &self.spec.traffic;
+        let has_traffic = traffic.connections_per_s > 0.0 || traffic.standing_connections > 0;
+        !has_traffic && self.floods.is_empty() && self.changes.is_empty()
+    }
+
     /// The tenant with this index.
     pub fn tenant(&self, tenant: TenantIx) -> &Tenant {
         &self.tenants[tenant as usize]

@@ -226,11 +226,10 @@ impl Default for Churn {
 pub struct Limits {
     pub first_try: f64,
     pub generator_lag_ms: f64,
-    pub may_check_nothing: bool,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { first_try: 0.99, generator_lag_ms: 100.0, may_check_nothing: false }
+        Self { first_try: 0.99, generator_lag_ms: 100.0 }
     }
 }
