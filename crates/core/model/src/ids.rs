@@ -146,10 +146,7 @@ impl ObjectRef {
 
 /// One round of SplitMix64. It spreads bits; it hides nothing.
 fn mix(x: u64) -> u64 {
-    let x = x.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    x ^ x >> 31
+    crate::SplitMix::new(x).next_u64()
 }
 
 #[cfg(test)]

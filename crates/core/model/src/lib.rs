@@ -10,6 +10,8 @@ mod ids;
 mod mac;
 mod object;
 mod port;
+mod splitmix;
+mod token_bucket;
 mod transaction;
 mod trust;
 mod version;
@@ -24,6 +26,8 @@ pub use port::{
     AddressPair, Binding, DhcpOption, FixedIp, Floating, Forward, HostRef, MAX_PREVIOUS_BINDINGS,
     NatRange, Port, PortDetail, RangeNeed, RangeRequest, RangeState,
 };
+pub use splitmix::SplitMix;
+pub use token_bucket::TokenBucket;
 pub use transaction::{
     Commit, GlobalGuard, GlobalWrite, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome,
     Refusal, Snapshot, Transaction,

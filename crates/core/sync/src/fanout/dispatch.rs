@@ -84,16 +84,16 @@ impl Fanout {
         let (sends, agents) = (followers.hosts.len(), self.subscribers.len());
         let prompt = if impact.policy {
             let per_s = agents * POLICY_SENDS_PER_AGENT_PER_S;
-            followers.policy_budget.spend(
+            followers.policy_budget.take(
                 impact.common_bytes.div_ceil(FANOUT_BYTES).min(TENANT_POLICY_FANOUTS_PER_S),
                 TENANT_POLICY_FANOUTS_PER_S,
                 TENANT_POLICY_FANOUTS_PER_S,
                 now,
-            ) && self.policy_budget.spend(sends, per_s, per_s, now)
+            ) && self.policy_budget.take(sends, per_s, per_s, now)
         } else {
             let per_s = agents * PLACEMENT_SENDS_PER_AGENT_PER_S;
             impact.common_bytes > 0
-                && self.placement_budget.spend(sends, per_s, SMALL_TENANT_HOSTS, now)
+                && self.placement_budget.take(sends, per_s, SMALL_TENANT_HOSTS, now)
         };
         let mut served = Vec::new();
         for stream in &followers.hosts {

@@ -21,13 +21,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use meshgate_model::{HostId, Revision, TenantId};
+use meshgate_model::{HostId, Revision, TenantId, TokenBucket};
 use meshgate_wire::stream::{Devices, ToAgent, put_message};
 pub use progress::Presence;
 
 use self::{
     catalog::Catalog,
-    queues::{Budget, Priority, PriorityQueues, Wheel},
+    queues::{Priority, PriorityQueues, Wheel},
     subscriber::Subscriber,
 };
 use crate::timing::{GATEWAY_HEARTBEAT, HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
@@ -52,7 +52,7 @@ pub enum Transmit {
 #[derive(Debug, Default)]
 struct Followers {
     hosts: BTreeSet<StreamId>,
-    policy_budget: Budget,
+    policy_budget: TokenBucket,
 }
 
 /// A relay's state.
@@ -73,8 +73,8 @@ pub struct Fanout {
     /// The time between two sends from the paced queue.
     pace: Duration,
     next_paced: Now,
-    placement_budget: Budget,
-    policy_budget: Budget,
+    placement_budget: TokenBucket,
+    policy_budget: TokenBucket,
     scratch: Vec<u8>,
 }
 

@@ -1,9 +1,6 @@
-//! In which order agents are served, and how much may be sent ahead of the periodic round.
+//! In which order agents are served.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeSet, VecDeque};
 
 use super::StreamId;
 use crate::timing::{MERGE_PERIOD, Now};
@@ -97,25 +94,5 @@ impl Wheel {
             self.next_turn += tick;
         }
         due
-    }
-}
-
-/// A token bucket, kept as the time at which it will be full again.
-#[derive(Debug, Default)]
-pub(super) struct Budget {
-    full_at: Now,
-}
-
-impl Budget {
-    /// Spends `count` of a budget that holds `burst` and refills at `per_s`, if that much is left.
-    pub fn spend(&mut self, count: usize, per_s: usize, burst: usize, now: Now) -> bool {
-        let time_of =
-            |count: usize| Duration::from_micros((count * 1_000_000 / per_s.max(1)) as u64);
-        let full_at = self.full_at.max(now) + time_of(count);
-        let allowed = full_at <= now + time_of(burst);
-        if allowed {
-            self.full_at = full_at;
-        }
-        allowed
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::Revision;
+use meshgate_model::{Revision, SplitMix};
 use meshgate_wire::stream::RelayProbe;
 
 use crate::timing::{Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale};
@@ -57,7 +57,7 @@ struct Round {
 pub struct RelaySelector {
     /// The relays, most preferred first. Each agent has its own order, which spreads the load.
     order: Vec<usize>,
-    random: u64,
+    random: SplitMix,
     link: Option<Link>,
     round: Option<Round>,
     /// The nonce of the round before, and when that ended.
@@ -78,7 +78,7 @@ impl RelaySelector {
     pub fn new(relays: usize, seed: u64) -> Self {
         let mut selector = Self {
             order: (0..relays).collect(),
-            random: seed,
+            random: SplitMix::new(seed),
             link: None,
             round: None,
             last_round: None,
@@ -90,7 +90,7 @@ impl RelaySelector {
             actions: Vec::new(),
         };
         for last in (1..relays).rev() {
-            let other = selector.draw() % (last as u64 + 1);
+            let other = selector.random.next_u64() % (last as u64 + 1);
             selector.order.swap(last, other as usize);
         }
         selector
@@ -216,7 +216,7 @@ impl RelaySelector {
         }
         asked.sort_unstable();
         asked.dedup();
-        let nonce = self.draw();
+        let nonce = self.random.next_u64();
         self.actions = asked
             .into_iter()
             .map(|relay| {
@@ -305,14 +305,6 @@ impl RelaySelector {
     }
 
     fn jitter(&mut self, least: Duration, most: Duration) -> Duration {
-        least + (most - least) * (self.draw() % 1024) as u32 / 1024
-    }
-
-    /// SplitMix64.
-    fn draw(&mut self) -> u64 {
-        self.random = self.random.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let x = (self.random ^ self.random >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        x ^ x >> 31
+        least + (most - least) * (self.random.next_u64() % 1024) as u32 / 1024
     }
 }

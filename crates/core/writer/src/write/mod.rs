@@ -6,7 +6,6 @@ mod group_commit;
 mod hosts;
 mod queue;
 mod saved_replies;
-mod throttle;
 
 use std::time::Duration;
 

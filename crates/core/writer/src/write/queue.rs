@@ -3,13 +3,12 @@
 use std::{collections::VecDeque, mem, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
+use meshgate_model::{Outcome, Refusal, Revision, TenantId, TokenBucket, Transaction, Version};
 use meshgate_neutron::{Error, Response, Tenant};
 
 use super::{
     ANSWER_TIME, Answer, Position, Work, Write,
     batch::{Batch, Finished},
-    throttle::Throttle,
 };
 use crate::{
     RequestContext, Settings, View,
@@ -39,7 +38,7 @@ pub enum Step {
 /// [`poll`](Self::poll) until it gives nothing, and then [`answers`](Self::answers).
 pub struct WriteQueue<T> {
     tenant: TenantId,
-    throttle: Throttle,
+    throttle: TokenBucket,
     queue: VecDeque<Job<T>>,
     in_flight: Option<InFlight<T>>,
     /// Jobs that would write nothing. Each waits until a read shows that the view has every write
@@ -102,7 +101,7 @@ impl<T> WriteQueue<T> {
     pub fn new(tenant: TenantId) -> Self {
         Self {
             tenant,
-            throttle: Throttle::default(),
+            throttle: TokenBucket::default(),
             queue: VecDeque::new(),
             in_flight: None,
             awaiting_read: Vec::new(),
@@ -119,8 +118,10 @@ impl<T> WriteQueue<T> {
     /// Takes a write that reached the server at `came`. It gets exactly one answer.
     pub fn submit(&mut self, write: Write, client: T, came: Duration, settings: &Settings) {
         let rate = settings.writes_per_second;
+        // A tenant may use a whole second's writes at once.
+        let burst = rate.max(1) as usize;
         let full = self.queue.len() + self.awaiting_read.len() >= MAX_QUEUED_WRITES;
-        if full || (write.limited && !self.throttle.admit(rate, came)) {
+        if full || (write.limited && !self.throttle.take(1, burst, burst, came)) {
             let message = format!("This project is over {rate} writes a second. Slow down.");
             return self.answers.push((client, Error::new(429, "TooManyWrites", message).into()));
         }
