@@ -16,7 +16,6 @@
 //!
 //! Every `now` is the time since any fixed moment, from a clock that never goes back.
 
-mod chance;
 mod follow;
 mod global;
 mod hold_down;
@@ -26,7 +25,6 @@ mod settings;
 mod view;
 mod write;
 
-pub use chance::Chance;
 pub use follow::{RelayState, StoreCache};
 pub use global::describe_global_keys;
 pub use nova::{Delivery, EventName, Notifier, NovaEvent};

@@ -14,7 +14,7 @@ use meshgate_neutron::{
 use meshgate_wire::{stream::Devices, tunnel::OVERHEAD_BYTES};
 
 use crate::{
-    Chance, Settings,
+    Settings,
     global::{KeyDigest, StoredReply, Ticket},
     hold_down::HoldDowns,
     nova::saved::{SavedEvent, SavedKey},
@@ -228,12 +228,19 @@ pub struct RequestContext<'a> {
     pub view: &'a View,
     /// The server's settings.
     pub settings: &'a Settings,
-    /// Where secrets, MACs and the choice of public addresses come from.
-    pub chance: &'a Chance,
+    /// Gives random numbers. Tenants' secrets are made of them, so a real server must pass a
+    /// cryptographic generator that the operating system has seeded.
+    pub random: &'a dyn Fn() -> u128,
     /// The wall clock, for timestamps only.
     pub unix_seconds: u64,
     /// Where the client reaches the API, for links.
     pub base_url: &'a str,
+}
+
+impl RequestContext<'_> {
+    pub(crate) fn random_u64(&self) -> u64 {
+        (self.random)() as u64
+    }
 }
 
 impl Cloud for RequestContext<'_> {
@@ -242,7 +249,7 @@ impl Cloud for RequestContext<'_> {
     }
 
     fn random(&self) -> [u8; 16] {
-        self.chance.draw().to_le_bytes()
+        (self.random)().to_le_bytes()
     }
 
     fn tenant(&self, id: TenantId) -> Option<Tenant> {

@@ -55,7 +55,7 @@ impl<'a> Addresses<'a> {
         if took_any {
             transaction
                 .globals
-                .push(GlobalKey::LastClaim.holding(Some(&self.context.chance.draw_u64())));
+                .push(GlobalKey::LastClaim.holding(Some(&self.context.random_u64())));
             let pools_unchanged = GlobalKey::LastPoolEdit.holding(view.last_pool_edit.as_ref());
             transaction.global_guards.push(pools_unchanged);
         }
@@ -121,15 +121,14 @@ impl<'a> Addresses<'a> {
         let unused = first_unused(self.anywhere_in(pools)?);
         unused.or_else(|| first_unused(Ipv4Addr::UNSPECIFIED)).or_else(|| {
             let candidates = self.pool.rested(pools).take(MAX_CANDIDATES * 16).count().div_ceil(16);
-            let nth = (self.context.chance.draw_u64() as usize).checked_rem(candidates)?;
+            let nth = (self.context.random_u64() as usize).checked_rem(candidates)?;
             self.pool.rested(pools).nth(nth)
         })
     }
 
     fn anywhere_in(&self, pools: &[Pool]) -> Option<Ipv4Addr> {
         let size = |p: &Pool| u64::from(p.end.to_bits().saturating_sub(p.start.to_bits())) + 1;
-        let mut offset =
-            self.context.chance.draw_u64().checked_rem(pools.iter().map(size).sum())?;
+        let mut offset = self.context.random_u64().checked_rem(pools.iter().map(size).sum())?;
         pools.iter().find_map(|pool| {
             let inside = (offset < size(pool)).then(|| pool.start.to_bits() + offset as u32);
             offset = offset.saturating_sub(size(pool));

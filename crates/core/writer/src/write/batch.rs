@@ -105,9 +105,7 @@ impl<'a> Batch<'a> {
             Transaction { basis: context.view.revision, ..Transaction::default() };
         let claims = addresses.finish(&mut transaction);
         if edits_a_pool(&base, &change) {
-            transaction
-                .globals
-                .push(GlobalKey::LastPoolEdit.holding(Some(&context.chance.draw_u64())));
+            transaction.globals.push(GlobalKey::LastPoolEdit.holding(Some(&context.random_u64())));
         }
         if !saved_replies.is_empty() {
             transaction

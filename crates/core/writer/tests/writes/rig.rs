@@ -17,7 +17,7 @@ pub struct Server {
     pub cache: StoreCache,
     pub settings: Settings,
     pub queues: BTreeMap<TenantId, WriteQueue<usize>>,
-    chance: Chance,
+    random: Box<dyn Fn() -> u128>,
 }
 
 pub struct Rig {
@@ -88,7 +88,10 @@ impl Rig {
         cache.reset(&self.store.snapshot(), self.now).unwrap();
         // Every start has its own seed, as a real one does.
         let seed = (self.answers.len() as u128) << 8 | u128::from(index);
-        Server { cache, settings, queues: BTreeMap::new(), chance: Chance::new(seed.to_le_bytes()) }
+        let numbers = std::cell::RefCell::new(SplitMix::new(seed as u64));
+        let half = move || u128::from(numbers.borrow_mut().next_u64());
+        let random = Box::new(move || half() << 64 | half());
+        Server { cache, settings, queues: BTreeMap::new(), random }
     }
 
     /// Gives a write to a server, and returns the number of its answer.
@@ -102,9 +105,9 @@ impl Rig {
 
     /// Collects a server's answers, and what it asks of the store.
     pub fn poll(&mut self, server: usize) -> Vec<(TenantId, Step)> {
-        let Server { cache, settings, queues, chance } = &mut self.servers[server];
+        let Server { cache, settings, queues, random } = &mut self.servers[server];
         let context =
-            RequestContext { view: cache.view(), settings, chance, unix_seconds: 0, base_url: "" };
+            RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
         let mut steps = Vec::new();
         for (&tenant, queue) in queues {
             steps.extend(std::iter::from_fn(|| queue.poll(context)).map(|step| (tenant, step)));
@@ -178,9 +181,9 @@ impl Rig {
     /// Reads through server 0.
     pub fn get(&mut self, project: &str, path: &str) -> Value {
         self.feed(0);
-        let Server { cache, settings, chance, .. } = &self.servers[0];
+        let Server { cache, settings, random, .. } = &self.servers[0];
         let context =
-            RequestContext { view: cache.view(), settings, chance, unix_seconds: 0, base_url: "" };
+            RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
         let request =
             Request::parse(caller(project), "GET", &format!("/v2.0/{path}"), "", &[], None);
         member(&meshgate_neutron::read(&request.unwrap(), &context).body)

@@ -6,7 +6,7 @@ use meshgate_model::{Outcome, Revision, TenantId, Transaction};
 use meshgate_neutron::{ranges::RangeSizes, state::Port};
 use meshgate_sync::timing::Now;
 use meshgate_writer::{
-    Answer, Chance, RequestContext, Settings, Step, StoreCache, View, Work, Write, WriteQueue,
+    Answer, RequestContext, Settings, Step, StoreCache, View, Work, Write, WriteQueue,
 };
 use rand::Rng;
 
@@ -39,7 +39,7 @@ struct Call {
 
 pub struct Api {
     settings: Settings,
-    chance: Chance,
+    random: Box<dyn Fn() -> u128>,
     cache: StoreCache,
     /// A host's request has no client to answer.
     queues: BTreeMap<TenantId, WriteQueue<Option<usize>>>,
@@ -56,7 +56,7 @@ impl Api {
         (0..fleet.relays).for_each(|relay| io.send(Node::Relay(relay), Message::Relink));
         let settings = settings(io.random.random());
         Self {
-            chance: Chance::new(io.random.random()),
+            random: super::seeded_random(io.random.random()),
             cache: StoreCache::new(&settings),
             settings,
             queues: BTreeMap::new(),
@@ -85,9 +85,9 @@ impl Api {
 
     /// Sends what the write queues want of the store, and hands out their answers.
     fn poll(&mut self, io: &mut Io) {
-        let Self { settings, chance, cache, queues, calls, last_call, .. } = self;
+        let Self { settings, random, cache, queues, calls, last_call, .. } = self;
         let context =
-            RequestContext { view: cache.view(), settings, chance, unix_seconds: 0, base_url: "" };
+            RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
         for (&tenant, queue) in queues.iter_mut() {
             while let Some(step) = queue.poll(context) {
                 *last_call += 1;

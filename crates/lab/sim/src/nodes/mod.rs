@@ -133,3 +133,10 @@ pub struct AppliedFrame {
     pub version: Version,
     pub entries: Vec<(Id, Option<Object>)>,
 }
+
+/// An API server's random numbers. Here they must repeat with the seed, and need not be secret.
+pub fn seeded_random(seed: [u8; 16]) -> Box<dyn Fn() -> u128> {
+    let hasher = siphasher::sip128::SipHasher24::new_with_key(&seed);
+    let drawn = std::cell::Cell::new(0_u64);
+    Box::new(move || hasher.hash(&drawn.replace(drawn.get() + 1).to_le_bytes()).as_u128())
+}

@@ -3,7 +3,7 @@
 use meshgate_neutron::{Caller, Request, Role};
 use meshgate_sync::timing::Now;
 use meshgate_writer::{
-    Chance, IdempotencyKey, RequestContext, Settings, Step, StoreCache, Work, Write, WriteQueue,
+    IdempotencyKey, RequestContext, Settings, Step, StoreCache, Work, Write, WriteQueue,
 };
 use rand::Rng;
 use serde_json::{Value, json};
@@ -77,8 +77,8 @@ pub fn id_in(body: &[u8]) -> Option<String> {
 
 /// Enrols the fleet, and gives each tenant two networks behind a router.
 pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<Project>, String> {
-    let (settings, chance) = (settings(0), Chance::new(io.random.random()));
-    let mut founder = Founder { cache: StoreCache::new(&settings), settings, chance, store, io };
+    let (settings, random) = (settings(0), crate::nodes::seeded_random(io.random.random()));
+    let mut founder = Founder { cache: StoreCache::new(&settings), settings, random, store, io };
     let hosts = scenario.fleet.agents().map(|agent| scenario.fleet.enrolment(agent)).collect();
     founder.write(Write { work: Work::Enrol(hosts), key: None, limited: false })?;
     let public = founder.create("admin", "network", json!({"router:external": true}))?;
@@ -90,7 +90,7 @@ pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<
 struct Founder<'a> {
     cache: StoreCache,
     settings: Settings,
-    chance: Chance,
+    random: Box<dyn Fn() -> u128>,
     store: &'a mut Store,
     io: &'a mut Io,
 }
@@ -144,11 +144,11 @@ impl Founder<'_> {
     }
 
     fn write(&mut self, write: Write) -> Result<Vec<u8>, String> {
-        let Self { cache, settings, chance, store, io } = self;
+        let Self { cache, settings, random, store, io } = self;
         let mut queue = WriteQueue::new(write.work.tenant());
         queue.submit(write, (), Now::ZERO, settings);
         let context =
-            RequestContext { view: cache.view(), settings, chance, unix_seconds: 0, base_url: "" };
+            RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
         while let Some(step) = queue.poll(context) {
             match step {
                 Step::Commit(transaction) => queue.on_outcome(store.commit(transaction, io)),

@@ -16,7 +16,7 @@ use meshgate_model::Revision;
 use meshgate_neutron::{Error, Request, Response};
 use meshgate_store::Store;
 use meshgate_telemetry::Health;
-use meshgate_writer::{Answer, Chance, RequestContext, Settings, View, Write};
+use meshgate_writer::{Answer, RequestContext, Settings, View, Write};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
@@ -102,16 +102,12 @@ impl Engine {
         self.started.elapsed()
     }
 
-    fn context<'a>(
-        &'a self,
-        view: &'a View,
-        chance: &'a Chance,
-        base_url: &'a str,
-    ) -> RequestContext<'a> {
+    fn context<'a>(&'a self, view: &'a View, base_url: &'a str) -> RequestContext<'a> {
         RequestContext {
             view,
             settings: &self.settings,
-            chance,
+            // ChaCha, which the operating system seeds.
+            random: &rand::random::<u128>,
             unix_seconds: unix_seconds(),
             base_url,
         }
@@ -154,7 +150,7 @@ impl Engine {
     }
 
     pub fn read(&self, view: &View, request: &Request, base_url: &str) -> Response {
-        meshgate_neutron::read(request, &self.context(view, &Chance::new(rand::random()), base_url))
+        meshgate_neutron::read(request, &self.context(view, base_url))
     }
 
     pub async fn write(self: &Arc<Self>, write: Write, effort: Effort) -> Answer {

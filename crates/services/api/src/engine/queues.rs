@@ -3,7 +3,7 @@
 use std::{collections::HashMap, future::pending, pin::Pin, sync::Arc, time::Duration};
 
 use meshgate_model::{Outcome, Revision, TenantId};
-use meshgate_writer::{Answer, Chance, Step, Write, WriteQueue};
+use meshgate_writer::{Answer, Step, Write, WriteQueue};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -85,7 +85,6 @@ struct Driver {
     engine: Arc<Engine>,
     tenant: TenantId,
     queue: WriteQueue<(Client, Effort)>,
-    chance: Chance,
     commit: Call<Outcome>,
     confirm: Call<Option<Revision>>,
     unanswered: usize,
@@ -94,9 +93,9 @@ struct Driver {
 
 impl Driver {
     fn new(engine: Arc<Engine>, tenant: TenantId) -> Self {
-        let (queue, chance) = (WriteQueue::new(tenant), Chance::new(rand::random()));
+        let queue = WriteQueue::new(tenant);
         let (commit, confirm) = (None, None);
-        Self { engine, tenant, queue, chance, commit, confirm, unanswered: 0, unanswered_heavy: 0 }
+        Self { engine, tenant, queue, commit, confirm, unanswered: 0, unanswered_heavy: 0 }
     }
 
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Submission>) {
@@ -128,9 +127,9 @@ impl Driver {
             // Clients hear of the last transaction before the next is worked out.
             self.deliver();
             let Some(view) = views.borrow_and_update().clone() else { continue };
-            while let Some(step) = with_effort(self.effort(), || {
-                self.queue.poll(self.engine.context(&view, &self.chance, ""))
-            }) {
+            while let Some(step) =
+                with_effort(self.effort(), || self.queue.poll(self.engine.context(&view, "")))
+            {
                 self.start(step);
             }
             self.deliver();
