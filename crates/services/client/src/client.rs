@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::StatusCode;
+use reqwest::StatusCode;
 use tokio::time::{Instant, sleep};
 
 use crate::{Error, Outcome, Reply, Request, Transport};

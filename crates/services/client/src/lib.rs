@@ -11,7 +11,7 @@ mod ports;
 mod transport;
 
 pub use client::Client;
-pub use hyper::{Method, StatusCode};
 pub use message::{Error, Outcome, Reply, Request, Stamp};
 pub use ports::{FixedIp, Port};
+pub use reqwest::{Method, StatusCode};
 pub use transport::Transport;

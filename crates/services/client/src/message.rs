@@ -1,8 +1,8 @@
 //! Requests, replies, and what a reply proves.
 
 use bytes::Bytes;
-use hyper::{HeaderMap, Method, StatusCode};
 use meshgate_model::{Revision, TenantId, Version};
+use reqwest::{Method, StatusCode, header::HeaderMap};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 

@@ -3,12 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
-use hyper::StatusCode;
-use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
-use hyper_util::rt::TokioExecutor;
+use reqwest::{Client, RequestBuilder, StatusCode, redirect, retry};
 use rustls::ClientConfig;
 
 use crate::{Outcome, Reply, Request, Stamp, message::CANNOT_CONNECT};
@@ -17,16 +12,20 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A pool of connections to any number of servers. Clones share it.
 #[derive(Clone, Debug)]
-pub struct Transport(Client<HttpsConnector<HttpConnector>, Full<Bytes>>);
+pub struct Transport(Result<Client, String>);
 
 impl Transport {
     /// A pool that uses `tls` for `https` URLs.
     pub fn new(tls: Arc<ClientConfig>) -> Self {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        Self(Client::builder(TokioExecutor::new()).build(HttpsConnector::from((tcp, tls))))
+        // Without proxies, redirects and retries, an outcome is that of exactly one attempt.
+        let client = Client::builder()
+            .use_preconfigured_tls(Arc::unwrap_or_clone(tls))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http1_only()
+            .no_proxy()
+            .redirect(redirect::Policy::none())
+            .retry(retry::never());
+        Self(client.build().map_err(|error| root_cause(&error)))
     }
 
     /// Sends `request` once to the server at `url`, such as `https://10.0.0.1:9696`.
@@ -37,43 +36,38 @@ impl Transport {
         request: &Request,
         timeout: Duration,
     ) -> Outcome {
-        let http = match encode(url, token, request) {
-            Ok(http) => http,
-            Err(error) => return unsent(StatusCode::BAD_REQUEST, format!("bad request: {error}")),
+        let http = match &self.0 {
+            Ok(client) => encode(client, url, token, request),
+            Err(why) => return unsent(StatusCode::BAD_REQUEST, format!("bad TLS settings: {why}")),
         };
-        let outcome = tokio::time::timeout(timeout, self.exchange(url, http)).await;
+        let outcome = tokio::time::timeout(timeout, exchange(url, http)).await;
         outcome.unwrap_or_else(|_| Outcome::Unknown(format!("no answer from {url} in {timeout:?}")))
-    }
-
-    async fn exchange(&self, url: &str, request: hyper::Request<Full<Bytes>>) -> Outcome {
-        let (head, body) = match self.0.request(request).await {
-            Ok(response) => response.into_parts(),
-            Err(error) if error.is_connect() => {
-                let reason = format!("{CANNOT_CONNECT} {url}: {}", root_cause(&error));
-                return unsent(StatusCode::SERVICE_UNAVAILABLE, reason);
-            }
-            Err(error) => return Outcome::Unknown(format!("{url}: {}", root_cause(&error))),
-        };
-        match body.collect().await {
-            Ok(body) => classify(Reply {
-                status: head.status,
-                stamp: Stamp::from_headers(&head.headers),
-                replayed: head.headers.contains_key("idempotent-replayed"),
-                body: body.to_bytes(),
-            }),
-            Err(error) => Outcome::Unknown(format!("{url}: {}", root_cause(&error))),
-        }
     }
 }
 
-fn encode(
-    url: &str,
-    token: Option<&str>,
-    request: &Request,
-) -> hyper::http::Result<hyper::Request<Full<Bytes>>> {
-    let mut http = hyper::Request::builder()
-        .method(&request.method)
-        .uri(format!("{}{}", url.trim_end_matches('/'), request.path))
+async fn exchange(url: &str, request: RequestBuilder) -> Outcome {
+    let response = match request.send().await {
+        Ok(response) => response,
+        Err(error) if error.is_builder() => {
+            return unsent(StatusCode::BAD_REQUEST, format!("bad request: {}", root_cause(&error)));
+        }
+        Err(error) if error.is_connect() => {
+            let reason = format!("{CANNOT_CONNECT} {url}: {}", root_cause(&error));
+            return unsent(StatusCode::SERVICE_UNAVAILABLE, reason);
+        }
+        Err(error) => return Outcome::Unknown(format!("{url}: {}", root_cause(&error))),
+    };
+    let (status, stamp) = (response.status(), Stamp::from_headers(response.headers()));
+    let replayed = response.headers().contains_key("idempotent-replayed");
+    match response.bytes().await {
+        Ok(body) => classify(Reply { status, stamp, replayed, body }),
+        Err(error) => Outcome::Unknown(format!("{url}: {}", root_cause(&error))),
+    }
+}
+
+fn encode(client: &Client, url: &str, token: Option<&str>, request: &Request) -> RequestBuilder {
+    let mut http = client
+        .request(request.method.clone(), format!("{}{}", url.trim_end_matches('/'), request.path))
         .header("content-type", "application/json");
     if let Some(token) = token {
         http = http.header("x-auth-token", token);
@@ -84,7 +78,7 @@ fn encode(
     if let Some(key) = &request.idempotency_key {
         http = http.header("idempotency-key", key);
     }
-    http.body(Full::new(request.body.clone()))
+    http.body(request.body.clone())
 }
 
 fn classify(reply: Reply) -> Outcome {
