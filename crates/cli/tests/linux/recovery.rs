@@ -209,6 +209,31 @@ fn a_running_guest_keeps_its_translations_and_opens_new_ones_after_each_loss_of_
 }
 
 #[test]
+fn gateways_that_have_just_restarted_still_give_a_running_guest_its_translations() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let _mirror = Mirror::start(&cloud);
+    let guest = Tenant::new(&cloud, "a").boot(&cloud, "10.1.0.10", "host-0");
+    let mut sender = Sender::on_port(&guest, 500);
+    sender.is_heard_as_before("the start");
+
+    for (after, has_store) in
+        [("the gateways restarted", true), ("the same without a store", false)]
+    {
+        if !has_store {
+            cloud.kill("store-0");
+        }
+        for gateway in ["gateway-0", "gateway-1"] {
+            cloud.kill(gateway);
+            cloud.restart(gateway);
+        }
+        kill_and_empty_run(&mut cloud, "host-0");
+        cloud.restart("host-0");
+        opens_new_connections(&cloud, &guest, after);
+        sender.is_heard_as_before(after);
+    }
+}
+
+#[test]
 fn a_guest_that_has_just_booted_waits_for_no_gateway() {
     let Some(mut cloud) = Cloud::start() else { return };
     let _mirror = Mirror::start(&cloud);

@@ -12,7 +12,10 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use meshgate_datapath::{FlowMemory, PersistentMemory, gateway::FENCE_BYTES};
+use meshgate_datapath::{
+    FlowMemory, PersistentMemory,
+    gateway::{FENCE_BYTES, RECORD_BYTES},
+};
 use meshgate_sys::{MappedBytes, MappedWords};
 use meshgate_wire::tunnel::Peers;
 
@@ -72,6 +75,14 @@ impl Folders {
         Ok(PersistentMemory::Mapped(forever(words)))
     }
 
+    /// Where a gateway keeps its record of translated flows across a restart.
+    pub fn nat_record(&self) -> anyhow::Result<PersistentMemory> {
+        let path = self.runtime_file("nat_record.table");
+        self.forget_after_reboot(&path)?;
+        let words = map(&path, RECORD_BYTES as u64, |file| MappedWords::new(&file))?;
+        Ok(PersistentMemory::Mapped(forever(words)))
+    }
+
     /// Sequence numbers and replay windows.
     pub fn peers(&self) -> anyhow::Result<Peers> {
         let bytes = (PEER_SLOTS * Peers::SLOT_BYTES) as u64;
@@ -83,7 +94,7 @@ impl Folders {
     /// A rollback guard folder on a real disk survives a power loss, but its word does not.
     fn forget_after_reboot(&self, guard: &Path) -> anyhow::Result<()> {
         let boot = boot_id()?;
-        let noted = self.runtime_file("flows.boot");
+        let noted = guard.with_extension("boot");
         if fs::read(&noted).ok().as_ref() != Some(&boot) {
             let forgotten = open(guard).and_then(|file| file.set_len(0));
             forgotten

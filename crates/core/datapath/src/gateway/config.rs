@@ -7,7 +7,7 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::{
-    Binding, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret, TenantId, Version,
+    Binding, Epoch, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret, TenantId, Version,
 };
 use meshgate_wire::{
     stream::{Update, UpdateKind},
@@ -195,6 +195,17 @@ impl Config {
     pub fn newest_ranges(&self) -> impl Iterator<Item = (TenantId, Id)> {
         let last = |tenant: &Tenant| tenant.ports.values().map(|port| port.ids.newest_range).max();
         self.tenants.iter().map(move |(&id, tenant)| (id, last(tenant).unwrap_or_default()))
+    }
+
+    /// Of every port, with its tenant's epoch.
+    pub fn port_ids(&self) -> impl Iterator<Item = (TenantId, PortIds, Epoch)> {
+        self.tenants.iter().flat_map(|(&id, tenant)| {
+            tenant.ports.values().map(move |port| (id, port.ids, tenant.version.epoch()))
+        })
+    }
+
+    pub fn fleet_version(&self) -> Version {
+        self.tenants.get(&TenantId::FLEET).map_or(Version::ZERO, |fleet| fleet.version)
     }
 
     pub fn id(&self) -> Option<HostId> {

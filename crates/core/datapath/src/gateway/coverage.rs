@@ -1,8 +1,8 @@
 //! How much of each port's life the [record](super::nat_record) of translations has seen.
 //!
-//! A gateway that has just started knows nothing of the flows that its last process carried. That
-//! does not matter for a VM that came later, which ids show: a tenant's ids only rise, and bindings
-//! and NAT ranges draw theirs from the same counter.
+//! A gateway that starts without its [saved record](super::saved_record) knows nothing of the flows
+//! that its last process carried. That does not matter for a VM that came later, which ids show: a
+//! tenant's ids only rise, and bindings and NAT ranges draw theirs from the same counter.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,25 @@ pub(super) struct Covered {
     pub spare: Option<Id>,
 }
 
+/// Where the record began. A later process can go on from this, if it has the record too.
+pub(super) struct Origin {
+    pub began: Millis,
+    pub downtime: Millis,
+    pub restored_at: Millis,
+    /// Of each tenant that existed then.
+    pub newest_ranges: Vec<(TenantId, Id)>,
+}
+
+impl Origin {
+    pub fn new(
+        newest: impl Iterator<Item = (TenantId, Id)>,
+        began: Millis,
+        downtime: Millis,
+    ) -> Self {
+        Self { began, downtime, restored_at: 0, newest_ranges: newest.collect() }
+    }
+}
+
 pub(super) struct Coverage {
     /// Flows may have passed unrecorded until then.
     began: Millis,
@@ -62,15 +81,10 @@ struct Ranges {
 }
 
 impl Coverage {
-    /// With each tenant's newest range at that time.
-    pub fn begin(
-        newest: impl Iterator<Item = (TenantId, Id)>,
-        began: Millis,
-        downtime: Millis,
-    ) -> Self {
-        let tenants =
-            newest.map(|(id, newest_before)| (id, Ranges { newest_before, oldest_after: None }));
-        Self { began, downtime, restored_at: 0, tenants: tenants.collect() }
+    pub fn new(Origin { began, downtime, restored_at, newest_ranges }: Origin) -> Self {
+        let ranges = |(id, newest_before)| (id, Ranges { newest_before, oldest_after: None });
+        let tenants = newest_ranges.into_iter().map(ranges).collect();
+        Self { began, downtime, restored_at, tenants }
     }
 
     pub fn note_restore(&mut self, now: Millis) {
@@ -123,7 +137,7 @@ mod tests {
 
     #[test]
     fn only_a_vm_that_was_first_bound_after_the_beginning_is_wholly_covered() {
-        let mut coverage = Coverage::begin([(TENANT, Id(20))].into_iter(), 0, 0);
+        let mut coverage = Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), 0, 0));
         // The second had no ranges at the beginning, but may have had some before.
         let ports = [bound_at(10, 11), bound_at(25, 40), bound_at(30, 31), bound_at(50, 60)];
         ports.iter().for_each(|&ids| coverage.note_port(TENANT, ids, Epoch(0)));
@@ -137,7 +151,7 @@ mod tests {
 
     #[test]
     fn the_time_that_a_gateway_was_down_shortens_the_wait() {
-        let coverage = Coverage::begin([(TENANT, Id(20))].into_iter(), 5_000, 60_000);
+        let coverage = Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), 5_000, 60_000));
         let covered = coverage.of(TENANT, bound_at(10, 11), Epoch(0), 5_000);
         assert_eq!(covered.unrecorded_until, lifetime(DATAGRAM_IDLE) - 55_000);
     }

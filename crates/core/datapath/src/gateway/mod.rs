@@ -18,6 +18,7 @@ mod lease;
 mod nat_record;
 mod pools;
 mod recovery;
+mod saved_record;
 mod stay;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,7 @@ use meshgate_wire::{
     stream::{Update, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
+pub use saved_record::RECORD_BYTES;
 
 pub use self::health::{UplinkState, Withdrawal};
 use self::lease::{LEASE_MARK, Lease, Position};
@@ -141,6 +143,14 @@ impl Gateway {
     #[must_use]
     pub fn with_fences(mut self, words: PersistentMemory) -> Self {
         self.record.keep_fences_in(fences::SavedFences(Some(words)));
+        self
+    }
+
+    /// Lends it [`RECORD_BYTES`] of memory that outlives the process, for its record of translations.
+    /// That must be all zeroes at first, and again whenever the clock has begun anew.
+    #[must_use]
+    pub fn with_saved_record(mut self, words: PersistentMemory) -> Self {
+        self.record.keep_copy_in(words);
         self
     }
 

@@ -11,8 +11,13 @@ use hashbrown::HashMap;
 use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
-use super::{coverage::Covered, fences::SavedFences};
+use super::{
+    coverage::Covered,
+    fences::SavedFences,
+    saved_record::{Item, SavedRecord, Slot},
+};
 use crate::{
+    PersistentMemory,
     conntrack::{DATAGRAM_IDLE, Millis, NatKind},
     recovery::{FlowKey, Query, Report, Translation},
 };
@@ -42,6 +47,9 @@ pub(super) struct NatRecord {
     total: usize,
     capacity: usize,
     saved: SavedFences,
+    pub copy: SavedRecord,
+    /// A flow that an earlier process could not save may be alive until then.
+    unsaved_until: Millis,
     /// The ports that this round has yet to sweep, and when to go on.
     unswept: Vec<ObjectRef>,
     sweep_at: Millis,
@@ -58,6 +66,7 @@ struct PortRecord {
     fence: Option<Fence>,
     /// The newest range that has carried a packet while it was the spare.
     used_spare: Id,
+    spare_slot: Option<Slot>,
     touched: Millis,
 }
 
@@ -71,9 +80,16 @@ struct Entry {
     kept_s: u16,
     version: Version,
     seen: Millis,
+    slot: Option<Slot>,
 }
 
 impl Entry {
+    fn new(flow: &Translation, seen: Millis) -> Self {
+        let Translation { public, kind, is_inbound, version, idle_s, .. } = *flow;
+        let kept_s = lifetime(flow.longest_idle_limit().min(DATAGRAM_IDLE)).div_ceil(1000) as u16;
+        Self { public, kind, is_inbound, idle_s, kept_s, version, seen, slot: None }
+    }
+
     fn idle_limit(&self) -> Millis {
         Millis::from(self.idle_s) * 1000
     }
@@ -121,6 +137,8 @@ impl NatRecord {
             total: 0,
             capacity: MAX_FLOWS,
             saved: SavedFences::default(),
+            copy: SavedRecord::default(),
+            unsaved_until: 0,
             unswept: Vec::new(),
             sweep_at: 0,
             round_at: 0,
@@ -134,6 +152,23 @@ impl NatRecord {
             self.port(port, 0).fence = Some(Fence { binding, sequence: 0 });
         }
         self.saved = saved;
+    }
+
+    /// Takes up the flows of an earlier process, and saves later ones in the same place.
+    pub fn keep_copy_in(&mut self, words: PersistentMemory) {
+        self.copy = SavedRecord::open(words, |slot, item| match item {
+            Item::Flow(port, flow, seen) => {
+                let entry = Entry { slot: Some(slot), ..Entry::new(&flow, seen) };
+                let is_new = self.port(port, seen).flows.insert(flow.key, entry).is_none();
+                self.count(port.tenant, is_new.into());
+            }
+            Item::UsedSpare(port, spare) => {
+                let record = self.port(port, 0);
+                (record.used_spare, record.spare_slot) = (spare, Some(slot));
+            }
+            Item::Tenant(..) => {}
+        });
+        self.unsaved_until = self.copy.unsaved_until();
     }
 
     pub fn len(&self) -> usize {
@@ -158,30 +193,45 @@ impl NatRecord {
     }
 
     pub fn record(&mut self, port: ObjectRef, flow: &Translation, now: Millis) {
-        let Translation { key, public, kind, is_inbound, version, idle_s, .. } = *flow;
-        let kept_s = lifetime(flow.longest_idle_limit().min(DATAGRAM_IDLE)).div_ceil(1000) as u16;
-        let entry = Entry { public, kind, is_inbound, idle_s, kept_s, version, seen: now };
+        let (key, entry) = (flow.key, Entry::new(flow, now));
+        // A floating IP gives a flow the same translation again, so the record can do without it.
+        let is_needed = flow.kind != NatKind::Floating;
+        let save = |copy: &mut SavedRecord, slot| {
+            let slot = copy.save(slot, Item::Flow(port, *flow, now));
+            if slot.is_none() && is_needed {
+                copy.note_unsaved(entry.expiry());
+            }
+            Entry { slot, ..entry }
+        };
         if let Some(known) = self.ports.get_mut(&port).and_then(|it| it.flows.get_mut(&key)) {
-            *known = entry;
+            *known = save(&mut self.copy, known.slot);
             return;
         }
-        // A floating IP gives a flow the same translation again, so the record can do without it.
-        let is_needed = kind != NatKind::Floating;
         let (scale, has_share) = (if is_needed { 1 } else { 2 }, self.share_of(port.tenant));
         let has_room = has_share * scale < self.capacity.saturating_sub(self.total);
-        let record = self.port(port, now);
-        if has_room && record.flows.len() * scale < MAX_FLOWS_PER_PORT {
-            record.flows.insert(key, entry);
+        let held = self.port(port, now).flows.len();
+        if has_room && held * scale < MAX_FLOWS_PER_PORT {
+            let entry = save(&mut self.copy, None);
+            self.port(port, now).flows.insert(key, entry);
             self.count(port.tenant, 1);
         } else if is_needed {
+            self.copy.note_unsaved(entry.expiry());
+            let record = self.port(port, now);
             record.incomplete_until = record.incomplete_until.max(entry.expiry());
             self.overflows += 1;
         }
     }
 
     pub fn note_spare_used(&mut self, port: ObjectRef, spare: Id, now: Millis) {
-        let record = self.port(port, now);
-        record.used_spare = record.used_spare.max(spare);
+        let PortRecord { used_spare, spare_slot, .. } = *self.port(port, now);
+        if spare > used_spare {
+            let slot = self.copy.save(spare_slot, Item::UsedSpare(port, spare));
+            if slot.is_none() {
+                self.copy.forget_origin();
+            }
+            let record = self.port(port, now);
+            (record.used_spare, record.spare_slot) = (spare, slot);
+        }
     }
 
     /// Fences the port, and returns the pages that answer a query. `gateways` is the digest of those
@@ -200,6 +250,7 @@ impl NatRecord {
             return Vec::new();
         }
         self.saved.save(port, binding);
+        let unrecorded_until = unrecorded_until.max(self.unsaved_until);
         let record = self.port(port, now);
         record.fence = Some(Fence { binding, sequence: header.sequence });
 
@@ -251,11 +302,13 @@ impl NatRecord {
             let Some(port) = self.unswept.pop() else { return };
             let Some(record) = self.ports.get_mut(&port) else { continue };
             let before = record.flows.len();
-            record.flows.retain(|_, entry| !entry.is_expired(now));
+            let expired = record.flows.extract_if(.., |_, entry| entry.is_expired(now));
+            expired.for_each(|(_, entry)| self.copy.remove(entry.slot));
             let mut freed = before - record.flows.len();
             let is_idle = record.flows.is_empty() && now > record.touched + lifetime(DATAGRAM_IDLE);
             let is_marked = record.fence.is_some() || record.used_spare != Id::default();
             if is_idle && !(is_marked && exists(port)) {
+                self.copy.remove(record.spare_slot);
                 self.ports.remove(&port);
                 freed += 1;
             }
@@ -331,6 +384,19 @@ mod tests {
     }
 
     #[test]
+    fn flows_that_found_no_room_in_the_copy_are_a_gap_only_for_the_next_process() {
+        for (flows, gap) in [(3, 0), (4, 32_000)] {
+            let memory = crate::FlowMemory::heap_words(4 * 64);
+            let [mut first, mut second] = [10, 10].map(record_of);
+            first.keep_copy_in(PersistentMemory::Heap(memory.clone()));
+            fill(&mut first, 1, NatKind::Source, flows);
+            second.keep_copy_in(PersistentMemory::Heap(memory));
+            let gaps = [&mut first, &mut second].map(|it| query(it, 1, 0, 0)[0].incomplete_for);
+            assert_eq!((gaps, second.len()), ([0, gap], 3));
+        }
+    }
+
+    #[test]
     fn a_busy_floating_ip_leaves_room_for_source_nat_and_no_gap() {
         let mut record = record_of(MAX_FLOWS);
         fill(&mut record, 1, NatKind::Floating, 100_000);
@@ -368,6 +434,7 @@ mod tests {
             kept_s: 0,
             version: Version(max),
             seen: 0,
+            slot: None,
         };
         let report = Report {
             round: max,

@@ -12,7 +12,7 @@ use meshgate_wire::{
 use super::{
     Gateway, GatewaySink,
     claims::{Claim, ClaimKind, Endpoint},
-    coverage::Coverage,
+    coverage::{Coverage, Origin},
 };
 use crate::{
     DropReason,
@@ -73,6 +73,7 @@ impl Gateway {
         let Some(coverage) = &mut self.coverage else { return };
         if before.is_ok_and(|epoch| epoch < frame.version.epoch()) {
             coverage.note_restore(now);
+            self.record.copy.note_restore(now);
         }
         let written = frame.entries().map(|entry| ObjectRef { tenant: frame.tenant, id: entry.id });
         for port in written.filter_map(|port| self.config.port(port)) {
@@ -80,17 +81,30 @@ impl Gateway {
         }
         // Hosts will no longer ask a gateway that has been retired, so the rest answer for that gap.
         if gateways.keys().any(|id| !self.config.gateways.contains_key(id)) {
-            *coverage = Coverage::begin(self.config.newest_ranges(), now, 0);
+            self.begin_record(now, 0);
+        }
+        if is_fleet {
+            self.record.copy.follow_fleet(frame.version, now);
         }
     }
 
     /// The first config that is current has every port that an earlier process can have served.
     fn start_record(&mut self) {
-        if self.lease.trust == Trust::Confirmed && self.coverage.is_none() {
-            let begin =
-                |at| Coverage::begin(self.config.newest_ranges(), at, millis(self.downtime));
-            self.coverage = self.started_at.map(begin);
+        let is_due = self.lease.trust == Trust::Confirmed && self.coverage.is_none();
+        let Some(started_at) = self.started_at.filter(|_| is_due) else { return };
+        let Some(origin) = self.record.copy.origin(self.config.fleet_version()) else {
+            return self.begin_record(started_at, millis(self.downtime));
+        };
+        let coverage = self.coverage.insert(Coverage::new(origin));
+        for (tenant, ids, epoch) in self.config.port_ids() {
+            coverage.note_port(tenant, ids, epoch);
         }
+    }
+
+    fn begin_record(&mut self, at: Millis, downtime: Millis) {
+        let origin = Origin::new(self.config.newest_ranges(), at, downtime);
+        self.record.copy.set_origin(&origin, self.config.fleet_version());
+        self.coverage = Some(Coverage::new(origin));
     }
 
     /// A state message from a host.

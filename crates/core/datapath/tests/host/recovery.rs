@@ -181,6 +181,55 @@ fn with_a_gap_in_the_record_a_running_guest_waits_one_idle_time_however_often_it
     }
 }
 
+fn restart_gateways_with_records(world: &mut World) {
+    world.gateways.iter_mut().for_each(|gateway| gateway.restart_with_record(world.now));
+}
+
+#[test]
+fn a_gateway_that_only_restarts_leaves_no_gap() {
+    for loss in LOSSES {
+        let (mut world, vm, stream) = lose(loss, |world, vm| {
+            let stream = stream_by_second_gateway(world, vm);
+            world.store_down = true;
+            restart_gateways_with_records(world);
+            stream
+        });
+        assert!(world.works(&stream), "{loss:?}");
+        assert!([UDP, TCP].iter().all(|&it| world.connect(vm, SERVER, it).is_some()), "{loss:?}");
+    }
+}
+
+#[test]
+fn a_restart_hides_no_gap_from_before_it_or_from_while_the_gateway_was_down() {
+    for (gap, is_down) in [(GAPS[0], false), (GAPS[2], false), (GAPS[2], true)] {
+        let (mut world, vm, stream) = lose(Loss::Reboot, |world, vm| {
+            let stream = stream_by_second_gateway(world, vm);
+            world.gateways[0].is_cut = is_down;
+            gap(world);
+            world.connect(vm, RESOLVER, UDP);
+            world.gateways[0].restart_with_record(world.now);
+            world.gateways[0].is_cut = false;
+            world.edit(|cloud| cloud.port(vm).up = true);
+            world.gateways[0].restart_with_record(world.now);
+            stream
+        });
+        world.wait(1_000);
+        assert!(world.is_dead(&stream) && world.connect(vm, SERVER, UDP).is_none());
+    }
+}
+
+#[test]
+fn a_gateway_that_restarts_remembers_that_a_spare_was_used() {
+    let (mut world, vm, ()) = lose(Loss::Reboot, |world, vm| {
+        world.store_down = true;
+        world.connect(vm, SERVER, TCP).unwrap();
+        world.restart(0, Disk::Empty);
+        world.connect(vm, SERVER, TCP).unwrap();
+        restart_gateways_with_records(world);
+    });
+    assert!(world.connect(vm, SERVER, TCP).is_none());
+}
+
 #[test]
 fn the_gateways_that_answer_still_give_back_their_flows() {
     let (mut world, vm, stream) = lose(Loss::Reboot, |world, vm| {

@@ -22,6 +22,8 @@ const CRAMPED_TABLE_BYTES: usize = 4 << 10;
 const WITNESS_BYTES: usize = 17 * (32 << 10);
 /// Room for 1,024 ports.
 const FENCE_BYTES: usize = 32 << 10;
+/// Room for 2,047 flows.
+const RECORD_BYTES: usize = 128 << 10;
 const PEER_SLOTS: usize = 16;
 
 /// A copy of a data folder.
@@ -41,6 +43,8 @@ pub struct Disk {
     peers: Arc<Mutex<Vec<u8>>>,
     /// A host leaves it empty.
     pub fences: Arc<[AtomicU64]>,
+    /// A host has none.
+    nat_record: Option<Arc<[AtomicU64]>>,
 }
 
 struct Flows {
@@ -58,6 +62,7 @@ impl Disk {
             flows: None,
             peers,
             fences: FlowMemory::heap_words(FENCE_BYTES),
+            nat_record: None,
         }
     }
 
@@ -74,6 +79,13 @@ impl Disk {
             table: PersistentMemory::Heap(table.clone()),
             guard: PersistentMemory::Heap(guard.clone()),
         }
+    }
+
+    pub fn nat_record(&mut self, is_cramped: bool) -> PersistentMemory {
+        let bytes = if is_cramped { CRAMPED_TABLE_BYTES } else { RECORD_BYTES };
+        PersistentMemory::Heap(
+            self.nat_record.get_or_insert_with(|| FlowMemory::heap_words(bytes)).clone(),
+        )
     }
 
     pub fn peers(&self, floor: u64) -> Peers {
@@ -105,7 +117,7 @@ impl Disk {
 
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.
     pub fn lose_guards(&mut self) {
-        self.log_guard = None;
+        (self.log_guard, self.nat_record) = (None, None);
         let words = self.flows.iter().flat_map(|flows| &*flows.guard).chain(&*self.fences);
         words.for_each(|word| word.store(0, Relaxed));
     }

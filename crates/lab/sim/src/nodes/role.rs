@@ -48,7 +48,9 @@ impl Role {
                 hold_down: super::HOLD_DOWN,
             };
             let fences = PersistentMemory::Heap(disk.fences.clone());
-            return Self::Gateway(Gateway::new(settings, peers).with_fences(fences).into());
+            let gateway = Gateway::new(settings, peers).with_fences(fences);
+            let record = disk.nat_record(fleet.is_cramped);
+            return Self::Gateway(gateway.with_saved_record(record).into());
         }
         let memory = disk.flow_memory(fleet.is_cramped);
         Self::Host(Host::new(Settings { name, seed }, memory, peers, io.now).into())

@@ -68,7 +68,9 @@ impl GatewayShell {
         let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();
         let check = check.context("cannot watch the uplink; --no-uplink-check does without")?;
         Ok(Self {
-            gateway: Gateway::new(settings, folders.peers()?).with_fences(folders.fences()?),
+            gateway: Gateway::new(settings, folders.peers()?)
+                .with_fences(folders.fences()?)
+                .with_saved_record(folders.nat_record()?),
             outside,
             reader: DeviceReader::default(),
             trust: Trust::Empty,

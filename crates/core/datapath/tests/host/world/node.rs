@@ -265,23 +265,45 @@ pub struct GatewayNode {
     index: usize,
     lives: u64,
     fences: Arc<[AtomicU64]>,
+    record: Arc<[AtomicU64]>,
     pub gateway: Gateway,
     log: Log,
 }
 
+/// Room for 2,047 flows.
+const RECORD_BYTES: usize = 128 << 10;
+
 impl GatewayNode {
     pub fn new(index: usize) -> Self {
         let fences = FlowMemory::heap_words(4 << 10);
-        let mut gateway = Self::start(index, 0, &fences);
+        let record = FlowMemory::heap_words(RECORD_BYTES);
+        let mut gateway = Self::start(index, 0, &fences, &record);
         gateway.set_trust(meshgate_model::Trust::Confirmed);
         let (is_dead, is_cut, ignores_queries, outputs, log, lives) = Default::default();
-        Self { is_dead, is_cut, ignores_queries, outputs, index, lives, fences, gateway, log }
+        Self {
+            is_dead,
+            is_cut,
+            ignores_queries,
+            outputs,
+            index,
+            lives,
+            fences,
+            record,
+            gateway,
+            log,
+        }
     }
 
-    /// With its config log.
+    /// With its config log, and without its record of translations.
     pub fn restart(&mut self, now: Duration) {
+        self.record = FlowMemory::heap_words(RECORD_BYTES);
+        self.restart_with_record(now);
+    }
+
+    pub fn restart_with_record(&mut self, now: Duration) {
         self.lives += 1;
-        (self.gateway, self.is_dead) = (Self::start(self.index, self.lives, &self.fences), false);
+        self.gateway = Self::start(self.index, self.lives, &self.fences, &self.record);
+        self.is_dead = false;
         self.log.from(0).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
         self.gateway.set_trust(meshgate_model::Trust::Confirmed);
     }
@@ -290,10 +312,16 @@ impl GatewayNode {
         self.gateway.counters()
     }
 
-    fn start(index: usize, lives: u64, fences: &Arc<[AtomicU64]>) -> Gateway {
+    fn start(
+        index: usize,
+        lives: u64,
+        fences: &Arc<[AtomicU64]>,
+        record: &Arc<[AtomicU64]>,
+    ) -> Gateway {
         let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
         Gateway::new(settings, Peers::in_memory(16, lives << 32 | 1))
             .with_fences(PersistentMemory::Heap(fences.clone()))
+            .with_saved_record(PersistentMemory::Heap(record.clone()))
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {
