@@ -111,8 +111,11 @@ impl Relays {
             }
         }
         relay.admit(view);
+        // Only the departure of a host withdraws its list, so one without an arrival would stay.
+        let has_come = |host| relay.agents.contains(host) || relay.arriving.contains_key(host);
+        let lists: Vec<_> = report.devices.iter().filter(|(host, _)| has_come(host)).collect();
         gone.into_iter().for_each(|host| self.set_devices(view, host, index, None));
-        for (host, devices) in &report.devices {
+        for (host, devices) in lists {
             self.set_devices(view, *host, index, Some(devices.clone()));
         }
         for &(gateway, revision) in &report.gateways {

@@ -69,6 +69,16 @@ fn a_port_is_down_without_a_device_that_has_carrier_on_its_own_host() {
 }
 
 #[test]
+fn a_list_of_devices_counts_only_from_a_relay_that_has_named_the_host() {
+    let (mut rig, port, _, after) = booted();
+    report(&mut rig, 0, after, true);
+    let devices = vec![(rig.agent("host-0"), Devices::default())];
+    let stray = Progress { applied: after, devices, ..Progress::default() };
+    rig.servers[0].cache.on_progress(1, &stray, rig.now);
+    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+}
+
+#[test]
 fn the_old_relay_of_a_host_is_not_believed_once_it_has_let_go() {
     let (mut rig, port, _, after) = booted();
     [0, 1].into_iter().for_each(|relay| report(&mut rig, relay, after, true));
