@@ -244,7 +244,16 @@ impl Gateway {
                 Kind::Probe | Kind::ProbeReply if header.marks & Header::HEALTH != 0 => {
                     self.exchange_health(&header, from, payload, now, sink)
                 }
-                Kind::Probe if self.withdrawal(now).is_some() => Ok(()),
+                Kind::Probe if self.withdrawal(now).is_some() => {
+                    self.signal(
+                        header.sender,
+                        from,
+                        (Kind::ProbeReply, Header::WITHDRAWN),
+                        &[],
+                        sink,
+                    );
+                    Ok(())
+                }
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
                 Kind::Resync | Kind::ProbeReply => Ok(()),
                 Kind::State => self.handle_state_message(&header, from, payload, now, sink),

@@ -30,6 +30,7 @@ enum Output {
     Vm(ObjectRef, HostId),
     Outside,
     ProbeReply,
+    Withdrawn,
     Want(Wanted),
 }
 
@@ -39,6 +40,7 @@ impl GatewaySink for Vec<Output> {
         let sealed = Sealed::parse(&datagram).unwrap();
         let header = sealed.verify(&secret(sealed.claimed().tenant), receiver).unwrap();
         self.push(match header.kind {
+            Kind::ProbeReply if header.marks & Header::WITHDRAWN != 0 => Output::Withdrawn,
             Kind::ProbeReply => Output::ProbeReply,
             _ => Output::Vm(
                 ObjectRef { tenant: header.tenant, id: header.destination.port },

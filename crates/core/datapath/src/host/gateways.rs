@@ -31,6 +31,9 @@ const ANSWER_TIME: Millis = 60;
 /// So the wait grows with the probes' round trip, up to this much more.
 const MAX_ALLOWANCE: Millis = 400;
 
+/// A host that has not trusted a gateway for this long forgets how slow they were.
+const ALLOWANCE_LIFE: Millis = 2_000;
+
 /// After this long without a sign of its gateway, one must answer before it is given a packet.
 /// Sending first, and again elsewhere, would make two copies if it was only paused.
 const TRUST_TIME: Millis = 800;
@@ -282,6 +285,9 @@ impl Host {
             return false;
         }
         if self.gateways.release_at == Millis::MAX {
+            if self.now >= self.gateways.trusted_until + ALLOWANCE_LIFE {
+                self.gateways.allowance = 0;
+            }
             let Some(gateway) = self.gateways.choose(Expectation::Strong, self.now) else {
                 return false;
             };
