@@ -278,6 +278,7 @@ mod tests {
             },
             retiring: Some(id),
             device: Some(std::num::NonZeroU32::MAX),
+            is_frozen_by_pull: true,
         };
         let guard = RollbackGuard::open(PersistentMemory::Heap(FlowMemory::heap_words(64 << 10)));
         let port_index = guard.add(&ownership).unwrap();

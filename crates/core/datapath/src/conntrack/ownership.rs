@@ -38,6 +38,8 @@ pub struct Ownership {
     pub retiring: Option<Id>,
     /// The device that the guest has stayed on since these were known to be all its flows.
     pub device: Option<NonZeroU32>,
+    /// The successor has asked for the flows with a freeze, and so may have run the VM on them.
+    pub is_frozen_by_pull: bool,
 }
 
 impl Ownership {
@@ -51,6 +53,7 @@ impl Ownership {
         if self.holds != 0 && self.successor.is_some_and(is_erased) {
             self.state_loss.lose_state(true);
         }
+        self.is_frozen_by_pull &= self.successor == Some(later);
         self.successor = Some(later);
     }
 

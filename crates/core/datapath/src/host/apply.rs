@@ -161,11 +161,14 @@ fn as_if_lost(ownership: Ownership, config: &Port, me: HostId) -> Option<Ownersh
 }
 
 /// For a port that unconfirmed config had shown already. Newer config may show a later stay here, or
-/// a later spare range, and the host may have used either before it lost its rollback guard.
+/// a later spare range, or the activation of a prepared move. The host may have acted on any of
+/// them before it lost its rollback guard.
 fn after_later_loss(known: Ownership, lost: Ownership) -> Option<Ownership> {
-    (lost.holds > known.holds || lost.state_loss.spare > known.state_loss.spare).then(|| {
-        let Ownership { successor, floor, known_at, .. } = known;
-        let mut ownership = Ownership { successor, floor, known_at, ..lost };
+    let has_move_ended = known.unknown_move == lost.holds && lost.unknown_move != lost.holds;
+    let is_later = lost.holds > known.holds || lost.state_loss.spare > known.state_loss.spare;
+    (is_later || has_move_ended).then(|| {
+        let Ownership { successor, floor, known_at, is_frozen_by_pull, .. } = known;
+        let mut ownership = Ownership { successor, floor, known_at, is_frozen_by_pull, ..lost };
         ownership.holds = lost.holds.max(known.holds);
         ownership.state_loss.spare = lost.state_loss.spare.max(known.state_loss.spare);
         ownership

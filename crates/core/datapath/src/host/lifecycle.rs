@@ -137,8 +137,9 @@ impl Host {
         let never_ran: Vec<_> = switchover.never_ran().collect();
         let is_unrecorded = switchover.unrecorded().is_some();
         let Some(port) = self.ports.get_mut(port_index) else { return };
-        // After a reboot it counts as held and lost, but the old host may never have been stopped.
-        let is_unsure = is_unrecorded && port.ownership.unknown_move == binding.generation;
+        // After a reboot it counts as held and lost, but the old host may still have all its flows.
+        let is_unsure =
+            port.ownership.unknown_move == binding.generation && port.phase != Phase::Active;
         let is_held = port.ownership.holds == binding.generation && !is_unsure;
         port.phase = if is_held || previous.is_empty() { Phase::Active } else { Phase::Importing };
         port.handed_over = false;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use meshgate_model::{HostRef, ObjectRef, RangeState};
+use meshgate_model::{Binding, HostRef, ObjectRef, RangeState};
 use meshgate_wire::{
     stream::Wanted,
     tunnel::{End, Header, Kind},
@@ -155,13 +155,26 @@ impl Host {
                 return;
             }
             self.note_epoch(port_index, header.version);
-            self.update_ownership(port_index, |ownership| ownership.yield_to(successor));
+            let mut is_first = false;
+            self.update_ownership(port_index, |ownership| {
+                ownership.yield_to(successor);
+                is_first = !std::mem::replace(&mut ownership.is_frozen_by_pull, true);
+            });
+            if let Some(port) = self.ports.get_mut(port_index).filter(|_| is_first) {
+                port.frozen_in = Some(pull.round);
+            }
             self.reconcile(port_index, sink);
         }
         let port = self.ports.find(id).filter(|(_, port)| port.answers_for(pull.generation));
         let cursor =
             Cursor { sync_epoch: port.map_or(0, |(_, port)| port.sync_epoch), time: self.now };
-        let held = port.map(|(port_index, port)| (port_index, BindingStatus::of(&port.ownership)));
+        let held = port.map(|(port_index, port)| (port_index, port.status_for(pull)));
+        // A new host that copies ahead after its own freeze has rebooted, and forgotten the move.
+        let successor = self.ports.find(id).and_then(|(_, port)| port.successor());
+        let successor = successor.filter(|to| to.host == pull.asker);
+        if let Some(Binding { generation, .. }) = successor.filter(|_| pull.freeze.is_none()) {
+            self.send_state_message(pull.asker, id, &Message::Moved { generation }, sink);
+        }
         for chunk in migration::answer(pull, held, &self.flows, cursor) {
             self.send_state_message(pull.asker, id, &Message::Chunk(chunk), sink);
         }
@@ -194,14 +207,14 @@ impl Host {
         let Some(mut import) = port.import.take() else { return };
         let (id, is_waiting) = (port.ownership.port, port.phase == Phase::Importing);
         let outcome = import.outcome(self.now);
+        // The VM may have run here before a reboot, so earlier hosts' flows may be out of date.
+        let is_unsure = import.generation == Some(port.ownership.unknown_move);
         match outcome {
-            // The VM may have run here before a reboot, so earlier hosts' flows may be out of date.
-            _ if import.generation == Some(port.ownership.unknown_move)
-                && !import.lacks_consent() =>
-            {
+            Outcome::Overdue if is_unsure && import.is_first_to_freeze().is_none() => {
                 port.phase = Phase::Active;
-                return self.update_ownership(port_index, |ownership| ownership.unknown_move = 0);
             }
+            Outcome::Waiting if is_unsure && import.is_first_to_freeze() != Some(false) => {}
+            _ if is_unsure => return self.end_unknown_move(port_index, &import),
             Outcome::Complete(_) | Outcome::Lost => {
                 self.install(port_index, &import, outcome);
                 self.output.stats.migrations_completed += 1;
@@ -229,6 +242,26 @@ impl Host {
         if let Some(port) = self.ports.get_mut(port_index) {
             port.import = Some(import);
         }
+    }
+
+    /// Ends the import of a move that was already prepared when this host rebooted. The port's state
+    /// still counts as lost. But the old host's flows are current if the VM cannot have run here:
+    /// confirmed config showed no activation, and the old host had not let it start without one.
+    fn end_unknown_move(&mut self, port_index: PortIndex, import: &Import) {
+        let (sync_epoch, now) = (self.next_nonce(), self.now);
+        let Some(port) = self.ports.get_mut(port_index) else { return };
+        (port.phase, port.sync_epoch) = (Phase::Active, sync_epoch);
+        let is_current = import.is_first_to_freeze() == Some(true) && !self.flows.guard.is_new();
+        // Once the gateways have given back the datagram flows, other ports may be in use anew.
+        let lacks_datagrams = port.ownership.state_loss.quarantines_datagrams(now);
+        let is_wanted =
+            |flow: &&Flow| is_current && (lacks_datagrams || !flow.is_translated_datagram());
+        if import.flows().filter(is_wanted).filter(|flow| self.loses_translation(flow)).count() > 0
+        {
+            self.update_ownership(port_index, Ownership::lose_imports);
+        }
+        self.update_ownership(port_index, |ownership| ownership.unknown_move = 0);
+        self.wake_ports_at(now);
     }
 
     /// Puts what has come into the table and makes the port active. Until the ownership record is written,

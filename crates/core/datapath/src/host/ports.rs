@@ -9,7 +9,7 @@ use super::{Host, ranges::SnatDemand};
 use crate::{
     DropReason,
     conntrack::{FlowTable, Millis, Ownership, PortIndex},
-    migration::{Announcer, Import, Switchover},
+    migration::{Announcer, BindingStatus, Import, Pull, Switchover},
     pipeline::{SnatPool, View},
     recovery::{Attachment, Recovery},
 };
@@ -41,6 +41,8 @@ pub struct LocalPort {
     pub sync_epoch: u64,
     /// Its flows are safe on a later host.
     pub handed_over: bool,
+    /// The round of the pull that froze it, if that came to this process.
+    pub frozen_in: Option<u64>,
     /// What the shell was last told.
     pub present: bool,
 }
@@ -58,6 +60,7 @@ impl LocalPort {
             attachment: Attachment::default(),
             sync_epoch: seed,
             handed_over: false,
+            frozen_in: None,
             present: false,
         }
     }
@@ -88,6 +91,14 @@ impl LocalPort {
         } else {
             self.recovery.as_ref().is_some_and(|recovery| recovery.awaits_guest())
         }
+    }
+
+    /// What goes with its flows, in the answer to this pull.
+    pub fn status_for(&self, pull: &Pull) -> BindingStatus {
+        let (status, Ownership { holds, unknown_move, .. }) =
+            (BindingStatus::of(&self.ownership), self.ownership);
+        let is_first_freeze = self.frozen_in == Some(pull.round) && unknown_move <= holds;
+        BindingStatus { never_stopped: status.never_stopped || is_first_freeze, ..status }
     }
 
     pub fn end(&self) -> End {

@@ -83,9 +83,17 @@ impl Host {
         if let Some(tenant) = self.tenants.get_mut(&id.tenant) {
             tenant.ports.follow_move(id.id, generation);
         }
-        // Only an old host that has lost its record of the freeze is still active.
         let Some((port_index, port)) = self.ports.find(id) else { return };
         let pending = self.switchover(port_index).and_then(Switchover::pending);
+        let is_forgotten = port.ownership.unknown_move == generation
+            && port.ownership.holds == generation
+            && port.ownership.floor < generation;
+        if is_forgotten && pending.is_some_and(|to| to.generation == generation) {
+            // This is the new host, which had taken the port over before it rebooted.
+            self.update_ownership(port_index, |ownership| ownership.floor = generation);
+            return self.reconcile(port_index, sink);
+        }
+        // Only an old host that has lost its record of the freeze is still active.
         let elsewhere = |to: &Binding| to.generation == generation && Some(to.host.id) != self.id();
         if let Some(to) = pending.filter(elsewhere).filter(|_| port.ownership.fence() < generation)
         {

@@ -98,7 +98,9 @@ impl Import {
         let mut sources: Vec<_> = previous.iter().map(|&from| Source::new(from, false)).collect();
         for source in sources.iter_mut().filter(|source| source.binding.host.id == binding.host.id)
         {
-            let is_held = ownership.holds == source.binding.generation;
+            // After a reboot, the lost state of the prepared binding stands for earlier stays too.
+            let is_held = ownership.holds == source.binding.generation
+                || ownership.unknown_move == binding.generation;
             source.answer = Some(is_held.then(|| BindingStatus::of(ownership)));
         }
         // A copy of any but the latest binding may have been overtaken.
@@ -177,6 +179,11 @@ impl Import {
             source.answer = Some(status);
             status.into_iter().for_each(|status| self.supersede(status));
         }
+    }
+
+    /// Whether the old host says that nobody had taken its flows before. `None` until it answers.
+    pub fn is_first_to_freeze(&self) -> Option<bool> {
+        Some(self.sources.first()?.answer?.is_some_and(|status| status.never_stopped))
     }
 
     pub fn lacks_consent(&self) -> bool {

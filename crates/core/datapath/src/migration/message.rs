@@ -92,7 +92,8 @@ pub struct BindingStatus {
     pub superseded: Option<Superseded>,
     pub translated: bool,
     pub state_loss: StateLoss,
-    /// The host is sure that it has not been frozen for any later binding.
+    /// The host is sure that it has not been frozen for any later binding. In the answer to a pull
+    /// with a freeze: that no earlier round has asked for the flows with one.
     pub never_stopped: bool,
 }
 

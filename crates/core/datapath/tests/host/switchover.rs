@@ -241,6 +241,81 @@ fn a_new_host_that_forgets_that_it_ran_the_vm_does_not_trust_the_old_hosts_flows
     assert!(world.is_dead(&all[0]) && world.connect(vm, SERVER, TCP).is_some());
 }
 
+/// Lets no packet pass between hosts 0 and 1.
+fn part_hosts(world: &mut World) {
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+}
+
+#[test]
+fn a_rebooted_new_host_takes_the_flows_if_the_activation_comes_before_the_old_host_answers() {
+    for silence in [100, 3_000] {
+        let (mut world, vm, all) = prepared();
+        part_hosts(&mut world);
+        world.restart(1, Disk::Blank);
+        world.wait(10);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(silence);
+        world.network = Box::new(|_| (1, false));
+        world.wait(1_100);
+        assert!(all.iter().all(|it| world.works(it)), "{silence}");
+    }
+}
+
+#[test]
+fn a_rebooted_new_host_takes_no_flows_if_it_may_have_run_the_vm() {
+    // It had the old host's answer, or else the activation.
+    for has_frozen in [true, false] {
+        let (mut world, vm, all) = prepared();
+        let old = world.hosts[1].copy_disk();
+        if has_frozen {
+            resume(&mut world, vm, 1);
+            part_hosts(&mut world);
+            world.restart(1, Disk::Blank);
+            world.wait(10);
+            world.edit(|cloud| cloud.bind(vm, 1));
+        } else {
+            part_hosts(&mut world);
+            world.edit(|cloud| cloud.bind(vm, 1));
+            world.wait(600);
+            world.hosts[1].reboot_on(old, world.now);
+            world.edit(|_| {});
+            world.hosts[1].confirm_config();
+            world.wait(10);
+        }
+        world.network = Box::new(|_| (1, false));
+        world.wait(1_500);
+        assert!(world.is_dead(&all[0]), "{has_frozen}");
+    }
+}
+
+#[test]
+fn a_rebooted_new_host_takes_the_flows_of_an_old_host_that_was_still_waiting_for_it() {
+    let (mut world, vm, _) = talking();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.hosts[1].kill();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.wait(2_000);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.restart(1, Disk::Blank);
+    world.wait(1_500);
+    resume(&mut world, vm, 1);
+    assert!(world.works(&connection));
+}
+
+#[test]
+fn a_new_host_that_reboots_before_the_move_is_recorded_learns_of_it_from_the_old_host() {
+    let mut world = World::new();
+    let (vm, peer) = (world.vm(0, "10.0.0.5"), world.vm(3, "10.0.1.5"));
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10);
+    world.store_down = true;
+    resume(&mut world, vm, 1);
+    world.restart(1, Disk::Blank);
+    world.wait(100);
+    assert!(world.connect(peer, "10.0.0.5:80", TCP).is_some());
+}
+
 #[test]
 fn an_old_host_that_forgets_that_it_stopped_is_stopped_again() {
     let (mut world, vm, all) = prepared();
