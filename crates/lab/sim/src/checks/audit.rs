@@ -3,7 +3,11 @@
 
 use meshgate_model::{ObjectRef, Version};
 
-use super::{Verdict, policy::stands, require};
+use super::{
+    Verdict,
+    policy::{keeps_its_translation, stands},
+    require,
+};
 use crate::{
     Tally,
     nodes::Io,
@@ -36,6 +40,7 @@ impl Audit {
                 && (is_recovered || !guests.is_lost(c))
                 && c.is_live(io.now)
                 && stands(c, history)
+                && keeps_its_translation(c, history)
         };
         let all = 0..guests.connections.len();
         let old = all.filter(|&index| must_work(&guests.connections[index])).collect();

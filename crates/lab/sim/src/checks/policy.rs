@@ -41,6 +41,20 @@ pub fn stands(connection: &Connection, history: &History) -> bool {
         && has_lasted(callee.party, connection.since[1], history, server)
 }
 
+/// Whether a VM has kept the very range or floating IP that a connection to the outside came from.
+/// A stale host may open one on a range that is gone, and a later range may have the same address.
+pub fn keeps_its_translation(connection: &Connection, history: &History) -> bool {
+    let Some(callee) = connection.callee.filter(|_| !connection.is_private()) else { return true };
+    let (address, number) = (*callee.from.ip(), callee.from.port());
+    has_lasted(connection.client, connection.since[0], history, |state, port| {
+        state.port(port).and_then(|port| port.detail.as_ref()).is_some_and(|detail| {
+            let (mut floating, mut ranges) = (detail.floating.iter(), detail.ranges.iter());
+            number == connection.from.port() && floating.any(|it| it.public == address)
+                || ranges.any(|it| it.address == address && (it.first..=it.last).contains(&number))
+        })
+    })
+}
+
 /// Whether one change has replaced all of a VM's NAT ranges. Its router then gave up its gateway and
 /// took one again, perhaps with the same address, and no state shows the gap.
 fn has_new_ranges_only(party: Party, since: Version, history: &History) -> bool {
