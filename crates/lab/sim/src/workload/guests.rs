@@ -146,6 +146,16 @@ impl Vm {
         self.lingers = Some((self.place(io.now), io.now + io.random.millis(0..longest)));
     }
 
+    /// Whether it has fallen back in a migration between two of these hosts. If both have rebooted,
+    /// neither can know whether the new one had taken over, so the old one's flows cannot be trusted.
+    fn is_between(&self, hosts: &BTreeSet<usize>, now: Now) -> bool {
+        let old = self.place(now);
+        self.migrated_to.is_some()
+            && old != self.host
+            && hosts.contains(&old)
+            && hosts.contains(&self.host)
+    }
+
     fn place(&self, now: Now) -> usize {
         self.lingers.filter(|&(_, until)| now < until).map_or(self.host, |(host, _)| host)
     }
@@ -580,6 +590,8 @@ impl Guests {
         sent.has_arrived = true;
         let (index, connection) = (sent.connection, &mut self.connections[sent.connection]);
         connection.passed_at = connection.passed_at.max(sent.at);
+        let vm = party.and_then(|vm| self.vms.get(&vm));
+        connection.is_forgotten |= vm.is_some_and(|vm| vm.is_between(&self.rebooted_hosts, io.now));
         let (side, step) = match (sent.side, sent.step) {
             (Side::Client, _) if connection.callee.is_none() => {
                 connection.callee = Some(Callee { party, from: packet.from, to: packet.to });
