@@ -214,8 +214,9 @@ pub fn add_reboots(fleet: Fleet, outage: &mut [Episode], random: &mut SmallRng) 
             && random.random_bool(share)
         {
             *damage = Damage::PowerLoss;
-            // By then the last changes are on disk, so the audit can demand every one of them.
-            episode.during = episode.during.start + ms(600)..episode.during.end + ms(600);
+            // By then the last changes are on disk, so the audit can demand every one of them. One
+            // may come 200 ms late, and is synced 500 ms after that.
+            episode.during = episode.during.start + ms(750)..episode.during.end + ms(750);
         }
     }
 }
