@@ -281,9 +281,15 @@ impl Guests {
         self.vms.values().filter(|vm| vm.is_running && vm.migrated_to.is_some()).count()
     }
 
-    /// Whether a VM runs on this host by a move that the store has not recorded.
-    pub fn has_unrecorded_move_to(&self, host: usize) -> bool {
-        self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && vm.host == host)
+    /// Whether this host alone knows of a move that the store has not recorded, because the other
+    /// host of that move has rebooted.
+    pub fn alone_knows_of_move(&self, host: usize) -> bool {
+        let is_alone = |vm: &Vm| match vm.paused_on {
+            None => vm.host == host,
+            Some(old) if vm.host == host => self.rebooted_hosts.contains(&old),
+            Some(old) => old == host && self.rebooted_hosts.contains(&vm.host),
+        };
+        self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && is_alone(vm))
     }
 
     /// A host without its rollback guard cannot know whether a move that was prepared to it took place.
@@ -293,13 +299,10 @@ impl Guests {
         for (id, vm) in &mut self.vms {
             let port = history.port(*id);
             let to = port.and_then(|port| port.prepared).map(|to| Fleet::agent_at(to.host.tunnel));
-            let ran_there = port.and_then(|it| it.detail.as_ref()).is_some_and(|it| {
-                it.previous.iter().any(|it| Some(Fleet::agent_at(it.host.tunnel)) == to)
-            });
-            // Its host cannot vouch if it has rebooted too, or may still wait for flows from there.
+            // Its host cannot vouch if it has rebooted too.
             vm.is_move_in_doubt |= to.is_some_and(|to| self.rebooted_hosts.contains(&to))
                 && (to == Some(host) || vm.host == host)
-                && (ran_there || self.rebooted_hosts.contains(&vm.host));
+                && self.rebooted_hosts.contains(&vm.host);
             if vm.hosts_prepared.contains(&host) {
                 vm.hosts_ever.insert(host);
             }

@@ -144,13 +144,11 @@ impl World {
     }
 
     fn restart(&mut self, node: Node, damage: Damage) -> Verdict {
-        // Such a move is known only to its host, which learns of it again when the guest next speaks.
+        // If both its hosts forget a move, they learn of it again only when the guest next speaks.
         // In the outage the guests are silent, so there that host only restarts.
         let is_outage = self.io.now > self.scenario.outage_begins;
         let damage = match node {
-            Node::Agent(host) if is_outage && self.guests.has_unrecorded_move_to(host) => {
-                Damage::None
-            }
+            Node::Agent(host) if is_outage && self.guests.alone_knows_of_move(host) => Damage::None,
             _ => damage,
         };
         self.checks.is_disk_intact = damage == Damage::None;
@@ -242,8 +240,13 @@ impl World {
             .for_each(|_| self.tally.count("audit: unrecorded move"));
         let (held, now) = (self.held_by_vms(), self.io.now);
         let faults = || self.scenario.faults.iter().filter(move |it| it.during.start <= now);
-        let is_record_whole = !faults().any(|episode| {
-            matches!(episode.fault, Fault::Kill(Node::Agent(at), _) if self.scenario.fleet.is_gateway(at))
+        // A gateway's record outlasts a restart, unless it reboots or has missed a restore.
+        let has_restore = faults().any(|it| it.fault == Fault::Restore);
+        let is_record_whole = !faults().any(|episode| match episode.fault {
+            Fault::Kill(Node::Agent(at), damage) => {
+                self.scenario.fleet.is_gateway(at) && (damage.loses_guard() || has_restore)
+            }
+            _ => false,
         });
         // UDP to the outside may be dropped for its idle time only if a host and a gateway have both
         // lost state, and the guest has not booted since.
