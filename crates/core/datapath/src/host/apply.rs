@@ -111,7 +111,8 @@ impl Host {
         for (port_index, lost) in losses {
             let Some(port) = self.ports.get_mut(port_index) else { continue };
             if let Some(ownership) = after_later_loss(port.ownership, lost) {
-                port.import = None;
+                // An earlier stay's handover says nothing of the binding that it holds now.
+                (port.import, port.handed_over) = (None, false);
                 self.update_ownership(port_index, |known| *known = ownership);
             }
         }

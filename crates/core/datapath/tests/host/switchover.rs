@@ -317,6 +317,20 @@ fn a_new_host_that_reboots_before_the_move_is_recorded_learns_of_it_from_the_old
 }
 
 #[test]
+fn a_rebooted_host_that_has_just_handed_a_vm_over_does_not_start_its_move_back() {
+    let (mut world, vm, _) = talking();
+    let disk = world.hosts[0].copy_disk();
+    world.hosts[0].reboot_on(disk, world.now);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    part_hosts(&mut world);
+    world.edit(|cloud| cloud.prepare(vm, 0));
+    world.wait(1_100);
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_500);
+    assert!(world.connect(vm, "10.0.1.5:80", TCP).is_some());
+}
+
+#[test]
 fn an_old_host_that_forgets_that_it_stopped_is_stopped_again() {
     let (mut world, vm, all) = prepared();
     resume(&mut world, vm, 1);
