@@ -8,7 +8,7 @@ use std::{
     io,
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, ensure};
@@ -27,7 +27,7 @@ const PEER_SLOTS: usize = 16_384;
 pub struct Folders {
     data: PathBuf,
     guard: PathBuf,
-    has_rebooted: bool,
+    downtime: Duration,
     _locks: [File; 2],
 }
 
@@ -40,14 +40,17 @@ impl Folders {
             "--runtime-dir is inside --dir, so it cannot expose an old copy; put it under /run"
         );
         let _locks = [lock(&data, "--dir")?, lock(&guard, "--runtime-dir")?];
-        let has_rebooted = note_boot(&make(config, "--config-dir")?, &guard)?;
-        Ok(Self { data, guard, has_rebooted, _locks })
+        let config = make(config, "--config-dir")?;
+        let last_start = fs::metadata(config.join("last.boot")).and_then(|note| note.modified());
+        let has_rebooted = note_boot(&config, &guard)?;
+        let since_last_start = last_start.ok().and_then(|at| at.elapsed().ok());
+        let downtime = downtime(has_rebooted, since_last_start, crate::clock::now());
+        Ok(Self { data, guard, downtime, _locks })
     }
 
-    /// Whether this is the first agent to use these folders since the machine booted. Not so if they
-    /// are only empty: that can happen while the VMs run on.
-    pub fn has_rebooted(&self) -> bool {
-        self.has_rebooted
+    /// For how long no agent can have used these folders. Zero if that is not known.
+    pub fn downtime(&self) -> Duration {
+        self.downtime
     }
 
     /// A file in the rollback guard folder.
@@ -105,6 +108,12 @@ impl Folders {
     }
 }
 
+/// A container may get a new boot id at each start, and keep its host's uptime. So the uptime
+/// counts only if the last agent started before it began.
+fn downtime(has_rebooted: bool, since_last_start: Option<Duration>, uptime: Duration) -> Duration {
+    if has_rebooted && since_last_start > Some(uptime) { uptime } else { Duration::ZERO }
+}
+
 /// Differs after each boot of the machine.
 pub fn boot_id() -> anyhow::Result<Vec<u8>> {
     fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))
@@ -152,4 +161,22 @@ fn open(path: &Path) -> io::Result<File> {
 
 fn cannot_write(path: &Path) -> String {
     format!("cannot write to {}; check its owner and the free space", path.display())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_uptime_is_downtime_only_if_the_last_agent_started_before_it() {
+        let [uptime, less, more] = [60, 59, 61].map(Duration::from_secs);
+        for (has_rebooted, since_last_start, expected) in [
+            (true, Some(more), uptime),
+            (true, Some(less), Duration::ZERO),
+            (true, None, Duration::ZERO),
+            (false, Some(more), Duration::ZERO),
+        ] {
+            assert_eq!(downtime(has_rebooted, since_last_start, uptime), expected);
+        }
+    }
 }

@@ -20,7 +20,7 @@ use mio::Registry;
 
 use super::{Inspect, Role, Uplink};
 use crate::{
-    Args, clock,
+    Args,
     folders::Folders,
     lab::Rings,
     net::{DeviceReader, Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
@@ -59,7 +59,7 @@ impl GatewayShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let protected = protected(args);
         tracing::info!(?protected, "tenants cannot reach these; --protect sets them");
-        let downtime = if folders.has_rebooted() { clock::now() } else { Duration::ZERO };
+        let downtime = folders.downtime();
         let (name, seed) = (args.name.clone(), rand::random());
         let hold_down = Duration::from_millis(args.hold_down_ms.into());
         let settings = GatewaySettings { name, seed, protected, downtime, hold_down };
