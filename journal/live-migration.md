@@ -50,6 +50,13 @@ the goal of 50 ms is missed on this machine, and the plain bridge misses it too.
 - **A rebooted new host lost every connection** of a VM that was prepared to it, because it could not
   know whether it had run that VM before the reboot. The old host knows, and now says so in its answer to
   the copy ahead.
+- **That answer can come too late,** or from an old host that is itself waiting for the rebooted one. The
+  simulator lost connections that way in 6 of 100,000 seeds. Now the answer to the freeze says whether any
+  earlier pull had frozen the port. If none had, and confirmed config showed the move as only prepared, the
+  new host cannot have run the VM, and takes the flows. It still counts the state as lost and turns to the
+  spare range, because that costs little and needs no further proof.
+- **A new host that rebooted during a store outage** forgot the move, and the VM could not be called until it
+  spoke. The simulator had been told to leave that fault out. The old host now repeats the news.
 - **The new host's config can be older than the old host's,** which an activation had ruled out. It might
   have allocated from a range that the old host had since rested, or cut flows on a range that it had not
   heard of. And a late request by the old host might have released a range in use. These came from

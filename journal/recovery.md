@@ -91,9 +91,31 @@ which the simulator has reached once in 40,000 seeds.
 | simulator | A rebooted host answered for a rolled-back binding that nobody asked about, and denied the real one. | It answers for both. |
 | a test | An idle gateway began to count its 191 s only when it was first asked. | It counts from its start, or from the machine's boot. |
 
+## A gateway that restarts
+
+The record was first kept in the process only. So for 191 s after each upgrade or crash of any gateway, a
+host that lost its state had no new UDP, and for 2 h 12 min it could not trust its spare range in a store
+outage. A new cloud never had this problem: its gateways start before its VMs.
+
+The gateway now writes each entry through to a mapped file as well, along with the point at which the
+record began. The entry remembers its slot, so that costs no lookup. The next process goes on from the
+file if the fleet's config has the same version; otherwise a gateway may have been retired in between.
+The simulator's audit no longer excuses a gateway's restart.
+
+These other ways to shorten the wait were rejected by reasoning, and not built.
+
+| option | why not |
+|---|---|
+| Ignore a gateway that the others have not heard for 191 s | It may be cut off together with the VM's old host, and promise 5 has both go on forwarding. Retiring it is the operator's word that it is dead. |
+| Hosts tell their gateway when they use another | They change gateways just when the first cannot hear them. |
+| Wait only 30 s for DNS | A socket that keeps talking to port 53 is a stream with 180 s, and the lost table was what told which. It would still miss the goal of 1 s. |
+
+A gateway counts the machine's uptime as time in which it carried nothing. A container can get a new boot
+id and keep its host's uptime, so that now counts only if the last agent started before it.
+
 ## What is left
 
-With a gateway dead or new, a guest that kept running still waits up to 180 s for new UDP. That is six
-times as long as before, in a rarer case. No other gateway can say that a silent one carried nothing,
-since it may only be cut off. The evidence can also be fooled by three faults at once;
-[the promises](../docs/promises.md#known-gaps) list how.
+With a gateway dead, or within 191 s of its joining or reboot, a guest that kept running still waits up to
+180 s for new UDP. That is six times as long as before, in a rarer case. No other gateway can say that a
+silent one carried nothing, since it may only be cut off. The evidence can also be fooled by three faults
+at once; [the promises](../docs/promises.md#known-gaps) list how.

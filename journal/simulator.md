@@ -96,6 +96,23 @@ For 14 the first cure was a full loss of state. That would turn every port of th
 at once, just when the API grants nothing. It is not needed: a host that had no answer from the old
 one keeps off its ranges. So only datagrams wait.
 
+## Dropped packets in seeds 2,000,000 to 2,100,000
+
+At 467e52f, 16 of these seeds failed an audit.
+
+| seeds | cause | what changed |
+|---|---|---|
+| 2001894, 2008772, 2033737, 2042161, 2045060, 2067994 | The new host of a prepared move rebooted, and threw away flows that were current. | [It asks the old host.](live-migration.md#what-went-wrong) |
+| 2004475, 2005683 | A host remembered slow probes from seconds before. So it tried no second gateway in time, and sent a SYN to one without an uplink. | A withdrawn gateway says so when probed, and the host forgets after 2 s. |
+| 2022254 | An API server kept a relay's list of devices for a host that the relay had not named, so a port stayed `DOWN`. | Such a list is ignored. |
+| 2021010, 2041200, 2080594, 2084262, 2084512 | A stale host opened a connection on a NAT range that was gone. The audit required it, because a later range had the same address. | The audit compares the port too. |
+| 2039135 | A guest fell back between two hosts that had both rebooted. | Excused: neither can know whether the new one had run it. |
+| 2086682 | A gateway lost power before a late change was on its disk, and rightly stayed out of service. The scenario meant to wait for that. | It waits 150 ms longer. |
+
+Three excuses were then narrowed: a gateway's restart, an old host that is waiting for the rebooted one,
+and a reboot during an unrecorded move. That showed one more bug (3000045): a rebooted host took the
+handover of an earlier stay for that of a prepared move, and so started the move without the guest.
+
 ## Checks that had been loosened
 
 A review rejected these, and ea61921 undid them. That brought out bug 22, in one seed of 330.

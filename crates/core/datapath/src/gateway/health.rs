@@ -1,7 +1,7 @@
 //! Whether a gateway should draw traffic.
 //!
 //! One that should not is *withdrawn*. It still forwards whatever reaches it, as well as it can. But
-//! it answers no probe, tells each host that sends to it, and fails `/healthz`.
+//! it tells each host that probes it or sends to it, and fails `/healthz`.
 //!
 //! A lost uplink withdraws it at once. Anything else is judged against the other gateways, which it
 //! asks while it has reason to: when all of them have the same trouble, all stay.

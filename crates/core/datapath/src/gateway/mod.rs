@@ -199,7 +199,7 @@ impl Gateway {
         self.health.withdrawal(now)
     }
 
-    /// Whether it answers probes, and so draws traffic.
+    /// Whether it answers probes without a withdrawal, and so draws traffic.
     pub fn invites_traffic(&self, now: Duration) -> bool {
         self.in_service() && self.withdrawal(now).is_none()
     }
