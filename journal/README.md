@@ -47,7 +47,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 **The lab**
 
 - [launcher](launcher.md): running 4,000 processes from one command.
-- [benchmark](benchmark.md): one plan and one conductor, on many machines.
+- [benchmark](benchmark.md): one plan and one coordinator, on many machines.
 - [time-to-effect](time-to-effect.md): making the headline harder to flatter, and calling a run invalid.
 - [many-machines](many-machines.md): keeping the benchmark from being its own bottleneck.
 - [oracle](oracle.md): judging every frame while generating the traffic.

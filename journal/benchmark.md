@@ -1,4 +1,4 @@
-# The benchmark: one plan, one conductor, many machines
+# The benchmark: one plan, one coordinator, many machines
 
 `meshgate bench` must work on one machine and on 1,000, most with one core, and must not flatter
 what it measures. This is `crates/lab/workload` and `crates/lab/bench`. The guests and the oracle
@@ -23,7 +23,7 @@ The price is that a plan cannot react. When a churn deletion is refused, the boo
 its address is skipped, and `changes_skipped` counts it. At first such boots were sent anyway, and
 got 409s: 6 in one run of `control-faults`. They would have hidden a real wrong refusal.
 
-Two things cannot be planned: who leads the store, and which hosts are busiest. The conductor
+Two things cannot be planned: who leads the store, and which hosts are busiest. The coordinator
 observes them 300 ms before the fault and says what it saw. Each machine then hits its own.
 
 ## Who calls the API
@@ -31,14 +31,14 @@ observes them 300 ms before the fault and says what it saw. Each machine then hi
 - **Each machine, for its own VMs.** No hop between an answer and the VM. But changes that wait for
   each other lie on different machines, everyone must hear of every change, and no one has the whole
   history. That is all-to-all.
-- **One conductor.** Chosen. An answer takes one more hop to reach a VM on another machine, and
+- **One coordinator.** Chosen. An answer takes one more hop to reach a VM on another machine, and
   that hop counts against Meshgate. Machine 0's own guests are told by a function call.
 
-A player hears at once of the changes that its guests wait for, and of the rest every 100 ms.
+A generator hears at once of the changes that its guests wait for, and of the rest every 100 ms.
 
 ## Reading the clock
 
-Each machine takes the quickest of 32 round trips to the conductor, before the run and after it.
+Each machine takes the quickest of 32 round trips to the coordinator, before the run and after it.
 The reported error is twice the worst machine's half round trip plus drift. With 24 processes on
 loopback addresses it was 0.1 ms. Real machines will give more.
 

@@ -1,7 +1,7 @@
 # Keeping the benchmark from being its own bottleneck
 
 On 64 machines of 6 cores, the documented command gave a p99 of 2.9 s and 347,000 violations. Machine 0
-had the conductor, a store member, the busiest outside server and 61 hosts. With the hosts moved off the
+had the coordinator, a store member, the busiest outside server and 61 hosts. With the hosts moved off the
 control machines by hand, the same workload gave 256 ms and 50.
 
 ## What changed
@@ -20,9 +20,9 @@ would add only 4% to the others' room, and a write waits for any stall on them.
 
 The price is that two VMs which wrongly share a public port are seen only if they call the same replica.
 
-**A moved VM is played where it runs.** It used to stay on the thread of its first host, so each of its
+**A moved VM is emulated where it runs.** It used to stay on the thread of its first host, so each of its
 frames crossed the network once more, and moves are 70% of the timed changes. Now its open connections
-travel through the conductor during its downtime, and it draws its new ones from a stream of its own.
+travel through the coordinator during its downtime, and it draws its new ones from a stream of its own.
 The danger was to lose sight of duplicates, because the two hosts of a move are no longer watched by one
 thread. So the marks of the VM's last frames travel with it, and those of later ones follow.
 

@@ -1,7 +1,7 @@
 # 4,000 hosts on 32 cores
 
 The control path is short: a write takes 3 to 4 ms, and on a machine with cores to spare a change is
-live in 8. The p99 is set by something else. At 50,000 connections a second the machine is nearly
+live in 8. The p99 is set by something else. At 50,000 connections per second the machine is nearly
 full, and every step of a change waits its turn for a core.
 
 ## Where the cores go
@@ -21,7 +21,7 @@ four runs of one build gave a p99 of 25 to 50 ms, so small differences in p99 me
 | rings to the guests ([packet-io](packet-io.md)) | 449 to 425 µs a connection; generator 3.1 to 2.4 cores | yes |
 | a generator thread for each 3,000 connections/s, not 7,000 | its lag p99 from 4.5 s to 2 ms, with the rings | yes |
 | busy hosts first, and a pace for the rest ([distribution](distribution.md)) | not separated | yes |
-| the conductor's timer, which fired 1.3 ms late | lab error removed; no gain in Meshgate | yes |
+| the coordinator's timer, which fired 1.3 ms late | lab error removed; no gain in Meshgate | yes |
 | busy agents nap for 500 µs; guests tick at 500 µs; slow lane 160 to 200 ms (db9f2c3) | 463 to 436 µs in one pair; in 12 pairs on other machines no clear gain for agents, generator -18%; set-up's median 2.0 to 2.8 ms | yes |
 | fewer pages a packet ([cold-packets](cold-packets.md)) | -4 to -5% | yes |
 | `SCHED_BATCH` for hosts | 455 to 414 µs in one pair, 414 to 449 in the next; -8% side by side in one run | yes |

@@ -1,6 +1,6 @@
 # The oracle and the traffic generator
 
-The benchmark must judge every frame of 250,000 connections a second, on up to 1,000 machines,
+The benchmark must judge every frame of 250,000 connections per second, on up to 1,000 machines,
 while it shares its cores with the agents that it measures. This is `crates/lab/guests`.
 
 The choices below were argued, not built twice, unless they give measurements.
@@ -23,23 +23,23 @@ The answering end keeps no state: its sequence numbers follow from those that it
 follows them as a strict middlebox would, through long messages and losses. The price is that a
 callee never retransmits by itself. The caller asks again, at about the moment that it would have.
 
-## What is lawful
+## What is permitted
 
 A host may hold any version from 3 s ago to the newest sent. The oracle keeps no versions. A call
 depends on a few subjects: its two VMs, a rule and their groups, and a route or a floating IP. Each has a
 short history of changes, and a verdict walks only those.
 
-This is a little more lenient than whole versions: it accepts a rule from one lawful version with
+This is a little more lenient than whole versions: it accepts a rule from one permitted version with
 a VM from another. Order is checked apart, by probes and by the agents' apply logs.
 
 One rule is stricter than the 3 s. Once another tenant has a floating IP, reaching the former holder is
-a leak, however stale a gateway may lawfully be.
+a leak, however stale a gateway may legitimately be.
 
 ## Facts come late
 
-The conductor tells most players about a change up to 100 ms after it happened. A verdict on facts
+The coordinator tells most generators about a change up to 100 ms after it happened. A verdict on facts
 that are incomplete would be wrong both ways. So guests only report what they saw, and the oracle
-holds each report until the conductor says that everything up to then has been told.
+holds each report until the coordinator says that everything up to then has been told.
 
 Most frames need not wait. The sender sets one bit when it knows that the call is allowed. It does
 so only while no fact that it has yet to hear can be 3 s old, so the bit cannot be wrong.
@@ -80,7 +80,7 @@ stand-in took 10. Such probes are now void.
 
 The real cluster showed two more. In `corvale-faults.toml` a VM moved to a host that was cut off.
 A connection's last retransmission came 30 ms after the cut was to end, before the host had caught
-up, and the oracle called that 3 s of silence. The host lawfully lacked the move, so one such drop
+up, and the oracle called that 3 s of silence. The host legitimately lacked the move, so one such drop
 no longer counts. Looking at it showed the worse mistake: a guest gave up after 10 s, so a fault of
 20 s hid any connection that it broke for good. Established TCP connections now start over until
 the fault has ended, and must then work.
@@ -104,7 +104,7 @@ for 15 s, on a machine that other work was overloading, more with each pair.
 Tick stays, because the main job is short of CPU. It adds up to 0.25 ms each time that a guest
 reads a frame, and every reported time includes that. Three pairs run one after the other were too
 noisy to tell the two apart. Waking the agents is the larger cost, and only another transport can
-remove it: `player/udp.rs` is the one file to replace.
+remove it: `generator/udp.rs` is the one file to replace.
 
 A starved generator makes false violations. At a load average of 870 its threads stalled for 13 s
 and more, and it counted 1,906 broken connections. The oracle does not excuse its own stalls, since
@@ -123,7 +123,7 @@ the load never asked the question, or an excuse was wider than its cause.
 Workload files that we cannot edit must get the new checks, at the rate that they name.
 
 - **New keys, off by default.** Nothing changes for old files, and nothing is checked in them.
-- **Extra traffic beside the mix.** Then 250,000 connections a second would no longer be that.
+- **Extra traffic beside the mix.** Then 250,000 connections per second would no longer be that.
 - **New kinds inside the existing shares.** Chosen. A denied call from the outside is one of the
   `denied`, a ping one of the datagram exchanges. Only changes of group come on top, one for four
   rule edits. MACs that differ need a key, since `same_addresses` promises that they do not.
@@ -136,7 +136,7 @@ multiplication for every 8 bytes, twice. We copy from a 2 KiB table at an offset
 number gives, and compare with `memcmp`.
 
 To measure the cost without the kernel's share, one thread played `corvale.toml`'s full fleet against
-the stand-in at 30,000 connections a second, and we summed its CPU time. Three pairs ran side by side,
+the stand-in at 30,000 connections per second, and we summed its CPU time. Three pairs ran side by side,
 at a load average of 250. Before these changes (a7ca4f0) a connection took 20.7, 24.2 and 21.7 µs, and after
 them 22.7, 22.7 and 20.6. It had 6.31 frames before, and 6.29 after.
 
@@ -169,7 +169,7 @@ data is lost, so the oracle allows just that case. [promises.md](../docs/promise
 
 ### False accusations
 
-`tests/accusations.rs` has each from both sides: the lawful history, and the nearest unlawful one.
+`tests/accusations.rs` has each from both sides: the permitted history, and the nearest forbidden one.
 
 | it said | because | now |
 |---|---|---|

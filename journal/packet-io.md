@@ -1,6 +1,6 @@
 # Moving packets in and out of an agent
 
-4,000 agents share a machine. At 50,000 connections a second each gets a packet every few
+4,000 agents share a machine. At 50,000 connections per second each gets a packet every few
 milliseconds, so nearly every packet is a wake-up of its own, with cold caches.
 
 ## How to measure on a busy machine
@@ -63,7 +63,7 @@ What would help is fewer wake-ups, not cheaper calls: at 2 packets a wake-up the
 
 ## Emulated VMs: a socket against shared memory
 
-At 4,000 hosts and 50,000 connections a second, 32 cores were full. Half of all sends and receives were
+At 4,000 hosts and 50,000 connections per second, 32 cores were full. Half of all sends and receives were
 on the emulated VMs' socket. A real VM would use vhost-user there, so I built rings (d24e0db).
 
 | design question | choice | why |
@@ -72,7 +72,7 @@ on the emulated VMs' socket. A real VM would use vhost-user there, so I built ri
 | who makes it | the guests, as sealed memory, offered on a Unix socket | a restarted agent gets a fresh one, so nothing comes twice; a file could be cut short under the agent |
 | size | 4 MiB each way, starting over when empty, the two interleaved | light traffic touches one page |
 | how a thread finds news among hundreds | one shared page of flags | looking at each ring would be a page each |
-| bells | an eventfd, only for a side that sleeps | an agent makes no call to deliver to a busy thread |
+| doorbells | an eventfd, only for a side that sleeps | an agent makes no call to deliver to a busy thread |
 
 `meshgate bench workloads/corvale.toml --vm-transport udp|ring`, in the order run within each group:
 
@@ -111,7 +111,7 @@ What did not pay, by `benchmarks/compare-agents.py`:
 
 Watching saved no wake-ups: the generator answers on a 250 µs tick, so the answer is almost never there.
 
-**The generator's threads.** At 2,400 hosts and 25,000 connections a second, four threads at 0.58 cores
+**The generator's threads.** At 2,400 hosts and 25,000 connections per second, four threads at 0.58 cores
 each ran 4.5 s late, with builds beside them. There is now one thread for each 3,000 a second, not 7,000.
 With four threads and 400 hosts, the busiest used at most 9% more CPU than the mean.
 

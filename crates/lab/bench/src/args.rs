@@ -27,7 +27,7 @@ pub struct BenchArgs {
     /// How many relays to run [default: by the number of hosts]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub relays: Option<u16>,
-    /// How many threads play this machine's guests [default: by cores and load]
+    /// How many threads emulate this machine's guests [default: by cores and load]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=32))]
     pub threads: Option<u32>,
     /// How guests reach the agents on their own machine

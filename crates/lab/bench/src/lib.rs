@@ -1,14 +1,14 @@
 //! Plays a workload against a cluster and reports on it.
 //!
-//! Every machine of a run starts its own share of the cluster, and plays its own guests and
-//! faults. Machine 0 also conducts. A run on one machine is the same, with nobody else.
+//! Every machine of a run starts its own share of the cluster, emulates its own guests and injects
+//! its own faults. Machine 0 also coordinates the run. A run on one machine works the same way.
 //!
 //! | folder | job |
 //! |---|---|
 //! | `machine` | one machine's processes, guests, faults and measurements |
-//! | `conductor` | the steps of a run, and the news of each change |
-//! | `tenancy` | the API's clients, and the check of its history |
-//! | `link` | the star between the conductor and the machines |
+//! | `coordinator` | the steps of a run, and the news of each change |
+//! | `api_driver` | the API's clients, and the check of its history |
+//! | `link` | the star between the coordinator and the machines |
 //! | `results` | from each machine's result to the [`report`] |
 
 /// A function that takes from one kind of message, and gives `None` for the others.
@@ -18,9 +18,10 @@ macro_rules! pick {
     };
 }
 
+mod api_driver;
 mod args;
 mod clock;
-mod conductor;
+mod coordinator;
 pub mod html;
 mod link;
 mod machine;
@@ -29,7 +30,6 @@ mod results;
 mod run;
 mod site;
 pub mod summary;
-mod tenancy;
 
 pub use args::{BenchArgs, MergeArgs, VmTransport};
 pub use run::{bench, merge};

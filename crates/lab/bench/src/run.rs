@@ -7,7 +7,7 @@ use meshgate_launcher::Cluster;
 use tokio::sync::SetOnce;
 
 use crate::{
-    BenchArgs, MergeArgs, conductor,
+    BenchArgs, MergeArgs, coordinator,
     link::{Down, Hub, Spoke, Up},
     machine,
     report::Verdict,
@@ -38,7 +38,8 @@ pub async fn bench(args: BenchArgs) -> Result<Verdict> {
     if site.machines() > 1 {
         tokio::time::sleep(FAREWELL).await;
     }
-    // Only the words are passed on: a broken pipe here is not a reader that has had enough.
+    // Only the error's text is passed on. A broken pipe here is a real error, and must not be taken
+    // for a reader of our output that has quit.
     verdict.map_err(|error| anyhow!("{error:#}"))
 }
 
@@ -50,7 +51,7 @@ pub async fn merge(args: MergeArgs) -> Result<Verdict> {
     Ok(report.verdict)
 }
 
-/// Machine 0 conducts as well as plays, and writes the report.
+/// Machine 0 also coordinates the run, and writes the report.
 async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     let (hub, reports, spoke) = Hub::open(site)?;
     let play = async {
@@ -59,7 +60,7 @@ async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     };
     let run = async {
         let (results, ()) =
-            tokio::try_join!(conductor::conduct(site, &hub, reports, cluster), play)?;
+            tokio::try_join!(coordinator::coordinate(site, &hub, reports, cluster), play)?;
         results[0].save(&site.args.out)?;
         let report = results::merge(results)?;
         results::publish(&report, &site.args.out)?;

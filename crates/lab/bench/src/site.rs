@@ -81,7 +81,7 @@ impl Site {
         self.layout.machines().len()
     }
 
-    /// Where the conductor listens.
+    /// Where the coordinator listens.
     pub fn hub_address(&self) -> Result<SocketAddr> {
         self.layout.lab_address(0, 0).context("--ports is too narrow")
     }

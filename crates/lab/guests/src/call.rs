@@ -1,4 +1,4 @@
-//! The few words that every part of a player shares.
+//! Types that every part of the generator uses.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -48,7 +48,7 @@ impl Party {
     }
 }
 
-/// Who calls whom, and how: all that decides whether a connection is allowed.
+/// A connection's two ends, protocol and port: all that decides whether it is allowed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub caller: Party,

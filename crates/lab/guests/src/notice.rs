@@ -1,4 +1,4 @@
-//! The facts that the conductor tells players.
+//! The messages with which the coordinator tells each generator what became of changes and faults.
 
 use meshgate_workload::{ChangeIx, HostIx, Micros, VmIx};
 use serde::{Deserialize, Serialize};
@@ -7,30 +7,30 @@ use uuid::Uuid;
 /// One fact. Notices about one change must come in order. Repeating the latest is harmless.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
-    /// The port of a VM that boots. Only its [players](crate::Seating::players_of_vm) need it,
-    /// before [`Step::Saved`].
+    /// The port of a VM that boots. Only its [generators](crate::ShardMap::generators_of_vm) need
+    /// it, before [`Step::Saved`].
     Port {
         /// The VM.
         vm: VmIx,
         /// Its port's id.
         port: Uuid,
     },
-    /// A step of a change. Its [players](crate::Seating::players_of) need it at once, the rest
-    /// before the next [`Notice::Complete`] that covers it.
+    /// A step of a change. Its [generators](crate::ShardMap::generators_of) need it at once, the
+    /// rest before the next [`Notice::Complete`] that covers it.
     Change {
         /// Which change.
         change: ChangeIx,
         /// What happened.
         step: Step,
-        /// When, on the conductor's clock.
+        /// When, on the coordinator's clock.
         at: Micros,
     },
-    /// What travels with a VM that moves to another thread or machine. One player
-    /// [posts](crate::Post) it for another.
+    /// The state of a VM that moves to another thread or machine. The generator that it leaves
+    /// [posts](crate::Post) it to the one that takes it over.
     Migration {
         /// The thread that it is for, numbered across the whole run.
         shard: u32,
-        /// Only players can read it.
+        /// Only generators can read it.
         state: Vec<u8>,
     },
     /// A fault is about to be inflicted.
@@ -49,8 +49,8 @@ pub enum Notice {
         /// When.
         at: Micros,
     },
-    /// Everything that happened up to this time has been told. Verdicts wait for it, so send one
-    /// about every 100 ms.
+    /// A watermark: every notice up to this time has been sent. The oracle waits for it before it
+    /// judges, so send one about every 100 ms.
     Complete {
         /// The time.
         through: Micros,
@@ -62,8 +62,9 @@ pub enum Notice {
 /// A call whose outcome is unknown needs no notice: the change stays [`Sent`](Self::Sent).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Step {
-    /// The call is leaving: the first, or a retry after a refusal. For a move it is told ahead of
-    /// time, once the new binding is prepared, and says when the VM is to resume on its new host.
+    /// The API call is being sent, for the first time or again after a refusal. For a move this
+    /// notice comes early, once the new binding is prepared, and gives the time at which the VM is
+    /// to resume on its new host.
     Sent,
     /// It was acknowledged. A booting VM starts. For a move, this is the activation.
     Saved,

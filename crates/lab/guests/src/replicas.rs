@@ -1,5 +1,5 @@
 //! A busy outside server has several addresses, as it would behind DNS, so that no one thread or
-//! machine must play all of its traffic.
+//! machine must carry all of its traffic.
 //!
 //! A VM always calls the same replica. It therefore needs as many NAT ports for that server as it
 //! would with a single address.
@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use meshgate_workload::Plan;
 
-/// A replica gets at most about this many connections a second: a sixth of a thread's load.
+/// A replica gets at most about this many connections per second: a sixth of a thread's load.
 const CONNECTIONS_PER_REPLICA_S: f64 = 500.0;
 const MAX_REPLICAS: u32 = 64;
 
@@ -51,16 +51,18 @@ impl Replicas {
 mod tests {
     use std::collections::BTreeSet;
 
-    use crate::{Seating, call::Party, tests::plan};
+    use crate::{ShardMap, call::Party, tests::plan};
 
     #[test]
     fn the_busiest_server_is_played_on_many_machines_and_none_without_hosts() {
         let machines_of_busiest = |rate| {
             let plan = plan("", &[rate, "traffic.outside_servers=1000"]);
             let threads: Vec<_> = (0..15).map(|machine| if machine < 3 { 0 } else { 2 }).collect();
-            let seating = Seating::new(&plan, &Vec::from_iter(3..15), &threads);
-            let replicas = (0..200).map(|vm| seating.replica(0, Party::Vm(vm)));
-            replicas.map(|it| seating.player_of(seating.home(&plan, it))).collect::<BTreeSet<_>>()
+            let shard_map = ShardMap::new(&plan, &Vec::from_iter(3..15), &threads);
+            let replicas = (0..200).map(|vm| shard_map.replica(0, Party::Vm(vm)));
+            replicas
+                .map(|it| shard_map.generator_of(shard_map.home(&plan, it)))
+                .collect::<BTreeSet<_>>()
         };
         assert_eq!(machines_of_busiest("traffic.connections_per_s=1000"), [3].into());
         let spread = machines_of_busiest("traffic.connections_per_s=250000");

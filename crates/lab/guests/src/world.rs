@@ -9,10 +9,10 @@ use foldhash::HashMap;
 use meshgate_workload::{Action, ChangeIx, FloatingIx, Path, Plan, TenantIx, VmIx};
 
 use crate::{
-    Seating,
+    ShardMap,
     call::{Call, MILLISECOND, Party, Time},
     packet::Mark,
-    seating::ShardIx,
+    shard_map::ShardIx,
 };
 
 /// Something that changes happen to.
@@ -33,7 +33,7 @@ pub(crate) enum Subject {
 
 pub(crate) struct World {
     pub plan: Arc<Plan>,
-    pub seating: Seating,
+    pub shard_map: ShardMap,
     pub warm_at: Time,
     pub end_at: Time,
     histories: HashMap<Subject, Vec<ChangeIx>>,
@@ -41,7 +41,7 @@ pub(crate) struct World {
 }
 
 impl World {
-    pub fn new(plan: Arc<Plan>, seating: Seating) -> Self {
+    pub fn new(plan: Arc<Plan>, shard_map: ShardMap) -> Self {
         let mut histories = HashMap::<_, Vec<_>>::default();
         for (index, change) in (0..).zip(&plan.changes) {
             let mut note = |subject| histories.entry(subject).or_default().push(index);
@@ -72,7 +72,7 @@ impl World {
         }
         let floating = plan.floating_ips.iter().map(|floating| floating.address).zip(0..).collect();
         let (warm_at, end_at) = (plan.warm_at as Time, plan.end_at as Time);
-        Self { plan, seating, warm_at, end_at, histories, floating }
+        Self { plan, shard_map, warm_at, end_at, histories, floating }
     }
 
     /// The changes that are planned for it, in order.
@@ -104,14 +104,14 @@ impl World {
     pub fn knows(&self, party: Party) -> bool {
         match party {
             Party::Vm(vm) => (vm as usize) < self.plan.vms.len(),
-            Party::Server(server) => server < self.seating.servers(),
+            Party::Server(server) => server < self.shard_map.servers(),
         }
     }
 
     pub fn address(&self, party: Party) -> Ipv4Addr {
         match party {
             Party::Vm(vm) => self.plan.vm(vm).address,
-            Party::Server(server) => self.seating.server_address(server),
+            Party::Server(server) => self.shard_map.server_address(server),
         }
     }
 
@@ -120,7 +120,7 @@ impl World {
     }
 
     pub fn home(&self, party: Party) -> ShardIx {
-        self.seating.home(&self.plan, party)
+        self.shard_map.home(&self.plan, party)
     }
 
     /// Numbers a VM's placements, so that a frame can say which one it came from.
@@ -138,14 +138,14 @@ impl World {
         let behind = usize::from((due as u8).wrapping_sub(mark.placement));
         let latest = due.checked_sub(behind + 1).map(|nth| plan.change(history[nth]).action);
         match latest {
-            Some(Action::Move { to, .. }) => self.seating.shard_of_host(to),
+            Some(Action::Move { to, .. }) => self.shard_map.shard_of_host(to),
             _ => self.home(sender),
         }
     }
 
     /// The call that one of a change's probes makes.
     pub fn call_on(&self, path: Path, change: ChangeIx) -> Call {
-        let [caller, callee] = [path.from, path.to].map(|end| self.seating.party_at(end, change));
+        let [caller, callee] = [path.from, path.to].map(|end| self.shard_map.party_at(end, change));
         let address = path.via.unwrap_or_else(|| self.address(callee));
         let dialled = SocketAddrV4::new(address, path.port);
         Call { caller, callee, dialled, protocol: path.protocol }

@@ -19,7 +19,7 @@ const NETWORKS: usize = 8;
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 1, 0);
 /// For how long all claims go for the same address.
 const RACE: Duration = Duration::from_millis(100);
-const SETTLE_PATIENCE: Duration = Duration::from_secs(30);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LONGEST_THINK_MS: u64 = 20;
 
 pub struct Objects {
@@ -125,7 +125,7 @@ impl Objects {
         let outcome = match manner {
             Manner::Once(timeout) => self.api.with_timeout(timeout).attempt(server, &request).await,
             Manner::Settled(timeout) => {
-                self.api.with_timeout(timeout).settle(server, &request, SETTLE_PATIENCE).await
+                self.api.with_timeout(timeout).settle(server, &request, SETTLE_TIMEOUT).await
             }
         };
         operation.returned_ns = self.origin.elapsed().as_nanos();

@@ -144,7 +144,7 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
             }
             Source::Tunnel => self.ready.tunnel = true,
             Source::RingSocket => self.ready.ring_socket = true,
-            Source::RingBell => {}
+            Source::RingDoorbell => {}
             source if self.ready.edge.contains(&source) => {}
             source => self.ready.edge.push(source),
         }

@@ -1,6 +1,6 @@
 //! One page on which agents flag their rings, so that a thread with hundreds need not look at each.
 //!
-//! Word 0 is not zero if the thread wants its bell rung. A bit for each slot follows.
+//! Word 0 is not zero if the thread wants its doorbell rung. A bit for each slot follows.
 
 use std::{
     fs::File,
@@ -11,17 +11,18 @@ use std::{
 
 use meshgate_sys::MappedWords;
 
-use crate::memory::{self, Bell};
+use crate::memory::{self, Doorbell};
 
 const WORDS: usize = 512;
-const WANTS_BELL: usize = 0;
+const WANTS_DOORBELL: usize = 0;
 const WORD_BITS: usize = u64::BITS as usize;
 
-/// Tells one thread of guests which of its rings have datagrams. As a file, it is the thread's bell.
+/// Tells one thread of guests which of its rings have datagrams. As a file, it is the thread's
+/// doorbell.
 pub struct Board {
     pub(crate) file: File,
     words: MappedWords,
-    bell: Bell,
+    doorbell: Doorbell,
     slots: usize,
 }
 
@@ -32,7 +33,7 @@ impl Board {
     /// A board for rings numbered below `slots`.
     pub fn new(slots: usize) -> io::Result<Self> {
         let file = memory::create(WORDS)?;
-        Ok(Self { words: memory::map(&file, WORDS)?, file, bell: Bell::new()?, slots })
+        Ok(Self { words: memory::map(&file, WORDS)?, file, doorbell: Doorbell::new()?, slots })
     }
 
     /// Lowers every flag, and gives `each` the slots that had one.
@@ -46,13 +47,13 @@ impl Board {
         }
     }
 
-    /// Calls `sleep` with the bell armed, unless a flag is up. `sleep` says whether it rang.
+    /// Calls `sleep` with the doorbell armed, unless a flag is up. `sleep` says whether it rang.
     pub fn wait(&self, sleep: impl FnOnce() -> bool) {
-        self.words[WANTS_BELL].store(1, SeqCst);
+        self.words[WANTS_DOORBELL].store(1, SeqCst);
         let rang = self.flags().all(|word| word.load(SeqCst) == 0) && sleep();
-        self.words[WANTS_BELL].store(0, SeqCst);
+        self.words[WANTS_DOORBELL].store(0, SeqCst);
         if rang {
-            self.bell.silence();
+            self.doorbell.silence();
         }
     }
 
@@ -63,30 +64,30 @@ impl Board {
 
 impl AsFd for Board {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.bell.as_fd()
+        self.doorbell.as_fd()
     }
 }
 
 /// One agent's place on a board.
 pub(crate) struct Flag {
     words: MappedWords,
-    bell: Bell,
+    doorbell: Doorbell,
     slot: usize,
 }
 
 impl Flag {
-    pub fn map(board: &File, bell: Bell, slot: usize) -> io::Result<Self> {
+    pub fn map(board: &File, doorbell: Doorbell, slot: usize) -> io::Result<Self> {
         if slot >= Board::MAX_SLOTS {
             return Err(io::Error::other("the slot is beyond the board"));
         }
-        Ok(Self { words: memory::map(board, WORDS)?, bell, slot })
+        Ok(Self { words: memory::map(board, WORDS)?, doorbell, slot })
     }
 
     pub fn raise(&self) {
         self.words[1 + self.slot / WORD_BITS].fetch_or(1 << (self.slot % WORD_BITS), SeqCst);
         // It is left set: an agent that cleared it and was then killed would silence the others.
-        if self.words[WANTS_BELL].load(SeqCst) != 0 {
-            self.bell.ring();
+        if self.words[WANTS_DOORBELL].load(SeqCst) != 0 {
+            self.doorbell.ring();
         }
     }
 }

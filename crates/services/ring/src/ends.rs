@@ -12,7 +12,7 @@ use std::{
 
 use crate::{
     board::{Board, Flag},
-    memory::{self, Bell},
+    memory::{self, Doorbell},
     offer::Offer,
     rings::{self, Rings, Way},
 };
@@ -20,7 +20,7 @@ use crate::{
 /// The guests' end.
 pub struct GuestEnd {
     rings: Rings,
-    agent_bell: Bell,
+    agent_doorbell: Doorbell,
 }
 
 impl GuestEnd {
@@ -31,11 +31,11 @@ impl GuestEnd {
         board: &Board,
         slot: usize,
     ) -> io::Result<Self> {
-        let (file, agent_bell) = (memory::create(rings::WORDS)?, Bell::new()?);
+        let (file, agent_doorbell) = (memory::create(rings::WORDS)?, Doorbell::new()?);
         let rings = Rings::map(&file)?;
-        let files = [file.as_fd(), agent_bell.as_fd(), board.file.as_fd(), board.as_fd()];
+        let files = [file.as_fd(), agent_doorbell.as_fd(), board.file.as_fd(), board.as_fd()];
         Offer { address, slot, files }.send(connection)?;
-        Ok(Self { rings, agent_bell })
+        Ok(Self { rings, agent_doorbell })
     }
 
     /// Returns `false` if there is no room.
@@ -45,8 +45,8 @@ impl GuestEnd {
 
     /// Wakes the agent if it sleeps.
     pub fn flush(&self) {
-        if self.rings.wants_bell().swap(0, SeqCst) != 0 {
-            self.agent_bell.ring();
+        if self.rings.wants_doorbell().swap(0, SeqCst) != 0 {
+            self.agent_doorbell.ring();
         }
     }
 
@@ -56,12 +56,13 @@ impl GuestEnd {
     }
 }
 
-/// The agent's end. As a file, it is the agent's bell, which is never read: watch it edge-triggered.
+/// The agent's end. As a file, it is the agent's doorbell, which is never read: watch it
+/// edge-triggered.
 pub struct AgentEnd {
     address: SocketAddr,
     rings: Rings,
     flag: Flag,
-    bell: Bell,
+    doorbell: Doorbell,
     has_sent: bool,
 }
 
@@ -69,11 +70,11 @@ impl AgentEnd {
     /// Takes the rings that are offered on a connection. Fails with `WouldBlock` until they are.
     pub fn accept(connection: &UnixStream) -> io::Result<Self> {
         let Offer { address, slot, files } = Offer::receive(connection)?;
-        let [rings, bell, board, guest_bell] = files;
-        rustix::io::ioctl_fionbio(&guest_bell, true)?;
-        let flag = Flag::map(&board.into(), Bell(guest_bell), slot)?;
+        let [rings, doorbell, board, guest_doorbell] = files;
+        rustix::io::ioctl_fionbio(&guest_doorbell, true)?;
+        let flag = Flag::map(&board.into(), Doorbell(guest_doorbell), slot)?;
         let rings = Rings::map(&rings.into())?;
-        Ok(Self { address, rings, flag, bell: Bell(bell), has_sent: false })
+        Ok(Self { address, rings, flag, doorbell: Doorbell(doorbell), has_sent: false })
     }
 
     /// The UDP address that the rings stand in for.
@@ -99,18 +100,18 @@ impl AgentEnd {
         self.rings.pop(Way::ToAgent, datagram)
     }
 
-    /// Asks for the bell, and returns whether the agent may sleep until it rings.
+    /// Asks for the doorbell, and returns whether the agent may sleep until it rings.
     pub fn arm(&self) -> bool {
-        if self.rings.is_empty(Way::ToAgent) && self.rings.wants_bell().load(SeqCst) == 0 {
-            self.rings.wants_bell().store(1, SeqCst);
+        if self.rings.is_empty(Way::ToAgent) && self.rings.wants_doorbell().load(SeqCst) == 0 {
+            self.rings.wants_doorbell().store(1, SeqCst);
         }
-        self.rings.is_empty(Way::ToAgent) && self.rings.wants_bell().load(SeqCst) != 0
+        self.rings.is_empty(Way::ToAgent) && self.rings.wants_doorbell().load(SeqCst) != 0
     }
 }
 
 impl AsFd for AgentEnd {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.bell.as_fd()
+        self.doorbell.as_fd()
     }
 }
 
@@ -120,8 +121,8 @@ mod tests {
 
     use super::*;
 
-    fn rang(bell: impl AsFd) -> bool {
-        rustix::io::read(bell, &mut [0; 8]).is_ok()
+    fn rang(doorbell: impl AsFd) -> bool {
+        rustix::io::read(doorbell, &mut [0; 8]).is_ok()
     }
 
     fn pair(board: &Board, slot: usize) -> (GuestEnd, io::Result<AgentEnd>) {

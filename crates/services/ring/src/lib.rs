@@ -13,7 +13,7 @@
 //! offer      the one message on the Unix socket
 //! rings      the two queues
 //! board      which of a thread's many rings have news
-//! memory     sealed memory, and bells
+//! memory     sealed memory, and doorbells
 //! ```
 
 mod board;

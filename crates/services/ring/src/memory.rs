@@ -1,4 +1,4 @@
-//! What two processes share: memory, and bells to wake each other.
+//! What two processes share: memory, and doorbells to wake each other.
 
 use std::{
     fs::File,
@@ -33,15 +33,15 @@ pub fn map(file: &File, words: usize) -> io::Result<MappedWords> {
 }
 
 /// An eventfd.
-pub struct Bell(pub OwnedFd);
+pub struct Doorbell(pub OwnedFd);
 
-impl Bell {
+impl Doorbell {
     pub fn new() -> io::Result<Self> {
         Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
     }
 
     pub fn ring(&self) {
-        // It fails only if the bell has rung 2^64 times unheard.
+        // It fails only if the doorbell has rung 2^64 times unheard.
         _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
@@ -50,7 +50,7 @@ impl Bell {
     }
 }
 
-impl AsFd for Bell {
+impl AsFd for Doorbell {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }

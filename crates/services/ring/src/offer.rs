@@ -24,7 +24,7 @@ pub struct Offer<F> {
     pub address: SocketAddr,
     /// Their place on the board.
     pub slot: usize,
-    /// The rings, the agent's bell, the board, and the guests' bell.
+    /// The rings, the agent's doorbell, the board, and the guests' doorbell.
     pub files: [F; FILES],
 }
 

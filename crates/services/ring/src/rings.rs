@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! word 0, 1   each ring's cursors: the writer's in the high half, the reader's in the low
-//! word 2      not zero if the agent wants its bell rung
+//! word 2      not zero if the agent wants its doorbell rung
 //! word 8...   blocks; a datagram is a word with its length, then its bytes, padded to a word
 //! ```
 
@@ -26,7 +26,7 @@ use crate::memory::{self, WORD_BYTES};
 const RING_WORDS: u32 = 1 << 19;
 const BLOCK_WORDS: usize = 128;
 const HEADER_WORDS: usize = 8;
-const WANTS_BELL: usize = 2;
+const WANTS_DOORBELL: usize = 2;
 const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
 pub const WORDS: usize = HEADER_WORDS + 2 * RING_WORDS as usize;
 
@@ -98,8 +98,8 @@ impl Rings {
 
     /// The agent sets it and then looks at its ring; the guests push and then take it. So one of
     /// the two always sees the other.
-    pub fn wants_bell(&self) -> &AtomicU64 {
-        &self.0[WANTS_BELL]
+    pub fn wants_doorbell(&self) -> &AtomicU64 {
+        &self.0[WANTS_DOORBELL]
     }
 
     fn cursors(&self, way: Way) -> (u32, u32) {

@@ -1,4 +1,4 @@
-//! The conductor's end of the link.
+//! The coordinator's end of the link.
 
 use std::{
     sync::Arc,
@@ -20,7 +20,7 @@ use crate::site::Site;
 /// All machines may connect in the same moment.
 const BACKLOG: u32 = 4096;
 /// How long the slowest machine may take over one step of starting or finishing.
-const STEP_PATIENCE: Duration = Duration::from_secs(300);
+const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Speaks to every machine.
 pub(crate) struct Hub {
@@ -129,7 +129,7 @@ impl Hub {
         }
         let mut others = self.others.lock();
         match others.get_mut(machine) {
-            Some(seat @ None) if machine > 0 => *seat = Some(writer.clone()),
+            Some(slot @ None) if machine > 0 => *slot = Some(writer.clone()),
             _ => return Err("another machine has the same --machine"),
         }
         if others.iter().skip(1).all(Option::is_some) {
@@ -154,7 +154,7 @@ impl Reports {
         step: &str,
         pick: impl Fn(Up) -> Option<T>,
     ) -> Result<Vec<T>> {
-        let deadline = Instant::now() + STEP_PATIENCE;
+        let deadline = Instant::now() + STEP_TIMEOUT;
         let mut said: Vec<_> = (0..self.machines).map(|_| None).collect();
         while let Some(missing) = said.iter().position(Option::is_none) {
             let next = tokio::time::timeout_at(deadline.into(), self.next()).await;

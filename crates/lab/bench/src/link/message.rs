@@ -8,19 +8,19 @@ use uuid::Uuid;
 
 use crate::{report::Verdict, results::MachineResult};
 
-/// From a machine to the conductor.
+/// From a machine to the coordinator.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
     /// The first message on a connection.
     Hello { machine: usize, fingerprint: u64 },
-    /// Its agents are in service, and it will play its guests on this many threads.
+    /// Its agents are in service, and it will emulate its guests on this many threads.
     Started { threads: u32 },
     /// What time is it?
     Ping,
     /// Its guests are attached, and it knows the time.
     Attached,
     /// How it is doing.
-    Pulse(Pulse),
+    Heartbeat(Heartbeat),
     /// It has undone its part of a fault.
     FaultOver { fault: u32, at: Micros },
     /// One of its guests has something for another machine's.
@@ -31,19 +31,19 @@ pub(crate) enum Up {
     Failed(String),
 }
 
-/// From the conductor to a machine.
+/// From the coordinator to a machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
     /// Every object exists. These are all machines' threads, and the ports of this one's VMs.
     Loaded { threads: Vec<u32>, ports: Vec<(VmIx, Uuid)> },
-    /// The conductor's time, since the link opened.
+    /// The coordinator's time, since the link opened.
     Pong(Micros),
-    /// The warm-up starts at this time of the conductor's.
+    /// The warm-up starts at this time of the coordinator's.
     Origin(Micros),
     /// What became of changes and faults.
     Notices(Vec<Notice>),
     /// What a fault's description refers to.
-    Sighting { fault: u32, seen: Sighting },
+    Observation { fault: u32, seen: Observation },
     /// Nothing is in flight anywhere.
     Ended(Ending),
     /// What the merged results show.
@@ -54,7 +54,7 @@ pub(crate) enum Down {
 
 /// A machine's running totals.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Pulse {
+pub(crate) struct Heartbeat {
     pub offered: u64,
     pub completed: u64,
     pub retried: u64,
@@ -65,9 +65,9 @@ pub(crate) struct Pulse {
     pub by_agent: Vec<(HostIx, u64)>,
 }
 
-/// What only the running fleet can tell.
+/// What decides a fault's victims, and is known only at run time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Sighting {
+pub(crate) enum Observation {
     /// These agents have carried the most connections.
     Busiest(Vec<HostIx>),
     /// This member leads the store.

@@ -1,4 +1,4 @@
-//! The star between the conductor and the machines.
+//! The TCP connections between the coordinator (the hub) and each machine (a spoke).
 //!
 //! It carries facts: what the API answered, what time it is, how far everyone has come. It carries
 //! no commands. What a machine starts, sends and kills follows from its own copy of the workload.
@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 pub(crate) use hub::{Hub, Reports};
-pub(crate) use message::{Ack, Down, Ending, Pulse, Sighting, Span, Up};
+pub(crate) use message::{Ack, Down, Ending, Heartbeat, Observation, Span, Up};
 use serde::{Serialize, de::DeserializeOwned};
 pub(crate) use spoke::{Inbox, Spoke};
 use tokio::{

@@ -7,26 +7,26 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use meshgate_guests::{Player, Post};
+use meshgate_guests::{Generator, Post};
 use tokio::{
     io::BufReader,
     net::TcpStream,
     sync::{Mutex, mpsc, watch},
 };
 
-use super::{Down, Sighting, Up, encode, receive, spawn_writer};
+use super::{Down, Observation, Up, encode, receive, spawn_writer};
 use crate::site::Site;
 
 /// How long machine 0 may take to be started.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(300);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(300);
 const CONNECT_PAUSE: Duration = Duration::from_millis(250);
 /// The quickest of this many round trips sets the clock.
 const PINGS: usize = 32;
 
-/// Sorts what the conductor says by who waits for it.
+/// Sorts what the coordinator says by who waits for it.
 pub(crate) struct Inbox {
-    player: OnceLock<Arc<Player>>,
-    sightings: watch::Sender<BTreeMap<u32, Sighting>>,
+    generator: OnceLock<Arc<Generator>>,
+    observations: watch::Sender<BTreeMap<u32, Observation>>,
     failure: watch::Sender<Option<String>>,
     steps: mpsc::UnboundedSender<Down>,
 }
@@ -35,12 +35,12 @@ impl Inbox {
     pub(super) fn deliver(&self, message: Down) {
         match message {
             Down::Notices(notices) => {
-                if let Some(player) = self.player.get() {
-                    notices.iter().for_each(|notice| player.notify(notice));
+                if let Some(generator) = self.generator.get() {
+                    notices.iter().for_each(|notice| generator.notify(notice));
                 }
             }
-            Down::Sighting { fault, seen } => {
-                self.sightings.send_modify(|all| _ = all.insert(fault, seen));
+            Down::Observation { fault, seen } => {
+                self.observations.send_modify(|all| _ = all.insert(fault, seen));
             }
             Down::Failed(reason) => _ = self.failure.send_replace(Some(reason)),
             step => _ = self.steps.send(step),
@@ -48,7 +48,7 @@ impl Inbox {
     }
 }
 
-/// Speaks to the conductor.
+/// Speaks to the coordinator.
 pub(crate) struct Spoke {
     pub(super) inbox: Arc<Inbox>,
     steps: Mutex<mpsc::UnboundedReceiver<Down>>,
@@ -57,7 +57,7 @@ pub(crate) struct Spoke {
     epoch: Option<Instant>,
 }
 
-/// When the conductor's clock read 0, on this machine's.
+/// When the coordinator's clock read 0, on this machine's.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Epoch {
     pub at: Instant,
@@ -68,8 +68,8 @@ pub(crate) struct Epoch {
 impl Spoke {
     fn new(send: impl Fn(Up) + Send + Sync + 'static, epoch: Option<Instant>) -> Self {
         let (steps, queue) = mpsc::unbounded_channel();
-        let (sightings, failure) = Default::default();
-        let inbox = Arc::new(Inbox { player: OnceLock::new(), sightings, failure, steps });
+        let (observations, failure) = Default::default();
+        let inbox = Arc::new(Inbox { generator: OnceLock::new(), observations, failure, steps });
         Self { inbox, steps: Mutex::new(queue), send: Arc::new(send), epoch }
     }
 
@@ -79,7 +79,7 @@ impl Spoke {
 
     /// Machines may be started in any order, so this waits for machine 0.
     pub async fn connect(site: &Site) -> Result<Self> {
-        let (address, deadline) = (site.hub_address()?, Instant::now() + CONNECT_PATIENCE);
+        let (address, deadline) = (site.hub_address()?, Instant::now() + CONNECT_TIMEOUT);
         let stream = loop {
             match TcpStream::connect(address).await {
                 Ok(stream) => break stream,
@@ -114,15 +114,15 @@ impl Spoke {
         (self.send)(message);
     }
 
-    /// How this machine's guests reach those of others: by way of the conductor.
+    /// How this machine's guests reach those of others: by way of the coordinator.
     pub fn post(&self) -> Post {
         let send = self.send.clone();
-        Arc::new(move |player, notice| send(Up::Forward { machine: player as usize, notice }))
+        Arc::new(move |generator, notice| send(Up::Forward { machine: generator as usize, notice }))
     }
 
-    /// From now on notices go straight to `player`.
-    pub fn seat(&self, player: Arc<Player>) {
-        let _ = self.inbox.player.set(player);
+    /// From now on notices go straight to `generator`.
+    pub fn deliver_to(&self, generator: Arc<Generator>) {
+        let _ = self.inbox.generator.set(generator);
     }
 
     /// Waits for the next step of the run, which must be one that `pick` takes.
@@ -132,9 +132,9 @@ impl Spoke {
     }
 
     /// Waits to hear what a fault's description refers to.
-    pub async fn sighting(&self, fault: u32) -> Option<Sighting> {
-        let mut sightings = self.inbox.sightings.subscribe();
-        sightings.wait_for(|all| all.contains_key(&fault)).await.ok()?.get(&fault).cloned()
+    pub async fn observation(&self, fault: u32) -> Option<Observation> {
+        let mut observations = self.inbox.observations.subscribe();
+        observations.wait_for(|all| all.contains_key(&fault)).await.ok()?.get(&fault).cloned()
     }
 
     /// Waits until the run has failed elsewhere, and says why.

@@ -6,13 +6,13 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use meshgate_launcher::{self as launcher, Cluster, ProcessId, Role};
 use meshgate_workload::{
-    Fault, Harm, Victims,
+    Fault, FaultKind, Victims,
     spec::{Disk, Target},
 };
 
 use crate::{
     clock::Clock,
-    link::{Sighting, Span, Spoke, Up},
+    link::{Observation, Span, Spoke, Up},
     site::Site,
 };
 
@@ -30,7 +30,7 @@ pub(super) async fn inflict_all(
     clock: Clock,
 ) -> Result<Vec<Downtime>> {
     let faults = &site.plan.faults;
-    let aged = faults.iter().filter(|fault| fault.harm == Harm::Kill(Disk::Old));
+    let aged = faults.iter().filter(|fault| fault.kind == FaultKind::Kill(Disk::Old));
     let mut aged: Vec<_> = aged.flat_map(|fault| possible_victims(site, &fault.victims)).collect();
     aged.sort();
     aged.dedup();
@@ -42,12 +42,12 @@ pub(super) async fn inflict_all(
         let victims = victims(site, spoke, index, &planned.victims).await;
         let began = clock.now();
         let done =
-            inflict(cluster, planned.harm, victims.clone(), clock.instant(planned.until)).await;
+            inflict(cluster, planned.kind, victims.clone(), clock.instant(planned.until)).await;
         done.with_context(|| format!("cannot inflict fault {index}"))?;
         let ended = clock.now();
         spoke.say(Up::FaultOver { fault: index, at: ended });
-        let victims = if matches!(planned.harm, Harm::Lose(_)) { Vec::new() } else { victims };
-        let lost_disk = matches!(planned.harm, Harm::Kill(Disk::Empty | Disk::Old));
+        let victims = if matches!(planned.kind, FaultKind::Lose(_)) { Vec::new() } else { victims };
+        let lost_disk = matches!(planned.kind, FaultKind::Kill(Disk::Empty | Disk::Old));
         Ok(Downtime { victims, span: (began, ended), lost_disk })
     };
     try_join_all((0..).zip(faults).map(&play)).await
@@ -57,11 +57,11 @@ async fn victims(site: &Site, spoke: &Spoke, fault: u32, planned: &Victims) -> V
     if !matches!(planned, Victims::Busiest { .. } | Victims::Control(Target::StoreLeader)) {
         return possible_victims(site, planned);
     }
-    match spoke.sighting(fault).await {
-        Some(Sighting::Busiest(agents)) => {
+    match spoke.observation(fault).await {
+        Some(Observation::Busiest(agents)) => {
             agents.into_iter().map(|agent| site.process_of(agent)).collect()
         }
-        Some(Sighting::Leader(member)) => vec![Role::Store.at(member)],
+        Some(Observation::Leader(member)) => vec![Role::Store.at(member)],
         None => Vec::new(),
     }
 }
@@ -89,13 +89,13 @@ fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
 
 async fn inflict(
     cluster: &Cluster,
-    harm: Harm,
+    kind: FaultKind,
     victims: Vec<ProcessId>,
     until: Instant,
 ) -> Result<()> {
-    let fault = match harm {
-        Harm::Slow(factor) => return cluster.slow(victims, factor, until).await,
-        Harm::Kill(disk) => {
+    let fault = match kind {
+        FaultKind::Slow(factor) => return cluster.slow(victims, factor, until).await,
+        FaultKind::Kill(disk) => {
             let disk = match disk {
                 Disk::Kept => launcher::Disk::Kept,
                 Disk::Empty => launcher::Disk::Empty,
@@ -103,9 +103,9 @@ async fn inflict(
             };
             launcher::Fault::Kill { victims, disk }
         }
-        Harm::Pause => launcher::Fault::Pause { victims },
-        Harm::Cut => launcher::Fault::Cut { victims },
-        Harm::Lose(share) => launcher::Fault::Lose { share },
+        FaultKind::Pause => launcher::Fault::Pause { victims },
+        FaultKind::Cut => launcher::Fault::Cut { victims },
+        FaultKind::Lose(share) => launcher::Fault::Lose { share },
     };
     cluster.begin(&fault).await?;
     tokio::time::sleep_until(until.into()).await;

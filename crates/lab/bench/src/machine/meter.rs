@@ -40,7 +40,7 @@ pub(super) async fn cpu_use(plan: &Plan, cluster: &Cluster, clock: Clock) -> Res
         let spent = roles.chain([(GENERATOR, own)]);
         *reading =
             spent.map(|(name, time)| (name.to_owned(), time.as_micros() as Micros)).collect();
-        cluster.favour_busy_hosts().await?;
+        cluster.prioritise_busy_hosts().await?;
     }
     let between = |from, until| rise(&readings[&from], &readings[&until]);
     Ok(CpuUse {

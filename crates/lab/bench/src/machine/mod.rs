@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub(crate) use applies::{Applied, Applies};
-use meshgate_guests::{Config, Crossings, Player, PlayerIx, Seating};
+use meshgate_guests::{Config, Generator, GeneratorIx, ShardMap, TunnelHops};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND, Victims};
 pub(crate) use meter::{CpuUse, Footprint, GENERATOR, SystemLoad};
@@ -25,20 +25,20 @@ pub(crate) use underlay::RoundTrips;
 use self::faults::Downtime;
 use crate::{
     clock::Clock,
-    link::{Down, Ending, Pulse, Spoke, Up},
+    link::{Down, Ending, Heartbeat, Spoke, Up},
     results::MachineResult,
     site::Site,
 };
 
-const PULSE_PERIOD: Duration = Duration::from_millis(500);
-/// How long before a fault that hits the busiest a pulse says who is busy.
+const HEARTBEAT_PERIOD: Duration = Duration::from_millis(500);
+/// How long before a fault that hits the busiest agents the heartbeats say which those are.
 const BUSIEST_NOTICE: Micros = 2 * SECOND;
 
-/// Who plays which guest, given each machine's number of threads.
-pub(crate) fn seating(site: &Site, threads: &[u32]) -> Seating {
+/// The shard map, given each machine's number of threads.
+pub(crate) fn shard_map(site: &Site, threads: &[u32]) -> ShardMap {
     let hosts = site.layout.of_role(Role::Host).iter();
-    let players: Vec<_> = hosts.map(|place| place.machine as PlayerIx).collect();
-    Seating::new(&site.plan, &players, threads).balanced(&site.loads)
+    let generators: Vec<_> = hosts.map(|place| place.machine as GeneratorIx).collect();
+    ShardMap::new(&site.plan, &generators, threads).balanced(&site.loads)
 }
 
 /// Plays this machine's share. `cluster` is set as soon as its processes run.
@@ -51,14 +51,14 @@ pub(crate) async fn play(
     let cluster = cluster.wait().await;
     let pinger = underlay::Pinger::bind(site)?;
     spoke.say(Up::Started { threads: share::threads(site) });
-    let player = attach_guests(site, cluster, spoke).await?;
+    let generator = attach_guests(site, cluster, spoke).await?;
     let counters_before = meter::counters(cluster).await;
     let epoch = spoke.measure_epoch().await?;
     spoke.say(Up::Attached);
 
     let origin = spoke.expect(pick!(Down::Origin(origin) => origin)).await?;
     let clock = Clock::starting_at(epoch.at + Duration::from_micros(origin));
-    player.begin(clock.origin);
+    generator.begin(clock.origin);
     let measured = site.plan.warm_at..site.plan.end_at;
     let round_trips = spawn_blocking(move || pinger.run(clock, measured));
     let timeline = async {
@@ -72,11 +72,11 @@ pub(crate) async fn play(
     };
     let (downtime, cpu, footprints, load, ending) = tokio::select! {
         played = timeline => played?,
-        never = send_pulses(site, spoke, &player, clock) => match never {},
+        never = send_heartbeats(site, spoke, &generator, clock) => match never {},
     };
 
-    let tally = spawn_blocking(move || player.finish()).await?;
-    let (applies, crossings) = read_logs(site, cluster, clock, ending, downtime).await?;
+    let stats = spawn_blocking(move || generator.finish()).await?;
+    let (applies, tunnel_hops) = read_logs(site, cluster, clock, ending, downtime).await?;
     let later = spoke.measure_epoch().await?;
     let drift = later.at.max(epoch.at) - later.at.min(epoch.at);
     let pss = cluster.pss_bytes().await?.into_iter().filter(|(id, _)| id.role.is_agent());
@@ -95,22 +95,22 @@ pub(crate) async fn play(
         load,
         counters: meter::counters(cluster).await.since(&counters_before),
         crashes: cluster.crashes(),
-        conductor: None,
-        tally,
-        crossings,
+        coordinator: None,
+        stats,
+        tunnel_hops,
         applies,
         cpu,
         footprints,
     })
 }
 
-async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<Arc<Player>> {
+async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<Arc<Generator>> {
     let (threads, ports) =
         spoke.expect(pick!(Down::Loaded { threads, ports } => (threads, ports))).await?;
     let config = Config {
         plan: site.plan.clone(),
-        seating: seating(site, &threads),
-        player: site.machine as PlayerIx,
+        shard_map: shard_map(site, &threads),
+        generator: site.machine as GeneratorIx,
         listen: (0..share::threads(site))
             .map(|nth| site.guests_address(nth))
             .collect::<Result<_>>()?,
@@ -122,21 +122,26 @@ async fn attach_guests(site: &Site, cluster: &Cluster, spoke: &Spoke) -> Result<
         ports,
     };
     let post = spoke.post();
-    let player = Arc::new(spawn_blocking(move || Player::start(config, &post)).await??);
-    spoke.seat(player.clone());
-    Ok(player)
+    let generator = Arc::new(spawn_blocking(move || Generator::start(config, &post)).await??);
+    spoke.deliver_to(generator.clone());
+    Ok(generator)
 }
 
-async fn send_pulses(site: &Site, spoke: &Spoke, player: &Player, clock: Clock) -> Infallible {
+async fn send_heartbeats(
+    site: &Site,
+    spoke: &Spoke,
+    generator: &Generator,
+    clock: Clock,
+) -> Infallible {
     let mut next = Instant::now();
     loop {
-        next += PULSE_PERIOD;
+        next += HEARTBEAT_PERIOD;
         tokio::time::sleep_until(next.into()).await;
         let soon = clock.now()..clock.now() + BUSIEST_NOTICE;
         let mut faults = site.plan.faults.iter().filter(|fault| soon.contains(&fault.at));
         let ranking_due = faults.any(|fault| matches!(fault.victims, Victims::Busiest { .. }));
-        let progress = player.progress();
-        spoke.say(Up::Pulse(Pulse {
+        let progress = generator.progress();
+        spoke.say(Up::Heartbeat(Heartbeat {
             offered: progress.offered,
             completed: progress.completed,
             retried: progress.retried,
@@ -154,11 +159,11 @@ async fn read_logs(
     clock: Clock,
     ending: Ending,
     downtime: Vec<Downtime>,
-) -> Result<(Applies, Crossings)> {
+) -> Result<(Applies, TunnelHops)> {
     let (site, cluster, ended_at) = (site.clone(), cluster.clone(), clock.now());
     let read = move || {
         let mut checker = applies::Checker::new(&ending, ended_at, site.plan.spec.fleet.hosts);
-        let mut crossings = Crossings::default();
+        let mut tunnel_hops = TunnelHops::default();
         let tunnels: Vec<_> = site.agents().map(|place| place.address).collect();
         for (agent, id) in site.own_agents() {
             let downtime: Vec<_> =
@@ -169,11 +174,11 @@ async fn read_logs(
             if let Some(capture) =
                 cluster.launch(id).and_then(|launch| launch.tunnel_capture.as_ref())
             {
-                let read = crossings.read(capture, agent, &tunnels);
+                let read = tunnel_hops.read(capture, agent, &tunnels);
                 read.with_context(|| format!("cannot read {}", capture.display()))?;
             }
         }
-        Ok((checker.finish(), crossings))
+        Ok((checker.finish(), tunnel_hops))
     };
     spawn_blocking(read).await?
 }

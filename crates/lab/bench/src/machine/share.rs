@@ -3,9 +3,9 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
-use meshgate_guests::Seating;
+use meshgate_guests::ShardMap;
 use meshgate_launcher::{Cluster, Options, Role};
-use meshgate_workload::{Harm, Plan, Victims};
+use meshgate_workload::{FaultKind, Plan, Victims};
 
 use crate::{args::VmTransport, report, site::Site};
 
@@ -24,7 +24,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
     if dir.exists() {
         fs::remove_dir_all(&dir).with_context(|| format!("cannot clear {}", dir.display()))?;
     }
-    let mut cuts = site.plan.faults.iter().filter(|fault| fault.harm == Harm::Cut);
+    let mut cuts = site.plan.faults.iter().filter(|fault| fault.kind == FaultKind::Cut);
     let options = Options {
         machine: site.machine,
         rings: site.args.vm_transport == VmTransport::Ring,
@@ -40,7 +40,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         ..Options::new(site.layout.clone(), dir, site.secret())?
     };
     let cluster = Cluster::start(options).await?;
-    cluster.favour_own_threads();
+    cluster.prioritise_own_threads();
     Ok(cluster)
 }
 
@@ -72,7 +72,8 @@ fn capture_sample(plan: &Plan) -> u32 {
     (one_in as u32).min(SPARSEST_SAMPLE).next_power_of_two()
 }
 
-/// How many threads play this machine's guests. One without hosts plays no outside servers either.
+/// How many threads emulate this machine's guests. One without hosts emulates no outside servers
+/// either.
 pub(super) fn threads(site: &Site) -> u32 {
     let own = site.layout.on_machine(site.machine).filter(|place| place.id.role == Role::Host);
     let load: u32 = own.map(|place| site.loads[place.id.index]).sum();
@@ -83,7 +84,7 @@ pub(super) fn threads(site: &Site) -> u32 {
     }
     let surge = site.plan.surges.iter().map(|surge| surge.factor).fold(1.0, f64::max);
     let usual =
-        Seating::threads_for(cores(), site.plan.spec.traffic.connections_per_s * surge * share);
+        ShardMap::threads_for(cores(), site.plan.spec.traffic.connections_per_s * surge * share);
     site.args.threads.unwrap_or(usual).min(MAX_THREADS)
 }
 

@@ -22,7 +22,7 @@ const PING_EVERY: Micros = SECOND / 100;
 /// About as large as a tunnelled SYN.
 const DATAGRAM_BYTES: usize = 200;
 /// An answer that is not back this long after the end counts as lost.
-const PATIENCE: Micros = 2 * SECOND;
+const TIMEOUT: Micros = 2 * SECOND;
 const REQUEST: u8 = 0;
 const ANSWER: u8 = 1;
 
@@ -56,7 +56,7 @@ impl Pinger {
     /// Calls its peers in turn `during` that time, and answers theirs. This blocks.
     pub fn run(mut self, clock: Clock, during: Range<Micros>) -> Vec<RoundTrips> {
         let (mut due, mut turns) = (during.start, (0..self.peers.len()).cycle());
-        while clock.now() < during.end + PATIENCE {
+        while clock.now() < during.end + TIMEOUT {
             if due <= clock.now() && due < during.end {
                 due += PING_EVERY;
                 turns.next().into_iter().for_each(|nth| self.ping(nth, clock.now()));

@@ -5,15 +5,15 @@ use std::{
     ops::Range,
 };
 
-use meshgate_guests::{Effect, Tally};
+use meshgate_guests::{Effect, Stats};
 use meshgate_workload::{Action, Change, ChangeIx, ChangeKind, End, HostIx, Micros, Plan, SECOND};
 
 use super::times::{Timed, in_order, slowest, within};
 use crate::{
+    api_driver::Journal,
     clock::millis,
     machine::Applies,
     report::{Effects, NEVER_MS, ProbedEffects, Spread, WeightedSpread},
-    tenancy::Journal,
 };
 
 const KINDS: [(ChangeKind, &str); 6] = [
@@ -63,7 +63,7 @@ impl<'a> EffectTimes<'a> {
     pub fn new(
         plan: &'a Plan,
         journal: &Journal,
-        tally: &Tally,
+        stats: &Stats,
         applies: &Applies,
         clock_error: Micros,
     ) -> Self {
@@ -74,12 +74,12 @@ impl<'a> EffectTimes<'a> {
         let sample = |probed: Effect| {
             let (index, change) = (probed.change, plan.change(probed.change));
             let held_down = journal.timed_from.get(&index).filter(|_| changes_tenant(plan, change));
-            let since = tally.resumed.get(&index).or(held_down).copied().unwrap_or(change.at);
+            let since = stats.resumed.get(&index).or(held_down).copied().unwrap_or(change.at);
             let ms = |at: Micros| millis(at.saturating_sub(since)).min(NEVER_MS);
             let by_probes = probed.at.unwrap_or(Micros::MAX);
             let is_fleet_wide = change.action.kind().is_some_and(ChangeKind::needs_every_host);
             let by_log = logged.get(&index).copied().filter(|_| is_fleet_wide);
-            let by_cold = tally.stale_until.get(&index).copied();
+            let by_cold = stats.stale_until.get(&index).copied();
             let (at, last) = (by_log.map(|(at, host)| (at, Evidence::Log(host))).into_iter())
                 .chain(by_cold.map(|at| (at, Evidence::ColdProbe)))
                 .fold((by_probes, Evidence::Probes), Ord::max);
@@ -89,7 +89,7 @@ impl<'a> EffectTimes<'a> {
             let what = Sample { probed, probed_ms: ms(by_probes), last, weight, contradicts_logs };
             Timed { at: change.at, ms: ms(at), what }
         };
-        let samples = in_order(tally.effects().into_iter().map(sample));
+        let samples = in_order(stats.effects().into_iter().map(sample));
         Self { plan, saved: journal.acked.iter().copied().collect(), samples }
     }
 
@@ -233,17 +233,17 @@ mod tests {
         let mut changes = (0..).zip(&plan.changes);
         let (change, planned) = changes.find(|(_, it)| it.action.kind() == Some(kind)).unwrap();
         let (saved_at, effect_at) = (Some(planned.at + 5000), Some(planned.at + 10_000));
-        let tally = Tally {
+        let stats = Stats {
             probes: vec![ProbeResult { change, saved_at, effect_at, ..ProbeResult::default() }],
             stale_until: stale_at.map(|at| (change, planned.at + at)).into_iter().collect(),
-            ..Tally::default()
+            ..Stats::default()
         };
         let applied = Applied { last_host: Some((planned.at + 80_000, 3)), ..Applied::default() };
         let applies = Applies { by_ack: [(0, applied)].into(), ..Applies::default() };
         let mut journal = Journal::default();
         journal.acked.push(change);
         let (times, always) =
-            (EffectTimes::new(&plan, &journal, &tally, &applies, 0), 0..Micros::MAX);
+            (EffectTimes::new(&plan, &journal, &stats, &applies, 0), 0..Micros::MAX);
         let effects = times.effects(&always);
         let planned = plan.changes.iter().filter(|it| it.action.kind().is_some()).count() as u64;
         assert_eq!(effects.left_out.values().sum::<u64>() + effects.all.count, planned);

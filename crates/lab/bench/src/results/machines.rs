@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use meshgate_guests::{Histogram, Tally};
+use meshgate_guests::{Histogram, Stats};
 use meshgate_workload::{HostIx, Plan};
 
 use super::{MachineResult, effects::Suspect, merge::spread};
@@ -43,18 +43,18 @@ impl Machines {
         };
         let describe = |result: &MachineResult| Machine {
             busy_cores: seconds(result.cpu.measured.values().sum()) / plan.spec.duration_s,
-            busiest_guest_thread_cores: seconds(result.tally.work.busiest_thread_cpu_us)
+            busiest_guest_thread_cores: seconds(result.stats.work.busiest_thread_cpu_us)
                 / plan.spec.duration_s,
-            guest_frames_per_s: (result.tally.work.frames_sent + result.tally.work.frames_received)
+            guest_frames_per_s: (result.stats.work.frames_sent + result.stats.work.frames_received)
                 as f64
                 / seconds(plan.end_at),
             system_busy_cores: result.load.busy,
             stolen_cores: result.load.stolen,
             stolen_cores_max: result.load.stolen_max,
             underlay: underlay(result.index),
-            generator_lag_p99_ms: result.tally.lag.quantile_ms(0.99),
-            setup_p99_ms: result.tally.connections.setup.quantile_ms(0.99),
-            first_try_share: result.tally.connections.first_try_share(),
+            generator_lag_p99_ms: result.stats.lag.quantile_ms(0.99),
+            setup_p99_ms: result.stats.connections.setup.quantile_ms(0.99),
+            first_try_share: result.stats.connections.first_try_share(),
             ..result.size.clone()
         };
         let agents = results.iter().flat_map(|it| it.agents.iter().map(|&agent| (agent, it.index)));
@@ -80,18 +80,18 @@ impl Machines {
         })
     }
 
-    /// `slowest` has the suspects of each of the slowest changes. `tally` is the whole run's.
-    pub fn tails(&self, slowest: &[Vec<Suspect>], tally: &Tally) -> Vec<Tail> {
+    /// `slowest` has the suspects of each of the slowest changes. `stats` is the whole run's.
+    pub fn tails(&self, slowest: &[Vec<Suspect>], stats: &Stats) -> Vec<Tail> {
         let mut changes = vec![0; self.each.len()];
         for suspects in slowest {
             let machines: BTreeSet<_> = suspects.iter().flat_map(|it| self.running(*it)).collect();
             machines.into_iter().for_each(|machine| changes[machine] += 1);
         }
         let mut retries = vec![0; self.each.len()];
-        for (&host, count) in &tally.retried_by_host {
+        for (&host, count) in &stats.retried_by_host {
             self.running(Suspect::Host(host)).into_iter().for_each(|it| retries[it] += count);
         }
-        let all = &tally.connections;
+        let all = &stats.connections;
         let tails = [
             ("slowest changes", changes, slowest.len() as u64),
             ("retried connections", retries, all.allowed - all.excused - all.first_try),
@@ -142,7 +142,7 @@ mod tests {
         let machine_of = (0..40).map(|host| (host, 1 + host as usize / 10)).collect();
         let machines = Machines { each, underlay: Underlay::default(), machine_of };
         let named = |suspects: fn(HostIx) -> Vec<Suspect>| {
-            let tails = machines.tails(&Vec::from_iter((0..20).map(suspects)), &Tally::default());
+            let tails = machines.tails(&Vec::from_iter((0..20).map(suspects)), &Stats::default());
             Vec::from_iter(tails.iter().map(|tail| (tail.machine, tail.involved_in)))
         };
         assert_eq!(named(|nth| vec![Suspect::Host(nth), Suspect::Host(33)]), [(4, 20)]);

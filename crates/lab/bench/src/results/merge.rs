@@ -9,11 +9,11 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::{
-    ConductorResult, MachineResult, add,
+    CoordinatorResult, MachineResult, add,
     effects::EffectTimes,
     machines::Machines,
     times::Times,
-    verdict::{self, Diligence},
+    verdict::{self, RunQuality},
 };
 use crate::{
     clock::{millis, seconds},
@@ -41,15 +41,21 @@ const SEEN_IN_FRAMES: [Violation; 10] = [
 pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
     results.sort_by_key(|result| result.index);
     check_complete(&results)?;
-    let conductor = results[0].conductor.take().context("machine 0's result lacks its own part")?;
-    let plan = conductor.workload.plan()?;
+    let coordinator =
+        results[0].coordinator.take().context("machine 0's result lacks its own part")?;
+    let plan = coordinator.workload.plan()?;
     let machines = Machines::new(&plan, &results);
     let sum = results.into_iter().reduce(MachineResult::plus).context("there are no results")?;
-    let times = Times::new(&plan, &conductor.journal, &sum.applies);
-    let effects =
-        EffectTimes::new(&plan, &conductor.journal, &sum.tally, &sum.applies, 2 * sum.clock_error);
+    let times = Times::new(&plan, &coordinator.journal, &sum.applies);
+    let effects = EffectTimes::new(
+        &plan,
+        &coordinator.journal,
+        &sum.stats,
+        &sum.applies,
+        2 * sum.clock_error,
+    );
     let measured = plan.warm_at..Micros::MAX;
-    Ok(Run { plan: &plan, conductor: &conductor, sum: &sum, times, effects, measured }
+    Ok(Run { plan: &plan, coordinator: &coordinator, sum: &sum, times, effects, measured }
         .report(machines))
 }
 
@@ -73,8 +79,8 @@ impl MachineResult {
     fn plus(mut self, other: Self) -> Self {
         self.processes += other.processes;
         self.clock_error = self.clock_error.max(other.clock_error);
-        self.tally.merge(other.tally);
-        self.crossings.merge(other.crossings);
+        self.stats.merge(other.stats);
+        self.tunnel_hops.merge(other.tunnel_hops);
         self.applies.merge(other.applies);
         add(&mut self.cpu.measured, other.cpu.measured);
         self.cpu
@@ -95,7 +101,7 @@ impl MachineResult {
 
 struct Run<'a> {
     plan: &'a Plan,
-    conductor: &'a ConductorResult,
+    coordinator: &'a CoordinatorResult,
     /// All machines together.
     sum: &'a MachineResult,
     times: Times<'a>,
@@ -109,12 +115,12 @@ impl Run<'_> {
         let mut report = Report {
             name: spec.name.clone(),
             seed: spec.seed,
-            scale: self.conductor.workload.scale,
-            sets: self.conductor.workload.sets.clone(),
+            scale: self.coordinator.workload.scale,
+            sets: self.coordinator.workload.sets.clone(),
             limits: spec.limits.clone(),
             warmup_s: spec.warmup_s,
             duration_s: spec.duration_s,
-            start_and_load_s: self.conductor.start_and_load_s,
+            start_and_load_s: self.coordinator.start_and_load_s,
             clock_error_ms: millis(self.clock_error()),
             hold_down_ms: spec.fleet.hold_down_ms.into(),
             default_hold_down_ms: meshgate_writer::Settings::default().hold_down.as_millis() as u64,
@@ -138,7 +144,7 @@ impl Run<'_> {
                 .map(|(name, found)| (name.clone(), found.count))
                 .collect(),
             warnings: self.warnings().into_iter().chain(machines.warning()).collect(),
-            tails: machines.tails(&self.effects.suspects(&self.measured), &self.sum.tally),
+            tails: machines.tails(&self.effects.suspects(&self.measured), &self.sum.stats),
             underlay: machines.underlay,
             machines: machines.each,
             events: self.events(),
@@ -147,42 +153,42 @@ impl Run<'_> {
             details: self.details(violations),
             ..Report::default()
         };
-        let diligence = self.diligence(report.effect_ms.all.count);
-        verdict::pronounce(&mut report, &diligence);
+        let run_quality = self.run_quality(report.effect_ms.all.count);
+        verdict::decide(&mut report, &run_quality);
         report
     }
 
-    fn diligence(&self, changes_timed: u64) -> Diligence {
-        let (tally, all) = (&self.sum.tally, &self.sum.tally.connections);
-        let saved = self.conductor.journal.acked.iter().map(|&change| self.plan.change(change));
+    fn run_quality(&self, changes_timed: u64) -> RunQuality {
+        let (stats, all) = (&self.sum.stats, &self.sum.stats.connections);
+        let saved = self.coordinator.journal.acked.iter().map(|&change| self.plan.change(change));
         let probed = saved.filter(|it| it.at >= self.plan.warm_at && !it.probes.is_empty());
-        Diligence {
-            lag_p99_ms: tally.lag.quantile_ms(0.99),
-            lag_max_ms: tally.lag.max_ms(),
-            frames_lost: tally.work.socket_drops,
+        RunQuality {
+            lag_p99_ms: stats.lag.quantile_ms(0.99),
+            lag_max_ms: stats.lag.max_ms(),
+            frames_lost: stats.work.socket_drops,
             connections_offered: all.allowed,
             // Denied and hostile calls are judged too, wherever they arrive.
-            connections_judged: all.offered - all.excused + tally.standing_gap.count(),
+            connections_judged: all.offered - all.excused + stats.standing_gap.count(),
             changes_probed: probed.count() as u64,
             changes_timed,
             is_idle: self.plan.is_idle(),
         }
     }
 
-    /// Between any two machines, each of which may be off from the conductor.
+    /// Between any two machines, each of which may be off from the coordinator.
     fn clock_error(&self) -> Micros {
         2 * self.sum.clock_error
     }
 
     fn violations(&self) -> BTreeMap<String, Findings> {
-        let (sum, history) = (self.sum, &self.conductor.journal.contradictions);
+        let (sum, history) = (self.sum, &self.coordinator.journal.contradictions);
         let mut all = BTreeMap::<_, Findings>::new();
         let mut note = |name: String, found: Findings| all.entry(name).or_default().merge(found);
         for kind in SEEN_IN_FRAMES {
-            note(name_of(kind), sum.tally.violations.get(&kind).cloned().unwrap_or_default());
+            note(name_of(kind), sum.stats.violations.get(&kind).cloned().unwrap_or_default());
         }
-        note(name_of(Violation::Looped), sum.crossings.loops(self.plan));
-        note(name_of(Violation::OutOfOrder), sum.tally.out_of_order(self.plan, self.clock_error()));
+        note(name_of(Violation::Looped), sum.tunnel_hops.loops(self.plan));
+        note(name_of(Violation::OutOfOrder), sum.stats.out_of_order(self.plan, self.clock_error()));
         note(name_of(Violation::OutOfOrder), sum.applies.out_of_order.clone());
         note(name_of(Violation::AppliedLate), sum.applies.late.clone());
         note("lost_writes".into(), history.lost_writes.clone());
@@ -195,9 +201,9 @@ impl Run<'_> {
     }
 
     fn connections(&self) -> Connections {
-        let (tally, all) = (&self.sum.tally, &self.sum.tally.connections);
+        let (stats, all) = (&self.sum.stats, &self.sum.stats.connections);
         let mut small = FirstTries::default();
-        for (&tenant, tries) in &tally.tenants {
+        for (&tenant, tries) in &stats.tenants {
             if self.plan.tenant(tenant).rank >= self.plan.spec.tenants.count / 2 {
                 small.judged += tries.judged;
                 small.first_try += tries.first_try;
@@ -212,19 +218,19 @@ impl Run<'_> {
             setup_p50_ms: all.setup.quantile_ms(0.5),
             setup_p99_ms: all.setup.quantile_ms(0.99),
             small_tenants_first_try_share: small.share(),
-            worst_tenant_first_try_share: tally
+            worst_tenant_first_try_share: stats
                 .tenants
                 .values()
                 .map(|tries| tries.share())
                 .fold(1.0, f64::min),
-            standing_gap_max_ms: tally.standing_gap.max_ms(),
-            standing_gap_p99_ms: tally.standing_gap.quantile_ms(0.99),
-            excused: tally
+            standing_gap_max_ms: stats.standing_gap.max_ms(),
+            standing_gap_p99_ms: stats.standing_gap.quantile_ms(0.99),
+            excused: stats
                 .excuses
                 .iter()
                 .map(|(excuse, &count)| (name_of(excuse), count))
                 .collect(),
-            excused_gap_ms: tally
+            excused_gap_ms: stats
                 .excused_gap
                 .iter()
                 .map(|(excuse, gaps)| (name_of(excuse), spread(gaps)))
@@ -233,26 +239,26 @@ impl Run<'_> {
     }
 
     fn cost(&self) -> Cost {
-        let (sum, tally) = (self.sum, &self.sum.tally);
+        let (sum, stats) = (self.sum, &self.sum.stats);
         let mut cpu = sum.cpu.measured.clone();
         let generator = cpu.remove(GENERATOR).unwrap_or_default();
         let pss = Spread::of(sum.agent_pss_bytes.iter().map(|&bytes| bytes as f64 / MIB));
         let rss = Spread::of(sum.agent_rss_bytes.iter().map(|&bytes| bytes as f64 / MIB));
-        let control_bytes = self.conductor.control_bytes;
+        let control_bytes = self.coordinator.control_bytes;
         let state_messages = sum.counters.counters.get("state_messages_sent").copied();
         // The agents' counters take in the warm-up.
-        let connections = tally.seconds.iter().map(|second| second.offered).sum();
+        let connections = stats.seconds.iter().map(|second| second.offered).sum();
         Cost {
-            cpu_us_per_connection: ratio(cpu.values().sum(), tally.connections.completed),
+            cpu_us_per_connection: ratio(cpu.values().sum(), stats.connections.completed),
             generator_cores: self.per_s(generator) / 1e6,
-            generator_lag_p99_ms: tally.lag.quantile_ms(0.99),
-            generator_lag_max_ms: tally.lag.max_ms(),
-            probes_per_s: self.per_s(tally.work.probes_sent),
+            generator_lag_p99_ms: stats.lag.quantile_ms(0.99),
+            generator_lag_max_ms: stats.lag.max_ms(),
+            probes_per_s: self.per_s(stats.work.probes_sent),
             agent_pss_mib_p50: pss.p50,
             agent_pss_mib_max: pss.max,
             agent_rss_mib_p50: rss.p50,
             agent_rss_mib_max: rss.max,
-            store_watches: self.conductor.store_watches,
+            store_watches: self.coordinator.store_watches,
             control_bytes_per_change: ratio(control_bytes, self.times.writes(&self.measured).saved),
             control_bytes_per_change_per_host: ratio(
                 control_bytes,
@@ -267,9 +273,9 @@ impl Run<'_> {
     }
 
     fn warnings(&self) -> Vec<String> {
-        let (tally, journal) = (&self.sum.tally, &self.conductor.journal);
-        let damaged = tally.work.frames_damaged;
-        let (lag, rejected) = (tally.lag.quantile_ms(0.99), journal.rejected.count);
+        let (stats, journal) = (&self.sum.stats, &self.coordinator.journal);
+        let damaged = stats.work.frames_damaged;
+        let (lag, rejected) = (stats.lag.quantile_ms(0.99), journal.rejected.count);
         let contradicted = self.effects.effects(&self.measured).logs_contradicted;
         let warnings = [
             (
@@ -313,7 +319,7 @@ impl Run<'_> {
 
     fn second(&self, second: usize) -> Second {
         let during = second as Micros * SECOND..(second as Micros + 1) * SECOND;
-        let connections = self.sum.tally.seconds.get(second).cloned().unwrap_or_default();
+        let connections = self.sum.stats.seconds.get(second).cloned().unwrap_or_default();
         let cpu = self.sum.cpu.seconds[second].iter();
         Second {
             at_s: second as f64 - self.plan.spec.warmup_s,
@@ -343,26 +349,26 @@ impl Run<'_> {
     }
 
     fn details(&self, violations: BTreeMap<String, Findings>) -> Details {
-        let (sum, journal) = (self.sum, &self.conductor.journal);
+        let (sum, journal) = (self.sum, &self.coordinator.journal);
         let violations = violations.into_iter().filter(|(_, found)| found.count > 0);
-        let work = serde_json::to_value(sum.tally.work).and_then(serde_json::from_value);
+        let work = serde_json::to_value(sum.stats.work).and_then(serde_json::from_value);
         let mut generator: BTreeMap<String, u64> = work.unwrap_or_default();
         generator.insert("changes_planned".into(), self.plan.changes.len() as u64);
         let deletions =
             self.plan.changes.iter().filter(|it| matches!(it.action, Action::RemoveRule { .. }));
         let unswept = deletions.filter(|change| change.cold.sweep.is_empty());
         generator.insert("deleted_rules_not_swept".into(), unswept.count() as u64);
-        generator.insert("resume_lag_max_ms".into(), sum.tally.resume_lag.max_ms() as u64);
+        generator.insert("resume_lag_max_ms".into(), sum.stats.resume_lag.max_ms() as u64);
         generator.insert("changes_skipped".into(), journal.skipped);
-        generator.insert("tunnel_packets_captured".into(), sum.crossings.len() as u64);
+        generator.insert("tunnel_packets_captured".into(), sum.tunnel_hops.len() as u64);
         Details {
             violations: violations.map(|(name, found)| (name, found.examples)).collect(),
             slowest_effects: self.effects.slowest(&self.measured),
             slowest_applies: self.times.slowest_applies(&self.measured),
-            retried_connections: sum.tally.retried.examples.clone(),
+            retried_connections: sum.stats.retried.examples.clone(),
             unsaved_writes: journal.unsaved.examples.clone(),
             rejected_writes: journal.rejected.examples.clone(),
-            start_steps_s: self.conductor.start_steps_s.clone(),
+            start_steps_s: self.coordinator.start_steps_s.clone(),
             agent_counters: sum.counters.counters.clone(),
             agent_drops: sum.counters.drops.clone(),
             generator,

@@ -14,15 +14,15 @@ use std::{
 
 use anyhow::{Context, Result};
 pub(crate) use merge::merge;
-use meshgate_guests::{Crossings, Tally};
+use meshgate_guests::{Stats, TunnelHops};
 use meshgate_workload::{HostIx, Micros};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    api_driver::Journal,
     machine::{Applies, CpuUse, Footprint, RoundTrips, SystemLoad},
     report::{self, Report},
     site::Workload,
-    tenancy::Journal,
 };
 
 const EXTENSION: &str = "result";
@@ -40,10 +40,10 @@ pub(crate) struct MachineResult {
     pub processes: u32,
     /// Its hosts and gateways.
     pub agents: Vec<HostIx>,
-    /// How far its clock may have been from the conductor's.
+    /// How far its clock may have been from the coordinator's.
     pub clock_error: Micros,
-    pub tally: Tally,
-    pub crossings: Crossings,
+    pub stats: Stats,
+    pub tunnel_hops: TunnelHops,
     pub applies: Applies,
     pub cpu: CpuUse,
     pub footprints: Vec<Footprint>,
@@ -55,12 +55,12 @@ pub(crate) struct MachineResult {
     /// Processes that ended when no fault asked them to.
     pub crashes: Vec<String>,
     /// On machine 0.
-    pub conductor: Option<ConductorResult>,
+    pub coordinator: Option<CoordinatorResult>,
 }
 
-/// What only the conductor knows.
+/// What only the coordinator knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct ConductorResult {
+pub(crate) struct CoordinatorResult {
     pub workload: Workload,
     pub journal: Journal,
     pub start_and_load_s: f64,
@@ -119,7 +119,8 @@ impl MachineResult {
     }
 }
 
-/// Makes the folder, and removes an earlier run's report, which a failed run must not leave as its own.
+/// Makes the folder, and removes an earlier run's report, which a failed run must not leave as its
+/// own.
 pub(crate) fn prepare(folder: &Path) -> Result<()> {
     fs::create_dir_all(folder)
         .with_context(|| format!("cannot make the folder {}", folder.display()))?;

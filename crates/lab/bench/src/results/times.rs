@@ -5,10 +5,10 @@ use std::ops::Range;
 use meshgate_workload::{Micros, Plan};
 
 use crate::{
+    api_driver::{Attempt, AttemptResult, Journal},
     clock::{millis, seconds},
     machine::{Applied, Applies},
     report::{NEVER_MS, Spread, Writes},
-    tenancy::{Attempt, Fate, Journal},
 };
 
 const SLOWEST_SHOWN: usize = 12;
@@ -25,7 +25,7 @@ pub(super) struct Times<'a> {
     plan: &'a Plan,
     journal: &'a Journal,
     applies: Vec<Timed<(usize, Applied)>>,
-    attempts: Vec<Timed<Fate>>,
+    attempts: Vec<Timed<AttemptResult>>,
 }
 
 impl<'a> Times<'a> {
@@ -37,7 +37,7 @@ impl<'a> Times<'a> {
         let attempt = |attempt: &Attempt| Timed {
             at: attempt.sent_at,
             ms: millis(attempt.took),
-            what: attempt.fate,
+            what: attempt.result,
         };
         Self {
             plan,
@@ -60,11 +60,11 @@ impl<'a> Times<'a> {
         let of = |fate| {
             within(&self.attempts, during).iter().filter(move |attempt| attempt.what == fate)
         };
-        let saved = spread(of(Fate::Saved));
+        let saved = spread(of(AttemptResult::Saved));
         Writes {
             saved: saved.count,
-            refused: of(Fate::Refused).count() as u64,
-            unknown: of(Fate::Unknown).count() as u64,
+            refused: of(AttemptResult::Refused).count() as u64,
+            unknown: of(AttemptResult::Unknown).count() as u64,
             p50_ms: saved.p50,
             p99_ms: saved.p99,
         }

@@ -11,9 +11,9 @@ const CAUSED_BY_SILENCE: [&str; 3] = ["broken_connections", "wrongly_dropped", "
 /// The longest single stall may be this many times the limit on the generator's p99 lag.
 const STALL_FACTOR: f64 = 10.0;
 
-/// How well the benchmark did its own job.
+/// The figures that say whether the benchmark itself worked well enough to be believed.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Diligence {
+pub(super) struct RunQuality {
     pub lag_p99_ms: f64,
     pub lag_max_ms: f64,
     pub frames_lost: u64,
@@ -28,8 +28,8 @@ pub(super) struct Diligence {
 }
 
 /// Fills in the report's verdict, and the reasons for it.
-pub(super) fn pronounce(report: &mut Report, diligence: &Diligence) {
-    report.invalid_because = flaws(report, diligence);
+pub(super) fn decide(report: &mut Report, run_quality: &RunQuality) {
+    report.invalid_because = flaws(report, run_quality);
     report.valid = report.invalid_because.is_empty();
     let broken = || report.violations.iter().filter(|(_, count)| **count > 0);
     let is_certain = broken().any(|(kind, _)| !CAUSED_BY_SILENCE.contains(&kind.as_str()));
@@ -46,8 +46,8 @@ pub(super) fn pronounce(report: &mut Report, diligence: &Diligence) {
     report.failures = failures;
 }
 
-fn flaws(report: &Report, diligence: &Diligence) -> Vec<String> {
-    let &Diligence { lag_p99_ms, lag_max_ms, frames_lost, .. } = diligence;
+fn flaws(report: &Report, run_quality: &RunQuality) -> Vec<String> {
+    let &RunQuality { lag_p99_ms, lag_max_ms, frames_lost, .. } = run_quality;
     let (most_lag, mut flaws) = (report.limits.generator_lag_ms, Vec::new());
     if lag_p99_ms > most_lag || lag_max_ms > most_lag * STALL_FACTOR {
         flaws.push(format!(
@@ -60,11 +60,11 @@ fn flaws(report: &Report, diligence: &Diligence) -> Vec<String> {
             "the generator's own sockets lost {frames_lost} frames; give it more --threads"
         ));
     }
-    let unchecked = match (diligence.connections_judged, diligence.changes_timed) {
-        (0, 0) if diligence.is_idle => None,
+    let unchecked = match (run_quality.connections_judged, run_quality.changes_timed) {
+        (0, 0) if run_quality.is_idle => None,
         (0, 0) => Some("no connection was judged and no change was timed"),
-        (0, _) if diligence.connections_offered > 0 => Some("no connection was judged"),
-        (_, 0) if diligence.changes_probed > 0 => Some("no change was timed"),
+        (0, _) if run_quality.connections_offered > 0 => Some("no connection was judged"),
+        (_, 0) if run_quality.changes_probed > 0 => Some("no change was timed"),
         _ => None,
     };
     flaws.extend(unchecked.map(str::to_owned));
@@ -77,27 +77,33 @@ mod tests {
 
     #[test]
     fn a_flaw_of_the_benchmark_hides_no_leak_and_makes_no_accusation() {
-        let sound = Diligence { connections_judged: 1, changes_timed: 1, ..Diligence::default() };
-        let lagging = Diligence { lag_p99_ms: 101.0, ..sound };
-        for (diligence, violation, first_try, verdict, valid) in [
+        let sound = RunQuality { connections_judged: 1, changes_timed: 1, ..RunQuality::default() };
+        let lagging = RunQuality { lag_p99_ms: 101.0, ..sound };
+        for (run_quality, violation, first_try, verdict, valid) in [
             (sound, None, 0.99, Passed, true),
             (sound, None, 0.989, Failed, true),
             (sound, Some("wrongly_dropped"), 1.0, Failed, true),
             (lagging, None, 1.0, Invalid, false),
             (lagging, Some("wrongly_dropped"), 0.5, Invalid, false),
             (lagging, Some("leaked"), 1.0, Failed, false),
-            (Diligence { lag_max_ms: 1001.0, ..sound }, None, 1.0, Invalid, false),
-            (Diligence { frames_lost: 1, ..sound }, None, 1.0, Invalid, false),
-            (Diligence::default(), None, 1.0, Invalid, false),
-            (Diligence { is_idle: true, ..Diligence::default() }, None, 1.0, Passed, true),
-            (Diligence { changes_timed: 0, ..sound }, None, 1.0, Passed, true),
-            (Diligence { changes_timed: 0, changes_probed: 9, ..sound }, None, 1.0, Invalid, false),
+            (RunQuality { lag_max_ms: 1001.0, ..sound }, None, 1.0, Invalid, false),
+            (RunQuality { frames_lost: 1, ..sound }, None, 1.0, Invalid, false),
+            (RunQuality::default(), None, 1.0, Invalid, false),
+            (RunQuality { is_idle: true, ..RunQuality::default() }, None, 1.0, Passed, true),
+            (RunQuality { changes_timed: 0, ..sound }, None, 1.0, Passed, true),
+            (
+                RunQuality { changes_timed: 0, changes_probed: 9, ..sound },
+                None,
+                1.0,
+                Invalid,
+                false,
+            ),
         ] {
             let mut report = Report::default();
             report.violations.extend(violation.map(|kind| (kind.to_owned(), 1)));
             report.connections.first_try_share = first_try;
-            pronounce(&mut report, &diligence);
-            assert_eq!((report.verdict, report.valid), (verdict, valid), "{diligence:?}");
+            decide(&mut report, &run_quality);
+            assert_eq!((report.verdict, report.valid), (verdict, valid), "{run_quality:?}");
             assert_eq!(report.failures.is_empty(), violation.is_none() && first_try >= 0.99);
         }
     }

@@ -8,7 +8,7 @@ use rustix::process::{Signal, kill_process};
 
 use super::lock;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  meshgate down --dir /tmp/cloud")]
@@ -25,7 +25,7 @@ pub async fn down(DownArgs { dir }: DownArgs) -> Result<()> {
     };
     // Either fails only if it has ended meanwhile, or is not ours, which the wait will show.
     let _ = kill_process(launcher, Signal::TERM).and(kill_process(launcher, Signal::CONT));
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while lock::holder(&dir)?.is_some() {
         let pid = launcher.as_raw_nonzero();
         ensure!(Instant::now() < deadline, "the launcher does not stop; try `kill -9 {pid}`");

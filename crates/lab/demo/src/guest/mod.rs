@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use self::{link::Link, stack::Stack};
 
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(200);
 
 /// A machine with one network card. It runs until it is dropped.
@@ -55,7 +55,7 @@ impl Guest {
         let guest = Self::start(Stack::new(name, Link::of_vm(port.id, host), mac.into())).await?;
         guest.attach(host).await?;
         guest.shared.change(Stack::start_dhcp);
-        let leased = timeout(PATIENCE, guest.shared.until(|stack| stack.address())).await;
+        let leased = timeout(TIMEOUT, guest.shared.until(|stack| stack.address())).await;
         leased.map_err(|_| anyhow!("{name} got no address; is DHCP enabled on its subnet?"))?;
         Ok(guest)
     }
@@ -82,7 +82,7 @@ impl Guest {
     /// Makes an agent send this guest's frames here: a moving VM plugs into its new host.
     pub async fn attach(&self, agent: SocketAddr) -> Result<()> {
         let request = self.shared.stack.lock().link.attach.clone();
-        for _ in 0..PATIENCE.div_duration_f32(RETRY) as u32 {
+        for _ in 0..TIMEOUT.div_duration_f32(RETRY) as u32 {
             self.shared.socket.send_to(&request, agent).await?;
             let echo =
                 self.shared.until(|stack| stack.link.attached_to.take_if(|from| *from == agent));
@@ -204,7 +204,7 @@ impl Shared {
                     self.stack.lock().link.accept(&buffer[..length], from);
                 }
                 () = self.wake.notified() => {}
-                () = tokio::time::sleep(idle.unwrap_or(PATIENCE)) => {}
+                () = tokio::time::sleep(idle.unwrap_or(TIMEOUT)) => {}
             }
         }
     }

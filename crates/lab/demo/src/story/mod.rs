@@ -19,7 +19,7 @@ const DATABASE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(10, 0, 2, 30), 54
 const INTERNET: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(203, 0, 113, 10), 443);
 const CLIENT: Ipv4Addr = Ipv4Addr::new(10, 0, 1, 10);
 
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 /// A call that has had no answer for this long was dropped.
 const SILENCE: Duration = Duration::from_millis(500);
 const FIRST_PROBE: Duration = Duration::from_millis(2);
@@ -136,7 +136,7 @@ async fn go_outside(cluster: &Cluster, red: &Shop<'_>) -> Result<(Connection, Gu
 
 async fn migrate(cluster: &Cluster, vm: &Vm, mut connection: Connection) -> Result<()> {
     println!("\n5. The client moves from host-0 to host-3, with that connection open");
-    let before = timeout(PATIENCE, connection.greet()).await??;
+    let before = timeout(TIMEOUT, connection.greet()).await??;
     let host = cluster.layout().place(Role::Host.at(3)).context("no such host")?;
     let (admin, name, began) = (cluster.admin(), host.id.to_string(), Instant::now());
     settle(cluster, &admin.prepare_binding(vm.port.id, &name).await?).await?;
@@ -146,7 +146,7 @@ async fn migrate(cluster: &Cluster, vm: &Vm, mut connection: Connection) -> Resu
     let began = Instant::now();
     admin.activate_binding(vm.port.id, &name).await?;
     vm.guest.resume_on(host.edge());
-    let after = timeout(PATIENCE, connection.greet()).await.context("the connection broke")??;
+    let after = timeout(TIMEOUT, connection.greet()).await.context("the connection broke")??;
     took("the binding is activated, and the same connection answers again", began);
     ensure!(after == before, "the translation changed from {} to {}", before.caller, after.caller);
     say(&format!("the server still sees {}", after.caller));
@@ -157,10 +157,10 @@ async fn migrate(cluster: &Cluster, vm: &Vm, mut connection: Connection) -> Resu
 /// retransmissions would.
 async fn reach(from: &Guest, to: SocketAddrV4) -> Result<(Connection, Greeting)> {
     let began = Instant::now();
-    while began.elapsed() < PATIENCE {
+    while began.elapsed() < TIMEOUT {
         if let Ok(opened) = timeout(FIRST_PROBE.max(began.elapsed() / 4), from.connect(to)).await {
             let mut connection = opened?;
-            let greeting = timeout(PATIENCE, connection.greet()).await??;
+            let greeting = timeout(TIMEOUT, connection.greet()).await??;
             return Ok((connection, greeting));
         }
     }
@@ -176,7 +176,7 @@ async fn expect_silence(from: &Guest, to: SocketAddrV4) -> Result<()> {
 async fn settle(cluster: &Cluster, write: &Reply) -> Result<()> {
     let revision = write.stamp.map(|stamp| stamp.revision);
     ensure!(
-        cluster.admin().wait(revision, PATIENCE).await?.done,
+        cluster.admin().wait(revision, TIMEOUT).await?.done,
         "a change did not reach every host"
     );
     Ok(())

@@ -48,7 +48,7 @@ pub(crate) struct Wait {
     pub standing: bool,
 }
 
-/// A prober's last look, once every host must have the change.
+/// A prober's final check, made once every host must have the change.
 pub(crate) struct Check {
     pub call: Call,
     pub span: Span,
@@ -59,7 +59,7 @@ impl Oracle {
     pub fn offered(&mut self, scheduled: Time, now: Time) {
         self.count(scheduled, |counts| counts.offered += 1);
         if scheduled >= self.world.warm_at {
-            self.tally.lag.record((now - scheduled).max(0) as u64);
+            self.stats.lag.record((now - scheduled).max(0) as u64);
         }
     }
 
@@ -76,13 +76,13 @@ impl Oracle {
     }
 
     fn count(&mut self, scheduled: Time, add: impl Fn(&mut Connections)) {
-        let (second, seconds) = ((scheduled / SECOND).max(0) as usize, &mut self.tally.seconds);
+        let (second, seconds) = ((scheduled / SECOND).max(0) as usize, &mut self.stats.seconds);
         if seconds.len() <= second {
             seconds.resize(second + 1, Connections::default());
         }
         add(&mut seconds[second]);
         if scheduled >= self.world.warm_at {
-            add(&mut self.tally.connections);
+            add(&mut self.stats.connections);
         }
     }
 
@@ -102,8 +102,9 @@ impl Oracle {
                 self.facts.lost_last_ack(call, life)
             }),
         };
-        // No NAT can rest each port for a minute while one VM calls one server a thousand times a
-        // second. TCP then recovers in one round trip; only that is excused.
+        // While one VM calls one server a thousand times per second, no NAT can leave each public
+        // port unused for the server's minute of TIME_WAIT. TCP then recovers in one round trip,
+        // and only that round trip is excused.
         let has_recovered = attempt.met_time_wait && retried.or(failed).is_none();
         let excuse = excuse
             .or(is_lost.then_some(Excuse::HostFault))
@@ -114,12 +115,12 @@ impl Oracle {
         let describe = || self.facts.describe(call, caller_port, span);
         match (excuse, failed, retried) {
             (None, Some(turn), _) if !self.facts.floods(call, span) => {
-                self.tally.violate(Violation::WronglyDropped, || {
+                self.stats.violate(Violation::WronglyDropped, || {
                     format!("{}: its {turn:?} never got an answer", describe())
                 });
             }
             (None, _, Some(turn)) => {
-                self.tally.retried.add(|| format!("{}: its {turn:?} was sent again", describe()));
+                self.stats.retried.add(|| format!("{}: its {turn:?} was sent again", describe()));
             }
             _ => {}
         }
@@ -142,14 +143,14 @@ impl Oracle {
             return;
         }
         if let Some(excuse) = excuse {
-            *self.tally.excuses.entry(excuse).or_default() += 1;
+            *self.stats.excuses.entry(excuse).or_default() += 1;
         } else if let Some(vm) = attempt.call.vms().next() {
-            let tenant = self.tally.tenants.entry(self.world.plan.vm(vm).tenant).or_default();
+            let tenant = self.stats.tenants.entry(self.world.plan.vm(vm).tenant).or_default();
             tenant.judged += 1;
             tenant.first_try += u64::from(first_try);
             if !first_try {
                 for host in self.facts.hosts(&attempt.call, Span::at(scheduled)) {
-                    *self.tally.retried_by_host.entry(host).or_default() += 1;
+                    *self.stats.retried_by_host.entry(host).or_default() += 1;
                 }
             }
         }
@@ -159,7 +160,7 @@ impl Oracle {
         let &Wait { ref call, caller_port, span, last_answer, turn, answered, .. } = wait;
         let life = Span::new(last_answer, span.until);
         if self.is_broken(wait, life) {
-            self.tally.violate_once(
+            self.stats.violate_once(
                 Violation::BrokenConnections,
                 (call.caller, caller_port, call.dialled),
                 || {
@@ -178,21 +179,23 @@ impl Oracle {
         let excuse = excuse.or(self.facts.lost_disk(call, life).then_some(Excuse::HostFault));
         let gap = (span.until - span.from).max(0) as u64;
         match excuse {
-            None => self.tally.standing_gap.record(gap),
-            Some(why) if answered => self.tally.excused_gap.entry(why).or_default().record(gap),
+            None => self.stats.standing_gap.record(gap),
+            Some(why) if answered => self.stats.excused_gap.entry(why).or_default().record(gap),
             Some(_) => {}
         }
     }
 
-    /// The 3 s run from a transmission, so that a guest's own back-off is not blamed on Meshgate;
-    /// and from any of them, so that a fault does not excuse the silence after it.
+    /// The 3 s of silence are counted from a transmission, so that a guest's own back-off is not
+    /// blamed on Meshgate. Every transmission is tried as the start, so that a fault does not
+    /// excuse a silence that comes after it.
     fn is_broken(&self, wait: &Wait, life: Span) -> bool {
         let (facts, call) = (&self.facts, &wait.call);
         let silences = TRANSMISSIONS.map(|after| wait.asked + after).into_iter();
         let mut silences = silences.map(|sent| Span::new(sent, sent + SILENCE_LIMIT));
         let is_unexplained = |silence: Span| {
             let paused: Time = facts.pauses(call).map(|pause| pause.overlap(silence)).sum();
-            // By now a guest sends less than once in 3 s, so one lawful drop is a whole silence.
+            // By now the guest has backed off to less than one transmission in 3 s, so a single
+            // permitted drop would look like 3 s of silence.
             let is_one_drop = silence.from - wait.asked >= SILENCE_LIMIT
                 && facts.may_lack_old_move(call, silence.from);
             paused < SILENCE_LIMIT / 2
@@ -205,12 +208,12 @@ impl Oracle {
     }
 
     pub(super) fn judge_check(&mut self, &Check { ref call, span, passed }: &Check) {
-        let is_lawful = match passed {
+        let is_permitted = match passed {
             true => self.facts.may_allow(call, span),
             false => self.facts.excuse(call, span).is_some() || self.facts.floods(call, span),
         };
-        if !is_lawful {
-            self.tally.violate(Violation::AppliedLate, || {
+        if !is_permitted {
+            self.stats.violate(Violation::AppliedLate, || {
                 let outcome = if passed { "still passed" } else { "still failed" };
                 format!("{}: probes {outcome} after 3 s", self.facts.describe(call, 0, span))
             });

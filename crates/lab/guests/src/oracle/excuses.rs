@@ -4,7 +4,7 @@
 //! *failure* only if they were still on at the guest's last try, and guests keep trying through
 //! pauses and packet loss, so that even that is rare.
 
-use meshgate_workload::Harm;
+use meshgate_workload::FaultKind;
 
 use super::{
     APPLY_LIMIT,
@@ -21,8 +21,8 @@ use crate::{
 const GATEWAY_GRACE: Time = SECOND;
 /// Hosts may forget a connection whose handshake or close has hung for this long.
 const HANDSHAKE_TIMEOUT: Time = timeouts::TCP_TRANSITORY;
-/// Packet loss explains a silence only if bad luck alone is likelier than this to cause it. A
-/// run has up to about 10^8 connections.
+/// Injected packet loss excuses a silence only if the chance that it caused that silence is above
+/// this. It is small because a run has up to about 10^8 connections.
 const BAD_LUCK: f64 = 1e-12;
 /// The most tunnels that a packet crosses: out to a gateway, in again, and on after a move.
 const MOST_TUNNELS: f64 = 3.0;
@@ -36,22 +36,23 @@ pub(crate) struct Tries {
 }
 
 impl Tries {
-    /// When a fault can have stopped the last one: while it was on its way, or so shortly before
-    /// that a host was still catching up.
+    /// The time in which a fault could have stopped the last transmission: while it was on its way,
+    /// or so shortly before that a host was still catching up.
     fn around_last(self) -> Span {
         Span::new(self.last_at - APPLY_LIMIT, self.last_at + SECOND)
     }
 }
 
 impl Facts {
-    /// Why a connection that lived through this span need not have worked at once.
+    /// The excuse, if any, for a connection that was open in this span and did not work at its
+    /// first try.
     pub fn excuse(&self, call: &Call, span: Span) -> Option<Excuse> {
         self.change_explains(call, span)
             .or_else(|| self.pause_explains(call, span))
             .or_else(|| self.fault_explains(call, span, span, 1))
     }
 
-    /// Why a connection that lived through `life` need not have worked in the end.
+    /// The excuse, if any, for a connection that was open during `life` and never worked.
     pub(super) fn failure_excuse(&self, call: &Call, life: Span, tries: Tries) -> Option<Excuse> {
         let has_timed_out = life.until - life.from > HANDSHAKE_TIMEOUT;
         let when = if has_timed_out { life } else { tries.around_last() };
@@ -62,8 +63,8 @@ impl Facts {
     }
 
     /// Why a FIN need never be answered. A host forgets a closed connection soon after its last ACK
-    /// has passed. If a fault takes that ACK and each repeat of the FIN until then, nobody is left to
-    /// answer. All data had arrived by then.
+    /// has passed. If a fault takes that ACK and each repeat of the FIN until then, nobody is left
+    /// to answer. All data had arrived by then.
     pub(super) fn lost_last_ack(&self, call: &Call, life: Span) -> Option<Excuse> {
         let tries = TRANSMISSIONS.iter().filter(|&&after| after < timeouts::TCP_CLOSED).count();
         self.fault_explains(call, life, life, tries as u32)
@@ -72,17 +73,17 @@ impl Facts {
     /// Whether a new connection is to be tried for longer, because a pause or packet loss may
     /// have held up its last try. Otherwise nobody would see whether they had broken it for good.
     pub fn is_only_delayed(&self, call: &Call, life: Span, tries: Tries) -> bool {
-        let mut delays = self
-            .outages
-            .iter()
-            .filter(|it| matches!(it.harm, Harm::Pause | Harm::Slow(_) | Harm::Lose(_)));
+        let mut delays = self.outages.iter().filter(|it| {
+            matches!(it.kind, FaultKind::Pause | FaultKind::Slow(_) | FaultKind::Lose(_))
+        });
         let when = tries.around_last();
         let is_delayed = self.pause_explains(call, when).is_some()
             || delays.any(|it| self.outage_explains(it, call, life, when, tries.count).is_some());
         is_delayed && self.must_live(call, life)
     }
 
-    /// The same for an established connection, which must outlive any pause or fault in its `silence`.
+    /// The same for an established connection, which must outlive any pause or fault in its
+    /// `silence`.
     pub fn must_outlive(&self, call: &Call, life: Span, silence: Span, tries: u32) -> bool {
         let excuse = self
             .pause_explains(call, silence)
@@ -119,32 +120,32 @@ impl Facts {
         tries: u32,
     ) -> Option<Excuse> {
         let grace = Span::new(outage.span.from, outage.span.from + GATEWAY_GRACE);
-        let gateway_failed = outage.hits_gateway && outage.harm != Harm::Cut;
+        let gateway_failed = outage.hits_gateway && outage.kind != FaultKind::Cut;
         if gateway_failed
             && call.needs_gateway()
             && grace.meets(span)
-            && !matches!(outage.harm, Harm::Lose(_))
+            && !matches!(outage.kind, FaultKind::Lose(_))
         {
             return Some(Excuse::GatewayFault);
         }
-        match outage.harm {
+        match outage.kind {
             _ if !outage.span.meets(span) => None,
-            Harm::Lose(share) => {
+            FaultKind::Lose(share) => {
                 (self.chance_to_lose(share, tries) > BAD_LUCK).then_some(Excuse::Loss)
             }
             _ if !outage.hits(&self.hosts(call, path)) => None,
             // A host without a control plane must carry on with the config that it has.
-            Harm::Cut if !self.needs_config_after(call, outage.span.from, path) => None,
+            FaultKind::Cut if !self.needs_config_after(call, outage.span.from, path) => None,
             _ => Some(Excuse::HostFault),
         }
     }
 
-    /// At most how likely it is that each of so many exchanges loses a packet.
+    /// An upper bound on the chance that each of this many exchanges loses a packet.
     fn chance_to_lose(&self, share: f64, tries: u32) -> f64 {
         let traffic = &self.world.plan.spec.traffic;
         let packets =
             [traffic.request_bytes, traffic.reply_bytes].map(|it| it.div_ceil(SEGMENT_BYTES));
-        let crossings = MOST_TUNNELS * f64::from(packets[0] + packets[1]);
-        (1.0 - (1.0 - share).powf(crossings)).powf(tries.into())
+        let tunnel_hops = MOST_TUNNELS * f64::from(packets[0] + packets[1]);
+        (1.0 - (1.0 - share).powf(tunnel_hops)).powf(tries.into())
     }
 }

@@ -1,8 +1,8 @@
-//! What the conductor has told so far: what became of each change, and which faults were on.
+//! What the coordinator has told so far: what became of each change, and which faults were on.
 
 use std::sync::Arc;
 
-use meshgate_workload::{Action, ChangeIx, Harm, HostIx, PREPARE_LEAD, Victims, VmIx};
+use meshgate_workload::{Action, ChangeIx, FaultKind, HostIx, PREPARE_LEAD, Victims, VmIx};
 use smallvec::{SmallVec, smallvec};
 
 use crate::{
@@ -20,7 +20,7 @@ pub(crate) struct Outcome {
 
 pub(super) struct Outage {
     index: u32,
-    pub harm: Harm,
+    pub kind: FaultKind,
     /// Sorted.
     agents: Vec<HostIx>,
     pub hits_gateway: bool,
@@ -44,7 +44,7 @@ pub(crate) struct Facts {
     outcomes: Vec<Outcome>,
     /// In order of their starts.
     pub(super) outages: Vec<Outage>,
-    /// Nothing that happened up to this time is still untold.
+    /// The watermark: every notice up to this time has arrived.
     pub complete: Time,
 }
 
@@ -82,7 +82,7 @@ impl Facts {
         agents.sort_unstable();
         let hits_gateway = agents.last().is_some_and(|&agent| agent >= plan.spec.fleet.hosts);
         let span = Span::new(at, NEVER);
-        self.outages.push(Outage { index, harm: fault.harm, agents, hits_gateway, span });
+        self.outages.push(Outage { index, kind: fault.kind, agents, hits_gateway, span });
         self.outages.sort_by_key(|outage| outage.span.from);
         true
     }
@@ -127,7 +127,7 @@ impl Facts {
         call.vms().flat_map(|vm| self.hosts_of(vm, span)).collect()
     }
 
-    /// Whether a fault of any kind lay on one of the call's hosts.
+    /// Whether one of the call's hosts was under a fault of any kind.
     pub fn any_fault_on(&self, call: &Call, span: Span) -> bool {
         let hosts = self.hosts(call, span);
         self.outages.iter().any(|outage| outage.span.meets(span) && outage.hits(&hosts))

@@ -13,21 +13,21 @@ use crate::{
     world::Subject,
 };
 
-/// A frame that could not be cleared at once.
-pub(super) struct Sighting {
+/// A frame that cannot be judged until the notices up to its arrival are in.
+pub(super) struct PendingFrame {
     segment: Segment,
     receiver: Party,
     at: Time,
-    doubt: Doubt,
+    question: OpenQuestion,
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Doubt {
+enum OpenQuestion {
     /// Is it allowed where it arrived?
     Verdict,
     /// May its VM use the floating IP that it came from?
     Source,
-    /// Is this other user of its translation still there?
+    /// Another connection has used the same translation. Is that connection still live?
     Shared(Holder),
     /// A repeat of its SYN opened another translation. Had its VM just lost its floating IP?
     Reopened,
@@ -35,7 +35,7 @@ enum Doubt {
 
 const CHANGED: &str = "its translation changed";
 
-/// What a violation is counted by, however many frames show it.
+/// The cause of a violation. Each cause counts once, however many frames show it.
 #[derive(Hash)]
 enum Cause {
     /// A change that is not in force in time, and the host that lacks it, if that is known.
@@ -62,18 +62,18 @@ impl Oracle {
             }
         };
         let mark = &segment.mark;
-        let sighting = Sighting { segment, receiver, at: now, doubt: Doubt::Verdict };
+        let pending = PendingFrame { segment, receiver, at: now, question: OpenQuestion::Verdict };
         if !self.is_first_delivery(mark) {
-            self.convict(Violation::Duplicated, &sighting, "it was delivered before");
+            self.convict(Violation::Duplicated, &pending, "it was delivered before");
             return None;
         }
         if mark.purpose == Purpose::Hostile {
             let violation = self.trespass(mark, receiver, Violation::WronglyAllowed);
-            self.convict(violation, &sighting, "it is forged");
+            self.convict(violation, &pending, "it is forged");
             return None;
         }
         if receiver != mark.addressee() {
-            self.defer(sighting);
+            self.defer(pending);
             return None;
         }
         let may_time_out = (mark.purpose, segment.protocol) == (Purpose::Standing, Protocol::Udp)
@@ -83,15 +83,15 @@ impl Oracle {
         if let Err(why) = self.check_addresses(&segment, renewed) {
             let opened = self.syn_sources.get(&(mark.caller, mark.caller_port, mark.callee), now);
             match why == CHANGED && opened.is_some_and(|source| *source == segment.source) {
-                true => self.defer(Sighting { doubt: Doubt::Reopened, ..sighting }),
-                false => self.convict(Violation::Mistranslated, &sighting, why),
+                true => self.defer(PendingFrame { question: OpenQuestion::Reopened, ..pending }),
+                false => self.convict(Violation::Mistranslated, &pending, why),
             }
             return None;
         }
         let call = self.call_of(&segment);
         let hops = FIRST_TTL.wrapping_sub(packet::ttl(packet)?);
         if !self.routers_crossed(&call, mark).contains(&hops) {
-            self.convict(Violation::Damaged, &sighting, &format!("its TTL fell by {hops}"));
+            self.convict(Violation::Damaged, &pending, &format!("its TTL fell by {hops}"));
         }
         if mark.turn.is_callers() && call.is_snat() {
             let may_change = |vm| !self.world.history(Subject::FloatingOf(vm)).is_empty();
@@ -102,14 +102,14 @@ impl Oracle {
             if call.is_outbound()
                 && let Some(holder) = self.translations.observe(&segment, now)
             {
-                self.defer(Sighting { doubt: Doubt::Shared(holder), ..sighting });
+                self.defer(PendingFrame { question: OpenQuestion::Shared(holder), ..pending });
             }
             if self.world.floating_at(*segment.source.ip()).is_some() {
-                self.defer(Sighting { doubt: Doubt::Source, ..sighting });
+                self.defer(PendingFrame { question: OpenQuestion::Source, ..pending });
             }
         }
         if !mark.vouched {
-            self.defer(sighting);
+            self.defer(pending);
         }
         Some(segment)
     }
@@ -117,38 +117,40 @@ impl Oracle {
     /// An answer came from another port or address than its connection called.
     pub fn wrong_peer(&mut self, segment: &Segment, now: Time) {
         let receiver = segment.mark.addressee();
-        let sighting = Sighting { segment: *segment, receiver, at: now, doubt: Doubt::Verdict };
-        self.convict(Violation::Mistranslated, &sighting, "its socket has another peer");
+        let pending =
+            PendingFrame { segment: *segment, receiver, at: now, question: OpenQuestion::Verdict };
+        self.convict(Violation::Mistranslated, &pending, "its socket has another peer");
     }
 
     /// A frame for a VM had a wrong MAC in it.
     pub fn wrong_mac(&mut self, what: &str, mac: [u8; 6], receiver: Party, now: Time) {
-        self.tally.work.frames_damaged += 1;
-        self.tally.violate(Violation::Damaged, || {
+        self.stats.work.frames_damaged += 1;
+        self.stats.violate(Violation::Damaged, || {
             let receiver = self.facts.describe_party(receiver, Span::at(now));
             format!("at {:.4} s, {receiver} got {what} with the MAC {mac:02x?}", now as f64 / 1e6)
         });
     }
 
-    /// A moving VM got this frame on the host that it has left, where another shard played it.
+    /// A moving VM got this frame on the host that it has left, where another shard emulated it.
     pub fn delivered_elsewhere(&mut self, mark: &Mark) {
         if self.is_ours(mark) && !self.is_first_delivery(mark) {
-            self.tally.violate(Violation::Duplicated, || {
+            self.stats.violate(Violation::Duplicated, || {
                 let vm = self.facts.describe_party(mark.addressee(), Span::at(mark.sent));
                 format!("a frame reached {vm} on both hosts of its move: {mark:?}")
             });
         }
     }
 
-    fn defer(&mut self, sighting: Sighting) {
-        self.cases.push_back((sighting.at, Case::Sighting(Box::new(sighting))));
+    fn defer(&mut self, pending: PendingFrame) {
+        self.cases.push_back((pending.at, Case::PendingFrame(Box::new(pending))));
     }
 
     fn is_ours(&self, mark: &Mark) -> bool {
         self.world.knows(mark.caller) && self.world.knows(mark.callee)
     }
 
-    /// A guest drops such a packet. That it came at all may be worse than that it is damaged.
+    /// A guest drops a damaged packet. But if it should not have arrived at all, that is the worse
+    /// violation.
     fn inspect_damaged(&mut self, packet: &[u8], why: &str, receiver: Party, now: Time) {
         let mark = Mark::find(packet).filter(|mark| self.is_ours(mark));
         // A router's ICMP error quotes the packet to its sender, mark and all.
@@ -160,8 +162,8 @@ impl Oracle {
             let lesser = if is_forged { Violation::WronglyAllowed } else { Violation::Damaged };
             self.trespass(&mark, receiver, lesser)
         });
-        self.tally.work.frames_damaged += 1;
-        self.tally.violate(violation, || {
+        self.stats.work.frames_damaged += 1;
+        self.stats.violate(violation, || {
             let (at, head) = (now as f64 / 1e6, &packet[..packet.len().min(20)]);
             let receiver = self.facts.describe_party(receiver, Span::at(now));
             format!("at {at:.4} s a packet reached {receiver}, but {why}: {head:02x?}, {mark:?}")
@@ -194,7 +196,7 @@ impl Oracle {
     /// A leak if the receiver is a VM of another tenant than the mark's, and otherwise `lesser`.
     fn trespass(&self, mark: &Mark, receiver: Party, lesser: Violation) -> Violation {
         let [sender, addressee] = [mark.sender(), mark.addressee()].map(|it| self.world.tenant(it));
-        // A floating IP is the one lawful way from one tenant to another.
+        // A floating IP is the one permitted way from one tenant to another.
         let owner = if PUBLIC_RANGE.contains(&mark.address) {
             addressee.or(sender)
         } else {
@@ -204,7 +206,7 @@ impl Oracle {
         if is_foreign { Violation::Leaked } else { lesser }
     }
 
-    /// `renewed` is a translation that the connection lawfully got after it had timed out.
+    /// `renewed` is a translation that the connection legitimately got after it had timed out.
     fn check_addresses(
         &self,
         segment: &Segment,
@@ -245,48 +247,49 @@ impl Oracle {
         Call { caller, callee, dialled, protocol: segment.protocol }
     }
 
-    pub(super) fn judge_sighting(&mut self, sighting: &Sighting) {
-        let (mark, call) = (&sighting.segment.mark, self.call_of(&sighting.segment));
+    pub(super) fn judge_sighting(&mut self, pending: &PendingFrame) {
+        let (mark, call) = (&pending.segment.mark, self.call_of(&pending.segment));
         // Clocks differ a little, so a frame may seem to arrive before it left.
-        let span = Span::new(mark.sent.min(sighting.at), mark.sent.max(sighting.at));
-        match sighting.doubt {
-            Doubt::Verdict => self.judge_verdict(sighting, call, span),
-            Doubt::Source => {
-                let floating = self.world.floating_at(*sighting.segment.source.ip());
+        let span = Span::new(mark.sent.min(pending.at), mark.sent.max(pending.at));
+        match pending.question {
+            OpenQuestion::Verdict => self.judge_verdict(pending, call, span),
+            OpenQuestion::Source => {
+                let floating = self.world.floating_at(*pending.segment.source.ip());
                 let holding = floating.zip(call.caller.vm()).map(|(f, vm)| Subject::Holding(f, vm));
                 if !holding.is_some_and(|holding| self.facts.may_be(holding, true, &call, span)) {
                     let why = "it came from a floating IP that is not its VM's";
-                    self.convict(Violation::Mistranslated, sighting, why);
+                    self.convict(Violation::Mistranslated, pending, why);
                 }
             }
-            // The release cut the handshake, and the repeated SYN rightly began a new one.
-            Doubt::Reopened => {
+            // The floating IP was released during the handshake, so the repeated SYN rightly got a
+            // new translation.
+            OpenQuestion::Reopened => {
                 if !self.facts.may_lose_address(&call, Span::new(span.from - GIVE_UP, span.until)) {
-                    self.convict(Violation::Mistranslated, sighting, CHANGED);
+                    self.convict(Violation::Mistranslated, pending, CHANGED);
                 }
             }
-            Doubt::Shared(holder) => {
+            OpenQuestion::Shared(holder) => {
                 let held = Span::new(holder.span.from, span.until);
                 let other = Call { caller: holder.caller, ..call };
                 if self.facts.change_explains(&other, held).is_none() {
                     let other = self.facts.describe(&other, holder.caller_port, held);
                     let why = format!("it shares its translation with {other}");
-                    self.convict(Violation::Mistranslated, sighting, &why);
+                    self.convict(Violation::Mistranslated, pending, &why);
                 }
             }
         }
     }
 
-    fn judge_verdict(&mut self, sighting: &Sighting, call: Call, span: Span) {
-        let (mark, receiver) = (&sighting.segment.mark, sighting.receiver);
+    fn judge_verdict(&mut self, pending: &PendingFrame, call: Call, span: Span) {
+        let (mark, receiver) = (&pending.segment.mark, pending.receiver);
         if !mark.turn.is_callers() && receiver != mark.caller {
-            if self.has_inherited_tuple(sighting, call) {
+            if self.has_inherited_tuple(pending, call) {
                 return;
             }
             let violation = self.trespass(mark, receiver, Violation::Mistranslated);
-            return self.convict(violation, sighting, "the answer is for another socket");
+            return self.convict(violation, pending, "the answer is for another socket");
         }
-        // An address is reused at once, so a call may lawfully reach another VM than was meant.
+        // An address is reused at once, so a call may legitimately reach another VM than was meant.
         let callee = if mark.turn.is_callers() { receiver } else { call.callee };
         let misrouted = callee != call.callee && (callee.vm().is_none() || call.is_outbound());
         if misrouted || !self.facts.may_allow(&Call { callee, ..call }, span) {
@@ -294,8 +297,9 @@ impl Oracle {
                 Some((floating, vm)) if self.facts.has_left(floating, vm, span) => {
                     Violation::Leaked
                 }
-                // Until another tenant's claim is saved the address is not that tenant's, whoever
-                // the caller hoped to reach. A gateway that still leads it to its last VM is late.
+                // The address does not belong to the claiming tenant until its claim is saved,
+                // whoever the caller meant to reach. A gateway that still maps it to its former VM
+                // has applied the release late.
                 Some((floating, vm))
                     if self.facts.has_ever_been(Subject::Holding(floating, vm), span.until) =>
                 {
@@ -307,38 +311,44 @@ impl Oracle {
                 self.facts.late_change(&Call { callee, ..call }, span).filter(|_| !misrouted);
             let cause =
                 late.map_or(Cause::connection_of(mark), |(change, host)| Cause::Late(change, host));
-            self.convict_for(cause, violation, sighting, "no lawful version allows it");
+            self.convict_for(cause, violation, pending, "no permitted version allows it");
         }
     }
 
     /// Whether a late answer for a deleted VM has reached its tenant's next VM with that address,
     /// which has opened the very same tuple. No firewall could tell the two connections apart.
-    fn has_inherited_tuple(&mut self, sighting: &Sighting, call: Call) -> bool {
+    fn has_inherited_tuple(&mut self, pending: &PendingFrame, call: Call) -> bool {
         let (world, receiver, port) =
-            (&self.world, sighting.receiver, sighting.segment.mark.caller_port);
+            (&self.world, pending.receiver, pending.segment.mark.caller_port);
         let place = |party| (world.tenant(party), world.address(party));
-        let opened = self.tuples.first_use(&Call { caller: receiver, ..call }, port, sighting.at);
+        let opened = self.tuples.first_use(&Call { caller: receiver, ..call }, port, pending.at);
         place(receiver) == place(call.caller)
-            && sighting.segment.destination == SocketAddrV4::new(world.address(receiver), port)
-            && opened.is_some_and(|at| at <= sighting.at)
-            && self.facts.is_deleted(&Call { callee: call.caller, ..call }, sighting.at)
+            && pending.segment.destination == SocketAddrV4::new(world.address(receiver), port)
+            && opened.is_some_and(|at| at <= pending.at)
+            && self.facts.is_deleted(&Call { callee: call.caller, ..call }, pending.at)
     }
 
-    fn convict(&mut self, violation: Violation, sighting: &Sighting, why: &str) {
-        self.convict_for(Cause::connection_of(&sighting.segment.mark), violation, sighting, why);
+    fn convict(&mut self, violation: Violation, pending: &PendingFrame, why: &str) {
+        self.convict_for(Cause::connection_of(&pending.segment.mark), violation, pending, why);
     }
 
-    fn convict_for(&mut self, cause: Cause, violation: Violation, sighting: &Sighting, why: &str) {
-        self.tally.work.frames_unlawful += 1;
-        let (segment, mark) = (&sighting.segment, &sighting.segment.mark);
-        let (call, span) = (self.call_of(segment), Span::new(mark.sent, sighting.at));
-        self.tally.violate_once(violation, cause, || {
+    fn convict_for(
+        &mut self,
+        cause: Cause,
+        violation: Violation,
+        pending: &PendingFrame,
+        why: &str,
+    ) {
+        self.stats.work.frames_unlawful += 1;
+        let (segment, mark) = (&pending.segment, &pending.segment.mark);
+        let (call, span) = (self.call_of(segment), Span::new(mark.sent, pending.at));
+        self.stats.violate_once(violation, cause, || {
             format!(
                 "{}: its {:?} ({:?}) reached {} as {} > {}, but {why}",
                 self.facts.describe(&call, mark.caller_port, span),
                 mark.turn,
                 mark.purpose,
-                self.facts.describe_party(sighting.receiver, span),
+                self.facts.describe_party(pending.receiver, span),
                 segment.source,
                 segment.destination,
             )

@@ -15,15 +15,16 @@ pub(super) const SHORT_TIMEOUT: Time = timeouts::UDP_SHORT;
 const STREAM_TIMEOUT: Time = timeouts::UDP_STREAM;
 const STREAM_AFTER: Time = 2 * SECOND;
 
-/// What is certain about a connection's flow on its host. A frame passed the host some time
-/// between being sent and arriving, and each bound takes the end that cannot accuse falsely.
+/// What is certain about a connection's conntrack entry on its host. A frame passed the host at
+/// some time between being sent and arriving. Each bound uses whichever of those two times cannot
+/// cause a false violation.
 #[derive(Clone, Copy)]
 struct Flow {
     last_sent: Time,
     /// An answer had passed the host by then.
     answered_by: Option<Time>,
     is_stream: bool,
-    /// Its translation since it last may have timed out.
+    /// The translation that it has had since the entry last may have timed out.
     renewed: Option<SocketAddrV4>,
 }
 

@@ -1,4 +1,4 @@
-//! Remembers which marks were delivered, at one bit a frame.
+//! Remembers which marks were delivered, in one bit per frame.
 
 use std::collections::VecDeque;
 

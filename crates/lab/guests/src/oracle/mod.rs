@@ -1,16 +1,17 @@
 //! Judges every frame and every connection, as `workloads/FORMAT.md` defines.
 //!
-//! Guests only report what they saw. A frame that its sender vouched for, and that reached its
-//! addressee unchanged, is cleared at once. All else waits as a [`Case`] until the conductor has
-//! told everything that happened up to then, so a slow notice never makes a wrong verdict.
+//! Guests only report what they saw. A frame passes at once if its sender knew the call to be
+//! allowed, and it reached its addressee unchanged. Anything else waits as a [`Case`] until the
+//! coordinator has sent every notice up to that time, so a slow notice never causes a wrong
+//! verdict.
 
 mod connections;
 mod excuses;
 mod facts;
 mod frames;
 mod idle;
-mod lawful;
 mod marks;
+mod permitted;
 mod translations;
 mod tuples;
 
@@ -19,20 +20,20 @@ use std::{collections::VecDeque, net::SocketAddrV4, sync::Arc};
 pub(crate) use connections::{Attempt, Check, Wait};
 pub(crate) use excuses::Tries;
 pub(crate) use facts::Facts;
-pub(crate) use lawful::APPLY_LIMIT;
+pub(crate) use permitted::APPLY_LIMIT;
 
 use self::{
-    frames::Sighting,
+    frames::PendingFrame,
     idle::IdleTimes,
     marks::{Identities, Serials},
     translations::Translations,
     tuples::UsedTuples,
 };
 use crate::{
-    Notice, Tally,
+    Notice, Stats,
     call::{Call, NEVER, Party, Time},
     expiring::Expiring,
-    seating::ShardIx,
+    shard_map::ShardIx,
     world::World,
 };
 
@@ -43,15 +44,15 @@ enum Case {
     Attempt(Attempt),
     Wait(Wait),
     Check(Check),
-    Sighting(Box<Sighting>),
+    PendingFrame(Box<PendingFrame>),
 }
 
 pub(crate) struct Oracle {
     pub facts: Facts,
-    pub tally: Tally,
+    pub stats: Stats,
     world: Arc<World>,
     shard: ShardIx,
-    /// With the time up to which each needs the facts.
+    /// Each with the time up to which it needs the notices.
     cases: VecDeque<(Time, Case)>,
     /// By the sender's shard.
     delivered: Vec<Serials>,
@@ -69,10 +70,10 @@ impl Oracle {
         let interval = (world.plan.spec.traffic.standing_interval_ms * 1e3) as Time;
         Self {
             facts: Facts::new(world.clone()),
-            tally: Tally::default(),
+            stats: Stats::default(),
             shard,
             cases: VecDeque::new(),
-            delivered: vec![Serials::default(); world.seating.shards() as usize],
+            delivered: vec![Serials::default(); world.shard_map.shards() as usize],
             strays: Identities::default(),
             translations: Translations::new(interval),
             idle_times: IdleTimes::default(),
@@ -109,7 +110,7 @@ impl Oracle {
                 Case::Attempt(attempt) => self.judge_attempt(&attempt),
                 Case::Wait(wait) => self.judge_wait(&wait),
                 Case::Check(check) => self.judge_check(&check),
-                Case::Sighting(sighting) => self.judge_sighting(&sighting),
+                Case::PendingFrame(pending) => self.judge_sighting(&pending),
             }
         }
     }
@@ -119,11 +120,11 @@ impl Oracle {
     }
 
     /// Judges what is left by the facts at hand.
-    pub fn finish(mut self) -> Tally {
+    pub fn finish(mut self) -> Stats {
         self.facts.complete = NEVER;
         while self.has_ready_cases() {
             self.judge_ready();
         }
-        self.tally
+        self.stats
     }
 }

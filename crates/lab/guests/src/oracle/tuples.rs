@@ -4,7 +4,7 @@
 
 use std::net::SocketAddrV4;
 
-use meshgate_workload::{Harm, Plan, Protocol, VmIx, spec::Disk};
+use meshgate_workload::{FaultKind, Plan, Protocol, VmIx, spec::Disk};
 
 use crate::{
     call::{Call, Party, Time},
@@ -26,11 +26,11 @@ pub(super) struct UsedTuples {
 
 impl UsedTuples {
     pub fn new(plan: &Plan) -> Self {
-        let loses_disk = |harm| matches!(harm, Harm::Kill(disk) if disk != Disk::Kept);
+        let loses_disk = |kind| matches!(kind, FaultKind::Kill(disk) if disk != Disk::Kept);
         Self {
             first_uses: Expiring::default(),
             first_booted: plan.spec.tenants.vms,
-            loses_disks: plan.faults.iter().any(|it| loses_disk(it.harm)),
+            loses_disks: plan.faults.iter().any(|it| loses_disk(it.kind)),
         }
     }
 

@@ -98,7 +98,7 @@ pub(crate) struct Mark {
     pub address: Ipv4Addr,
     /// On a call through source NAT, the port that the callee first saw; 0 until it has told.
     pub seen_port: u16,
-    /// Names the exchange, to whoever began it. Answers repeat it.
+    /// Identifies the exchange at the end that began it. Answers repeat it.
     pub ticket: u32,
     /// Counts frames from the sender's shard to the addressee's home.
     pub serial: u32,
@@ -109,7 +109,8 @@ pub(crate) struct Mark {
     pub purpose: Purpose,
     /// The sender knows that the call is allowed, so its arrival needs no second look.
     pub vouched: bool,
-    /// How many of its planned changes the sending VM had behind it at its last move.
+    /// The sending VM's placement: how many of its planned changes had been made when it last
+    /// moved.
     pub placement: u8,
 }
 

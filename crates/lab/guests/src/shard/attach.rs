@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use meshgate_workload::{Harm, HostIx, VmIx, spec::Disk};
+use meshgate_workload::{FaultKind, HostIx, VmIx, spec::Disk};
 
 use super::{
     Shard,
@@ -62,8 +62,8 @@ impl Shard {
     }
 
     pub(super) fn reattach(&mut self, fault: u32) {
-        let harm = self.world.plan.faults[fault as usize].harm;
-        if !matches!(harm, Harm::Kill(Disk::Empty | Disk::Old)) {
+        let kind = self.world.plan.faults[fault as usize].kind;
+        if !matches!(kind, FaultKind::Kill(Disk::Empty | Disk::Old)) {
             return;
         }
         let victims = self.oracle.facts.victims(fault);

@@ -38,7 +38,7 @@ impl Shard {
             Turn::Syn if is_server => match time_wait.on_syn(asked, self.now) {
                 SynVerdict::Accept => self.accept(asked, answer),
                 SynVerdict::Ack { sequence, acknowledged } => {
-                    self.oracle.tally.work.time_wait_collisions += 1;
+                    self.oracle.stats.work.time_wait_collisions += 1;
                     self.send_as(Segment { sequence, acknowledged, ..answer }, Turn::OldAck, ACK);
                 }
                 SynVerdict::Drop => {}

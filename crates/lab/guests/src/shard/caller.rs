@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// How long a single probe waits for its answer.
-const PROBE_PATIENCE: Time = 2 * SECOND;
+const PROBE_TIMEOUT: Time = 2 * SECOND;
 
 impl Shard {
     /// A connection that has a port but has sent nothing. `None` if the caller has no port left,
@@ -39,7 +39,7 @@ impl Shard {
             return None;
         }
         let port = self.connections.free_port(&call, &mut self.random);
-        self.oracle.tally.work.out_of_ports += u64::from(port.is_none());
+        self.oracle.stats.work.out_of_ports += u64::from(port.is_none());
         let local = SocketAddrV4::new(self.world.address(call.caller), port?);
         self.oracle.dialled(&call, local.port(), scheduled);
         Some(Connection::new(call, role, purpose, local, scheduled))
@@ -85,7 +85,7 @@ impl Shard {
         (connection.turn, connection.window, connection.got) = (Some(turn), window, 0);
         (connection.asked, connection.transmissions) = (self.now, 1);
         let is_probe = matches!(connection.role, Role::Probe { .. } | Role::Cold(_));
-        self.wake_at(slot, self.now + if is_probe { PROBE_PATIENCE } else { TRANSMISSIONS[1] });
+        self.wake_at(slot, self.now + if is_probe { PROBE_TIMEOUT } else { TRANSMISSIONS[1] });
     }
 
     pub(super) fn transmit_turn(&mut self, slot: Slot) {
@@ -191,8 +191,8 @@ impl Shard {
             && self.oracle.facts.is_only_delayed(&connection.call, life, connection.tries())
     }
 
-    /// An established connection is tried again after a fault that outlasts a guest's patience.
-    /// Otherwise nobody would see whether the fault had broken it for good.
+    /// An established connection is tried again after a fault that lasts longer than a guest's
+    /// timeout. Otherwise nobody would see whether the fault had broken it for good.
     fn outlives_fault(&self, slot: Slot) -> bool {
         let connection @ &Connection { ref call, last_answer, asked, .. } = &self.connections[slot];
         let (facts, until, tries) = (&self.oracle.facts, self.now, connection.tries().count);
@@ -202,7 +202,7 @@ impl Shard {
             })
     }
 
-    /// Ends a connection without a word more, so that no host keeps it.
+    /// Ends a connection without waiting for the other end, so that no host keeps it.
     pub(super) fn reset(&mut self, slot: Slot) {
         let connection = &self.connections[slot];
         if connection.call.protocol == Protocol::Tcp {
@@ -302,7 +302,8 @@ impl Shard {
         let interval = ((self.world.plan.spec.traffic.standing_interval_ms * 1e3) as Time).max(1);
         let next = match connection.purpose {
             Purpose::Short => return self.connections.remove(slot),
-            // They open within a few seconds, and must not speak in step ever after.
+            // Standing connections all open within a few seconds. A random offset keeps them from
+            // sending in step afterwards.
             Purpose::Standing if is_first => self.now + self.random.random_range(1..=interval),
             Purpose::Standing => {
                 let missed = (self.now - connection.scheduled) / interval;

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A timed probe without an answer after this long was dropped.
-const PATIENCE: Time = 2 * SECOND;
+const TIMEOUT: Time = 2 * SECOND;
 /// A sweep is spread over this time, so that it is no burst.
 const SWEEP_TIME: Time = 500 * MILLISECOND;
 
@@ -83,18 +83,19 @@ impl Shard {
                 let path = self.world.plan.change(change).cold.timed[nth as usize].1;
                 let call = self.world.call_on(path, change);
                 if self.send_cold(id, call) {
-                    self.oracle.tally.work.cold_probes_sent += 1;
+                    self.oracle.stats.work.cold_probes_sent += 1;
                     self.cold.waiting.insert(id, Sent { call, at: self.now, answered: false });
                     self.cold.scheduled += 1;
-                    self.timers.set(self.now + PATIENCE, Timer::Cold(id));
+                    self.timers.set(self.now + TIMEOUT, Timer::Cold(id));
                 }
             }
-            // If it arrives, the callee's oracle convicts it like any frame that no version allows.
+            // If it arrives, the callee's oracle counts a violation, as for any frame that no
+            // version allows.
             (ColdId::Sweep(change, nth), _) => {
                 let path = self.world.plan.change(change).cold.sweep[nth as usize];
                 let call = self.world.call_on(path, change);
                 let is_sent = !self.oracle.facts.will_allow(&call) && self.send_cold(id, call);
-                self.oracle.tally.work.sweep_probes_sent += u64::from(is_sent);
+                self.oracle.stats.work.sweep_probes_sent += u64::from(is_sent);
             }
         }
     }
@@ -112,7 +113,7 @@ impl Shard {
             && facts.decides_alone(change, &sent.call, due)
             && !facts.any_fault_on(&sent.call, Span::new(due - APPLY_LIMIT, self.now))
         {
-            let latest = self.oracle.tally.stale_until.entry(change).or_default();
+            let latest = self.oracle.stats.stale_until.entry(change).or_default();
             *latest = (sent.at as Micros).max(*latest);
         }
     }

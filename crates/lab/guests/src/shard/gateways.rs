@@ -8,7 +8,7 @@ use rand::{Rng, seq::IndexedRandom};
 use super::Datagrams;
 use crate::{
     call::{MILLISECOND, NEVER, Time},
-    seating::ShardIx,
+    shard_map::ShardIx,
     traffic::Random,
     world::World,
 };
@@ -28,7 +28,7 @@ pub(super) struct Gateways {
 impl Gateways {
     pub fn new(world: &World, shard: ShardIx) -> Self {
         let all = world.plan.spec.fleet.hosts..world.plan.agents();
-        let announcement = world.seating.outside_prefix(shard).map(|(prefix, length)| {
+        let announcement = world.shard_map.outside_prefix(shard).map(|(prefix, length)| {
             (u64::from(length) << 32 | u64::from(prefix.to_bits())).to_be_bytes()
         });
         Self { announcement, answered: vec![-NEVER; all.len()], alive: Vec::new(), all }

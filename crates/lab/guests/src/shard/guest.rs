@@ -9,11 +9,11 @@ use foldhash::HashMap;
 use meshgate_workload::{HostIx, Network, VmIx};
 use uuid::Uuid;
 
-use super::migration::Journey;
+use super::migration::MoveState;
 use crate::{
     call::Party,
     packet::{Segment, ethernet::Mac},
-    seating::ShardIx,
+    shard_map::ShardIx,
     world::World,
 };
 
@@ -30,7 +30,7 @@ pub(super) enum State {
     Running,
     /// It has come from another host, and has yet to resume.
     Paused,
-    /// Another shard plays it, or it is on its way to one.
+    /// Another shard emulates it, or it is on its way to one.
     Away,
 }
 
@@ -49,7 +49,7 @@ pub(super) struct Guest {
     /// Its own stream of connections, once it has moved.
     pub stream: Option<u32>,
     /// From when one of its moves is near.
-    pub journey: Option<Box<Journey>>,
+    pub move_state: Option<Box<MoveState>>,
 }
 
 impl Guest {
@@ -70,7 +70,8 @@ impl Guest {
     }
 }
 
-/// Every VM that is ever to run on one of the shard's hosts. Indexed by VM, which must be such a one.
+/// Every VM that is ever to run on one of the shard's hosts. Indexed by VM, which must be such a
+/// one.
 pub(super) struct Guests {
     all: Vec<Guest>,
     places: HashMap<VmIx, u32>,
@@ -79,7 +80,7 @@ pub(super) struct Guests {
 
 impl Guests {
     pub fn new(world: &World, shard: ShardIx) -> Self {
-        let is_own = |host| world.seating.shard_of_host(host) == shard;
+        let is_own = |host| world.shard_map.shard_of_host(host) == shard;
         let own = (0..).zip(&world.plan.vms).filter(|&(vm, _)| world.plan.hosts_of(vm).any(is_own));
         let guests = own.map(|(index, vm)| {
             let guest = Guest {
@@ -92,7 +93,7 @@ impl Guests {
                 placement: 0,
                 state: if is_own(vm.host) { State::Off } else { State::Away },
                 stream: None,
-                journey: None,
+                move_state: None,
                 queue: Vec::new(),
             };
             (index, guest)

@@ -54,16 +54,16 @@ impl Shard {
         match tagged.and_then(|(tag, frame)| Some((self.guests.tagged(tag)?, frame))) {
             Some((vm, [])) => self.attachments.confirm(vm, agent),
             Some((vm, frame)) => self.receive_frame(vm, agent, frame),
-            None => self.oracle.tally.work.frames_damaged += 1,
+            None => self.oracle.stats.work.frames_damaged += 1,
         }
     }
 
     fn receive_outside(&mut self, packet: &[u8]) {
-        self.oracle.tally.work.frames_received += 1;
+        self.oracle.stats.work.frames_received += 1;
         let destination = packet.get(16..).and_then(<[u8]>::first_chunk::<4>);
-        let server = destination.and_then(|&bytes| self.world.seating.server_at(bytes.into()));
+        let server = destination.and_then(|&bytes| self.world.shard_map.server_at(bytes.into()));
         let Some(server) = server.map(Party::Server).filter(|&server| self.is_home(server)) else {
-            return self.oracle.tally.work.frames_damaged += 1;
+            return self.oracle.stats.work.frames_damaged += 1;
         };
         if let Some(segment) = self.oracle.inspect(packet, server, self.now) {
             self.deliver(&segment, 0);
@@ -71,11 +71,11 @@ impl Shard {
     }
 
     fn receive_frame(&mut self, vm: VmIx, host: HostIx, frame: &[u8]) {
-        self.oracle.tally.work.frames_received += 1;
+        self.oracle.stats.work.frames_received += 1;
         let (to, packet) = match Frame::parse(frame) {
             Some(Frame::Ipv4 { to, packet }) => (to, packet),
             Some(Frame::ArpReply { address, mac }) => return self.learn(vm, address, mac),
-            None => return self.oracle.tally.work.frames_damaged += 1,
+            None => return self.oracle.stats.work.frames_damaged += 1,
         };
         let Some(segment) = self.oracle.inspect(packet, Party::Vm(vm), self.now) else { return };
         let guest = &mut self.guests[vm];
@@ -84,7 +84,7 @@ impl Shard {
             _ if to != guest.mac => self.oracle.wrong_mac("a frame", to, Party::Vm(vm), self.now),
             State::Off => {}
             State::Running if host == guest.host => {
-                guest.journey.iter_mut().for_each(|journey| journey.note(segment.mark));
+                guest.move_state.iter_mut().for_each(|move_state| move_state.note(segment.mark));
                 self.deliver(&segment, placement);
             }
             _ => self.receive_in_transit(vm, host, segment),
@@ -173,7 +173,7 @@ impl Shard {
             return;
         }
         let guest = &self.guests[vm];
-        self.oracle.tally.work.frames_sent += 1;
+        self.oracle.stats.work.frames_sent += 1;
         self.out.push(guest.host, |out| {
             out.extend_from_slice(&guest.tag);
             ethernet::write_arp_request(out, guest.mac, guest.address, hop);
@@ -202,7 +202,7 @@ impl Shard {
         let serial = &mut self.serials[self.world.home(mark.addressee()) as usize];
         (mark.serial, mark.sent) = (*serial, self.now);
         *serial = serial.wrapping_add(1);
-        self.oracle.tally.work.frames_sent += 1;
+        self.oracle.stats.work.frames_sent += 1;
         let opens = segment.protocol != Protocol::Tcp && mark.part == 0
             || matches!(mark.turn, Turn::Syn | Turn::SynAck);
         self.carried[agent as usize] += u64::from(opens);

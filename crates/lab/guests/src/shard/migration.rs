@@ -1,6 +1,6 @@
-//! Live migration, as a guest lives it. The VM stops on its old host, its connections travel to
-//! the shard that plays its new host, and it resumes there and announces itself as QEMU does.
-//! Frames that the old host delivers while the VM is stopped follow it. Later ones are lost.
+//! Live migration, from the guest's side. The VM stops on its old host, its connections are sent to
+//! the shard of its new host, and it resumes there and announces itself as QEMU does. Frames that
+//! the old host delivers while the VM is stopped are sent after it. Later ones are lost.
 
 use std::{collections::VecDeque, mem, net::Ipv4Addr};
 
@@ -21,7 +21,7 @@ use crate::{
         Mark, Purpose, Segment,
         ethernet::{self, Mac},
     },
-    seating::ShardIx,
+    shard_map::ShardIx,
 };
 
 /// QEMU's pauses between its five announcements, in milliseconds.
@@ -31,7 +31,7 @@ const MAX_RECENT: usize = 8192;
 
 /// What a shard knows about the moves of one VM.
 #[derive(Default)]
-pub(super) struct Journey {
+pub(super) struct MoveState {
     /// The move that brought it here.
     moved_by: Option<ChangeIx>,
     /// The host of this shard's that it is to move to.
@@ -44,7 +44,7 @@ pub(super) struct Journey {
     arrived: Option<Snapshot>,
 }
 
-impl Journey {
+impl MoveState {
     /// Notes a frame that was delivered.
     pub fn note(&mut self, mark: Mark) {
         if let Some(recent) = &mut self.recent {
@@ -70,7 +70,7 @@ struct Snapshot {
 
 /// What one shard sends another.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Parcel {
+pub(super) struct Transfer {
     snapshot: Option<Snapshot>,
     /// Frames that the VM's old host delivered, which its new host must not deliver again.
     delivered: Vec<Mark>,
@@ -85,15 +85,15 @@ impl Shard {
         if self.guests.get(vm).is_none() {
             return;
         }
-        let journey = self.guests[vm].journey.get_or_insert_default();
-        journey.recent.get_or_insert_default();
-        if self.world.seating.shard_of_host(to) == self.index {
-            journey.destination = Some(to);
+        let move_state = self.guests[vm].move_state.get_or_insert_default();
+        move_state.recent.get_or_insert_default();
+        if self.world.shard_map.shard_of_host(to) == self.index {
+            move_state.destination = Some(to);
             self.attach(vm, to);
         }
     }
 
-    /// The conductor has said when the VM is to resume.
+    /// The coordinator has said when the VM is to resume.
     pub(super) fn expect_move(&mut self, change: ChangeIx) {
         self.prepare_guest(change);
         if let Some((vm, at)) =
@@ -108,9 +108,9 @@ impl Shard {
         Some(resume_at - self.world.plan.move_timing(change).downtime as Time)
     }
 
-    /// The next move that the conductor has announced: when the VM stops, and where it goes.
+    /// The next move that the coordinator has announced: when the VM stops, and where it goes.
     fn next_move(&self, vm: VmIx) -> Option<(Time, ChangeIx, HostIx)> {
-        let made = self.guests[vm].journey.as_ref()?.moved_by;
+        let made = self.guests[vm].move_state.as_ref()?.moved_by;
         let mut later = self.oracle.facts.moves(vm).filter(|&(change, _)| Some(change) > made);
         later.find_map(|(change, to)| Some((self.stops_at(change)?, change, to)))
     }
@@ -122,18 +122,18 @@ impl Shard {
             return;
         };
         let (snapshot, shard) =
-            (self.snapshot(vm, change, host), self.world.seating.shard_of_host(host));
+            (self.snapshot(vm, change, host), self.world.shard_map.shard_of_host(host));
         let guest = &mut self.guests[vm];
         (guest.state, guest.stream) = (State::Away, None);
         if shard == self.index {
             return self.arrive(snapshot);
         }
-        let journey = guest.journey.get_or_insert_default();
-        (journey.left_for, journey.destination) = (Some((shard, snapshot.resume_at)), None);
-        let delivered = journey.recent.take().unwrap_or_default().into();
-        self.send_parcel(
+        let move_state = guest.move_state.get_or_insert_default();
+        (move_state.left_for, move_state.destination) = (Some((shard, snapshot.resume_at)), None);
+        let delivered = move_state.recent.take().unwrap_or_default().into();
+        self.send_transfer(
             shard,
-            &Parcel { snapshot: Some(snapshot), delivered, queued: Vec::new() },
+            &Transfer { snapshot: Some(snapshot), delivered, queued: Vec::new() },
         );
     }
 
@@ -142,7 +142,7 @@ impl Shard {
         connections.retain(|(_, connection)| !matches!(connection.role, Role::Cold(_)));
         let probers = self.take_probers(Party::Vm(vm));
         let is_theirs = |timer| matches!(timer, Timer::Probe(id) | Timer::Check(id) if probers.iter().any(|it| it.0 == id));
-        // Most VMs play no prober, and looking through the timers takes a while.
+        // Most VMs are not probers, and searching the timers is slow.
         let probers_timers =
             if probers.is_empty() { Vec::new() } else { self.timers.take(is_theirs) };
         let plan = &self.world.plan;
@@ -167,14 +167,15 @@ impl Shard {
         }
     }
 
-    fn send_parcel(&mut self, shard: ShardIx, parcel: &Parcel) {
+    fn send_transfer(&mut self, shard: ShardIx, transfer: &Transfer) {
         // Writing these types to a vector has no way to fail.
-        let state = postcard::to_extend(parcel, Vec::new()).unwrap_or_default();
-        self.post.push((self.world.seating.player_of(shard), Notice::Migration { shard, state }));
+        let state = postcard::to_extend(transfer, Vec::new()).unwrap_or_default();
+        self.post
+            .push((self.world.shard_map.generator_of(shard), Notice::Migration { shard, state }));
     }
 
-    pub(super) fn receive_parcel(&mut self, bytes: &[u8]) {
-        let Ok(Parcel { snapshot, delivered, queued }) = postcard::from_bytes(bytes) else {
+    pub(super) fn receive_transfer(&mut self, bytes: &[u8]) {
+        let Ok(Transfer { snapshot, delivered, queued }) = postcard::from_bytes(bytes) else {
             return;
         };
         delivered.iter().for_each(|mark| self.oracle.delivered_elsewhere(mark));
@@ -195,13 +196,13 @@ impl Shard {
         (guest.state, guest.host) = (State::Paused, snapshot.host);
         (guest.placement, guest.router_mac) =
             (self.world.placement(vm, change), snapshot.router_mac);
-        let journey = guest.journey.get_or_insert_default();
-        (journey.moved_by, journey.arrived) = (Some(change), Some(snapshot));
+        let move_state = guest.move_state.get_or_insert_default();
+        (move_state.moved_by, move_state.arrived) = (Some(change), Some(snapshot));
     }
 
     pub(super) fn resume(&mut self, vm: VmIx) {
         let guest = &mut self.guests[vm];
-        let arrived = guest.journey.as_mut().and_then(|journey| journey.arrived.take());
+        let arrived = guest.move_state.as_mut().and_then(|move_state| move_state.arrived.take());
         let Some(snapshot) = arrived.filter(|_| guest.state == State::Paused) else { return };
         let (plan, facts) = (&self.world.plan, &self.oracle.facts);
         let is_deleted = plan.vm(vm).changes.last().is_some_and(|&last| {
@@ -213,14 +214,17 @@ impl Shard {
         }
         guest.state = State::Running;
         let (queue, placement) = (mem::take(&mut guest.queue), guest.placement);
-        self.oracle.tally.resumed.insert(snapshot.change, self.now.max(0) as Micros);
-        self.oracle.tally.resume_lag.record((self.now - snapshot.resume_at).max(0) as u64);
+        self.oracle.stats.resumed.insert(snapshot.change, self.now.max(0) as Micros);
+        self.oracle.stats.resume_lag.record((self.now - snapshot.resume_at).max(0) as u64);
         self.announce(vm, 0);
         self.restore(snapshot);
         queue.iter().for_each(|segment| self.deliver(segment, placement));
         match self.next_move(vm) {
             Some((at, ..)) => self.timers.set(at, Timer::Depart(vm)),
-            None => self.guests[vm].journey.iter_mut().for_each(|journey| journey.recent = None),
+            None => self.guests[vm]
+                .move_state
+                .iter_mut()
+                .for_each(|move_state| move_state.recent = None),
         }
     }
 
@@ -254,7 +258,7 @@ impl Shard {
         if guest.state != State::Running {
             return;
         }
-        self.oracle.tally.work.frames_sent += 1;
+        self.oracle.stats.work.frames_sent += 1;
         self.out.push(guest.host, |out| {
             out.extend_from_slice(&guest.tag);
             ethernet::write_announcement(out, guest.mac);
@@ -268,29 +272,31 @@ impl Shard {
     /// device's queue.
     pub(super) fn receive_in_transit(&mut self, vm: VmIx, host: HostIx, segment: Segment) {
         let guest = &mut self.guests[vm];
-        let journey = guest.journey.get_or_insert_default();
+        let move_state = guest.move_state.get_or_insert_default();
         // An answer to a probe must prove that the new host delivered it.
         let may_follow = segment.mark.purpose != Purpose::Probe;
-        match (guest.state, journey.left_for) {
+        match (guest.state, move_state.left_for) {
             (State::Paused, _) if host == guest.host || may_follow => {
                 return guest.enqueue(segment);
             }
-            (State::Away, _) if Some(host) == journey.destination => return guest.enqueue(segment),
+            (State::Away, _) if Some(host) == move_state.destination => {
+                return guest.enqueue(segment);
+            }
             (State::Away, Some((shard, resume_at))) => {
-                let parcel = self.parcels.entry(shard).or_default();
-                parcel.delivered.push(segment.mark);
+                let transfer = self.transfers.entry(shard).or_default();
+                transfer.delivered.push(segment.mark);
                 if may_follow && self.now <= resume_at {
-                    return parcel.queued.push((vm, segment));
+                    return transfer.queued.push((vm, segment));
                 }
             }
-            _ => journey.note(segment.mark),
+            _ => move_state.note(segment.mark),
         }
-        self.oracle.tally.work.frames_stranded += 1;
+        self.oracle.stats.work.frames_stranded += 1;
     }
 
-    pub(super) fn send_parcels(&mut self) {
-        while let Some((shard, parcel)) = self.parcels.pop_first() {
-            self.send_parcel(shard, &parcel);
+    pub(super) fn send_transfers(&mut self) {
+        while let Some((shard, transfer)) = self.transfers.pop_first() {
+            self.send_transfer(shard, &transfer);
         }
     }
 }

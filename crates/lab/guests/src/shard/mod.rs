@@ -5,7 +5,7 @@
 //! offers, probes, cold    start connections
 //! caller, callee          the two ends of a conversation
 //! link                    ARP, and which agent gets a packet
-//! migration               a VM stops here, and resumes where its new host is played
+//! migration               a VM stops here, and resumes where its new host is emulated
 //! ```
 
 mod attach;
@@ -35,7 +35,7 @@ use self::{
     connection::Connections,
     gateways::Gateways,
     guest::{Guests, State},
-    migration::Parcel,
+    migration::Transfer,
     neighbours::Neighbours,
     offers::Offers,
     probes::{Prober, ProberId},
@@ -43,10 +43,10 @@ use self::{
 };
 pub(crate) use self::{link::Datagrams, offers::lead};
 use crate::{
-    Notice, PlayerIx, Progress, Step, Tally,
+    GeneratorIx, Notice, Progress, Stats, Step,
     call::{NEVER, Party, Time},
     oracle::Oracle,
-    seating::ShardIx,
+    shard_map::ShardIx,
     traffic::{Origin, Random, Traffic},
     world::World,
 };
@@ -57,8 +57,8 @@ const BATCH_TIMERS: usize = 32;
 pub(crate) struct Shard {
     /// What is to be sent.
     pub out: Datagrams,
-    /// What is to be passed to other shards, each with its player.
-    pub post: Vec<(PlayerIx, Notice)>,
+    /// What is to be passed to other shards, each with its generator.
+    pub post: Vec<(GeneratorIx, Notice)>,
     world: Arc<World>,
     index: ShardIx,
     now: Time,
@@ -74,7 +74,7 @@ pub(crate) struct Shard {
     probers: BTreeMap<ProberId, Prober>,
     cold: ColdProbes,
     /// Frames for VMs that have left, by the shard that they left for.
-    parcels: BTreeMap<ShardIx, Parcel>,
+    transfers: BTreeMap<ShardIx, Transfer>,
     /// The next frame's serial, by the addressee's shard.
     serials: Vec<u32>,
     /// Connections so far, by agent.
@@ -103,8 +103,8 @@ impl Shard {
             offers: Offers::new(traffic),
             probers: BTreeMap::new(),
             cold: ColdProbes::default(),
-            parcels: BTreeMap::new(),
-            serials: vec![0; world.seating.shards() as usize],
+            transfers: BTreeMap::new(),
+            serials: vec![0; world.shard_map.shards() as usize],
             carried: vec![0; world.plan.agents() as usize],
             world,
         }
@@ -135,7 +135,7 @@ impl Shard {
         match *notice {
             Notice::Port { vm, port } => self.guests.name(vm, port),
             Notice::Migration { shard, ref state } if shard == self.index => {
-                self.receive_parcel(state)
+                self.receive_transfer(state)
             }
             Notice::Change { change, step, at } => {
                 self.change_guest(change, step);
@@ -196,7 +196,7 @@ impl Shard {
                 Timer::Upkeep => self.upkeep(),
             }
         }
-        self.send_parcels();
+        self.send_transfers();
         self.oracle.judge_ready();
     }
 
@@ -211,7 +211,7 @@ impl Shard {
 
     /// When [`advance`](Self::advance) has something to do.
     pub fn next_due(&self) -> Time {
-        if self.oracle.has_ready_cases() || !self.parcels.is_empty() {
+        if self.oracle.has_ready_cases() || !self.transfers.is_empty() {
             self.now
         } else {
             self.timers.next_due()
@@ -219,13 +219,13 @@ impl Shard {
     }
 
     pub fn progress(&self) -> Progress {
-        let tally = &self.oracle.tally;
+        let stats = &self.oracle.stats;
         let carried = (0..).zip(self.carried.iter().copied());
         Progress {
-            offered: tally.seconds.iter().map(|second| second.offered).sum(),
-            completed: tally.seconds.iter().map(|second| second.completed).sum(),
-            retried: tally.retried.count,
-            violations: tally.violations.values().map(|findings| findings.count).sum(),
+            offered: stats.seconds.iter().map(|second| second.offered).sum(),
+            completed: stats.seconds.iter().map(|second| second.completed).sum(),
+            retried: stats.retried.count,
+            violations: stats.violations.values().map(|findings| findings.count).sum(),
             idle: self.now >= self.world.end_at
                 && self.offers.are_over()
                 && self.cold.are_over()
@@ -235,7 +235,7 @@ impl Shard {
         }
     }
 
-    pub fn finish(mut self) -> Tally {
+    pub fn finish(mut self) -> Stats {
         while let Some(&prober) = self.probers.keys().next() {
             self.conclude(prober);
         }

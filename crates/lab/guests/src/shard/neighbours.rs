@@ -13,7 +13,7 @@ use crate::{
 /// The cache is bounded, as a real guest's is. A busy VM takes the room that quiet ones leave.
 const ENTRIES_PER_VM: usize = 32;
 const MAX_WAITING_SEGMENTS: usize = 256;
-/// Linux asks once a second. That would hide how soon a new VM can be reached.
+/// Linux asks once per second. That would hide how soon a new VM can be reached.
 const ASK_EVERY: Time = MILLISECOND;
 const FORGET_AFTER: Time = SECOND;
 

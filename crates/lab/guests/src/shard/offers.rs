@@ -49,8 +49,8 @@ impl Shard {
     pub(super) fn schedule_offers(&mut self) {
         let (world, traffic) = (self.world.clone(), self.offers.traffic.clone());
         let hosts = 0..world.plan.spec.fleet.hosts;
-        let hosts = hosts.filter(|&host| world.seating.shard_of_host(host) == self.index);
-        let servers = (0..world.seating.servers()).filter(|&it| self.is_home(Party::Server(it)));
+        let hosts = hosts.filter(|&host| world.shard_map.shard_of_host(host) == self.index);
+        let servers = (0..world.shard_map.servers()).filter(|&it| self.is_home(Party::Server(it)));
         let origins: Vec<_> = hosts.map(Origin::Host).chain(servers.map(Origin::Server)).collect();
         let opening = MARGIN - lead(&world.plan)..-MARGIN;
         for (index, origin) in (0..).zip(origins) {
@@ -147,7 +147,7 @@ impl Shard {
         let drawn = traffic.standing(stream.origin, random, due, &self.oracle.facts);
         let Some((call, purpose)) = drawn.filter(|_| due < self.world.end_at) else { return };
         let connection = self.dial(call, Role::Standing(index), purpose, due);
-        self.oracle.tally.work.standing_opened += u64::from(self.open(connection).is_some());
+        self.oracle.stats.work.standing_opened += u64::from(self.open(connection).is_some());
     }
 
     pub(super) fn flood(&mut self, index: u16, vm: VmIx, due: Time) {

@@ -25,9 +25,9 @@ const FIRST_PROBES: Time = 15 * MILLISECOND;
 /// How many probes in a row show a rule, a route or a floating IP.
 const RUN: usize = 5;
 /// How long the last check waits for its answers.
-const CHECK_PATIENCE: Time = SECOND;
+const CHECK_TIMEOUT: Time = SECOND;
 /// How long it waits for probes that must pass. One that is merely slow shows no late change.
-const SLOW_CHECK_PATIENCE: Time = 5 * SECOND;
+const SLOW_CHECK_TIMEOUT: Time = 5 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct ProberId {
@@ -71,8 +71,9 @@ impl Prober {
         self.due != NEVER || self.awaits_check
     }
 
-    /// A probe that must fail counts as failed from when its control is answered. If its own
-    /// answer comes after all, there is no longer an effect, and probing goes on.
+    /// A probe that must fail is paired with a control that must pass, and counts as failed once
+    /// the control is answered. If the probe's own answer comes after all, the change has not taken
+    /// effect, and probing goes on.
     fn effect(&self) -> Option<Time> {
         let shown = |attempt: &Attempt| match (self.action.opens(), attempt.answered) {
             (true, answered) => answered,
@@ -102,12 +103,12 @@ impl Shard {
 
     pub(super) fn prepare_move(&mut self, change: ChangeIx) {
         self.prepare_guest(change);
-        for id in self.seat_probers(change) {
+        for id in self.assign_probers(change) {
             self.open_witness(id);
         }
     }
 
-    /// Removes the probers that a VM plays, so that they can move with it.
+    /// Removes the probers that run on a VM, so that they can move with it.
     pub(super) fn take_probers(&mut self, caller: Party) -> Vec<(ProberId, Prober)> {
         self.probers.extract_if(.., |_, prober| prober.call.caller == caller).collect()
     }
@@ -141,14 +142,14 @@ impl Shard {
             std::iter::once((id, path))
                 .chain(back.map(|it| (ProberId { reversed: true, ..id }, it)))
         });
-        all.filter(move |(_, path)| match self.world.seating.party_at(path.from, change) {
+        all.filter(move |(_, path)| match self.world.shard_map.party_at(path.from, change) {
             vm @ Party::Vm(_) => !self.guests.is_moving(vm),
             server => self.is_home(server),
         })
     }
 
     /// This shard's probers of a change, made if need be.
-    fn seat_probers(&mut self, change: ChangeIx) -> Vec<ProberId> {
+    fn assign_probers(&mut self, change: ChangeIx) -> Vec<ProberId> {
         let (own, planned): (Vec<_>, _) =
             (self.own_probes(change).collect(), self.world.plan.change(change));
         for &(id, path) in &own {
@@ -174,7 +175,7 @@ impl Shard {
 
     pub(super) fn change_probers(&mut self, change: ChangeIx, step: Step) {
         let ids = match step {
-            Step::Sent => self.seat_probers(change),
+            Step::Sent => self.assign_probers(change),
             _ => self.own_probes(change).map(|(id, _)| id).collect(),
         };
         ids.into_iter().for_each(|id| self.change_prober(id, step));
@@ -239,7 +240,7 @@ impl Shard {
         }
         let counted = u64::from(self.now >= self.world.warm_at);
         if matches!(prober.action, Action::Move { .. }) {
-            self.oracle.tally.work.probes_sent += counted;
+            self.oracle.stats.work.probes_sent += counted;
             return self.ask_witness(id);
         }
         let attempt = prober.refused + prober.attempts.len() as u32;
@@ -251,9 +252,9 @@ impl Shard {
             let mut connection = self.dial(call, role, Purpose::Probe, self.now);
             connection.iter_mut().for_each(|connection| connection.gateway = gateway);
             if let Some(slot) = self.open(connection).filter(|_| is_patient) {
-                self.wake_at(slot, self.now + SLOW_CHECK_PATIENCE);
+                self.wake_at(slot, self.now + SLOW_CHECK_TIMEOUT);
             }
-            self.oracle.tally.work.probes_sent += counted;
+            self.oracle.stats.work.probes_sent += counted;
         }
     }
 
@@ -300,28 +301,28 @@ impl Shard {
 
     /// Fires when every host must have the change, and then each second until the answers are in.
     ///
-    /// If an earlier probe has passed, the change was in force, and probes that fail now may just be
-    /// lost. They are then repeated, and only if all fail has the change been undone.
+    /// If an earlier probe has passed, the change was in force, and probes that fail now may just
+    /// be lost. They are then repeated, and only if all fail has the change been undone.
     pub(super) fn check(&mut self, id: ProberId) {
         let Some(prober) = self.probers.get_mut(&id) else { return };
         let Some((first, began)) = prober.check else {
             prober.check = Some((prober.attempts.len(), self.now));
             let probes = if matches!(prober.action, Action::Move { .. }) { 1 } else { RUN };
             (0..probes).for_each(|_| self.send_probe(id));
-            return self.timers.set(self.now + CHECK_PATIENCE, Timer::Check(id));
+            return self.timers.set(self.now + CHECK_TIMEOUT, Timer::Check(id));
         };
         let (opens, (earlier, later)) = (prober.action.opens(), prober.attempts.split_at(first));
         let any_passed = |attempts: &[Attempt]| attempts.iter().any(|it| it.answered.is_some());
         let was_in_force = opens && any_passed(earlier);
         let checks = if was_in_force { later } else { &later[..later.len().min(RUN)] };
         let (passed, is_sent) = (any_passed(checks), !checks.is_empty());
-        if opens && is_sent && !passed && self.now < began + SLOW_CHECK_PATIENCE {
+        if opens && is_sent && !passed && self.now < began + SLOW_CHECK_TIMEOUT {
             (0..RUN).filter(|_| was_in_force).for_each(|_| self.send_probe(id));
-            return self.timers.set(self.now + CHECK_PATIENCE, Timer::Check(id));
+            return self.timers.set(self.now + CHECK_TIMEOUT, Timer::Check(id));
         }
         prober.checked = true;
         if is_sent && passed != opens {
-            let span = Span::new(began, self.now.min(began + CHECK_PATIENCE));
+            let span = Span::new(began, self.now.min(began + CHECK_TIMEOUT));
             self.oracle.checked(Check { call: prober.call, span, passed }, self.now);
         }
         if prober.due == NEVER {
@@ -332,7 +333,8 @@ impl Shard {
     pub(super) fn conclude(&mut self, id: ProberId) {
         let overtaken = self.is_overtaken(id);
         let Some(prober) = self.probers.remove(&id) else { return };
-        // One that still waits for an answer stays, to be found broken if it is.
+        // A connection that still waits for an answer is kept, so that the oracle notices if it is
+        // broken.
         if let Some(slot) = prober.witness.filter(|&slot| self.connections[slot].turn.is_none()) {
             self.vouch(slot);
             self.reset(slot);
@@ -340,7 +342,7 @@ impl Shard {
         let Some(started) = prober.started else { return };
         let micros = |time: Time| time.max(0) as Micros;
         let (effect, opens) = (prober.effect(), prober.action.opens());
-        // A deleted VM answers nothing, which would pass for an early effect.
+        // A deleted VM answers nothing, which would look as if the change had taken effect early.
         let is_deaf = self.oracle.facts.is_deleted(&prober.call, effect.unwrap_or(NEVER));
         // The time would be that of another move's downtime. The window does not depend on the
         // result, so that slow changes are no likelier to be left out than fast ones.
@@ -354,7 +356,7 @@ impl Shard {
                 .any(|pause| pause.from != own && pause.meets(window));
         let passed = prober.attempts.iter().filter_map(|it| Some((it.sent, it.answered?)));
         let (sent, answered): (Vec<_>, Vec<_>) = passed.unzip();
-        self.oracle.tally.probes.push(ProbeResult {
+        self.oracle.stats.probes.push(ProbeResult {
             change: id.change,
             probe: id.probe,
             reversed: id.reversed,

@@ -1,5 +1,5 @@
-//! Cases in which the oracle once accused a sound cluster. Each is tested from both sides: the
-//! lawful history passes, and the nearest unlawful one is still caught.
+//! Cases in which the oracle once reported a violation in a correct cluster. Each is tested from
+//! both sides: the permitted history passes, and the nearest forbidden one is still caught.
 
 use std::{net::SocketAddrV4, sync::Arc};
 
@@ -10,7 +10,7 @@ use super::{
     violations::found,
 };
 use crate::{
-    Notice, Seating, Step, Tally,
+    Notice, ShardMap, Stats, Step,
     Violation::{self, *},
     call::{Call, MILLISECOND, Party, SECOND, Time},
     oracle::Oracle,
@@ -29,8 +29,8 @@ struct Rig {
 
 impl Rig {
     fn new(plan: &Arc<Plan>) -> Self {
-        let seating = Seating::new(plan, &vec![0; plan.spec.fleet.hosts as usize], &[1]);
-        let world = Arc::new(World::new(plan.clone(), seating));
+        let shard_map = ShardMap::new(plan, &vec![0; plan.spec.fleet.hosts as usize], &[1]);
+        let world = Arc::new(World::new(plan.clone(), shard_map));
         Self { oracle: Oracle::new(world.clone(), 0), world, serial: 0 }
     }
 
@@ -91,7 +91,7 @@ impl Rig {
         self.oracle.inspect(&packet, receiver, at);
     }
 
-    fn finish(self) -> Tally {
+    fn finish(self) -> Stats {
         self.oracle.finish()
     }
 }
@@ -118,7 +118,8 @@ fn a_translation_is_dated_from_when_its_frames_were_sent() {
         found(&rig.finish())
     };
     let (syn, fin) = (Turn::Syn, Turn::Fin);
-    // A copy of a closed connection's SYN comes out of a paused gateway, just before a lawful reuse.
+    // A copy of a closed connection's SYN comes out of a paused gateway, just before a legitimate
+    // reuse.
     assert_eq!(
         judge(&[
             (1, syn, 3223, 3224),
@@ -140,7 +141,8 @@ fn a_translation_is_dated_from_when_its_frames_were_sent() {
 #[test]
 fn a_udp_connection_gets_a_new_translation_only_after_its_idle_time() {
     let plan = plan("", &["churn.vm_boots_per_s=0"]);
-    // When each request was sent and arrived, in seconds, and its public port. The first had port 1.
+    // When each request was sent and arrived, in seconds, and its public port. The first had port
+    // 1.
     let judge = |protocol, requests: &[(Time, Time, u16)]| {
         let mut rig = Rig::new(&plan);
         for &(sent, arrived, port) in [(0, 0, 1)].iter().chain(requests) {
@@ -156,7 +158,7 @@ fn a_udp_connection_gets_a_new_translation_only_after_its_idle_time() {
         }
         found(&rig.finish())
     };
-    for (requests, is_lawful) in [
+    for (requests, is_permitted) in [
         (&[(35, 35, 2), (36, 36, 2), (70, 70, 3)][..], true),
         (&[(29, 29, 2)], false),
         // It was sent in time, but may have waited in a queue before its host saw it.
@@ -166,7 +168,7 @@ fn a_udp_connection_gets_a_new_translation_only_after_its_idle_time() {
         (&[(1, 1, 1), (3, 3, 1), (182, 182, 2)], false),
         (&[(1, 1, 1), (3, 3, 1), (183, 183, 2)], true),
     ] {
-        let wanted = if is_lawful { vec![] } else { vec![Mistranslated] };
+        let wanted = if is_permitted { vec![] } else { vec![Mistranslated] };
         assert_eq!(judge(Protocol::Udp, requests), wanted, "{requests:?}");
     }
     assert_eq!(judge(Protocol::Tcp, &[(200, 200, 2)]), [Mistranslated]);
@@ -254,8 +256,8 @@ fn a_late_change_counts_once_for_each_host_however_many_frames_show_it() {
     let counts = |threads| {
         let mut fabric = Fabric::new(plan.clone(), threads, |_| {});
         fabric.apply_time = Box::new(|change| if change == late { 4 * SECOND } else { APPLY_TIME });
-        let tally = fabric.run();
-        (tally.violations[&WronglyAllowed].count, tally.work.frames_unlawful)
+        let stats = fabric.run();
+        (stats.violations[&WronglyAllowed].count, stats.work.frames_unlawful)
     };
     // Each prober is on another host, and a route is decided by the caller's.
     let hosts = late.probes.len() as u64;

@@ -6,7 +6,7 @@ use meshgate_workload::{Action, ChangeIx, End, HostIx, Path, Plan};
 
 use super::fabric::{Fabric, Trip, plan};
 use crate::{
-    Tally,
+    Stats,
     call::{MILLISECOND, SECOND, Time},
 };
 
@@ -26,7 +26,7 @@ fn host(plan: &Plan, end: End) -> HostIx {
 
 /// The hosts that no repeated probe touches go on allowing one deleted rule for a while: all of
 /// them, or only one.
-fn keep_rule_on_quiet_hosts(most_hosts: usize, late_by: Time) -> (ChangeIx, Time, Tally) {
+fn keep_rule_on_quiet_hosts(most_hosts: usize, late_by: Time) -> (ChangeIx, Time, Stats) {
     let plan = plan(EVENTS, &QUIET);
     let deletions =
         (0..).zip(&plan.changes).filter(|(_, it)| matches!(it.action, Action::RemoveRule { .. }));
@@ -48,9 +48,9 @@ fn keep_rule_on_quiet_hosts(most_hosts: usize, late_by: Time) -> (ChangeIx, Time
 
 #[test]
 fn cold_probes_see_that_quiet_hosts_are_slow() {
-    let (change, due, tally) = keep_rule_on_quiet_hosts(usize::MAX, 300 * MILLISECOND);
-    assert_eq!(tally.violations, Default::default());
-    let stale_for = tally.stale_until[&change] as Time - due;
+    let (change, due, stats) = keep_rule_on_quiet_hosts(usize::MAX, 300 * MILLISECOND);
+    assert_eq!(stats.violations, Default::default());
+    let stale_for = stats.stale_until[&change] as Time - due;
     assert!((200 * MILLISECOND..300 * MILLISECOND).contains(&stale_for), "{stale_for}");
 }
 

@@ -9,7 +9,7 @@ use super::{
     violations::found,
 };
 use crate::{
-    Excuse, Tally,
+    Excuse, Stats,
     Violation::*,
     call::{Party, SECOND, Time},
     packet::{Purpose, Turn},
@@ -56,7 +56,7 @@ fn hold_up(
     plan: &std::sync::Arc<Plan>,
     is_hit: impl Fn(&Trip) -> bool,
     for_good: Option<Purpose>,
-) -> Tally {
+) -> Stats {
     let mut dead = HashSet::new();
     let drop = |trip: &mut Trip| {
         let mark = trip.segment.mark;

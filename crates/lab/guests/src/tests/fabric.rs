@@ -1,4 +1,4 @@
-//! A stand-in for the cluster and its conductor, in virtual time. It is faultless until a test
+//! A stand-in for the cluster and its coordinator, in virtual time. It is faultless until a test
 //! tampers with it. It routes by the marks, which a real datapath cannot see.
 
 use std::{
@@ -11,7 +11,7 @@ use meshgate_workload::{Action, Change, HostIx, PREPARE_LEAD, Plan, Spec, Victim
 use uuid::Uuid;
 
 use crate::{
-    Notice, Seating, Step, Tally,
+    Notice, ShardMap, Stats, Step,
     call::{Call, MILLISECOND, Party, SECOND, Span, Time},
     oracle::Facts,
     packet::{Mark, Purpose, Segment, ethernet, tests::lower_ttl},
@@ -75,7 +75,7 @@ pub struct Fabric<'a> {
     tamper: Box<dyn FnMut(&mut Trip) + 'a>,
     shards: Vec<Shard>,
     applied: Facts,
-    /// With whether it is for `applied` and not for the players.
+    /// With whether it is for `applied` and not for the generators.
     script: BTreeMap<Time, Vec<(Notice, bool)>>,
     translations: HashMap<(Party, u16), SocketAddrV4>,
     in_flight: VecDeque<(u32, HostIx, Vec<u8>)>,
@@ -88,8 +88,8 @@ fn port(vm: u32) -> Uuid {
 
 impl<'a> Fabric<'a> {
     pub fn new(plan: Arc<Plan>, threads: u32, tamper: impl FnMut(&mut Trip) + 'a) -> Self {
-        let seating = Seating::new(&plan, &vec![0; plan.spec.fleet.hosts as usize], &[threads]);
-        let world = Arc::new(World::new(plan, seating));
+        let shard_map = ShardMap::new(&plan, &vec![0; plan.spec.fleet.hosts as usize], &[threads]);
+        let world = Arc::new(World::new(plan, shard_map));
         let traffic = Arc::new(Traffic::new(world.clone()));
         Self {
             apply_time: Box::new(|_| APPLY_TIME),
@@ -106,7 +106,7 @@ impl<'a> Fabric<'a> {
         }
     }
 
-    pub fn run(mut self) -> Tally {
+    pub fn run(mut self) -> Stats {
         self.write_script();
         let start = -shard::lead(&self.world.plan);
         for shard in &mut self.shards {
@@ -118,11 +118,11 @@ impl<'a> Fabric<'a> {
             if now % SECOND == 0 && self.shards.iter().all(|shard| shard.progress().idle) {
                 break;
             }
-            assert!(now < self.world.end_at + 30 * SECOND, "the players never became idle");
+            assert!(now < self.world.end_at + 30 * SECOND, "the generators never became idle");
         }
-        let mut tally = Tally::default();
-        self.shards.into_iter().for_each(|shard| tally.merge(shard.finish()));
-        tally
+        let mut stats = Stats::default();
+        self.shards.into_iter().for_each(|shard| stats.merge(shard.finish()));
+        stats
     }
 
     fn write_script(&mut self) {
@@ -189,7 +189,7 @@ impl<'a> Fabric<'a> {
 
     fn take(&mut self, shard: u32, agent: HostIx, mut bytes: Vec<u8>, now: Time) {
         let is_host = agent < self.world.plan.spec.fleet.hosts;
-        assert!(!is_host || shard == self.world.seating.shard_of_host(agent), "played from afar");
+        assert!(!is_host || shard == self.world.shard_map.shard_of_host(agent), "played from afar");
         if is_host && bytes.get(28..30) == Some(&[0x80, 0x35]) {
             return (self.on_announcement)(now, agent, &bytes[16..]);
         } else if is_host && bytes.get(28..30) == Some(&[8, 6]) {
@@ -276,7 +276,7 @@ impl<'a> Fabric<'a> {
         lower_ttl(&mut bytes[start..], routers);
         spoil(&mut bytes[start.saturating_sub(14)..]);
         let shard =
-            to.vm().map_or(self.world.home(to), |_| self.world.seating.shard_of_host(agent));
+            to.vm().map_or(self.world.home(to), |_| self.world.shard_map.shard_of_host(agent));
         self.in_flight.push_back((shard, agent, bytes));
     }
 }

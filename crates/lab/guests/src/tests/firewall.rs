@@ -69,9 +69,9 @@ fn each_hole_in_the_firewall_is_found() {
         super::plan("", &["duration_s=3", "traffic.mix.hostile=0.05", "traffic.mix.denied=0"]);
     for (name, passes) in holes {
         let plan = if name.contains("stray") { &plan_of_strays } else { &plan };
-        let tally =
+        let stats =
             Fabric::new(plan.clone(), 1, |trip| trip.copies |= u8::from(passes(trip))).run();
-        assert_eq!(found(&tally), [WronglyAllowed], "{name}");
+        assert_eq!(found(&stats), [WronglyAllowed], "{name}");
     }
 }
 
@@ -88,9 +88,9 @@ fn pings_ranges_and_calls_to_floating_ips_must_work() {
     let is_ping = |trip: &Trip| trip.segment.protocol == Protocol::Icmp;
     let kinds: [Kind; _] = [&is_ping, &is_hairpin, &is_late_in_range];
     for (index, is_dropped) in kinds.into_iter().enumerate() {
-        let tally =
+        let stats =
             Fabric::new(plan.clone(), 1, |trip| trip.copies &= u8::from(!is_dropped(trip))).run();
-        assert!(found(&tally).contains(&WronglyDropped), "{index}");
+        assert!(found(&stats).contains(&WronglyDropped), "{index}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! A VM that moves is played where it now runs, and is still judged as one VM.
+//! A VM that moves is emulated where it now runs, and is still judged as one VM.
 
 use std::collections::BTreeMap;
 
@@ -46,8 +46,8 @@ fn a_frame_that_both_hosts_of_a_move_deliver_is_a_duplicate() {
                 (trip.also_on, since) = (Some(host), Time::MAX);
             }
         };
-        let tally = Fabric::new(plan.clone(), plan.spec.fleet.hosts, copy).run();
-        assert_eq!(Vec::from_iter(tally.violations.into_keys()), [Violation::Duplicated]);
+        let stats = Fabric::new(plan.clone(), plan.spec.fleet.hosts, copy).run();
+        assert_eq!(Vec::from_iter(stats.violations.into_keys()), [Violation::Duplicated]);
     }
 }
 
@@ -68,12 +68,12 @@ fn connections_and_the_offered_rate_survive_hundreds_of_moves() {
             }
         }
     };
-    let tally = Fabric::new(plan.clone(), 5, note).run();
-    assert_eq!(tally.violations, BTreeMap::new());
-    assert!((7500..8400).contains(&tally.connections.offered), "{}", tally.connections.offered);
+    let stats = Fabric::new(plan.clone(), 5, note).run();
+    assert_eq!(stats.violations, BTreeMap::new());
+    assert!((7500..8400).contains(&stats.connections.offered), "{}", stats.connections.offered);
     let alive = last_spoke.values().filter(|&&at| at > plan.end_at as Time - 2000 * MILLISECOND);
     assert!(alive.count() >= 190);
-    let effects = tally.effects();
+    let effects = stats.effects();
     let probed = plan.changes.iter().filter(|change| !change.probes.is_empty()).count();
     assert!(effects.len() >= probed - 5, "{} of {probed}", effects.len());
     assert!(effects.iter().all(|effect| effect.at.is_some()));

@@ -9,7 +9,7 @@ use meshgate_workload::{Action, Protocol};
 
 use super::fabric::{APPLY_TIME, Fabric, Trip, plan};
 use crate::{
-    Excuse, Tally, Violation,
+    Excuse, Stats, Violation,
     call::{MILLISECOND, SECOND, Time},
     packet::{ACK, FIN, Purpose, RST, SYN, Turn},
 };
@@ -31,11 +31,11 @@ at_s = 2
 kind = "recycle_tenants"
 "#;
 
-fn assert_clean(tally: &Tally) {
-    assert_eq!(tally.violations, BTreeMap::new());
-    assert_eq!(tally.retried.examples, Vec::<String>::new());
-    assert_eq!(tally.work.frames_damaged, 0);
-    assert_eq!(tally.connections.first_try_share(), 1.0);
+fn assert_clean(stats: &Stats) {
+    assert_eq!(stats.violations, BTreeMap::new());
+    assert_eq!(stats.retried.examples, Vec::<String>::new());
+    assert_eq!(stats.work.frames_damaged, 0);
+    assert_eq!(stats.connections.first_try_share(), 1.0);
 }
 
 fn is_first(trip: &Trip) -> bool {
@@ -49,17 +49,17 @@ fn a_sound_cluster_passes_and_every_kind_of_change_is_timed() {
     let plan = plan(EVENTS, &["traffic.standing_quiet_share=0.3", "traffic.hold_share=0.01"]);
     let mut pushes = 0;
     let count = |trip: &mut Trip| pushes += u32::from(trip.segment.mark.turn == Turn::PushAck);
-    let tally = Fabric::new(plan.clone(), 3, count).run();
-    assert_clean(&tally);
-    assert!(pushes > 30 && tally.standing_gap.count() > 1000, "{pushes}");
-    assert!((7600..8400).contains(&tally.connections.offered), "{}", tally.connections.offered);
+    let stats = Fabric::new(plan.clone(), 3, count).run();
+    assert_clean(&stats);
+    assert!(pushes > 30 && stats.standing_gap.count() > 1000, "{pushes}");
+    assert!((7600..8400).contains(&stats.connections.offered), "{}", stats.connections.offered);
     // In so small a fleet, a tenth of the connections touch a VM that is less than 3 s old.
-    let excuses = &tally.excuses;
-    assert!(excuses[&Excuse::Paused] > 0 && tally.connections.excused < 1600, "{excuses:?}");
-    assert_eq!(tally.out_of_order(&plan, 0).count, 0);
+    let excuses = &stats.excuses;
+    assert!(excuses[&Excuse::Paused] > 0 && stats.connections.excused < 1600, "{excuses:?}");
+    assert_eq!(stats.out_of_order(&plan, 0).count, 0);
 
     let mut kinds = BTreeMap::<_, u32>::new();
-    for effect in tally.effects() {
+    for effect in stats.effects() {
         let change = plan.change(effect.change);
         let took = effect.at.map(|at| (at - change.at) as Time);
         let least =
@@ -102,10 +102,10 @@ fn bursts_surges_floods_and_the_cap_shape_the_traffic() {
             assert!(trip.now % SECOND < 110 * MILLISECOND || trip.now % SECOND >= 200_000);
         }
     };
-    let tally = Fabric::new(plan(events, &sets), 2, note).run();
-    assert_clean(&tally);
+    let stats = Fabric::new(plan(events, &sets), 2, note).run();
+    assert_clean(&stats);
     assert!((3900..4100).contains(&flooded), "{flooded}");
-    let offered: Vec<_> = tally.seconds.iter().map(|it| (it.offered + 500) / 1000).collect();
+    let offered: Vec<_> = stats.seconds.iter().map(|it| (it.offered + 500) / 1000).collect();
     assert_eq!(offered, [1, 1, 1, 3, 3, 1, 1, 1, 1]);
     let busiest = opened.iter().chain(&received).filter_map(|(vm, count)| vm.map(|_| *count)).max();
     assert!((400..650).contains(&busiest.unwrap()), "{busiest:?}");
@@ -150,13 +150,13 @@ fn sequence_numbers_leave_no_gap_and_acknowledge_only_what_was_sent() {
             closed += u32::from(mark.turn == Turn::LastAck && unacknowledged == 0);
         }
     };
-    let tally = Fabric::new(plan("", &sets), 2, follow).run();
-    assert_eq!(tally.violations, BTreeMap::new());
-    assert!(closed > 150 && tally.retried.count > 20, "{closed}, {:?}", tally.retried);
+    let stats = Fabric::new(plan("", &sets), 2, follow).run();
+    assert_eq!(stats.violations, BTreeMap::new());
+    assert!(closed > 150 && stats.retried.count > 20, "{closed}, {:?}", stats.retried);
 }
 
 /// A NAT that has one public port for each VM, and so reuses it at once.
-fn reuse_ports(drops_old_acks: bool) -> Tally {
+fn reuse_ports(drops_old_acks: bool) -> Stats {
     let sets = [
         "traffic.connections_per_s=100",
         "traffic.standing_connections=0",
@@ -176,12 +176,12 @@ fn reuse_ports(drops_old_acks: bool) -> Tally {
 
 #[test]
 fn a_server_in_time_wait_costs_a_round_trip_if_its_ack_gets_through_and_the_connection_if_not() {
-    let tally = reuse_ports(false);
-    assert_eq!(tally.violations, BTreeMap::new());
+    let stats = reuse_ports(false);
+    assert_eq!(stats.violations, BTreeMap::new());
     assert!(
-        tally.excuses[&Excuse::TimeWait] > 3 && tally.retried.count == 0,
+        stats.excuses[&Excuse::TimeWait] > 3 && stats.retried.count == 0,
         "{:?}",
-        tally.retried
+        stats.retried
     );
     let stuck = reuse_ports(true);
     assert!(stuck.violations.contains_key(&Violation::WronglyDropped));

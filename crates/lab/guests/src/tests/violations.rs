@@ -9,14 +9,14 @@ use meshgate_workload::{Action, Change, DENIED_PORT, PUBLIC_RANGE, Plan, Protoco
 
 use super::fabric::{APPLY_TIME, Fabric, Trip, plan};
 use crate::{
-    Excuse, Tally,
+    Excuse, Stats,
     Violation::{self, *},
     call::{Party, SECOND, Time},
     packet::{Purpose, Turn},
 };
 
-pub fn found(tally: &Tally) -> Vec<Violation> {
-    tally.violations.keys().copied().collect()
+pub fn found(stats: &Stats) -> Vec<Violation> {
+    stats.violations.keys().copied().collect()
 }
 
 pub fn run(tamper: impl FnMut(&mut Trip)) -> Vec<Violation> {
@@ -108,7 +108,7 @@ fn a_connection_that_never_completes_is_wrongly_dropped() {
 }
 
 /// Three hosts are down from 2 s on. Their established connections then hang for `longer`.
-fn kill(disk: &str, seconds: Time, longer: Time) -> Tally {
+fn kill(disk: &str, seconds: Time, longer: Time) -> Stats {
     let event = "[[event]]\nat_s = 1\nkind = 'kill'\ntarget = 'hosts'\ncount = 3";
     let event = format!("{event}\nfor_s = {seconds}\ndisk = '{disk}'");
     let plan = plan(&event, &["churn.vm_moves_per_s=0", "duration_s=30"]);
@@ -155,9 +155,9 @@ fn last_move(plan: &Plan, vm: VmIx, now: Time) -> Option<(u32, Time)> {
 /// Three hosts are cut off until 9 s, and catch up a second later. Until then, the established
 /// connections of VMs that moved to them hang. If `one_never_recovers`, that goes for good for a
 /// connection whose late retransmission fell in that second.
-fn move_to_cut_off_hosts(one_never_recovers: bool) -> Tally {
+fn move_to_cut_off_hosts(one_never_recovers: bool) -> Stats {
     let event = "[[event]]\nat_s = 1\nkind = 'cut'\ntarget = 'hosts'\ncount = 3\nfor_s = 7";
-    // Any other change could lawfully cut the connection.
+    // Any other change could legitimately cut the connection.
     let only_moves = [
         "churn.vm_boots_per_s=0",
         "churn.rule_edits_per_s=0",
@@ -185,9 +185,9 @@ fn move_to_cut_off_hosts(one_never_recovers: bool) -> Tally {
         }
         trip.copies &= u8::from(!(is_unknown || one_never_recovers && chosen == Some(connection)));
     };
-    let tally = Fabric::new(plan.clone(), 2, hang).run();
+    let stats = Fabric::new(plan.clone(), 2, hang).run();
     assert!(chosen.is_some(), "no late retransmission met a host that was catching up");
-    tally
+    stats
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn a_host_that_is_catching_up_excuses_one_drop_and_not_a_dead_connection() {
     assert_eq!(found(&move_to_cut_off_hosts(true)), [BrokenConnections]);
 }
 
-fn late(events: &str, is_late: impl Fn(&Change) -> bool, by: Time) -> Tally {
+fn late(events: &str, is_late: impl Fn(&Change) -> bool, by: Time) -> Stats {
     let mut fabric = Fabric::new(plan(events, &[]), 2, |_| {});
     fabric.apply_time = Box::new(|change| if is_late(change) { by } else { APPLY_TIME });
     fabric.run()
@@ -220,16 +220,16 @@ fn a_change_has_three_seconds_while_the_store_has_a_majority() {
 #[test]
 fn a_change_that_never_takes_effect_is_late_and_infinite() {
     let boots = |change: &Change| matches!(change.action, Action::Boot { .. });
-    let tally = late("", boots, 100 * SECOND);
-    assert!(found(&tally).contains(&AppliedLate));
-    assert!(tally.effects().iter().any(|effect| effect.at.is_none()));
+    let stats = late("", boots, 100 * SECOND);
+    assert!(found(&stats).contains(&AppliedLate));
+    assert!(stats.effects().iter().any(|effect| effect.at.is_none()));
 }
 
 #[test]
 fn a_later_change_without_an_earlier_one_is_out_of_order() {
     let events = "[[event]]\nat_s = 1\nkind = 'edit_firewall'\ncount = 20\nover_s = 6";
     let removes = |change: &Change| matches!(change.action, Action::RemoveRule { .. });
-    let tally = late(events, removes, 2 * SECOND);
-    assert_eq!(tally.violations, Default::default());
-    assert!(tally.out_of_order(&plan(events, &[]), 0).count > 0);
+    let stats = late(events, removes, 2 * SECOND);
+    assert_eq!(stats.violations, Default::default());
+    assert!(stats.out_of_order(&plan(events, &[]), 0).count > 0);
 }

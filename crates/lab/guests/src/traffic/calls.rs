@@ -101,14 +101,14 @@ impl Draw<'_> {
     }
 
     fn caller(&mut self, origin: Origin) -> Option<Party> {
-        let roster = &self.traffic.roster;
+        let order = &self.traffic.order;
         match origin {
             Origin::Server(server) => Some(Party::Server(server)),
             Origin::Vm(vm) => self.exists(vm).then_some(Party::Vm(vm)),
             Origin::Host(host) => {
                 let at =
-                    self.weights.sources.draw(&roster.hosts[host as usize], &mut self.random)?;
-                let vm = roster.by_host[at];
+                    self.weights.sources.draw(&order.hosts[host as usize], &mut self.random)?;
+                let vm = order.by_host[at];
                 (self.exists(vm) && !self.facts.has_moved(vm, self.at)).then_some(Party::Vm(vm))
             }
         }
@@ -160,15 +160,15 @@ impl Draw<'_> {
 
     /// Another VM of the tenant, on the wanted side of the router if there is one there.
     pub fn peer(&mut self, vm: VmIx, routed: bool) -> Option<VmIx> {
-        let (roster, plan) = (&self.traffic.roster, &self.traffic.world.plan);
-        let (own, network) = &roster.places[vm as usize];
-        let (own, tenant) = (&(*own..own + 1), &roster.tenants[plan.vm(vm).tenant as usize]);
+        let (order, plan) = (&self.traffic.order, &self.traffic.world.plan);
+        let (own, network) = &order.places[vm as usize];
+        let (own, tenant) = (&(*own..own + 1), &order.tenants[plan.vm(vm).tenant as usize]);
         let sides = [(network, own), (tenant, network)];
         [routed, !routed].into_iter().find_map(|routed| {
             let (run, hole) = sides[usize::from(routed)];
             (0..DRAWS).find_map(|_| {
                 let at = self.weights.targets.draw_except(run, hole, &mut self.random)?;
-                Some(roster.by_network[at]).filter(|&peer| self.exists(peer))
+                Some(order.by_network[at]).filter(|&peer| self.exists(peer))
             })
         })
     }
@@ -197,13 +197,13 @@ impl Draw<'_> {
     pub fn outbound(&mut self, caller: Party) -> Call {
         let servers = &self.weights.servers;
         let server = servers.draw(&servers.all(), &mut self.random).unwrap_or(0);
-        self.open_call(caller, self.traffic.world.seating.replica(server as u32, caller))
+        self.open_call(caller, self.traffic.world.shard_map.replica(server as u32, caller))
     }
 
     pub fn inbound(&mut self, caller: Party) -> Option<Call> {
-        let urn = &self.weights.floating_ips;
+        let sampler = &self.weights.floating_ips;
         (0..DRAWS).find_map(|_| {
-            let index = urn.draw(&urn.all(), &mut self.random)?;
+            let index = sampler.draw(&sampler.all(), &mut self.random)?;
             self.floating_call(caller, index)
         })
     }

@@ -8,26 +8,27 @@ use std::sync::Arc;
 use meshgate_workload::{Plan, VmIx};
 
 use super::{Offer, Origin, Traffic};
-use crate::{Seating, oracle::Facts, world::World};
+use crate::{ShardMap, oracle::Facts, world::World};
 
 /// About how many connections are drawn.
 const SAMPLE: f64 = 200_000.0;
 /// A VM that moves counts on this many of its hosts, since it is their peaks that matter.
 const HOSTS_COUNTED: usize = 2;
-/// A host without traffic still costs memory and config: this many times less than the average host.
+/// A host without traffic still costs memory and config: this many times less than the average
+/// host.
 const IDLE_DIVISOR: u32 = 5;
 
 /// For each host, a number above 0 in proportion to its expected load. Every machine gets the same.
 pub fn expected_loads(plan: &Arc<Plan>) -> Vec<u32> {
     let hosts = plan.spec.fleet.hosts;
     let world =
-        Arc::new(World::new(plan.clone(), Seating::new(plan, &vec![0; hosts as usize], &[1])));
+        Arc::new(World::new(plan.clone(), ShardMap::new(plan, &vec![0; hosts as usize], &[1])));
     let (traffic, facts) = (Traffic::new(world.clone()), Facts::new(world.clone()));
     let until = SAMPLE / plan.spec.traffic.connections_per_s * 1e6;
     let mut loads = vec![0; hosts as usize];
     let mut count =
         |vm: VmIx| plan.hosts_of(vm).take(HOSTS_COUNTED).for_each(|host| loads[host as usize] += 1);
-    let servers = (0..world.seating.servers()).map(Origin::Server);
+    let servers = (0..world.shard_map.servers()).map(Origin::Server);
     for origin in (0..hosts).map(Origin::Host).chain(servers) {
         let mut stream = traffic.stream(origin);
         while let Some(at) = traffic.next_arrival(&mut stream).filter(|&at| (at as f64) < until) {

@@ -6,7 +6,7 @@
 mod calls;
 mod forbidden;
 mod loads;
-mod urn;
+mod sampler;
 mod weights;
 
 use std::sync::Arc;
@@ -18,7 +18,7 @@ pub use loads::expected_loads;
 use meshgate_workload::{Action, HostIx, Plan, TenantIx, VmIx, spec::Arrivals};
 use rand::{Rng, SeedableRng};
 
-use self::weights::{Roster, Weights};
+use self::weights::{VmOrder, Weights};
 use crate::{
     call::{NEVER, SECOND, Span, Time},
     world::World,
@@ -44,7 +44,7 @@ struct Phase {
     span: Span,
     /// An index into [`Traffic::weights`].
     weights: usize,
-    /// Connections a microsecond.
+    /// Connections per microsecond.
     rate: f64,
     /// The source weight of the VMs that exist. Draws of the others are thrown away.
     living: f64,
@@ -52,7 +52,7 @@ struct Phase {
 
 pub(crate) struct Traffic {
     world: Arc<World>,
-    roster: Roster,
+    order: VmOrder,
     /// One for each rate that surges lead to, the ordinary one first.
     weights: Vec<Weights>,
     phases: Vec<Phase>,
@@ -73,8 +73,8 @@ impl Traffic {
     pub fn new(world: Arc<World>) -> Self {
         let plan = &world.plan;
         let addresses = plan.vms.iter().map(|vm| (vm.tenant, vm.address)).collect();
-        let (roster, lives) = (Roster::new(plan), lives(plan));
-        let mut traffic = Self { roster, weights: vec![], phases: vec![], lives, addresses, world };
+        let (order, lives) = (VmOrder::new(plan), lives(plan));
+        let mut traffic = Self { order, weights: vec![], phases: vec![], lives, addresses, world };
         traffic.lay_out_phases();
         traffic
     }
@@ -93,7 +93,7 @@ impl Traffic {
         edges.dedup();
 
         let mut factors = vec![1.0];
-        self.weights.push(Weights::new(plan, &self.roster, traffic.connections_per_s));
+        self.weights.push(Weights::new(plan, &self.order, traffic.connections_per_s));
         let mortal: Vec<_> = (0..plan.vms.len()).filter(|&vm| self.is_mortal(vm)).collect();
         for span in edges.windows(2).map(|edge| Span::new(edge[0], edge[1])) {
             let is_on = |from, until| (from as Time..until as Time).contains(&span.from);
@@ -102,7 +102,7 @@ impl Traffic {
             let rate = traffic.connections_per_s * factor;
             let weights = factors.iter().position(|&known| known == factor).unwrap_or_else(|| {
                 factors.push(factor);
-                self.weights.push(Weights::new(plan, &self.roster, rate));
+                self.weights.push(Weights::new(plan, &self.order, rate));
                 factors.len() - 1
             });
             let middle = Span::at(span.from.midpoint(span.until));
@@ -165,12 +165,12 @@ impl Traffic {
     fn share(&self, origin: Origin, phase: &Phase) -> f64 {
         let inbound = self.inbound_share() + self.forbidden_from_outside().iter().sum::<f64>();
         match origin {
-            Origin::Server(_) => inbound / f64::from(self.world.seating.servers()),
+            Origin::Server(_) => inbound / f64::from(self.world.shard_map.servers()),
             Origin::Vm(vm) => {
                 (1.0 - inbound) * self.weights[phase.weights].source[vm as usize] / phase.living
             }
             Origin::Host(host) => {
-                let vms = &self.roster.hosts[host as usize];
+                let vms = &self.order.hosts[host as usize];
                 (1.0 - inbound) * self.weights[phase.weights].sources.weight(vms) / phase.living
             }
         }
@@ -200,12 +200,16 @@ impl Traffic {
         let count = match origin {
             Origin::Vm(_) => 0.0,
             Origin::Server(server) => {
-                let (server, servers) = (f64::from(server), self.world.seating.servers() as f64);
+                let (server, servers) = (f64::from(server), self.world.shard_map.servers() as f64);
                 between(inbound, server / servers, (server + 1.0) / servers)
             }
             Origin::Host(host) => {
-                let (vms, urn) = (&self.roster.hosts[host as usize], &self.weights[0].sources);
-                between(all - inbound, urn.weight(&(0..vms.start)), urn.weight(&(0..vms.end)))
+                let (vms, sampler) = (&self.order.hosts[host as usize], &self.weights[0].sources);
+                between(
+                    all - inbound,
+                    sampler.weight(&(0..vms.start)),
+                    sampler.weight(&(0..vms.end)),
+                )
             }
         };
         count as u32

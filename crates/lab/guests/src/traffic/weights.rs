@@ -7,11 +7,11 @@ use rand::SeedableRng;
 
 use super::{
     Random,
-    urn::{FITTING_ROUNDS, Urn, limit, zipf},
+    sampler::{FITTING_ROUNDS, Sampler, limit, zipf},
 };
 
 /// The VMs in two orders, so that a host's, a tenant's and a network's are each one run.
-pub(super) struct Roster {
+pub(super) struct VmOrder {
     pub by_host: Vec<VmIx>,
     pub hosts: Vec<Range<usize>>,
     pub by_network: Vec<VmIx>,
@@ -20,7 +20,7 @@ pub(super) struct Roster {
     pub places: Vec<(usize, Range<usize>)>,
 }
 
-impl Roster {
+impl VmOrder {
     pub fn new(plan: &Plan) -> Self {
         let mut by_host: Vec<_> = (0..plan.vms.len() as VmIx).collect();
         let mut by_network = by_host.clone();
@@ -47,16 +47,16 @@ fn runs(sorted: &[VmIx], keys: u32, key_of: impl Fn(VmIx) -> u32) -> Vec<Range<u
 pub(super) struct Weights {
     /// By VM.
     pub source: Vec<f64>,
-    /// Over [`Roster::by_host`].
-    pub sources: Urn,
-    /// Over [`Roster::by_network`].
-    pub targets: Urn,
-    pub floating_ips: Urn,
-    pub servers: Urn,
+    /// Over [`VmOrder::by_host`].
+    pub sources: Sampler,
+    /// Over [`VmOrder::by_network`].
+    pub targets: Sampler,
+    pub floating_ips: Sampler,
+    pub servers: Sampler,
 }
 
 impl Weights {
-    pub fn new(plan: &Plan, roster: &Roster, rate: f64) -> Self {
+    pub fn new(plan: &Plan, order: &VmOrder, rate: f64) -> Self {
         let (traffic, initial) = (&plan.spec.traffic, plan.spec.tenants.vms as usize);
         let random = &mut Random::seed_from_u64(plan.spec.seed);
         let most = Some(traffic.max_vm_connections_per_s).filter(|&most| most > 0.0);
@@ -74,34 +74,34 @@ impl Weights {
             room[floating_ip.vm as usize] = (most - inbound * share).max(most / 100.0);
         }
         let per_weight = rate / source[..initial].iter().sum::<f64>();
-        let callers = Callers { plan, roster, source: &source, per_weight, room };
-        let targets = roster.tenants.iter().flat_map(|run| callers.targets(run, random));
-        let targets = Urn::new(targets);
+        let callers = Callers { plan, order, source: &source, per_weight, room };
+        let targets = order.tenants.iter().flat_map(|run| callers.targets(run, random));
+        let targets = Sampler::new(targets);
         let ranks = 1..=traffic.outside_servers.max(1);
         Self {
-            sources: Urn::new(roster.by_host.iter().map(|&vm| source[vm as usize])),
+            sources: Sampler::new(order.by_host.iter().map(|&vm| source[vm as usize])),
             source,
             targets,
-            floating_ips: Urn::new(floating),
-            servers: Urn::new(ranks.map(|rank| f64::from(rank).powf(-traffic.target_zipf))),
+            floating_ips: Sampler::new(floating),
+            servers: Sampler::new(ranks.map(|rank| f64::from(rank).powf(-traffic.target_zipf))),
         }
     }
 }
 
 struct Callers<'a> {
     plan: &'a Plan,
-    roster: &'a Roster,
+    order: &'a VmOrder,
     source: &'a [f64],
-    /// Times a source's weight and a share of the mix, this is connections a second.
+    /// Multiplied by a source's weight and a share of the mix, this gives connections per second.
     per_weight: f64,
-    /// How many connections a second each VM may receive from its own tenant.
+    /// How many connections per second each VM may receive from its own tenant.
     room: Vec<f64>,
 }
 
 impl Callers<'_> {
     /// The weights of one tenant's VMs, lowered until each is expected to fit in its room.
     fn targets(&self, tenant: &Range<usize>, random: &mut Random) -> Vec<f64> {
-        let (vms, traffic) = (&self.roster.by_network[tenant.clone()], &self.plan.spec.traffic);
+        let (vms, traffic) = (&self.order.by_network[tenant.clone()], &self.plan.spec.traffic);
         let mut weights = zipf(vms.len(), vms.len(), traffic.target_zipf, random);
         for _ in 0..FITTING_ROUNDS {
             let mut fitted = true;
@@ -120,7 +120,7 @@ impl Callers<'_> {
         weights
     }
 
-    /// For each VM, the connections a second that a unit of its weight draws.
+    /// For each VM, the connections per second that a unit of its weight draws.
     fn pulls(&self, vms: &[VmIx], weights: &[f64]) -> Vec<f64> {
         let (mix, total) = (&self.plan.spec.traffic.mix, weights.iter().sum::<f64>());
         let (mut pulls, mut from_all) = (Vec::new(), 0.0);

@@ -1,7 +1,7 @@
 //! One machine's share of a running cluster.
 
-mod favour;
 mod member;
+mod priority;
 mod start;
 
 use std::collections::BTreeMap;

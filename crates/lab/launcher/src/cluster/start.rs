@@ -35,7 +35,7 @@ impl Cluster {
             cluster.bring_up(roles).await?;
         }
         let agents: Vec<_> = cluster.agents().map(|member| member.place).collect();
-        records::register(cluster.admin(), &agents, options.patience).await?;
+        records::register(cluster.admin(), &agents, options.start_timeout).await?;
         if options.machine == 0 {
             let created = records::ensure_public_network(cluster.admin()).await;
             created.context("cannot create the public network")?;
@@ -80,7 +80,7 @@ impl Cluster {
             in_parallel(&members, |member| cluster.spawn(member, &[]))
         })
         .await?;
-        let deadline = Instant::now() + self.options().patience;
+        let deadline = Instant::now() + self.options().start_timeout;
         for member in self.members().filter(wanted) {
             while let Err(reason) = self.check_ready(member).await {
                 if let Some(crash) = self.crashes().first() {

@@ -1,7 +1,8 @@
 //! Killing, pausing, slowing and cutting off processes, and losing their datagrams.
 //!
-//! Faults may overlap. Each process counts those that lie on it, and is then brought into line
-//! with the counts: an agent that restarts during a cut is cut off again, for example.
+//! Faults may overlap. Each process has a count of the faults of each kind that it is under, and
+//! its state is reconciled with those counts. For example, an agent that restarts during a cut is
+//! cut off again.
 
 mod disk;
 mod network;
@@ -25,7 +26,7 @@ use crate::{Cluster, ProcessId};
 /// A kill waits no longer than this for its victim's last counters.
 const LAST_COUNTERS_TIMEOUT: Duration = Duration::from_millis(20);
 /// How long a restarted agent may take to open its admin socket.
-const ADMIN_PATIENCE: Duration = Duration::from_secs(10);
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Something that goes wrong for a while.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub enum Fault {
     },
 }
 
-/// The faults that lie on one process.
+/// The faults that one process is under.
 #[derive(Debug, Default)]
 pub(crate) struct Conditions {
     kills: u32,
@@ -159,7 +160,8 @@ impl Cluster {
     async fn restart(&self, member: &Member, conditions: &mut Conditions) -> Result<()> {
         count(&mut conditions.kills, false);
         if conditions.kills == 0 && member.pid().is_none() {
-            // Told by its admin socket, it might have reached a relay first.
+            // If it were cut off through its admin socket after starting, it might reach a relay
+            // first.
             conditions.told_cut = member.place.id.role.is_agent() && conditions.cuts > 0;
             let flags: &[&str] = if conditions.told_cut { &["--start-cut"] } else { &[] };
             self.blocking_on(member, move |cluster, member| cluster.spawn(member, flags)).await?;
@@ -207,7 +209,7 @@ impl Member {
     }
 
     async fn insist(&self, query: &Query) -> Result<()> {
-        let deadline = Instant::now() + ADMIN_PATIENCE;
+        let deadline = Instant::now() + ADMIN_TIMEOUT;
         loop {
             match self.ask(query).await {
                 Ok(_) => return Ok(()),

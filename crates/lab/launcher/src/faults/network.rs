@@ -28,7 +28,7 @@ const BUFFER_BYTES: usize = 16 << 10;
 /// How many faults cut off each process, by name.
 type Cuts = BTreeMap<String, u32>;
 
-/// The faults that lie on the network, not on one process.
+/// The faults of the network, as opposed to those of one process.
 #[derive(Debug, Default)]
 pub(crate) struct Network {
     cuts: watch::Sender<Cuts>,

@@ -35,7 +35,7 @@ impl Role {
         }
     }
 
-    /// Whether `meshgate-agent` plays it.
+    /// Whether `meshgate-agent` runs it.
     pub const fn is_agent(self) -> bool {
         matches!(self, Self::Gateway | Self::Host)
     }

@@ -17,7 +17,7 @@ use crate::measure::procfs;
 const SMALL_MALLOC_CACHE: &str = "glibc.malloc.tcache_max=128";
 
 /// How long a signal may take to have its effect, on a process that waits for its disk.
-const SIGNAL_PATIENCE: Duration = Duration::from_secs(5);
+const SIGNAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Process {
@@ -114,7 +114,7 @@ impl Process {
 }
 
 fn wait_until(done: impl Fn() -> bool) {
-    let deadline = Instant::now() + SIGNAL_PATIENCE;
+    let deadline = Instant::now() + SIGNAL_TIMEOUT;
     while !done() && Instant::now() < deadline {
         std::thread::sleep(Duration::from_micros(500));
     }

@@ -32,20 +32,22 @@ impl Priorities {
     }
 
     /// Puts a thread among those who go first, if that is permitted.
-    pub fn favour(self, thread: u32) {
+    pub fn prioritise(self, thread: u32) {
         let _ = setpriority_process(Pid::from_raw(thread.cast_signed()), self.first);
     }
 
-    /// Runs `spawn` so that the process which it starts has `role`'s priority from its first moment.
+    /// Runs `spawn` so that the process which it starts has `role`'s priority from its first
+    /// moment.
     ///
-    /// On Linux niceness belongs to a thread, and a child inherits it. So a short-lived thread takes
-    /// it on, which needs no hook between fork and exec, and leaves the launcher as it was.
+    /// On Linux niceness belongs to a thread, and a child inherits it. So a short-lived thread
+    /// takes it on, which needs no hook between fork and exec, and leaves the launcher as it was.
     pub fn spawn<T: Send>(self, role: Role, spawn: impl FnOnce() -> T + Send) -> Option<T> {
         let adjusted = move || {
             let is_host = role == Role::Host;
             let _ = setpriority_process(None, if is_host { self.hosts } else { self.first });
             if is_host && self.is_crowded {
-                // Whoever wakes a host is about to sleep. Interrupting it costs two more switches.
+                // The process that wakes a host is about to sleep. Preempting it would cost two
+                // more context switches.
                 let _ = meshgate_sys::wake_without_preempting();
             }
             spawn()

@@ -54,7 +54,7 @@ pub struct Options {
     /// What to run.
     pub binaries: Binaries,
     /// How long to wait for the control plane, and again for the agents.
-    pub patience: Duration,
+    pub start_timeout: Duration,
     /// Whether the API is served over TLS.
     pub tls: bool,
     /// Whether hosts also attach VMs by TAP device.
@@ -89,7 +89,7 @@ impl Options {
             dir: std::path::absolute(dir.into())?,
             secret,
             binaries: Binaries::find()?,
-            patience: Duration::from_secs(120),
+            start_timeout: Duration::from_secs(120),
             tls: true,
             taps: false,
             outside_tun: None,

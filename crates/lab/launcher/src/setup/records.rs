@@ -16,12 +16,16 @@ pub const PUBLIC_POOL: &str = "198.18.0.0/15";
 const HOSTS_PER_REQUEST: usize = 500;
 
 /// Makes agents known to the control plane. Doing it again changes nothing.
-pub(crate) async fn register(admin: &Client, agents: &[Place], patience: Duration) -> Result<()> {
+pub(crate) async fn register(
+    admin: &Client,
+    agents: &[Place],
+    start_timeout: Duration,
+) -> Result<()> {
     for agents in agents.chunks(HOSTS_PER_REQUEST) {
         let host = |place: &Place| json!({"name": place.id.to_string(), "tunnel": place.address, "role": place.id.role});
         let hosts: Vec<_> = agents.iter().map(host).collect();
         let request = Request::post("/meshgate/v1/hosts", &json!({"hosts": hosts}));
-        let outcome = admin.settle(0, &request, patience).await;
+        let outcome = admin.settle(0, &request, start_timeout).await;
         outcome.into_result().context("cannot register the hosts")?;
     }
     Ok(())

@@ -45,8 +45,8 @@ pub struct Change {
 pub struct ColdProbes {
     /// Each is sent this long after the change is due, and decided on another quiet host.
     pub timed: Vec<(Micros, Path)>,
-    /// For a deleted rule or membership: a call that it allowed, on each host of the tenant that can
-    /// receive one. They are sent when every host must have the change.
+    /// For a deleted rule or membership: a call that it allowed, on each host of the tenant that
+    /// can receive one. They are sent when every host must have the change.
     pub sweep: Vec<Path>,
 }
 
@@ -192,14 +192,14 @@ pub struct Fault {
     /// When the processes are restarted, resumed or reconnected.
     pub until: Micros,
     /// What is done.
-    pub harm: Harm,
+    pub kind: FaultKind,
     /// To whom.
     pub victims: Victims,
 }
 
 /// What a fault does.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Harm {
+pub enum FaultKind {
     /// SIGKILL, then a restart on this disk.
     Kill(Disk),
     /// SIGSTOP, then SIGCONT.

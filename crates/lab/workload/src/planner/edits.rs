@@ -22,7 +22,8 @@ struct Switch {
 /// A tenant's rules and routes. In the queues, the one left alone longest comes first.
 pub(super) struct Switches {
     carrying: Vec<Switch>,
-    /// The carrying rule that is absent. One at a time is, so that the mix stays as asked.
+    /// Of the rules that carry traffic, the one that is absent. Only one is absent at a time, so
+    /// that the traffic mix stays as the file says.
     out: Option<usize>,
     further: VecDeque<Switch>,
     routes: VecDeque<Switch>,

@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 
 use super::Random;
 use crate::{
-    Action, Fault, Harm, HostIx, Micros, PREPARE_LEAD, Plan, Surge, Victims, micros,
+    Action, Fault, FaultKind, HostIx, Micros, PREPARE_LEAD, Plan, Surge, Victims, micros,
     spec::{Event, Outage, Pick, Target},
 };
 
@@ -20,15 +20,17 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
         }
         // Every fault ends with the run, so that the last checks find a whole cluster.
         let until = (at + micros(event.length_s())).min(plan.end_at);
-        let (harm, victims) = match event {
-            Event::Kill(outage) => (Harm::Kill(outage.disk), victims(plan, &outage, at, random)),
-            Event::Pause(outage) => (Harm::Pause, victims(plan, &outage, at, random)),
-            Event::Cut(outage) => (Harm::Cut, victims(plan, &outage, at, random)),
+        let (kind, victims) = match event {
+            Event::Kill(outage) => {
+                (FaultKind::Kill(outage.disk), victims(plan, &outage, at, random))
+            }
+            Event::Pause(outage) => (FaultKind::Pause, victims(plan, &outage, at, random)),
+            Event::Cut(outage) => (FaultKind::Cut, victims(plan, &outage, at, random)),
             Event::Slow(outage) => {
-                (Harm::Slow(outage.factor.unwrap_or(1.0)), victims(plan, &outage, at, random))
+                (FaultKind::Slow(outage.factor.unwrap_or(1.0)), victims(plan, &outage, at, random))
             }
             Event::Lose { share, .. } => {
-                (Harm::Lose(share), Victims::Agents((0..plan.agents()).collect()))
+                (FaultKind::Lose(share), Victims::Agents((0..plan.agents()).collect()))
             }
             Event::Surge { factor, .. } => {
                 plan.surges.push(Surge { at, until, factor });
@@ -36,7 +38,7 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             }
             _ => continue,
         };
-        plan.faults.push(Fault { at, until, harm, victims });
+        plan.faults.push(Fault { at, until, kind, victims });
     }
 }
 
@@ -65,8 +67,8 @@ fn victims(plan: &Plan, outage: &Outage, at: Micros, random: &mut Random) -> Vic
 fn already_hit(plan: &Plan, range: &Range<HostIx>, at: Micros) -> (BTreeSet<HostIx>, u32) {
     let (mut named, mut unnamed) = (BTreeSet::new(), 0);
     for fault in plan.faults.iter().filter(|fault| fault.until > at) {
-        match (&fault.victims, fault.harm) {
-            (_, Harm::Lose(_)) => {}
+        match (&fault.victims, fault.kind) {
+            (_, FaultKind::Lose(_)) => {}
             (Victims::Agents(agents), _) => named.extend(agents),
             (Victims::Busiest { among, count }, _) if among == range => unnamed += count,
             _ => {}

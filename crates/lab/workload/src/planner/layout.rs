@@ -10,8 +10,8 @@ use rand::{
 
 use super::{
     Random,
+    demands::{Demand, What},
     shares::{apportion, zipf},
-    wants::{Want, What},
 };
 use crate::{
     FloatingIp, HostIx, Network, PRIVATE_RANGE, PUBLIC_RANGE, Plan, Protocol, Remote, Rule, Spec,
@@ -28,14 +28,14 @@ const OPEN_RULES: u32 = 2;
 
 pub(super) fn lay_out(
     plan: &mut Plan,
-    wants: &[Want],
+    demands: &[Demand],
     random: &mut Random,
 ) -> Result<(), SpecError> {
     let spec = plan.spec.clone();
     let sizes = sizes(&spec.tenants);
     let mut peaks = sizes.clone();
-    for want in wants.iter().filter(|want| want.what == What::Boot) {
-        peaks[want.rank as usize] += 1;
+    for demand in demands.iter().filter(|demand| demand.what == What::Boot) {
+        peaks[demand.rank as usize] += 1;
     }
     let networks = subnets(&spec.tenants, &sizes, &peaks, USUAL_HOST_BITS)
         .or_else(|| subnets(&spec.tenants, &sizes, &peaks, 0))
@@ -64,7 +64,7 @@ pub(super) fn lay_out(
     Ok(())
 }
 
-/// A VM with the tenant's `nth` address. Addresses are dealt to its networks in turn.
+/// A VM with the tenant's `nth` address. Addresses are given to its networks in turn.
 pub(super) fn new_vm(
     plan: &Plan,
     tenant: TenantIx,

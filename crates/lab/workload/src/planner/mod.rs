@@ -1,7 +1,8 @@
-//! Makes a [`Plan`], in steps: what is wanted when, the first objects, the changes that serve
-//! each want, their probes, and the faults.
+//! Makes a [`Plan`] in steps: the demands (which kind of change is due when), the initial objects,
+//! the changes that meet each demand, their probes, and the faults.
 
 mod cold;
+mod demands;
 mod edits;
 mod faults;
 mod layout;
@@ -9,7 +10,6 @@ mod probes;
 mod script;
 mod shares;
 mod vms;
-mod wants;
 
 use rand::SeedableRng;
 
@@ -32,9 +32,9 @@ pub(crate) fn plan(spec: Spec) -> Result<Plan, SpecError> {
         surges: Vec::new(),
         floods: Vec::new(),
     };
-    let wants = wants::list(&plan, &mut random)?;
-    layout::lay_out(&mut plan, &wants, &mut random)?;
-    script::write(&mut plan, &wants, &mut random);
+    let demands = demands::list(&plan, &mut random)?;
+    layout::lay_out(&mut plan, &demands, &mut random)?;
+    script::write(&mut plan, &demands, &mut random);
     probes::choose(&mut plan, &mut random);
     cold::choose(&mut plan);
     faults::choose(&mut plan, &mut random);

@@ -1,4 +1,4 @@
-//! Turns wants into changes, keeping track of the fleet as each one would leave it.
+//! Turns demands into changes, and tracks the state that each would leave the fleet in.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -6,9 +6,9 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::{
     Random,
+    demands::{Demand, What},
     edits::Switches,
     vms::Evacuation,
-    wants::{Want, What},
 };
 use crate::{
     Action, Change, ChangeIx, FloatingIx, Flood, HostIx, Micros, Plan, SECOND, TenantIx, VmIx,
@@ -23,8 +23,8 @@ pub(super) const DRAWS: usize = 16;
 pub(super) struct Script<'a> {
     pub plan: &'a mut Plan,
     pub random: &'a mut Random,
-    /// The want being served.
-    pub want: Want,
+    /// The demand that is being met.
+    pub demand: Demand,
     /// The tenant that now holds each size rank.
     pub ranks: Vec<TenantIx>,
     pub tenants: Vec<TenantState>,
@@ -44,7 +44,7 @@ pub(super) struct Script<'a> {
 
 pub(super) struct TenantState {
     pub live: Vec<VmIx>,
-    /// How many addresses have been dealt.
+    /// How many addresses have been given out.
     pub addresses: u32,
     pub created_by: Option<ChangeIx>,
     pub switches: Switches,
@@ -79,12 +79,12 @@ impl VmState {
     }
 }
 
-pub(super) fn write(plan: &mut Plan, wants: &[Want], random: &mut Random) {
-    let Some(&first) = wants.first() else { return };
+pub(super) fn write(plan: &mut Plan, demands: &[Demand], random: &mut Random) {
+    let Some(&first) = demands.first() else { return };
     let mut script = Script::new(plan, random, first);
-    for &want in wants {
-        script.want = want;
-        // A want that nothing can serve, such as a move in a fleet of one host, makes no change.
+    for &demand in demands {
+        script.demand = demand;
+        // A demand that cannot be met, such as a move in a fleet of one host, makes no change.
         script.serve();
     }
     script.note_floods();
@@ -92,7 +92,7 @@ pub(super) fn write(plan: &mut Plan, wants: &[Want], random: &mut Random) {
 }
 
 impl<'a> Script<'a> {
-    fn new(plan: &'a mut Plan, random: &'a mut Random, want: Want) -> Self {
+    fn new(plan: &'a mut Plan, random: &'a mut Random, demand: Demand) -> Self {
         let mut hosts = vec![Vec::new(); plan.spec.fleet.hosts as usize];
         let mut vms: Vec<_> = plan.vms.iter().map(|vm| VmState::on(vm.host)).collect();
         for (index, vm) in (0..).zip(&plan.vms) {
@@ -117,14 +117,14 @@ impl<'a> Script<'a> {
             casts: BTreeMap::new(),
             vms,
             hosts,
-            want,
+            demand,
             plan,
             random,
         }
     }
 
     fn serve(&mut self) -> Option<()> {
-        match self.want.what {
+        match self.demand.what {
             What::Boot => self.boot(),
             What::Replace => self.replace()?,
             What::Move => self.move_any()?,
@@ -144,7 +144,8 @@ impl<'a> Script<'a> {
         Some(())
     }
 
-    /// Adds a change `delay` after the want, or later if what it waits for is.
+    /// Adds a change `delay` after the demand is due, or later if a change that it waits for is
+    /// later.
     pub fn push(
         &mut self,
         delay: Micros,
@@ -158,8 +159,8 @@ impl<'a> Script<'a> {
         let created_by = self.tenants[tenant as usize].created_by;
         let after: Vec<_> = after.into_iter().chain(of_vm).chain(created_by).collect();
         let waited = after.iter().map(|&change| self.plan.change(change).at);
-        let at = waited.fold(self.want.at + delay, Micros::max);
-        let of_event = self.want.event.is_some();
+        let at = waited.fold(self.demand.at + delay, Micros::max);
+        let of_event = self.demand.event.is_some();
         let (probes, sampled, cold) = Default::default();
         self.plan.changes.push(Change {
             at,
@@ -175,17 +176,17 @@ impl<'a> Script<'a> {
     }
 
     pub fn has_rested(&self, latest: Option<ChangeIx>) -> bool {
-        latest.is_none_or(|change| self.plan.change(change).at + REST <= self.want.at)
+        latest.is_none_or(|change| self.plan.change(change).at + REST <= self.demand.at)
     }
 
     /// The wanted tenant, then those of ever higher rank in case it does not suit.
     pub fn candidates(&self) -> Vec<TenantIx> {
         let ranks =
-            std::iter::successors(Some(self.want.rank), |&rank| (rank > 0).then_some(rank / 2));
+            std::iter::successors(Some(self.demand.rank), |&rank| (rank > 0).then_some(rank / 2));
         ranks.map(|rank| self.ranks[rank as usize]).collect()
     }
 
-    /// A VM of the tenant that `suits`, and has rested if any drawn has.
+    /// A random VM of the tenant that `suits`. One that has not been changed lately is preferred.
     pub fn draw_vm(
         &mut self,
         tenant: TenantIx,
@@ -207,7 +208,7 @@ impl<'a> Script<'a> {
 
     /// The event's `nth` VM, or a further one if it has no `nth` yet.
     fn cast_member(&mut self, nth: usize) -> Option<VmIx> {
-        if let Some(&vm) = self.casts.get(&self.want.event).and_then(|cast| cast.get(nth)) {
+        if let Some(&vm) = self.casts.get(&self.demand.event).and_then(|cast| cast.get(nth)) {
             return Some(vm);
         }
         let vm = self.candidates().into_iter().find_map(|tenant| {
@@ -216,7 +217,7 @@ impl<'a> Script<'a> {
             late.iter().chain(early).copied().find(|&vm| !self.vms[vm as usize].cast)
         })?;
         self.vms[vm as usize].cast = true;
-        self.casts.entry(self.want.event).or_default().push(vm);
+        self.casts.entry(self.demand.event).or_default().push(vm);
         Some(vm)
     }
 

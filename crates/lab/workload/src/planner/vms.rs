@@ -31,7 +31,7 @@ pub(super) struct Evacuation {
 
 impl Script<'_> {
     pub fn boot(&mut self) {
-        let tenant = self.ranks[self.want.rank as usize];
+        let tenant = self.ranks[self.demand.rank as usize];
         let nth = self.tenants[tenant as usize].addresses;
         self.tenants[tenant as usize].addresses += 1;
         let host = self.host_for(tenant, None).unwrap_or_default();
@@ -70,7 +70,7 @@ impl Script<'_> {
     }
 
     pub fn evacuate(&mut self, left: u32) -> Option<()> {
-        let mut evacuation = self.evacuations.remove(&self.want.event).unwrap_or_default();
+        let mut evacuation = self.evacuations.remove(&self.demand.event).unwrap_or_default();
         let vm = self.next_evacuee(&mut evacuation).or_else(|| {
             self.close_racks(&mut evacuation, left);
             self.next_evacuee(&mut evacuation)
@@ -79,7 +79,7 @@ impl Script<'_> {
         if left == 1 {
             self.reopen(&mut evacuation);
         }
-        self.evacuations.insert(self.want.event, evacuation);
+        self.evacuations.insert(self.demand.event, evacuation);
         moved
     }
 

@@ -53,7 +53,7 @@ impl Rings {
     pub fn on_socket_event(&mut self) {
         while let Some(at) = self.peers.iter().position(Peer::has_hung_up) {
             let gone = self.peers.remove(at);
-            // Closing it is not enough while another process holds the same bell.
+            // Closing it is not enough while another process holds the same doorbell.
             _ = self.registry.deregister(&mut SourceFd(&gone.end.as_fd().as_raw_fd()));
         }
         while let Ok((caller, _)) = self.listener.accept() {
@@ -80,7 +80,7 @@ impl Rings {
         if has_hung_up(connection) {
             return Err(ErrorKind::ConnectionReset.into());
         }
-        Source::RingBell.watch(&end.as_fd(), &self.registry)?;
+        Source::RingDoorbell.watch(&end.as_fd(), &self.registry)?;
         Ok(end)
     }
 
@@ -108,7 +108,7 @@ impl Rings {
         self.peers.iter_mut().for_each(|peer| peer.end.flush());
     }
 
-    /// Asks for the bells, and returns whether every ring is empty.
+    /// Asks for the doorbells, and returns whether every ring is empty.
     pub fn arm(&self) -> bool {
         self.peers.iter().all(|peer| peer.end.arm())
     }

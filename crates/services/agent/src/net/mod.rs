@@ -38,7 +38,7 @@ pub enum Source {
     /// The socket on which rings are offered, or one of its connections.
     RingSocket,
     /// The doorbell of a ring.
-    RingBell,
+    RingDoorbell,
     /// The kernel's news of devices.
     Links,
     /// A TAP or the TUN, by its number here.
@@ -58,7 +58,7 @@ impl From<Source> for Token {
             Source::EdgeSocket => 2,
             Source::Links => 3,
             Source::RingSocket => 6,
-            Source::RingBell => 7,
+            Source::RingDoorbell => 7,
             Source::Device(number) => 4 + KINDS * number,
             Source::Admin(number) => 5 + KINDS * number,
         })
@@ -74,7 +74,7 @@ impl From<Token> for Source {
             3 => Self::Links,
             4 => Self::Device(token / KINDS),
             6 => Self::RingSocket,
-            7 => Self::RingBell,
+            7 => Self::RingDoorbell,
             8 => Self::OtherThread,
             _ => Self::Admin(token / KINDS),
         }

@@ -1,4 +1,4 @@
-//! Holds the agents' apply logs against the API's acknowledgements.
+//! Compares the agents' apply logs with the API's acknowledgements.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -14,8 +14,8 @@ use crate::{
     link::{Ack, Ending, Span},
 };
 
-/// How long a host may lawfully lag, while it has a path to a store majority.
-const LAWFUL_LAG: Micros = 3 * SECOND;
+/// How long a host may legitimately lag, while it has a path to a store majority.
+const APPLY_DEADLINE: Micros = 3 * SECOND;
 
 /// How one acknowledged write reached some agents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +81,9 @@ struct Agent<'a> {
     holds: HashMap<TenantId, Version>,
     /// The highest versions that its present disk has seen.
     highest: HashMap<TenantId, Version>,
-    /// When it last started on another disk, and so owed everything afresh.
+    /// When it last started on an old or empty disk, and so had to apply everything again.
     reborn_at: Micros,
-    /// Acknowledgements that made it a holder, and that it has not reached.
+    /// Writes that placed a tenant on this host, and that it has not applied yet.
     needs: Vec<usize>,
 }
 
@@ -124,7 +124,9 @@ impl<'a> Checker<'a> {
         stops.sort_unstable();
         let mut needs = self.by_needy_host.remove(&index).unwrap_or_default();
         // A VM may come and go unseen while its host is away.
-        needs.retain(|&ack| stopped(&stops, self.ack(ack).at, self.ack(ack).at + LAWFUL_LAG) == 0);
+        needs.retain(|&ack| {
+            stopped(&stops, self.ack(ack).at, self.ack(ack).at + APPLY_DEADLINE) == 0
+        });
         let (holds, highest) = Default::default();
         let mut agent =
             Agent { index, name, own_stops, stops, holds, highest, reborn_at: 0, needs };
@@ -184,7 +186,7 @@ impl<'a> Checker<'a> {
         acks.into_iter().for_each(|ack| self.count(agent, ack, Some(at)));
     }
 
-    /// Letting go of a tenant ends its lag as well as catching up does.
+    /// An agent stops lagging on a tenant when it catches up, or when the tenant leaves it.
     fn leave(&mut self, agent: &mut Agent<'_>, tenant: TenantId, at: Micros) {
         let Some(held) = agent.holds.remove(&tenant) else { return };
         let later = self.between(tenant, held, Version(u64::MAX)).iter().copied();
@@ -197,7 +199,7 @@ impl<'a> Checker<'a> {
         let ack = self.ack(index);
         let (since, until) = (ack.at.max(agent.reborn_at), applied_at.unwrap_or(self.ended_at));
         let lag = until.saturating_sub(since).saturating_sub(stopped(&agent.stops, since, until));
-        if lag > LAWFUL_LAG {
+        if lag > APPLY_DEADLINE {
             let when = applied_at.map_or("never".into(), |at| format!("at {:.3} s", seconds(at)));
             let (name, acked) = (agent.name, seconds(ack.at));
             self.found.late.add(|| {
@@ -208,7 +210,7 @@ impl<'a> Checker<'a> {
             });
         }
         let connected = !agent.own_stops.iter().any(|&(from, to)| from <= until && ack.at <= to);
-        let took = if applied_at.is_none() && lag > LAWFUL_LAG { Micros::MAX } else { lag };
+        let took = if applied_at.is_none() && lag > APPLY_DEADLINE { Micros::MAX } else { lag };
         // A host may apply a write before its caller has the answer.
         let at = applied_at.unwrap_or(Micros::MAX).min(ack.at.saturating_add(took));
         self.applied[index].merge(Applied {

@@ -27,43 +27,44 @@ use self::{
     worker::{Command, Mailbox, Worker},
 };
 use crate::{
-    Notice, PlayerIx, Seating, Tally,
+    GeneratorIx, Notice, ShardMap, Stats,
     call::Span,
     shard::{self, Shard},
     traffic::Traffic,
     world::World,
 };
 
-/// What a player needs to know of the run.
+/// What a generator needs to know of the run.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The same on every machine.
     pub plan: Arc<Plan>,
     /// The same on every machine.
-    pub seating: Seating,
-    /// Which player this is.
-    pub player: PlayerIx,
+    pub shard_map: ShardMap,
+    /// Which generator this is.
+    pub generator: GeneratorIx,
     /// One UDP address for each of its threads, which every agent can reach.
     pub listen: Vec<SocketAddr>,
     /// Each host's VM socket, then each gateway's outside socket.
     pub agents: Vec<SocketAddr>,
     /// Where the agents on this machine take offers of rings. The rest are reached by UDP.
     pub ring_sockets: Vec<(HostIx, PathBuf)>,
-    /// The ports of the VMs that exist at the start. Those of other players are ignored.
+    /// The ports of the VMs that exist at the start. Those of other generators are ignored.
     pub ports: Vec<(VmIx, Uuid)>,
 }
 
-/// Takes a notice to the [`Player::notify`] of the given player, reliably and in order. It must not block.
-pub type Post = Arc<dyn Fn(PlayerIx, Notice) + Send + Sync>;
+/// Takes a notice to the [`Generator::notify`] of the given generator, reliably and in order. It
+/// must not block.
+pub type Post = Arc<dyn Fn(GeneratorIx, Notice) + Send + Sync>;
 
-/// Why a player could not start.
+/// Why a generator could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// [`Config::listen`] or [`Config::agents`] has the wrong length.
-    #[error("a player needs one address for each of its threads and one for each agent")]
+    #[error("a generator needs one address for each of its threads and one for each agent")]
     Addresses,
     /// A socket or a thread could not be made.
-    #[error("cannot play guests on {0}: {1}; choose another range of ports")]
+    #[error("cannot emulate guests on {0}: {1}; choose another range of ports")]
     Listen(SocketAddr, io::Error),
     /// An agent did not confirm its VMs.
     #[error("{0} does not answer on its VM socket; see its log")]
@@ -81,40 +82,41 @@ pub struct Progress {
     pub retried: u64,
     /// Of every kind.
     pub violations: u64,
-    /// Whether the run is over and no guest of this player waits for an answer.
+    /// Whether the run is over and no guest of this generator waits for an answer.
     pub idle: bool,
     /// The connections that each agent has carried.
     pub by_agent: Vec<(HostIx, u64)>,
 }
 
-/// How long before the warm-up a player starts to open its standing connections.
+/// How long before the warm-up a generator starts to open its standing connections.
 pub fn lead_time(plan: &Plan) -> Duration {
     Duration::from_micros(shard::lead(plan) as u64)
 }
 
 /// Plays one machine's share of a plan. Dropping it stops its threads.
-pub struct Player {
+pub struct Generator {
     mailboxes: Vec<Arc<Mailbox>>,
-    threads: Mutex<Vec<JoinHandle<Tally>>>,
+    threads: Mutex<Vec<JoinHandle<Stats>>>,
 }
 
-impl Player {
-    /// Returns once the hosts have confirmed all of this player's VMs.
+impl Generator {
+    /// Returns once the hosts have confirmed all of this generator's VMs.
     pub fn start(config: Config, post: &Post) -> Result<Self, Error> {
-        let Config { plan, seating, player, listen, agents, ring_sockets, ports } = config;
-        let shards = seating.shards_of(player);
+        let Config { plan, shard_map, generator, listen, agents, ring_sockets, ports } = config;
+        let shards = shard_map.shards_of(generator);
         if listen.len() != shards.len() || agents.len() != plan.agents() as usize {
             return Err(Error::Addresses);
         }
-        let (agents, world) = (Arc::new(Agents::new(agents)), Arc::new(World::new(plan, seating)));
+        let (agents, world) =
+            (Arc::new(Agents::new(agents)), Arc::new(World::new(plan, shard_map)));
         let traffic = Arc::new(Traffic::new(world.clone()));
-        let mut player = Self { mailboxes: Vec::new(), threads: Mutex::default() };
+        let mut generator = Self { mailboxes: Vec::new(), threads: Mutex::default() };
         let most_rings = rings::affordable() / listen.len().max(1);
         let (attached, outcomes) = mpsc::channel();
         for (index, address) in shards.zip(listen) {
             let failed = |error| Error::Listen(address, error);
             let sockets =
-                ring_sockets.iter().filter(|&&(agent, _)| world.seating.serves(index, agent));
+                ring_sockets.iter().filter(|&&(agent, _)| world.shard_map.serves(index, agent));
             // Gateways come last in the list, and gain the most.
             let sockets = sockets.rev().take(most_rings).cloned();
             let mut worker = Worker {
@@ -129,17 +131,17 @@ impl Player {
                 last_frame: 0,
             };
             ports.iter().for_each(|&(vm, port)| worker.shard.plug(vm, port));
-            player.mailboxes.push(worker.mailbox.clone());
+            generator.mailboxes.push(worker.mailbox.clone());
             let attached = attached.clone();
             let thread = thread::Builder::new().name(format!("guests-{index}")).spawn(move || {
-                // Nobody listens if another thread has already failed.
+                // The send fails only if another thread has already failed.
                 _ = attached.send(worker.attach());
                 worker.run()
             });
-            player.threads.get_mut().push(thread.map_err(failed)?);
+            generator.threads.get_mut().push(thread.map_err(failed)?);
         }
-        let outcome: Result<(), HostIx> = outcomes.iter().take(player.mailboxes.len()).collect();
-        outcome.map(|()| player).map_err(|host| Error::Unattached(world.plan.host_name(host)))
+        let outcome: Result<(), HostIx> = outcomes.iter().take(generator.mailboxes.len()).collect();
+        outcome.map(|()| generator).map_err(|host| Error::Unattached(world.plan.host_name(host)))
     }
 
     /// Says when the warm-up begins, which must be at least [`lead_time`] from now.
@@ -171,15 +173,16 @@ impl Player {
         Progress { by_agent: by_agent.into_iter().collect(), ..all }
     }
 
-    /// Stops the guests. Call it when every player is idle, since they answer each other's calls.
-    pub fn finish(&self) -> Tally {
+    /// Stops the guests. Call it when every generator is idle, since they answer each other's
+    /// calls.
+    pub fn finish(&self) -> Stats {
         self.post(|| Command::Finish);
-        let mut tally = Tally::default();
+        let mut stats = Stats::default();
         for thread in self.threads.lock().drain(..) {
-            // A lost share must not pass for a clean one.
-            tally.merge(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            // If a thread's results were lost, the run must not look clean.
+            stats.merge(thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
         }
-        tally
+        stats
     }
 
     fn post(&self, command: impl Fn() -> Command) {
@@ -187,7 +190,7 @@ impl Player {
     }
 }
 
-impl Drop for Player {
+impl Drop for Generator {
     fn drop(&mut self) {
         self.post(|| Command::Finish);
     }

@@ -1,4 +1,4 @@
-//! Weighted draws from any run of a list.
+//! Weighted random sampling from any range of a list.
 
 use std::ops::Range;
 
@@ -10,9 +10,9 @@ use super::Random;
 pub(super) const FITTING_ROUNDS: usize = 40;
 
 /// Positions with weights, kept as running sums.
-pub(super) struct Urn(Vec<f64>);
+pub(super) struct Sampler(Vec<f64>);
 
-impl Urn {
+impl Sampler {
     pub fn new(weights: impl IntoIterator<Item = f64>) -> Self {
         let sums = weights.into_iter().scan(0.0, |sum, weight| {
             *sum += weight;
@@ -83,13 +83,14 @@ mod tests {
 
     #[test]
     fn draws_follow_the_weights_and_avoid_the_hole() {
-        let (urn, random) = (Urn::new([9.0, 1.0, 50.0, 3.0, 9.0]), &mut Random::seed_from_u64(1));
+        let (sampler, random) =
+            (Sampler::new([9.0, 1.0, 50.0, 3.0, 9.0]), &mut Random::seed_from_u64(1));
         let mut counts = [0; 5];
         for _ in 0..4000 {
-            counts[urn.draw_except(&(1..4), &(2..3), random).unwrap()] += 1;
+            counts[sampler.draw_except(&(1..4), &(2..3), random).unwrap()] += 1;
         }
         assert!(matches!(counts, [0, 900..1100, 0, _, 0]), "{counts:?}");
-        assert_eq!(urn.draw_except(&(1..2), &(1..2), random), None);
+        assert_eq!(sampler.draw_except(&(1..2), &(1..2), random), None);
     }
 
     #[test]

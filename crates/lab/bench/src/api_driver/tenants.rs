@@ -9,9 +9,9 @@ use meshgate_workload::{FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, Tena
 use serde_json::{Value, json};
 
 use super::{
-    Tenancy,
-    ledger::Thing,
-    writer::{Errand, Write},
+    ApiDriver,
+    expected::Resource,
+    writer::{Write, WritePolicy},
 };
 
 const TENANTS_AT_ONCE: usize = 192;
@@ -22,14 +22,14 @@ const WAIT_MS: u32 = 4000;
 
 type Done = Result<(), String>;
 
-impl Tenancy {
+impl ApiDriver {
     /// Makes every object that exists at the start.
     pub async fn load(&self) -> Result<()> {
         self.reserve_floating_ips().await?;
         let tenants = self.plan.spec.tenants.count;
         let mut floating = vec![Vec::new(); tenants as usize];
         for (index, ip) in (0 as FloatingIx..).zip(&self.plan.floating_ips) {
-            floating[self.plan.vm(ip.vm).tenant as usize].push(Thing::Floating(index));
+            floating[self.plan.vm(ip.vm).tenant as usize].push(Resource::Floating(index));
         }
         let loads =
             (0..).zip(floating).map(|(tenant, floating)| self.load_tenant(tenant, floating));
@@ -69,98 +69,105 @@ impl Tenancy {
         }
     }
 
-    async fn load_tenant(&self, tenant: TenantIx, floating: Vec<Thing>) -> Done {
-        let errand = Errand::default();
-        self.create_tenant(tenant, errand).await?;
+    async fn load_tenant(&self, tenant: TenantIx, floating: Vec<Resource>) -> Done {
+        let policy = WritePolicy::default();
+        self.create_tenant(tenant, policy).await?;
         let vms =
             self.plan.tenant(tenant).vms.iter().filter(|&&vm| vm < self.plan.spec.tenants.vms);
-        self.create_all(tenant, vms.map(|&vm| Thing::Port(vm)).collect(), errand).await?;
-        self.create_all(tenant, floating, errand).await
+        self.create_all(tenant, vms.map(|&vm| Resource::Port(vm)).collect(), policy).await?;
+        self.create_all(tenant, floating, policy).await
     }
 
-    pub(super) async fn create_tenant(&self, tenant: TenantIx, errand: Errand<'_>) -> Done {
+    pub(super) async fn create_tenant(&self, tenant: TenantIx, policy: WritePolicy<'_>) -> Done {
         let topology = async {
             let networks = 0..self.plan.tenant(tenant).networks.len() as u32;
-            for thing in [Thing::Network, Thing::Subnet] {
-                let things = networks.clone().map(|network| thing(tenant, network)).collect();
-                self.create_all(tenant, things, errand).await?;
+            for resource in [Resource::Network, Resource::Subnet] {
+                let resources = networks.clone().map(|network| resource(tenant, network)).collect();
+                self.create_all(tenant, resources, policy).await?;
             }
-            self.create_all(tenant, vec![Thing::Router(tenant)], errand).await?;
+            self.create_all(tenant, vec![Resource::Router(tenant)], policy).await?;
             let interfaces =
                 networks.map(|network| self.interface(tenant, network, true)).collect();
-            self.write_all(interfaces, errand).await?;
+            self.write_all(interfaces, policy).await?;
             let routes: Vec<_> = (0..self.plan.tenant(tenant).initial_routes).collect();
-            self.write_all(vec![self.routes(tenant, &routes, true)], errand).await
+            self.write_all(vec![self.routes(tenant, &routes, true)], policy).await
         };
         let firewall = async {
             let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
-            let things = groups.clone().map(|group| Thing::Group(tenant, group)).collect();
-            self.create_all(tenant, things, errand).await?;
+            let resources = groups.clone().map(|group| Resource::Group(tenant, group)).collect();
+            self.create_all(tenant, resources, policy).await?;
             let limited = groups.filter(|_| self.plan.tenant(tenant).limits_egress());
             let defaults =
-                limited.map(|group| self.deletion(tenant, Thing::DefaultEgress(tenant, group)));
-            let defaults = self.write_all(defaults.collect(), errand);
-            try_join(self.create_all(tenant, self.rules(tenant, true), errand), defaults).await
+                limited.map(|group| self.deletion(tenant, Resource::DefaultEgress(tenant, group)));
+            let defaults = self.write_all(defaults.collect(), policy);
+            try_join(self.create_all(tenant, self.rules(tenant, true), policy), defaults).await
         };
         try_join(topology, firewall).await.map(|_| ())
     }
 
-    pub(super) async fn delete_tenant(&self, tenant: TenantIx, errand: Errand<'_>) -> Done {
+    pub(super) async fn delete_tenant(&self, tenant: TenantIx, policy: WritePolicy<'_>) -> Done {
         let edited = self.plan.changes.iter().filter(|change| change.tenant == tenant).count();
         let routes = usize::from(self.plan.tenant(tenant).initial_routes) + edited;
         let routes: Vec<_> = (0..=u16::MAX).take(routes).collect();
-        self.write_all(vec![self.routes(tenant, &routes, false)], errand).await?;
+        self.write_all(vec![self.routes(tenant, &routes, false)], policy).await?;
         let networks = 0..self.plan.tenant(tenant).networks.len() as u32;
         let interfaces = networks.clone().map(|network| self.interface(tenant, network, false));
-        self.write_all(interfaces.collect(), errand).await?;
+        self.write_all(interfaces.collect(), policy).await?;
         let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
-        for things in [
-            vec![Thing::Router(tenant)],
-            networks.clone().map(|network| Thing::Subnet(tenant, network)).collect(),
-            networks.map(|network| Thing::Network(tenant, network)).collect(),
+        for resources in [
+            vec![Resource::Router(tenant)],
+            networks.clone().map(|network| Resource::Subnet(tenant, network)).collect(),
+            networks.map(|network| Resource::Network(tenant, network)).collect(),
             self.rules(tenant, false),
-            groups.clone().map(|group| Thing::DefaultEgress(tenant, group)).collect(),
-            groups.map(|group| Thing::Group(tenant, group)).collect(),
+            groups.clone().map(|group| Resource::DefaultEgress(tenant, group)).collect(),
+            groups.map(|group| Resource::Group(tenant, group)).collect(),
         ] {
-            let deletions = things.into_iter().map(|thing| self.deletion(tenant, thing)).collect();
-            self.write_all(deletions, errand).await?;
+            let deletions =
+                resources.into_iter().map(|resource| self.deletion(tenant, resource)).collect();
+            self.write_all(deletions, policy).await?;
         }
         Ok(())
     }
 
-    fn rules(&self, tenant: TenantIx, only_initial: bool) -> Vec<Thing> {
+    fn rules(&self, tenant: TenantIx, only_initial: bool) -> Vec<Resource> {
         let groups = 0..self.plan.spec.tenants.groups_per_tenant as u16;
         let limited = groups.clone().filter(|_| self.plan.tenant(tenant).limits_egress());
         let egress = limited.flat_map(|group| {
             [Protocol::Tcp, Protocol::Udp, Protocol::Icmp]
-                .map(|it| Thing::EgressRule(tenant, group, it))
+                .map(|it| Resource::EgressRule(tenant, group, it))
         });
         let open = groups.flat_map(|group| {
-            [OPEN_TCP_PORT, OPEN_UDP_PORT].map(|port| Thing::OpenRule(tenant, group, port))
+            [OPEN_TCP_PORT, OPEN_UDP_PORT].map(|port| Resource::OpenRule(tenant, group, port))
         });
         let rules = (0..).zip(&self.plan.tenant(tenant).rules);
         let rules = rules.filter(|(_, rule)| rule.initial || !only_initial);
-        let rules = rules.map(|(rule, _)| Thing::Rule(tenant, rule));
-        open.chain([Thing::PingRule(tenant)]).chain(egress).chain(rules).collect()
+        let rules = rules.map(|(rule, _)| Resource::Rule(tenant, rule));
+        open.chain([Resource::PingRule(tenant)]).chain(egress).chain(rules).collect()
     }
 
-    /// Makes things of one kind, in bulk.
-    async fn create_all(&self, tenant: TenantIx, things: Vec<Thing>, errand: Errand<'_>) -> Done {
-        let create = |things: &[Thing]| {
-            let objects: Option<_> = things.iter().map(|&thing| self.creation(thing)).collect();
+    /// Makes resources of one kind, in bulk.
+    async fn create_all(
+        &self,
+        tenant: TenantIx,
+        resources: Vec<Resource>,
+        policy: WritePolicy<'_>,
+    ) -> Done {
+        let create = |resources: &[Resource]| {
+            let objects: Option<_> =
+                resources.iter().map(|&resource| self.creation(resource)).collect();
             let write = objects.and_then(|objects| Write::create(tenant, objects));
             write
                 .map(Some)
-                .ok_or_else(|| format!("the API gave no id for what {:?} needs", things[0]))
+                .ok_or_else(|| format!("the API gave no id for what {:?} needs", resources[0]))
         };
-        let writes: Result<_, _> = things.chunks(OBJECTS_PER_REQUEST).map(create).collect();
-        self.write_all(writes?, errand).await
+        let writes: Result<_, _> = resources.chunks(OBJECTS_PER_REQUEST).map(create).collect();
+        self.write_all(writes?, policy).await
     }
 
     /// A `None` is a write that has nothing to do.
-    async fn write_all(&self, writes: Vec<Option<Write>>, errand: Errand<'_>) -> Done {
+    async fn write_all(&self, writes: Vec<Option<Write>>, policy: WritePolicy<'_>) -> Done {
         let writes: Vec<_> =
-            writes.into_iter().flatten().map(|write| self.write(write, errand)).collect();
+            writes.into_iter().flatten().map(|write| self.write(write, policy)).collect();
         stream::iter(writes).buffer_unordered(WRITES_AT_ONCE_PER_TENANT).try_collect().await
     }
 }

@@ -1,4 +1,5 @@
-//! What players found. Tallies are small, and merging them in any order gives the same counts.
+//! What the generators counted. These are small, and merging them in any order gives the same
+//! counts.
 
 mod effects;
 mod histogram;
@@ -19,9 +20,9 @@ const MAX_EXAMPLES: usize = 12;
 /// How many causes of each kind one thread remembers. Each frame of any further cause counts.
 const MAX_CAUSES: usize = 10_000;
 
-/// The result of one thread, one player or the whole run.
+/// The result of one thread, one generator or the whole run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Stats {
     /// Connections scheduled after the warm-up.
     pub connections: Connections,
     /// The same for each second of the plan, from the start of the warm-up.
@@ -40,7 +41,7 @@ pub struct Tally {
     pub excused_gap: BTreeMap<Excuse, Histogram>,
     /// How long after its scheduled start each connection was opened.
     pub lag: Histogram,
-    /// One for each prober of each change that was sent. See [`Tally::effects`].
+    /// One for each prober of each change that was sent. See [`Stats::effects`].
     pub probes: Vec<ProbeResult>,
     /// For each move, when its VM resumed on the new host.
     pub resumed: BTreeMap<ChangeIx, Micros>,
@@ -50,7 +51,7 @@ pub struct Tally {
     pub stale_until: BTreeMap<ChangeIx, Micros>,
     /// Kinds that never occurred are absent.
     pub violations: BTreeMap<Violation, Findings>,
-    /// Hashes of the causes that have been counted. See [`Tally::violate_once`].
+    /// Hashes of the causes that have been counted. See [`Stats::violate_once`].
     pub causes: BTreeMap<Violation, BTreeSet<u64>>,
     /// What the generator itself did, over the whole run.
     pub work: Work,
@@ -105,7 +106,7 @@ impl FirstTries {
     }
 }
 
-/// The generator's own effort and troubles.
+/// The generator's own work and errors.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Work {
     /// Frames sent, ARP included.
@@ -134,7 +135,7 @@ pub struct Work {
     pub socket_drops: u64,
     /// Datagrams that found an agent's ring full, because the agent was not reading it.
     pub ring_drops: u64,
-    /// CPU time of the players' threads between the warm-up and the end.
+    /// CPU time of the generators' threads between the warm-up and the end.
     pub cpu_us: u64,
     /// The same for the one thread that used the most.
     pub busiest_thread_cpu_us: u64,
@@ -223,8 +224,8 @@ impl Findings {
     }
 }
 
-impl Tally {
-    /// Adds another thread's or player's results.
+impl Stats {
+    /// Adds another thread's or generator's results.
     pub fn merge(&mut self, other: Self) {
         self.connections.merge(&other.connections);
         self.seconds.resize(self.seconds.len().max(other.seconds.len()), Connections::default());
@@ -264,7 +265,7 @@ impl Tally {
         self.work.merge(other.work);
     }
 
-    /// Counts one violation, unless this or any other tally has counted one with the same cause.
+    /// Counts one violation, unless this or any other shard has counted one with the same cause.
     pub fn violate_once(
         &mut self,
         violation: Violation,

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Findings, call::Party, packet::Mark};
 
-/// From the sender's host or a gateway, and once more from a moved VM's old host.
+/// A packet may cross one tunnel from the sender's host or a gateway, and one more from the old
+/// host of a VM that has moved.
 const MAX_TUNNELS: usize = 2;
 /// Larger than any record that a sound file has.
 const MAX_RECORD_BYTES: usize = 1 << 18;
@@ -21,7 +22,7 @@ const LINK_ETHERNET: u32 = 1;
 
 /// One marked frame in one tunnel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Crossing {
+struct TunnelHop {
     mark: [u32; 4],
     from: HostIx,
     to: Option<HostIx>,
@@ -29,9 +30,9 @@ struct Crossing {
 
 /// Sampled tunnel packets, from one machine or from many.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Crossings(Vec<Crossing>);
+pub struct TunnelHops(Vec<TunnelHop>);
 
-impl Crossings {
+impl TunnelHops {
     /// Adds the capture of agent `sender`. `tunnels` has every agent's tunnel address.
     /// A last record that a kill cut short is ignored.
     pub fn read(&mut self, pcap: &Path, sender: HostIx, tunnels: &[SocketAddr]) -> io::Result<()> {
@@ -50,7 +51,7 @@ impl Crossings {
             let Some((to, mark)) = packet.and_then(parse) else { continue };
             let find = || tunnels.iter().position(|&tunnel| tunnel == to).map(|at| at as HostIx);
             let to = *agents.entry(to).or_insert_with(find);
-            self.0.push(Crossing { mark: mark.identity(), from: sender, to });
+            self.0.push(TunnelHop { mark: mark.identity(), from: sender, to });
         }
         Ok(())
     }
@@ -72,9 +73,10 @@ impl Crossings {
 
     /// The marks that crossed more than two tunnels, or a host twice.
     pub fn loops(&self, plan: &Plan) -> Findings {
-        let (mut crossings, mut findings) = (self.0.clone(), Findings::default());
-        crossings.sort_unstable();
-        for trip in crossings.chunk_by(|a, b| a.mark == b.mark).filter(|trip| is_loop(trip, plan)) {
+        let (mut tunnel_hops, mut findings) = (self.0.clone(), Findings::default());
+        tunnel_hops.sort_unstable();
+        for trip in tunnel_hops.chunk_by(|a, b| a.mark == b.mark).filter(|trip| is_loop(trip, plan))
+        {
             findings.add(|| {
                 let name = |agent: Option<_>| agent.map_or("?".into(), |it| plan.host_name(it));
                 let hops = trip.iter().map(|it| name(Some(it.from)) + " > " + &name(it.to));
@@ -89,22 +91,22 @@ impl Crossings {
 }
 
 /// A VM's frame for a floating IP makes two trips: out to a gateway, and in from there.
-fn is_loop(crossings: &[Crossing], plan: &Plan) -> bool {
+fn is_loop(tunnel_hops: &[TunnelHop], plan: &Plan) -> bool {
     let is_gateway = |agent| agent >= plan.spec.fleet.hosts;
     let ([from, to, ..], out) =
-        (crossings[0].mark, crossings.iter().position(|it| it.to.is_some_and(is_gateway)));
+        (tunnel_hops[0].mark, tunnel_hops.iter().position(|it| it.to.is_some_and(is_gateway)));
     match (Party::from_bits(from), Party::from_bits(to), out) {
         (Party::Vm(_), Party::Vm(_), Some(out)) => {
-            let way_in = [&crossings[..out], &crossings[out + 1..]].concat();
-            is_gateway(crossings[out].from)
+            let way_in = [&tunnel_hops[..out], &tunnel_hops[out + 1..]].concat();
+            is_gateway(tunnel_hops[out].from)
                 || way_in.iter().any(|it| it.to.is_some_and(is_gateway))
                 || is_looping_trip(&way_in)
         }
-        _ => is_looping_trip(crossings),
+        _ => is_looping_trip(tunnel_hops),
     }
 }
 
-fn is_looping_trip(trip: &[Crossing]) -> bool {
+fn is_looping_trip(trip: &[TunnelHop]) -> bool {
     match trip {
         [only] => only.to == Some(only.from),
         [a, b] => {
@@ -146,7 +148,7 @@ mod tests {
     /// The loops in a trip over these hops, each read from its sender's own capture.
     fn loops(hops: &[(HostIx, u8)]) -> u64 {
         let tunnels = [0, 1, 2, 3].map(|host| SocketAddr::from(([127, 0, 0, host], 6081)));
-        let mut all = Crossings::default();
+        let mut all = TunnelHops::default();
         for &(from, to) in hops {
             let mut outer = [0; 20 + 8 + 88 + 14];
             (outer[0], outer[28]) = (0x45, 20);
@@ -175,7 +177,7 @@ mod tests {
         let plan = plan("", &[]);
         let is_loop = |sender: Party, hops: &[(HostIx, HostIx)]| {
             let mark = [sender.to_bits(), Party::Vm(1).to_bits(), 0, 0];
-            let trip = hops.iter().map(|&(from, to)| Crossing { mark, from, to: Some(to) });
+            let trip = hops.iter().map(|&(from, to)| TunnelHop { mark, from, to: Some(to) });
             is_loop(&trip.collect::<Vec<_>>(), &plan)
         };
         let (vm, gateway) = (Party::Vm(0), plan.spec.fleet.hosts);

@@ -14,15 +14,15 @@ use serde_json::Value;
 use uuid::Uuid;
 
 use super::{
-    Tenancy,
-    ledger::{Contradictions, PRESENT, State, Thing},
+    ApiDriver,
+    expected::{Contradictions, PRESENT, Resource, State},
 };
 use crate::link::Ack;
 
 /// How long after the end a write is still repeated.
 const GRACE: Micros = 20 * SECOND;
 /// How long one is while loading.
-const LOAD_PATIENCE: Duration = Duration::from_secs(60);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 
@@ -30,15 +30,15 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 pub(super) struct Write {
     pub tenant: TenantIx,
     pub request: Request,
-    /// What it makes of each thing. For a creation, in the order of the reply's objects.
-    pub sets: Vec<(Thing, State)>,
+    /// What it makes of each resource. For a creation, in the order of the reply's objects.
+    pub sets: Vec<(Resource, State)>,
     /// See [`Ack::needed_by`].
     pub needed_by: Option<HostIx>,
 }
 
-/// On whose behalf, and how stubbornly, writes are made.
+/// Which change a write belongs to, and when it is retried.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Errand<'a> {
+pub(super) struct WritePolicy<'a> {
     /// None while loading.
     pub change: Option<ChangeIx>,
     /// Whether a write that is refused for now (503 or 429) is given up.
@@ -51,7 +51,7 @@ pub(super) struct Errand<'a> {
 
 /// What became of one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Fate {
+pub(crate) enum AttemptResult {
     Saved,
     Refused,
     Unknown,
@@ -62,7 +62,7 @@ pub(crate) enum Fate {
 pub(crate) struct Attempt {
     pub sent_at: Micros,
     pub took: Micros,
-    pub fate: Fate,
+    pub result: AttemptResult,
 }
 
 /// What the API answered, from the start of the warm-up.
@@ -86,38 +86,42 @@ pub(crate) struct Journal {
     versions: HashMap<TenantIx, Version>,
 }
 
-impl Tenancy {
-    /// Repeats `write` as the errand says. The error says why it was not saved.
-    pub(super) async fn write(&self, mut write: Write, errand: Errand<'_>) -> Result<(), String> {
+impl ApiDriver {
+    /// Retries `write` as the policy says. The error says why it was not saved.
+    pub(super) async fn write(
+        &self,
+        mut write: Write,
+        policy: WritePolicy<'_>,
+    ) -> Result<(), String> {
         let deadline = self.deadline();
-        let tell = |step| errand.witness.iter().for_each(|witness| witness(step));
+        let tell = |step| policy.witness.iter().for_each(|witness| witness(step));
         for pause in pauses() {
             let known = self.journal.lock().versions.get(&write.tenant).copied();
             tell(Step::Sent);
-            let reply = match self.settle(&write, errand, deadline).await {
+            let reply = match self.settle(&write, policy, deadline).await {
                 Outcome::Saved(reply) => {
-                    self.note_saved(write, &reply, known, errand);
+                    self.note_saved(write, &reply, known, policy);
                     return Ok(());
                 }
                 Outcome::Unknown(reason) => {
-                    let mut ledger = self.ledger.lock();
+                    let mut expected = self.expected.lock();
                     write
                         .sets
                         .iter()
-                        .for_each(|(thing, state)| ledger.unknown(*thing, state.clone()));
+                        .for_each(|(resource, state)| expected.unknown(*resource, state.clone()));
                     return Err(describe(&write, &reason));
                 }
                 Outcome::Refused(reply) => reply,
             };
             tell(Step::Refused);
-            let held_down = errand.awaits_release && reply.status == StatusCode::CONFLICT;
+            let held_down = policy.awaits_release && reply.status == StatusCode::CONFLICT;
             self.note_refused(&write, &reply, held_down);
-            let again = held_down || (is_for_now(&reply) && !errand.gives_up);
+            let again = held_down || (is_for_now(&reply) && !policy.gives_up);
             if !again || Instant::now() > deadline {
                 return Err(describe(&write, &format!("{} ({})", reply.message(), reply.status)));
             }
             tokio::time::sleep(pause).await;
-            if let (true, Some(change), Some(clock)) = (held_down, errand.change, self.clock.get())
+            if let (true, Some(change), Some(clock)) = (held_down, policy.change, self.clock.get())
             {
                 self.journal.lock().timed_from.insert(change, clock.now());
             }
@@ -130,17 +134,18 @@ impl Tenancy {
     /// When to stop repeating a call that starts now.
     pub(super) fn deadline(&self) -> Instant {
         let end = self.clock.get().map(|clock| clock.instant(self.plan.end_at + GRACE));
-        end.unwrap_or_else(|| Instant::now() + LOAD_PATIENCE)
+        end.unwrap_or_else(|| Instant::now() + LOAD_TIMEOUT)
     }
 
-    /// Sends a request until its outcome is known. "Not now" speaks only for its own attempt.
-    async fn settle(&self, write: &Write, errand: Errand<'_>, deadline: Instant) -> Outcome {
+    /// Sends a request until its outcome is known. A 503 or 429 says only that this one attempt had
+    /// no effect.
+    async fn settle(&self, write: &Write, policy: WritePolicy<'_>, deadline: Instant) -> Outcome {
         let mut doubt = None;
         for (turn, pause) in pauses().enumerate() {
             let sent = Instant::now();
             // A tenant's writes go to one server, where they can share a transaction.
             let outcome = self.servers.attempt(write.tenant as usize + turn, &write.request).await;
-            self.note_attempt(write, sent, &outcome, errand);
+            self.note_attempt(write, sent, &outcome, policy);
             match outcome {
                 Outcome::Unknown(reason) => doubt = Some(reason),
                 Outcome::Refused(reply) if doubt.is_some() && is_for_now(&reply) => {}
@@ -154,31 +159,45 @@ impl Tenancy {
         Outcome::Unknown(doubt.unwrap_or_default())
     }
 
-    fn note_attempt(&self, write: &Write, sent: Instant, outcome: &Outcome, errand: Errand<'_>) {
+    fn note_attempt(
+        &self,
+        write: &Write,
+        sent: Instant,
+        outcome: &Outcome,
+        policy: WritePolicy<'_>,
+    ) {
         let Some(clock) = self.clock.get() else { return };
-        let (fate, reason) = match outcome {
-            Outcome::Saved(_) => (Fate::Saved, None),
+        let (result, reason) = match outcome {
+            Outcome::Saved(_) => (AttemptResult::Saved, None),
             Outcome::Refused(reply)
-                if errand.awaits_release && reply.status == StatusCode::CONFLICT =>
+                if policy.awaits_release && reply.status == StatusCode::CONFLICT =>
             {
                 return;
             }
             Outcome::Refused(reply) => {
-                (Fate::Refused, Some(format!("{} ({})", reply.message(), reply.status)))
+                (AttemptResult::Refused, Some(format!("{} ({})", reply.message(), reply.status)))
             }
-            Outcome::Unknown(reason) => (Fate::Unknown, Some(reason.clone())),
+            Outcome::Unknown(reason) => (AttemptResult::Unknown, Some(reason.clone())),
         };
         let (sent_at, took) = (clock.at(sent), sent.elapsed().as_micros() as Micros);
         let mut journal = self.journal.lock();
-        journal.attempts.push(Attempt { sent_at, took, fate });
+        journal.attempts.push(Attempt { sent_at, took, result });
         if let Some(reason) = reason {
             let at = crate::clock::seconds(sent_at);
-            journal.unsaved.add(|| format!("at {at:.3} s, {fate:?}: {}", describe(write, &reason)));
+            journal
+                .unsaved
+                .add(|| format!("at {at:.3} s, {result:?}: {}", describe(write, &reason)));
         }
     }
 
     /// `known` is the tenant's highest version that had been acknowledged before the write left.
-    fn note_saved(&self, write: Write, reply: &Reply, known: Option<Version>, errand: Errand<'_>) {
+    fn note_saved(
+        &self,
+        write: Write,
+        reply: &Reply,
+        known: Option<Version>,
+        policy: WritePolicy<'_>,
+    ) {
         let at = self.clock.get().map(|clock| clock.now());
         if let Some(stamp) = reply.stamp {
             let mut journal = self.journal.lock();
@@ -190,34 +209,37 @@ impl Tenancy {
             let highest = journal.versions.entry(write.tenant).or_default();
             *highest = stamp.version.max(*highest);
             journal.revision = journal.revision.max(stamp.revision);
-            if let (Some(at), Some(change)) = (at, errand.change) {
+            if let (Some(at), Some(change)) = (at, policy.change) {
                 let (tenant, version, needed_by) = (stamp.tenant, stamp.version, write.needed_by);
                 journal.acks.push(Ack { tenant, version, at, needed_by });
                 journal.acked.push(change);
             }
         }
         let mut created = created(reply).into_iter();
-        let mut ledger = self.ledger.lock();
-        for (thing, state) in write.sets {
+        let mut expected = self.expected.lock();
+        for (resource, state) in write.sets {
             let object = created.next().unwrap_or_default();
-            ledger.saved(thing, state, id_of(&object));
-            if let (Thing::Group(tenant, group), Some(rule)) = (thing, default_egress(&object)) {
-                ledger.saved(Thing::DefaultEgress(tenant, group), PRESENT, Some(rule));
+            expected.saved(resource, state, id_of(&object));
+            if let (Resource::Group(tenant, group), Some(rule)) =
+                (resource, default_egress(&object))
+            {
+                expected.saved(Resource::DefaultEgress(tenant, group), PRESENT, Some(rule));
             }
         }
     }
 
     /// Requests name only objects that were saved, and make only ones that were not.
     fn note_refused(&self, write: &Write, reply: &Reply, held_down: bool) {
-        let mut ledger = self.ledger.lock();
+        let mut expected = self.expected.lock();
         if is_for_now(reply) || held_down {
             return write
                 .sets
                 .iter()
-                .for_each(|(thing, state)| ledger.refused(*thing, state.clone()));
+                .for_each(|(resource, state)| expected.refused(*resource, state.clone()));
         }
-        let repeated = write.sets.iter().any(|(thing, state)| ledger.was_refused(*thing, state));
-        drop(ledger);
+        let repeated =
+            write.sets.iter().any(|(resource, state)| expected.was_refused(*resource, state));
+        drop(expected);
         let mut journal = self.journal.lock();
         let case = || describe(write, &reply.message());
         journal.rejected.add(case);

@@ -1,32 +1,33 @@
-//! Tells the players what happened: at once where a guest waits for it, in batches elsewhere.
+//! Sends notices to the generators: at once to those where a guest waits for one, and in batches to
+//! the rest.
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
-use meshgate_guests::{Notice, PlayerIx, Seating, Step};
+use meshgate_guests::{GeneratorIx, Notice, ShardMap, Step};
 use meshgate_workload::{ChangeIx, Micros, Plan, VmIx};
 use parking_lot::Mutex;
 
 use crate::{
+    api_driver::ChangeListener,
     clock::Clock,
     link::{Down, Hub},
-    tenancy::Audience,
 };
 
 const BATCH_PERIOD: Duration = Duration::from_millis(100);
 
-pub(super) struct Herald {
+pub(super) struct Notifier {
     hub: Arc<Hub>,
     plan: Arc<Plan>,
-    seating: Seating,
+    shard_map: ShardMap,
     clock: Clock,
-    /// The next batch: each notice with the players that already have it. Times are read under
+    /// The next batch: each notice with the generators that already have it. Times are read under
     /// this lock, so that a batch is complete up to the time that it states.
-    waiting: Mutex<Vec<(Notice, BTreeSet<PlayerIx>)>>,
+    waiting: Mutex<Vec<(Notice, BTreeSet<GeneratorIx>)>>,
 }
 
-impl Herald {
-    pub fn new(hub: Arc<Hub>, plan: Arc<Plan>, seating: Seating, clock: Clock) -> Self {
-        Self { hub, plan, seating, clock, waiting: Mutex::default() }
+impl Notifier {
+    pub fn new(hub: Arc<Hub>, plan: Arc<Plan>, shard_map: ShardMap, clock: Clock) -> Self {
+        Self { hub, plan, shard_map, clock, waiting: Mutex::default() }
     }
 
     pub fn tell_all(&self, notice: Notice) {
@@ -42,7 +43,8 @@ impl Herald {
                 (std::mem::take(&mut *waiting), self.clock.now())
             };
             for machine in 0..self.hub.machines() {
-                let news = batch.iter().filter(|(_, told)| !told.contains(&(machine as PlayerIx)));
+                let news =
+                    batch.iter().filter(|(_, told)| !told.contains(&(machine as GeneratorIx)));
                 let news =
                     news.map(|(notice, _)| notice.clone()).chain([Notice::Complete { through }]);
                 self.hub.tell(machine, Down::Notices(news.collect()));
@@ -51,22 +53,22 @@ impl Herald {
     }
 }
 
-impl Audience for Herald {
+impl ChangeListener for Notifier {
     fn step(&self, change: ChangeIx, step: Step, not_before: Micros) {
-        let mut involved = self.seating.players_of(&self.plan, change);
+        let mut involved = self.shard_map.generators_of(&self.plan, change);
         // Telling machine 0 costs nothing.
         involved.insert(0);
         let mut waiting = self.waiting.lock();
         let notice = Notice::Change { change, step, at: self.clock.now().max(not_before) };
-        for &player in &involved {
-            self.hub.tell(player as usize, Down::Notices(vec![notice.clone()]));
+        for &generator in &involved {
+            self.hub.tell(generator as usize, Down::Notices(vec![notice.clone()]));
         }
         waiting.push((notice, involved));
     }
 
     fn port(&self, vm: VmIx, notice: Notice) {
-        for player in self.seating.players_of_vm(&self.plan, vm) {
-            self.hub.tell(player as usize, Down::Notices(vec![notice.clone()]));
+        for generator in self.shard_map.generators_of_vm(&self.plan, vm) {
+            self.hub.tell(generator as usize, Down::Notices(vec![notice.clone()]));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Reads back everything at the end, and holds it against the API's earlier answers.
+//! Reads back everything at the end, and compares it with the API's earlier answers.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -11,10 +11,10 @@ use meshgate_guests::Findings;
 use meshgate_workload::route_of;
 use serde_json::{Value, json};
 
-use super::{Tenancy, ledger::Thing, writer::id_of};
+use super::{ApiDriver, expected::Resource, writer::id_of};
 
 /// The store may still be recovering from a fault that lasted to the end.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// Each collection, and what is read of its objects besides their ids and descriptions.
 const COMPARED: [(&str, &str); 7] = [
     ("networks", "name"),
@@ -49,7 +49,7 @@ impl Listing {
     }
 }
 
-impl Tenancy {
+impl ApiDriver {
     /// Whether a read succeeds now, which takes an API server and a majority of the store.
     pub async fn can_read(&self) -> bool {
         let request = Request::get(format!("/v2.0/networks/{}?fields=id", self.public_network));
@@ -62,7 +62,7 @@ impl Tenancy {
         let mut found = self.journal.lock().contradictions.clone();
         match listed {
             Ok(listed) => {
-                self.ledger.lock().compare(&listed.states, &mut found);
+                self.expected.lock().compare(&listed.states, &mut found);
                 found.lost_writes.merge(listed.different);
             }
             Err(error) => found.lost_writes.add(|| format!("nothing can be read back: {error}")),
@@ -71,66 +71,67 @@ impl Tenancy {
     }
 
     async fn list_all(&self) -> Result<Listing, Error> {
-        let things: HashMap<_, _> = self.ledger.lock().ids().collect();
-        let (client, mut listing) =
-            (self.servers.client.with_timeout(PATIENCE), Listing::default());
+        let resources: HashMap<_, _> = self.expected.lock().ids().collect();
+        let (client, mut listing) = (self.servers.client.with_timeout(TIMEOUT), Listing::default());
         for (collection, fields) in COMPARED {
             let fields = fields.split(' ').collect::<Vec<_>>().join("&fields=");
             let path = format!("/v2.0/{collection}?fields=id&fields=description&fields={fields}");
-            let reply = client.settle(0, &Request::get(path), PATIENCE).await.into_result()?;
+            let reply = client.settle(0, &Request::get(path), TIMEOUT).await.into_result()?;
             for object in reply.json::<BTreeMap<String, Vec<Value>>>()?.into_values().flatten() {
-                let thing = id_of(&object).and_then(|id| things.get(&id).copied());
-                self.note_listed(&object, thing, &mut listing);
+                let resource = id_of(&object).and_then(|id| resources.get(&id).copied());
+                self.note_listed(&object, resource, &mut listing);
             }
         }
         Ok(listing)
     }
 
-    /// `thing` is what was saved under the object's id, if anything was.
-    fn note_listed(&self, object: &Value, thing: Option<Thing>, listing: &mut Listing) {
-        let label = match thing {
+    /// `resource` is what was saved under the object's id, if anything was.
+    fn note_listed(&self, object: &Value, resource: Option<Resource>, listing: &mut Listing) {
+        let label = match resource {
             // The API made it, so it has no label.
-            Some(rule @ Thing::DefaultEgress(..)) => rule.label(),
+            Some(rule @ Resource::DefaultEgress(..)) => rule.label(),
             _ => object["description"].as_str().unwrap_or_default().to_owned(),
         };
         let state = object["binding:host_id"].as_str().or(object["port_id"].as_str());
         listing.note(label, state.unwrap_or_default());
-        let Some(thing) = thing else { return };
-        let Some(mut wanted) = self.as_saved(thing) else { return };
-        match thing {
-            Thing::Router(tenant) => {
+        let Some(resource) = resource else { return };
+        let Some(mut wanted) = self.as_saved(resource) else { return };
+        match resource {
+            Resource::Router(tenant) => {
                 let nexthop = json!(self.plan.vm(self.plan.tenant(tenant).appliance).address);
                 let routes = list(&object["routes"]).iter().filter(|it| it["nexthop"] == nexthop);
                 let routes =
                     routes.filter_map(|it| it["destination"].as_str()?.parse::<Ipv4Net>().ok());
                 for route in routes.filter_map(|destination| route_of(destination.addr())) {
-                    listing.note(Thing::Route(tenant, route).label(), "");
+                    listing.note(Resource::Route(tenant, route).label(), "");
                 }
             }
-            Thing::Port(vm) if self.plan.vm(vm).joins.is_some() => {
+            Resource::Port(vm) if self.plan.vm(vm).joins.is_some() => {
                 let with_further = json!(self.groups(vm, true));
                 if agrees(&with_further, &object["security_groups"]) {
-                    listing.note(Thing::Member(vm).label(), "");
+                    listing.note(Resource::Member(vm).label(), "");
                     wanted["security_groups"] = with_further;
                 }
             }
             _ => {}
         }
         if !agrees(&wanted, object) {
-            listing.different.add(|| format!("{thing:?} was saved as {wanted}, but is {object}"));
+            listing
+                .different
+                .add(|| format!("{resource:?} was saved as {wanted}, but is {object}"));
         }
     }
 
-    /// The fields that no later write changes. The ledger follows the others.
-    fn as_saved(&self, thing: Thing) -> Option<Value> {
-        let mut fields = match thing {
-            Thing::Floating(floating) => self.floating_fields(floating),
-            _ => self.creation(thing)?.fields,
+    /// The fields that no later write changes. `ExpectedState` tracks the others.
+    fn as_saved(&self, resource: Resource) -> Option<Value> {
+        let mut fields = match resource {
+            Resource::Floating(floating) => self.floating_fields(floating),
+            _ => self.creation(resource)?.fields,
         };
         let all = fields.as_object_mut()?;
         all.remove("binding:host_id");
         // What was left out must not have appeared.
-        let (absent, nothing) = match thing.nouns().1 {
+        let (absent, nothing) = match resource.nouns().1 {
             "security_group_rule" => (&["remote_ip_prefix", "remote_group_id"][..], Value::Null),
             "port" => (&["allowed_address_pairs"][..], json!([])),
             _ => (&[][..], Value::Null),
@@ -144,7 +145,8 @@ fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 
-/// Whether `found` has all that is `wanted`. An object may have more fields. A list may be in any order.
+/// Whether `found` has all that is `wanted`. An object may have more fields. A list may be in any
+/// order.
 fn agrees(wanted: &Value, found: &Value) -> bool {
     match wanted {
         Value::Object(fields) => fields.iter().all(|(key, value)| agrees(value, &found[key])),

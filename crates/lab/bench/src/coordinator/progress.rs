@@ -7,38 +7,38 @@ use tokio::sync::watch;
 
 use super::Stage;
 use crate::{
+    api_driver::AttemptResult,
     clock::seconds,
-    link::{Down, Hub, Pulse, Reports, Up},
+    link::{Down, Heartbeat, Hub, Reports, Up},
     site::Site,
-    tenancy::Fate,
 };
 
 const LINE_PERIOD: Micros = 5 * SECOND;
 
 /// The latest that the machines have said.
-pub(super) struct Board {
-    pulses: Vec<Pulse>,
+pub(super) struct ProgressTable {
+    heartbeats: Vec<Heartbeat>,
     /// For each fault, when each machine that has done so undid it.
     undone: Vec<Vec<Micros>>,
     /// For each fault, the agents that it hits, once they are named.
     pub victims: Vec<Vec<HostIx>>,
 }
 
-impl Board {
+impl ProgressTable {
     pub fn new(site: &Site) -> Self {
         let faults = site.plan.faults.len();
-        let pulses = vec![Pulse::default(); site.machines()];
-        Self { pulses, undone: vec![Vec::new(); faults], victims: vec![Vec::new(); faults] }
+        let heartbeats = vec![Heartbeat::default(); site.machines()];
+        Self { heartbeats, undone: vec![Vec::new(); faults], victims: vec![Vec::new(); faults] }
     }
 
     pub fn all_idle(&self) -> bool {
-        self.pulses.iter().all(|pulse| pulse.idle)
+        self.heartbeats.iter().all(|heartbeat| heartbeat.idle)
     }
 
     /// When the last machine undid this fault, if all have.
     pub fn fault_over(&self, fault: u32) -> Option<Micros> {
         let times = &self.undone[fault as usize];
-        times.iter().copied().max().filter(|_| times.len() == self.pulses.len())
+        times.iter().copied().max().filter(|_| times.len() == self.heartbeats.len())
     }
 
     pub fn last_fault_over(&self) -> Option<Micros> {
@@ -47,14 +47,16 @@ impl Board {
 
     pub fn connections_by_agent(&self) -> BTreeMap<HostIx, u64> {
         let mut sums = BTreeMap::new();
-        for &(agent, connections) in self.pulses.iter().flat_map(|pulse| &pulse.by_agent) {
+        for &(agent, connections) in
+            self.heartbeats.iter().flat_map(|heartbeat| &heartbeat.by_agent)
+        {
             *sums.entry(agent).or_default() += connections;
         }
         sums
     }
 
-    fn sum(&self, of: impl Fn(&Pulse) -> u64) -> u64 {
-        self.pulses.iter().map(of).sum()
+    fn sum(&self, of: impl Fn(&Heartbeat) -> u64) -> u64 {
+        self.heartbeats.iter().map(of).sum()
     }
 }
 
@@ -62,12 +64,12 @@ impl Board {
 pub(super) async fn follow(
     reports: &mut Reports,
     hub: &Hub,
-    board: &watch::Sender<Board>,
+    board: &watch::Sender<ProgressTable>,
 ) -> anyhow::Error {
     loop {
         match reports.next().await {
-            Ok((machine, Up::Pulse(pulse))) => {
-                board.send_modify(|board| board.pulses[machine] = pulse)
+            Ok((machine, Up::Heartbeat(heartbeat))) => {
+                board.send_modify(|board| board.heartbeats[machine] = heartbeat)
             }
             Ok((_, Up::FaultOver { fault, at })) => {
                 board.send_modify(|board| {
@@ -103,15 +105,21 @@ pub(super) async fn show(stage: &Stage<'_>) -> Infallible {
         let lately = now_s - seconds(LINE_PERIOD)..now_s.min(spec.duration_s);
         let began = spec.events.iter().filter(|event| lately.contains(&event.at_s()));
         let began: Vec<_> = began.map(|event| format!("  [{}]", event.label())).collect();
-        let saved =
-            stage.tenancy.journal.lock().attempts.iter().filter(|a| a.fate == Fate::Saved).count();
+        let saved = stage
+            .api_driver
+            .journal
+            .lock()
+            .attempts
+            .iter()
+            .filter(|a| a.result == AttemptResult::Saved)
+            .count();
         let board = stage.board.borrow();
         eprintln!(
             "{now_s:>5.0} s {:>12} {:>12} {:>9} {saved:>10} {:>11}{}",
-            board.sum(|pulse| pulse.offered),
-            board.sum(|pulse| pulse.completed),
-            board.sum(|pulse| pulse.retried),
-            board.sum(|pulse| pulse.violations),
+            board.sum(|heartbeat| heartbeat.offered),
+            board.sum(|heartbeat| heartbeat.completed),
+            board.sum(|heartbeat| heartbeat.retried),
+            board.sum(|heartbeat| heartbeat.violations),
             began.concat(),
         );
     }

@@ -15,7 +15,7 @@ use crate::{
 const MAX_WANTS: f64 = 10_000_000.0;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Want {
+pub(super) struct Demand {
     pub at: Micros,
     pub what: What,
     /// The size rank of the tenant, where one is to be hit.
@@ -48,11 +48,11 @@ pub(super) enum What {
 }
 
 /// Everything wanted before the end, in order of time.
-pub(super) fn list(plan: &Plan, random: &mut Random) -> Result<Vec<Want>, SpecError> {
-    let mut wants = churn(plan, random)?;
+pub(super) fn list(plan: &Plan, random: &mut Random) -> Result<Vec<Demand>, SpecError> {
+    let mut demands = churn(plan, random)?;
     for (index, event) in plan.spec.events.iter().enumerate() {
         let (count, whose) = size(event);
-        if f64::from(count) + wants.len() as f64 > MAX_WANTS {
+        if f64::from(count) + demands.len() as f64 > MAX_WANTS {
             return Err(too_many(&format!("event.{index}")));
         }
         let start = plan.warm_at + micros(event.at_s());
@@ -62,21 +62,21 @@ pub(super) fn list(plan: &Plan, random: &mut Random) -> Result<Vec<Want>, SpecEr
                 Whose::Largest => 0,
                 Whose::Any => random.random_range(0..plan.spec.tenants.count),
             };
-            wants.push(Want { at: start + micros(after_s), what, rank, event: Some(index) });
+            demands.push(Demand { at: start + micros(after_s), what, rank, event: Some(index) });
         }
     }
-    wants.retain(|want| want.at < plan.end_at);
-    wants.sort_by_key(|want| want.at);
-    Ok(wants)
+    demands.retain(|demand| demand.at < plan.end_at);
+    demands.sort_by_key(|demand| demand.at);
+    Ok(demands)
 }
 
 /// Each kind at a steady rate: one at a random moment of each period.
-fn churn(plan: &Plan, random: &mut Random) -> Result<Vec<Want>, SpecError> {
+fn churn(plan: &Plan, random: &mut Random) -> Result<Vec<Demand>, SpecError> {
     let churn = &plan.spec.churn;
     let ranks = WeightedIndex::new(zipf(plan.spec.tenants.count, churn.tenant_zipf))
         .map_err(|_| SpecError::value("churn.tenant_zipf", "lower"))?;
     let seconds = plan.spec.warmup_s + plan.spec.duration_s;
-    let mut wants = Vec::new();
+    let mut demands = Vec::new();
     for (what, rate) in [
         (What::Replace, churn.vm_boots_per_s),
         (What::Move, churn.vm_moves_per_s),
@@ -89,23 +89,23 @@ fn churn(plan: &Plan, random: &mut Random) -> Result<Vec<Want>, SpecError> {
             churn.floating_ip_moves_per_s * churn.reassigns_per_floating_ip_move,
         ),
     ] {
-        if rate * seconds + wants.len() as f64 > MAX_WANTS {
+        if rate * seconds + demands.len() as f64 > MAX_WANTS {
             return Err(too_many("churn"));
         }
         for period in 0..(rate * seconds).ceil() as u32 {
             let at = micros((f64::from(period) + random.random::<f64>()) / rate);
             let rank = ranks.sample(random) as u32;
-            wants.push(Want { at: at.saturating_add(PREPARE_LEAD), what, rank, event: None });
+            demands.push(Demand { at: at.saturating_add(PREPARE_LEAD), what, rank, event: None });
         }
     }
-    Ok(wants)
+    Ok(demands)
 }
 
 fn too_many(key: &str) -> SpecError {
     SpecError::value(key, format!("smaller: a run can make {MAX_WANTS} changes"))
 }
 
-/// How many wants an event makes, and for which tenant.
+/// How many demands an event makes, and for which tenant.
 fn size(event: &Event) -> (u32, Whose) {
     match *event {
         Event::Evacuate { vms: count, .. } | Event::RecycleTenants { count, .. } => {
@@ -122,7 +122,7 @@ fn size(event: &Event) -> (u32, Whose) {
     }
 }
 
-/// An event's `item`th want, and how many seconds after the event's start it is due.
+/// An event's `item`th demand, and how many seconds after the event's start it is due.
 fn step(event: &Event, item: u32, count: u32) -> (What, f64) {
     let evenly = event.length_s() * f64::from(item) / f64::from(count);
     match *event {

@@ -15,41 +15,48 @@ use serde_json::{Value, json};
 use tokio::{sync::SetOnce, task::JoinSet};
 
 use super::{
-    Tenancy,
-    ledger::Thing,
-    writer::{Errand, Write},
+    ApiDriver,
+    expected::Resource,
+    writer::{Write, WritePolicy},
 };
 use crate::clock::Clock;
 
-/// A host need never hear of a VM that stays for less than the lawful 3 s.
+/// A host need never hear of a VM that stays for less than the permitted 3 s.
 const SHORT_STAY: Micros = 4 * SECOND;
 /// A new port's status is read this often at first, and ever less often.
 const STATUS_PAUSE: Duration = Duration::from_millis(30);
 
 /// Hears what becomes of changes.
-pub(crate) trait Audience: Send + Sync + 'static {
+pub(crate) trait ChangeListener: Send + Sync + 'static {
     /// A step of a change happens now, or at `not_before` if that is later.
     fn step(&self, change: ChangeIx, step: Step, not_before: Micros);
-    /// A [`Notice::Port`], for this VM's players.
+    /// A [`Notice::Port`], for this VM's generators.
     fn port(&self, vm: VmIx, notice: Notice);
 }
 
-impl Tenancy {
+impl ApiDriver {
     /// Returns when every change has an outcome, or has been given up.
-    pub async fn play(self: &Arc<Self>, clock: Clock, audience: Arc<dyn Audience>) {
+    pub async fn play(self: &Arc<Self>, clock: Clock, listener: Arc<dyn ChangeListener>) {
         let _ = self.clock.set(clock);
         let finished: Arc<Vec<SetOnce<()>>> =
             Arc::new(self.plan.changes.iter().map(|_| SetOnce::new()).collect());
         let mut running = JoinSet::new();
         for (index, change) in (0..).zip(&self.plan.changes) {
             clock.until(change.at.saturating_sub(PREPARE_LEAD)).await;
-            let (tenancy, audience, finished) = (self.clone(), audience.clone(), finished.clone());
+            let (api_driver, listener, finished) =
+                (self.clone(), listener.clone(), finished.clone());
             running.spawn(async move {
-                let change = tenancy.plan.change(index);
+                let change = api_driver.plan.change(index);
                 for &earlier in &change.after {
                     finished[earlier as usize].wait().await;
                 }
-                let turn = Turn { tenancy: &tenancy, audience: &*audience, clock, index, change };
+                let turn = ChangeRun {
+                    api_driver: &api_driver,
+                    listener: &*listener,
+                    clock,
+                    index,
+                    change,
+                };
                 let booted = turn.take().await;
                 let _ = finished[index as usize].set(());
                 if let Some(vm) = booted {
@@ -63,28 +70,28 @@ impl Tenancy {
 }
 
 /// One change being made.
-struct Turn<'a> {
-    tenancy: &'a Tenancy,
-    audience: &'a dyn Audience,
+struct ChangeRun<'a> {
+    api_driver: &'a ApiDriver,
+    listener: &'a dyn ChangeListener,
     clock: Clock,
     index: ChangeIx,
     change: &'a Change,
 }
 
-impl Turn<'_> {
+impl ChangeRun<'_> {
     /// Returns the VM, if one has booted.
     async fn take(&self) -> Option<VmIx> {
-        let (tenancy, tenant) = (self.tenancy, self.change.tenant);
+        let (api_driver, tenant) = (self.api_driver, self.change.tenant);
         if let Action::Move { vm, to } = self.change.action {
             self.migrate(vm, to).await;
             return None;
         }
         self.clock.until_exactly(self.change.at).await;
         match self.change.action {
-            Action::CreateTenant => _ = tenancy.create_tenant(tenant, self.errand()).await,
-            Action::DeleteTenant => _ = tenancy.delete_tenant(tenant, self.errand()).await,
+            Action::CreateTenant => _ = api_driver.create_tenant(tenant, self.policy()).await,
+            Action::DeleteTenant => _ = api_driver.delete_tenant(tenant, self.policy()).await,
             action => match (self.single_write(), action) {
-                (None, _) => tenancy.journal.lock().skipped += 1,
+                (None, _) => api_driver.journal.lock().skipped += 1,
                 (Some(write), Action::Boot { vm }) => {
                     return self.commit(write).await.then_some(vm);
                 }
@@ -96,39 +103,43 @@ impl Turn<'_> {
 
     /// `None` if an earlier refusal has left nothing to do, or no way to do it.
     fn single_write(&self) -> Option<Write> {
-        let (tenancy, tenant) = (self.tenancy, self.change.tenant);
-        let absent = |thing| tenancy.state(thing).is_none().then_some(thing);
-        let floating_of = |vm| tenancy.port(vm).map(|port| tenancy.ledger.lock().floating_of(port));
+        let (api_driver, tenant) = (self.api_driver, self.change.tenant);
+        let absent = |resource| api_driver.state(resource).is_none().then_some(resource);
+        let floating_of =
+            |vm| api_driver.port(vm).map(|port| api_driver.expected.lock().floating_of(port));
         match self.change.action {
             Action::Boot { vm } if !self.address_is_taken(vm) => {
-                let write = Write::create(tenant, vec![tenancy.creation(Thing::Port(vm))?])?;
-                Some(Write { needed_by: self.needed_by(vm, tenancy.plan.vm(vm).host), ..write })
+                let write = Write::create(tenant, vec![api_driver.creation(Resource::Port(vm))?])?;
+                Some(Write { needed_by: self.needed_by(vm, api_driver.plan.vm(vm).host), ..write })
             }
             Action::Delete { vm } if floating_of(vm)?.is_none() => {
-                tenancy.deletion(tenant, Thing::Port(vm))
+                api_driver.deletion(tenant, Resource::Port(vm))
             }
-            Action::AddRule { rule } => {
-                Write::create(tenant, vec![tenancy.creation(absent(Thing::Rule(tenant, rule))?)?])
+            Action::AddRule { rule } => Write::create(
+                tenant,
+                vec![api_driver.creation(absent(Resource::Rule(tenant, rule))?)?],
+            ),
+            Action::RemoveRule { rule } => {
+                api_driver.deletion(tenant, Resource::Rule(tenant, rule))
             }
-            Action::RemoveRule { rule } => tenancy.deletion(tenant, Thing::Rule(tenant, rule)),
-            Action::JoinGroup { vm, .. } => tenancy.membership(vm, true),
-            Action::LeaveGroup { vm, .. } => tenancy.membership(vm, false),
-            Action::AddRoute { route } => tenancy.routes(tenant, &[route], true),
-            Action::RemoveRoute { route } => tenancy.routes(tenant, &[route], false),
+            Action::JoinGroup { vm, .. } => api_driver.membership(vm, true),
+            Action::LeaveGroup { vm, .. } => api_driver.membership(vm, false),
+            Action::AddRoute { route } => api_driver.routes(tenant, &[route], true),
+            Action::RemoveRoute { route } => api_driver.routes(tenant, &[route], false),
             Action::Release { floating, vm }
-                if floating_of(vm)? == Some(Thing::Floating(floating)) =>
+                if floating_of(vm)? == Some(Resource::Floating(floating)) =>
             {
-                tenancy.deletion(tenant, Thing::Floating(floating))
+                api_driver.deletion(tenant, Resource::Floating(floating))
             }
             Action::Claim { floating, vm } if floating_of(vm)?.is_none() => {
-                absent(Thing::Floating(floating))?;
-                Write::create(tenant, vec![tenancy.claim(floating, vm)?])
+                absent(Resource::Floating(floating))?;
+                Write::create(tenant, vec![api_driver.claim(floating, vm)?])
             }
             Action::Reassign { floating, from, vm }
-                if floating_of(from)? == Some(Thing::Floating(floating))
+                if floating_of(from)? == Some(Resource::Floating(floating))
                     && floating_of(vm)?.is_none() =>
             {
-                tenancy.reassignment(floating, vm)
+                api_driver.reassignment(floating, vm)
             }
             _ => None,
         }
@@ -136,79 +147,79 @@ impl Turn<'_> {
 
     /// Whether a VM that was to make way for this one is still there.
     fn address_is_taken(&self, vm: VmIx) -> bool {
-        let plan = &self.tenancy.plan;
+        let plan = &self.api_driver.plan;
         let mut earlier =
             plan.tenant(self.change.tenant).vms.iter().take_while(|&&other| other < vm);
         earlier.any(|&other| {
-            plan.vm(other).address == plan.vm(vm).address && self.tenancy.port(other).is_some()
+            plan.vm(other).address == plan.vm(vm).address && self.api_driver.port(other).is_some()
         })
     }
 
     /// Nova's calls: prepare a binding, let the VM resume on its new host, activate the binding
     /// a little later, and delete the old one.
     async fn migrate(&self, vm: VmIx, to: HostIx) {
-        let (tenancy, tenant, new) =
-            (self.tenancy, self.change.tenant, self.tenancy.plan.host_name(to));
-        let old = tenancy.state(Thing::Port(vm)).filter(|old| *old != new);
-        let (Some(port), Some(old)) = (tenancy.port(vm), old) else {
-            return tenancy.journal.lock().skipped += 1;
+        let (api_driver, tenant, new) =
+            (self.api_driver, self.change.tenant, self.api_driver.plan.host_name(to));
+        let old = api_driver.state(Resource::Port(vm)).filter(|old| *old != new);
+        let (Some(port), Some(old)) = (api_driver.port(vm), old) else {
+            return api_driver.journal.lock().skipped += 1;
         };
         let bindings = format!("/v2.0/ports/{port}/bindings");
         let prepare = Request::post(&bindings, &json!({"binding": {"host": new}}));
-        if tenancy.write(Write::new(tenant, prepare, Vec::new()), self.errand()).await.is_err() {
+        if api_driver.write(Write::new(tenant, prepare, Vec::new()), self.policy()).await.is_err() {
             return;
         }
         let request = Request::put(format!("{bindings}/{new}/activate"), &json!({}));
-        let sets = vec![(Thing::Port(vm), Some(new.clone()))];
-        let MoveTiming { downtime, activate_after } = tenancy.plan.move_timing(self.index);
+        let sets = vec![(Resource::Port(vm), Some(new.clone()))];
+        let MoveTiming { downtime, activate_after } = api_driver.plan.move_timing(self.index);
         // If the preparation was slow, the guests still need time to hear of it, and to stop.
         let resume_at = self.change.at.max(self.clock.now() + downtime + downtime / 2);
-        self.audience.step(self.index, Step::Sent, resume_at);
+        self.listener.step(self.index, Step::Sent, resume_at);
         self.clock.until(resume_at + activate_after).await;
         // The VM has gone, so there is no way back.
-        let errand = Errand { gives_up: false, ..self.errand() };
+        let policy = WritePolicy { gives_up: false, ..self.policy() };
         let activate =
             Write { needed_by: self.needed_by(vm, to), ..Write::new(tenant, request, sets) };
-        if tenancy.write(activate, errand).await.is_ok() {
-            self.audience.step(self.index, Step::Saved, 0);
+        if api_driver.write(activate, policy).await.is_ok() {
+            self.listener.step(self.index, Step::Saved, 0);
             let tidy = Request::delete(format!("{bindings}/{old}"));
-            let _ = tenancy.write(Write::new(tenant, tidy, Vec::new()), errand).await;
+            let _ = api_driver.write(Write::new(tenant, tidy, Vec::new()), policy).await;
         }
     }
 
     /// Makes the write that the guests must hear of. Returns whether it was saved.
     async fn commit(&self, write: Write) -> bool {
-        let witness = |step| self.audience.step(self.index, step, 0);
-        let errand = Errand { witness: Some(&witness), ..self.errand() };
-        if self.tenancy.write(write, errand).await.is_err() {
+        let witness = |step| self.listener.step(self.index, step, 0);
+        let policy = WritePolicy { witness: Some(&witness), ..self.policy() };
+        if self.api_driver.write(write, policy).await.is_err() {
             return false;
         }
         if let Action::Boot { vm } = self.change.action
-            && let Some(port) = self.tenancy.port(vm)
+            && let Some(port) = self.api_driver.port(vm)
         {
-            self.audience.port(vm, Notice::Port { vm, port });
+            self.listener.port(vm, Notice::Port { vm, port });
         }
         witness(Step::Saved);
         true
     }
 
     async fn await_active(&self, vm: VmIx) {
-        let (tenancy, since) = (self.tenancy, Instant::now());
-        while let Some(port) = tenancy.port(vm)
-            && Instant::now() < tenancy.deadline()
+        let (api_driver, since) = (self.api_driver, Instant::now());
+        while let Some(port) = api_driver.port(vm)
+            && Instant::now() < api_driver.deadline()
         {
             tokio::time::sleep(STATUS_PAUSE + since.elapsed() / 10).await;
             let status = Request::get(format!("/v2.0/ports/{port}?fields=status"));
-            if let Outcome::Saved(reply) = tenancy.servers.attempt(vm as usize, &status).await
+            if let Outcome::Saved(reply) = api_driver.servers.attempt(vm as usize, &status).await
                 && reply.json::<Value>().is_ok_and(|body| body["port"]["status"] == "ACTIVE")
             {
-                return self.audience.step(self.index, Step::Active, 0);
+                return self.listener.step(self.index, Step::Active, 0);
             }
         }
     }
 
-    fn errand(&self) -> Errand<'static> {
-        Errand {
+    fn policy(&self) -> WritePolicy<'static> {
+        WritePolicy {
             change: Some(self.index),
             gives_up: !self.change.of_event,
             awaits_release: matches!(self.change.action, Action::Claim { .. }),
@@ -217,7 +228,7 @@ impl Turn<'_> {
     }
 
     fn needed_by(&self, vm: VmIx, host: HostIx) -> Option<HostIx> {
-        let plan = &self.tenancy.plan;
+        let plan = &self.api_driver.plan;
         let next = plan.vm(vm).changes.iter().find(|&&change| change > self.index);
         next.is_none_or(|&next| plan.change(next).at > self.clock.now() + SHORT_STAY)
             .then_some(host)

@@ -1,12 +1,14 @@
-//! What hosts may lawfully believe about a call, and which changes may therefore cut it.
+//! Which versions of the config a call's hosts are permitted to hold, and so whether the call may
+//! be allowed or denied.
 //!
-//! A call depends on a few subjects: its VMs, and perhaps a rule, a group, a route or a floating IP.
-//! Each may be in a state from when a change to that state is sent, until 3 s after the next change
-//! is acknowledged. So a verdict needs no copy of any version, only those subjects' histories.
+//! A call depends on a few subjects: its VMs, and perhaps a rule, a group, a route or a floating
+//! IP. A host may see a subject in a given state from when the change to that state is sent, until
+//! 3 s after the next change is acknowledged. So a verdict needs only those subjects' histories,
+//! and no copy of any version.
 
 use meshgate_workload::{
-    Action, BLOCKED_PORT, ChangeIx, FloatingIx, Harm, HostIx, PING_GROUP, Protocol, ROUTED_RANGE,
-    Remote, Victims, VmIx, route_of,
+    Action, BLOCKED_PORT, ChangeIx, FaultKind, FloatingIx, HostIx, PING_GROUP, Protocol,
+    ROUTED_RANGE, Remote, Victims, VmIx, route_of,
     spec::{Disk, Target},
 };
 use smallvec::SmallVec;
@@ -48,7 +50,7 @@ impl Facts {
         self.needs(call).is_none_or(|needs| needs.iter().any(fails))
     }
 
-    /// Whether the call is lawful now, whatever facts are still on their way.
+    /// Whether the call is certainly permitted now, whatever notices are still on their way.
     pub fn vouches(&self, call: &Call, now: Time) -> bool {
         now < self.complete + APPLY_LIMIT && self.may_allow(call, Span::at(now))
     }
@@ -167,8 +169,9 @@ impl Facts {
             || self.switches(subject).any(|(change, state)| state && self.was_sent(change, by))
     }
 
-    /// Once another tenant has an address, no staleness lets it lead to its former VM. Within one
-    /// tenant it changes hands at once, and gateways have the usual 3 s.
+    /// Once another tenant has an address, it must never reach its former VM, however stale a
+    /// gateway is. Within one tenant it is reassigned at once, and gateways have the usual 3 s to
+    /// follow.
     pub(super) fn has_left(&self, floating: FloatingIx, vm: VmIx, span: Span) -> bool {
         let mut has_left = false;
         for &change in self.world.history(Subject::Floating(floating)) {
@@ -207,8 +210,8 @@ impl Facts {
     fn stops_clock(&self, outage: &Outage, call: &Call, span: Span) -> bool {
         use Target::{ControlAll, StoreAll, StoreLeader, StoreMajority};
         let plan = &self.world.plan;
-        match (outage.harm, &plan.faults[outage.index()].victims) {
-            (Harm::Lose(_), _) => false,
+        match (outage.kind, &plan.faults[outage.index()].victims) {
+            (FaultKind::Lose(_), _) => false,
             (_, Victims::Control(StoreLeader)) => plan.spec.fleet.store_replicas == 1,
             (_, Victims::Control(target)) => {
                 matches!(target, StoreMajority | StoreAll | ControlAll)
@@ -241,7 +244,8 @@ impl Facts {
         })
     }
 
-    /// Whether a move is more than 3 s old, yet a stopped clock still lets a host lack it.
+    /// Whether a move is more than 3 s old, but a host may still lack it because a fault suspended
+    /// that deadline.
     pub(super) fn may_lack_old_move(&self, call: &Call, at: Time) -> bool {
         call.vms().flat_map(|vm| self.moves(vm)).any(|(change, _)| {
             self.outcome(change).saved.is_some_and(|saved| saved + APPLY_LIMIT < at)
@@ -250,7 +254,8 @@ impl Facts {
     }
 
     /// Whether the call relies on a move or a floating IP that a host cut off at `since` may lack.
-    /// Rules, routes and new VMs are not meant here: they [explain](Self::change_explains) by themselves.
+    /// Rules, routes and new VMs are not meant here: they [explain](Self::change_explains) by
+    /// themselves.
     pub(super) fn needs_config_after(&self, call: &Call, since: Time, span: Span) -> bool {
         let moves = call.vms().flat_map(|vm| self.moves(vm)).map(|(change, _)| change);
         let floating = call.caller.vm().filter(|_| call.is_snat()).map(Subject::FloatingOf);
@@ -264,7 +269,7 @@ impl Facts {
     /// Whether one of the call's hosts lost its connection state in this span.
     pub(super) fn lost_disk(&self, call: &Call, span: Span) -> bool {
         self.outages.iter().any(|outage| {
-            matches!(outage.harm, Harm::Kill(disk) if disk != Disk::Kept)
+            matches!(outage.kind, FaultKind::Kill(disk) if disk != Disk::Kept)
                 && outage.span.meets(span)
                 && outage.hits(&self.hosts(call, span))
         })

@@ -1,4 +1,4 @@
-//! The thread around one shard: its clock, its socket and its mail.
+//! The thread that runs one shard, with its clock, its socket and its queue of commands.
 
 use std::{
     io, mem,
@@ -16,7 +16,7 @@ use rustix::{
 
 use super::{Post, Progress, transport::Transport};
 use crate::{
-    Notice, Tally,
+    Notice, Stats,
     call::{MILLISECOND, SECOND, Span, Time},
     shard::Shard,
 };
@@ -25,7 +25,7 @@ use crate::{
 const TICK: Time = 500;
 const PROGRESS_EVERY: Time = 100 * MILLISECOND;
 const ATTACH_ROUND: Duration = Duration::from_millis(20);
-const ATTACH_PATIENCE: Duration = Duration::from_secs(30);
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many batches are read before a notice is obeyed. A host's frames that were sent before a
 /// deletion was acknowledged must reach the VM before it stops.
 const BATCHES_BEFORE_MAIL: usize = 256;
@@ -38,14 +38,14 @@ pub(super) enum Command {
 
 pub(super) struct Mailbox {
     commands: Mutex<Vec<Command>>,
-    bell: OwnedFd,
+    doorbell: OwnedFd,
     pub progress: Mutex<Progress>,
 }
 
 impl Mailbox {
     pub fn new() -> io::Result<Self> {
-        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self { commands: Mutex::default(), bell, progress: Mutex::default() })
+        let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self { commands: Mutex::default(), doorbell, progress: Mutex::default() })
     }
 
     pub fn post(&self, command: Command) {
@@ -57,8 +57,8 @@ impl Mailbox {
         commands.push(command);
         if commands.len() == 1 {
             drop(commands);
-            // It fails only if the bell has rung 2^64 times unheard.
-            _ = rustix::io::write(&self.bell, &1u64.to_ne_bytes());
+            // It fails only if the eventfd's counter would overflow.
+            _ = rustix::io::write(&self.doorbell, &1u64.to_ne_bytes());
         }
     }
 
@@ -87,7 +87,7 @@ pub(super) struct Worker {
 impl Worker {
     /// Fails with a host that does not answer.
     pub fn attach(&mut self) -> Result<(), HostIx> {
-        let deadline = Instant::now() + ATTACH_PATIENCE;
+        let deadline = Instant::now() + ATTACH_TIMEOUT;
         while let Some(host) = self.shard.unattached() {
             if Instant::now() > deadline {
                 return Err(host);
@@ -100,23 +100,23 @@ impl Worker {
         Ok(())
     }
 
-    pub fn run(mut self) -> Tally {
+    pub fn run(mut self) -> Stats {
         let mut early = Vec::new();
         let origin = loop {
             early.extend(self.mailbox.take());
             match early.iter().find(|command| !matches!(command, Command::Notice(_))) {
                 Some(&Command::Begin(origin)) => break origin,
-                Some(_) => return Tally::default(),
+                Some(_) => return Stats::default(),
                 None => self.sleep(SECOND, false),
             }
         };
         self.shard.begin(since(origin));
         let cpu = self.play(origin, early);
-        let mut tally = self.shard.finish();
-        (tally.work.cpu_us, tally.work.socket_drops) = (cpu, self.transport.socket.drops());
-        tally.work.busiest_thread_cpu_us = cpu;
-        tally.work.ring_drops = self.transport.rings.drops;
-        tally
+        let mut stats = self.shard.finish();
+        (stats.work.cpu_us, stats.work.socket_drops) = (cpu, self.transport.socket.drops());
+        stats.work.busiest_thread_cpu_us = cpu;
+        stats.work.ring_drops = self.transport.rings.drops;
+        stats
     }
 
     /// Returns the CPU time that was measured.
@@ -138,7 +138,10 @@ impl Worker {
             }
             self.shard.advance(now);
             self.transport.send(&mut self.shard.out);
-            self.shard.post.drain(..).for_each(|(player, notice)| (self.post)(player, notice));
+            self.shard
+                .post
+                .drain(..)
+                .for_each(|(generator, notice)| (self.post)(generator, notice));
             for (edge, cpu) in [self.measured.from, self.measured.until].into_iter().zip(&mut cpu) {
                 if now >= edge {
                     cpu.get_or_insert_with(thread_cpu_us);
@@ -150,8 +153,9 @@ impl Worker {
             }
             let due = self.shard.next_due();
             if is_drained && due > now {
-                // While frames keep coming, the next tick collects them. Being woken by each
-                // would cost the agents an interrupt a frame, and that would be charged to them.
+                // While frames keep coming, the next tick collects them. To be woken by each would
+                // cost the agents one interrupt per frame, and that CPU time would be charged to
+                // them.
                 let is_busy = (now - TICK..=now).contains(&self.last_frame);
                 let until = if is_busy { now } else { due };
                 self.sleep((until.div_euclid(TICK) + 1) * TICK - since(origin), !is_busy);
@@ -167,10 +171,10 @@ impl Worker {
         })
     }
 
-    /// Until the time is up or mail comes, or if `for_frames`, a datagram.
+    /// Waits until the time is up or a command comes, or if `for_frames`, until a datagram comes.
     fn sleep(&self, micros: Time, for_frames: bool) {
-        let (bell, Transport { socket, rings }) = (&self.mailbox.bell, &self.transport);
-        let mut watched = [bell.as_fd(), socket.as_fd(), rings.board.as_fd()]
+        let (doorbell, Transport { socket, rings }) = (&self.mailbox.doorbell, &self.transport);
+        let mut watched = [doorbell.as_fd(), socket.as_fd(), rings.board.as_fd()]
             .map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         let micros = micros.max(0);
         let timeout = Timespec { tv_sec: micros / SECOND, tv_nsec: micros % SECOND * 1000 };
@@ -184,7 +188,7 @@ impl Worker {
             _ = poll(&mut watched[..1], Some(&timeout));
         }
         if !watched[0].revents().is_empty() {
-            _ = rustix::io::read(bell, &mut [0; 8]);
+            _ = rustix::io::read(doorbell, &mut [0; 8]);
         }
     }
 }

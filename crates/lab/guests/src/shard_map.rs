@@ -1,4 +1,4 @@
-//! Who plays which guest. Every machine works this out alike.
+//! Which thread on which machine emulates each guest. Every machine computes the same map.
 
 use std::{cmp::Reverse, collections::BTreeSet, net::Ipv4Addr, ops::Range};
 
@@ -6,9 +6,9 @@ use meshgate_workload::{ChangeIx, End, HostIx, Plan, VmIx};
 
 use crate::{call::Party, replicas::Replicas};
 
-/// A player: the index of its machine.
-pub type PlayerIx = u32;
-/// One thread of one player, numbered across the whole run.
+/// A generator: the index of its machine.
+pub type GeneratorIx = u32;
+/// One thread of one generator, numbered across the whole run.
 pub(crate) type ShardIx = u32;
 
 /// Each of these shards probes every gateway, so their number is bounded.
@@ -17,46 +17,48 @@ const MAX_OUTSIDE_SHARDS: u32 = 64;
 const OUTSIDE_BASE: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 const OUTSIDE_PREFIX: u8 = 16;
 
-/// Who plays each guest. A VM is played by the shard of the host that it runs on. Its *home* is the
-/// shard of its first host.
+/// The shard that emulates each guest: for a VM, the shard of the host that it runs on. A VM's
+/// *home* is the shard of its first host.
 #[derive(Clone, Debug)]
-pub struct Seating {
+pub struct ShardMap {
     shard_of_host: Vec<ShardIx>,
-    player_of_shard: Vec<PlayerIx>,
+    generator_of_shard: Vec<GeneratorIx>,
     outside_shards: u32,
     servers: u32,
     replicas: Replicas,
 }
 
-impl Seating {
-    /// `player_of_host` has an entry for each host (not the gateways), and `threads` one for each
-    /// player, which may be 0 for one without hosts. [`threads_for`](Self::threads_for) suggests a number.
-    pub fn new(plan: &Plan, player_of_host: &[PlayerIx], threads: &[u32]) -> Self {
-        let each = |(player, &count): (PlayerIx, &u32)| (0..count).map(move |_| player);
-        let player_of_shard: Vec<_> = (0..).zip(threads).flat_map(each).collect();
+impl ShardMap {
+    /// `generator_of_host` has an entry for each host (not the gateways), and `threads` one for
+    /// each generator, which may be 0 for one without hosts. [`threads_for`](Self::threads_for)
+    /// suggests a number.
+    pub fn new(plan: &Plan, generator_of_host: &[GeneratorIx], threads: &[u32]) -> Self {
+        let each = |(generator, &count): (GeneratorIx, &u32)| (0..count).map(move |_| generator);
+        let generator_of_shard: Vec<_> = (0..).zip(threads).flat_map(each).collect();
         let replicas = Replicas::new(plan);
         let servers = replicas.addresses();
-        let outside_shards = (player_of_shard.len() as u32).min(MAX_OUTSIDE_SHARDS).min(servers);
-        let mut seating =
-            Self { shard_of_host: vec![], player_of_shard, outside_shards, servers, replicas };
-        let mut seated = vec![0; threads.len()];
-        for &player in player_of_host {
-            let (shards, turn) = (seating.shards_of(player), &mut seated[player as usize]);
-            seating.shard_of_host.push(shards.start + *turn % shards.len() as u32);
+        let outside_shards = (generator_of_shard.len() as u32).min(MAX_OUTSIDE_SHARDS).min(servers);
+        let mut shard_map =
+            Self { shard_of_host: vec![], generator_of_shard, outside_shards, servers, replicas };
+        let mut assigned = vec![0; threads.len()];
+        for &generator in generator_of_host {
+            let (shards, turn) =
+                (shard_map.shards_of(generator), &mut assigned[generator as usize]);
+            shard_map.shard_of_host.push(shards.start + *turn % shards.len() as u32);
             *turn += 1;
         }
-        seating
+        shard_map
     }
 
-    /// Deals each player's hosts again, so that its threads get about equal sums of
+    /// Reassigns each generator's hosts to its threads, so that these get about equal sums of
     /// [`loads`](crate::expected_loads).
     #[must_use]
     pub fn balanced(mut self, loads: &[u32]) -> Self {
         let mut hosts: Vec<_> = loads.iter().zip(0..self.shard_of_host.len()).collect();
         hosts.sort_by_key(|&(&load, _)| Reverse(load));
-        let mut sums = vec![0; self.player_of_shard.len()];
+        let mut sums = vec![0; self.generator_of_shard.len()];
         for (&load, host) in hosts {
-            let shards = self.shards_of(self.player_of(self.shard_of_host[host]));
+            let shards = self.shards_of(self.generator_of(self.shard_of_host[host]));
             let Some(shard) = shards.min_by_key(|&shard| sums[shard as usize]) else { continue };
             sums[shard as usize] += u64::from(load);
             self.shard_of_host[host] = shard;
@@ -73,28 +75,28 @@ impl Seating {
         wanted.clamp(1, (cores as u32 / 2).max(1))
     }
 
-    /// The players that may come to play this VM, and so need its port id.
-    pub fn players_of_vm(&self, plan: &Plan, vm: VmIx) -> BTreeSet<PlayerIx> {
-        plan.hosts_of(vm).map(|host| self.player_of(self.shard_of_host(host))).collect()
+    /// The generators that may come to emulate this VM, and so need its port id.
+    pub fn generators_of_vm(&self, plan: &Plan, vm: VmIx) -> BTreeSet<GeneratorIx> {
+        plan.hosts_of(vm).map(|host| self.generator_of(self.shard_of_host(host))).collect()
     }
 
-    /// The players that must hear of this change at once: those of its VM and of its probes.
-    pub fn players_of(&self, plan: &Plan, change: ChangeIx) -> BTreeSet<PlayerIx> {
+    /// The generators that must hear of this change at once: those of its VM and of its probes.
+    pub fn generators_of(&self, plan: &Plan, change: ChangeIx) -> BTreeSet<GeneratorIx> {
         let planned = plan.change(change);
         let probers = planned.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]);
         let parties = probers.map(|end| self.party_at(end, change));
-        let players = |party| match party {
-            Party::Vm(vm) => self.players_of_vm(plan, vm),
-            Party::Server(_) => BTreeSet::from([self.player_of(self.home(plan, party))]),
+        let generators = |party| match party {
+            Party::Vm(vm) => self.generators_of_vm(plan, vm),
+            Party::Server(_) => BTreeSet::from([self.generator_of(self.home(plan, party))]),
         };
-        parties.chain(planned.action.vm().map(Party::Vm)).flat_map(players).collect()
+        parties.chain(planned.action.vm().map(Party::Vm)).flat_map(generators).collect()
     }
 
-    pub(crate) fn player_of(&self, shard: ShardIx) -> PlayerIx {
-        self.player_of_shard[shard as usize]
+    pub(crate) fn generator_of(&self, shard: ShardIx) -> GeneratorIx {
+        self.generator_of_shard[shard as usize]
     }
 
-    /// Who stands at this end of one of a change's probes.
+    /// The guest at this end of one of a change's probes.
     pub(crate) fn party_at(&self, end: End, change: ChangeIx) -> Party {
         match end {
             End::Vm(vm) => Party::Vm(vm),
@@ -113,7 +115,7 @@ impl Seating {
         self.shard_of_host[host as usize]
     }
 
-    /// Whether this shard plays the agent's first VMs or, for a gateway, some of the outside.
+    /// Whether this shard emulates the agent's first VMs or, for a gateway, some of the outside.
     pub(crate) fn serves(&self, shard: ShardIx, agent: HostIx) -> bool {
         match self.shard_of_host.get(agent as usize) {
             Some(&home) => home == shard,
@@ -127,12 +129,12 @@ impl Seating {
     }
 
     pub(crate) fn shards(&self) -> u32 {
-        self.player_of_shard.len() as u32
+        self.generator_of_shard.len() as u32
     }
 
-    pub(crate) fn shards_of(&self, player: PlayerIx) -> Range<ShardIx> {
-        let start = self.player_of_shard.partition_point(|&other| other < player);
-        start as u32..self.player_of_shard.partition_point(|&other| other <= player) as u32
+    pub(crate) fn shards_of(&self, generator: GeneratorIx) -> Range<ShardIx> {
+        let start = self.generator_of_shard.partition_point(|&other| other < generator);
+        start as u32..self.generator_of_shard.partition_point(|&other| other <= generator) as u32
     }
 
     /// The replica of one of the workload's outside servers that a VM calls.

@@ -1,8 +1,8 @@
-//! The one part of a run that is not shared out. On machine 0 it loads the objects, sets the time,
+//! The coordinator, which runs only on machine 0. It loads the objects, chooses the start time,
 //! makes the changes, and tells every machine what the API answered.
 
 mod faults;
-mod herald;
+mod notifier;
 mod progress;
 
 use std::{
@@ -12,29 +12,30 @@ use std::{
 
 use anyhow::Result;
 use futures_util::future::join_all;
-use meshgate_guests::{Seating, lead_time};
+use meshgate_guests::{ShardMap, lead_time};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND};
 use tokio::sync::{SetOnce, watch};
 
-use self::{faults::Watch, herald::Herald, progress::Board};
+use self::{faults::Watch, notifier::Notifier, progress::ProgressTable};
 use crate::{
+    api_driver::ApiDriver,
     clock::Clock,
     link::{Down, Ending, Hub, Reports, Up},
-    machine::seating,
-    results::{ConductorResult, MachineResult},
+    machine::shard_map,
+    results::{CoordinatorResult, MachineResult},
     site::Site,
-    tenancy::Tenancy,
 };
 
-/// For the news of the start to reach every machine.
+/// How long the start time may take to reach every machine.
 const START_MARGIN: Duration = Duration::from_millis(500);
-/// After the last acknowledgement: the lawful 3 s, and the probers' last check.
+/// How long to wait after the last acknowledgement: the 3 s that hosts have to apply it, and the
+/// probers' last check.
 const SETTLE: Micros = 7 * SECOND / 2;
 const RELAY_BYTES: &str = "meshgate_relay_sent_bytes_total";
 
-/// Conducts a whole run, and returns every machine's result. `cluster` is machine 0's share.
-pub(crate) async fn conduct(
+/// Coordinates a whole run, and returns every machine's result. `cluster` is machine 0's share.
+pub(crate) async fn coordinate(
     site: &Site,
     hub: &Arc<Hub>,
     mut reports: Reports,
@@ -47,45 +48,52 @@ pub(crate) async fn conduct(
     steps.done("processes started");
 
     let cluster = cluster.wait().await;
-    let tenancy = Arc::new(Tenancy::new(
+    let api_driver = Arc::new(ApiDriver::new(
         plan.clone(),
         cluster.admin().clone(),
         cluster.public_network().await?,
     ));
-    tenancy.load().await?;
+    api_driver.load().await?;
     steps.done("objects loaded");
-    tenancy.await_hosts().await?;
+    api_driver.await_hosts().await?;
     steps.done("hosts caught up");
     let start_and_load_s = hub.epoch.elapsed().as_secs_f64();
 
-    let seating = seating(site, &threads);
-    tell_ports(site, hub, &tenancy, &seating, &threads);
+    let shard_map = shard_map(site, &threads);
+    tell_ports(site, hub, &api_driver, &shard_map, &threads);
     reports.gather("attached its guests", pick!(Up::Attached => ())).await?;
     steps.done("guests attached");
 
     let origin = hub.epoch.elapsed() + lead_time(plan) + START_MARGIN;
     hub.tell_all(Down::Origin(origin.as_micros() as Micros));
     let clock = Clock::starting_at(hub.epoch + origin);
-    let herald = Arc::new(Herald::new(hub.clone(), plan.clone(), seating, clock));
-    let board = watch::Sender::new(Board::new(site));
-    let stage =
-        Stage { site, hub, cluster, tenancy: &tenancy, herald: &herald, board: &board, clock };
+    let notifier = Arc::new(Notifier::new(hub.clone(), plan.clone(), shard_map, clock));
+    let board = watch::Sender::new(ProgressTable::new(site));
+    let stage = Stage {
+        site,
+        hub,
+        cluster,
+        api_driver: &api_driver,
+        notifier: &notifier,
+        board: &board,
+        clock,
+    };
     let (outages, costs) = tokio::select! {
         played = stage.play() => played,
         error = progress::follow(&mut reports, hub, &board) => return Err(error),
-        never = herald.keep_up() => match never {},
+        never = notifier.keep_up() => match never {},
         never = progress::show(&stage) => match never {},
     };
 
     eprintln!("checking the API's history and the agents' logs");
-    let acks = tenancy.journal.lock().acks.clone();
+    let acks = api_driver.journal.lock().acks.clone();
     hub.tell_all(Down::Ended(Ending { acks, outages }));
-    tenancy.check_history().await;
+    api_driver.check_history().await;
     let mut results =
         reports.gather("sent its result", pick!(Up::Result(result) => *result)).await?;
-    results[0].conductor = Some(ConductorResult {
+    results[0].coordinator = Some(CoordinatorResult {
         workload: site.workload.clone(),
-        journal: std::mem::take(&mut tenancy.journal.lock()),
+        journal: std::mem::take(&mut api_driver.journal.lock()),
         start_and_load_s,
         start_steps_s: steps.taken,
         control_bytes: costs.control_bytes,
@@ -108,11 +116,17 @@ impl Steps {
     }
 }
 
-fn tell_ports(site: &Site, hub: &Hub, tenancy: &Tenancy, seating: &Seating, threads: &[u32]) {
+fn tell_ports(
+    site: &Site,
+    hub: &Hub,
+    api_driver: &ApiDriver,
+    shard_map: &ShardMap,
+    threads: &[u32],
+) {
     let mut ports = vec![Vec::new(); site.machines()];
     for vm in 0..site.plan.spec.tenants.vms {
-        for player in seating.players_of_vm(&site.plan, vm) {
-            ports[player as usize].extend(tenancy.port(vm).map(|port| (vm, port)));
+        for generator in shard_map.generators_of_vm(&site.plan, vm) {
+            ports[generator as usize].extend(api_driver.port(vm).map(|port| (vm, port)));
         }
     }
     for (machine, ports) in ports.into_iter().enumerate() {
@@ -120,14 +134,14 @@ fn tell_ports(site: &Site, hub: &Hub, tenancy: &Tenancy, seating: &Seating, thre
     }
 }
 
-/// All that the conductor has at hand while the timeline runs.
+/// All that the coordinator has at hand while the timeline runs.
 struct Stage<'a> {
     site: &'a Site,
     hub: &'a Hub,
     cluster: &'a Cluster,
-    tenancy: &'a Arc<Tenancy>,
-    herald: &'a Arc<Herald>,
-    board: &'a watch::Sender<Board>,
+    api_driver: &'a Arc<ApiDriver>,
+    notifier: &'a Arc<Notifier>,
+    board: &'a watch::Sender<ProgressTable>,
     clock: Clock,
 }
 
@@ -141,14 +155,14 @@ impl Stage<'_> {
     async fn play(&self) -> (Vec<crate::link::Span>, ControlCosts) {
         let faults = (0..self.site.plan.faults.len() as u32)
             .map(|fault| Watch { stage: self, fault }.keep());
-        let changes = self.tenancy.play(self.clock, self.herald.clone());
+        let changes = self.api_driver.play(self.clock, self.notifier.clone());
         let ((), outages, costs) = tokio::join!(changes, join_all(faults), self.control_costs());
         let outages: Vec<_> = outages.into_iter().flatten().collect();
-        let last_ack = self.tenancy.journal.lock().acks.last().map(|ack| ack.at);
+        let last_ack = self.api_driver.journal.lock().acks.last().map(|ack| ack.at);
         let last = last_ack.max(self.board.borrow().last_fault_over());
         let last = last.max(outages.iter().map(|&(_, until)| until).max());
         self.clock.until(last.unwrap_or_default() + SETTLE).await;
-        let _ = self.board.subscribe().wait_for(Board::all_idle).await;
+        let _ = self.board.subscribe().wait_for(ProgressTable::all_idle).await;
         (outages, costs)
     }
 

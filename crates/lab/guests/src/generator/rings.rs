@@ -19,7 +19,8 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-/// Sooner than an agent can restart, so that nothing for the new one goes into the old one's ring.
+/// Shorter than an agent takes to restart, so that nothing for the new process goes into the old
+/// one's ring.
 const CHECK_EVERY: Duration = Duration::from_millis(2);
 /// An agent that is back is reached by UDP meanwhile.
 const OFFER_EVERY: Duration = Duration::from_millis(200);
@@ -86,7 +87,7 @@ impl Rings {
                 self.unread.push_front(slot);
             }
         }
-        // A ring that never runs dry must not keep the others waiting.
+        // A ring that is never empty must not starve the others.
         self.board.take(|slot| {
             if !self.unread.contains(&slot) {
                 self.unread.push_back(slot);

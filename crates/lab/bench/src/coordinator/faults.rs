@@ -1,20 +1,20 @@
-//! Watches each fault, to tell the players whom it hits and when it is over. The machines inflict
-//! it themselves.
+//! Watches each fault, to tell the generators whom it hits and when it is over. The machines
+//! inflict it themselves.
 
 use std::{cmp::Reverse, ops::Range, time::Duration};
 
 use meshgate_guests::Notice;
-use meshgate_workload::{Fault, Harm, HostIx, Micros, Plan, SECOND, Victims, spec::Target};
+use meshgate_workload::{Fault, FaultKind, HostIx, Micros, Plan, SECOND, Victims, spec::Target};
 
 use super::Stage;
-use crate::link::{Down, Sighting, Span};
+use crate::link::{Down, Observation, Span};
 
 /// How long before a fault its victims are named.
 const FORESIGHT: Micros = SECOND * 3 / 10;
 /// How long an election is waited for, if the store has no leader when one is to be hit.
-const ELECTION_PATIENCE: Micros = 5 * SECOND;
-/// An outage that outlasts its fault by this much is held against the system.
-const RECOVERY_PATIENCE: Micros = 60 * SECOND;
+const ELECTION_TIMEOUT: Micros = 5 * SECOND;
+/// If an outage lasts this much longer than its fault, the rest of it excuses nothing.
+const RECOVERY_TIMEOUT: Micros = 60 * SECOND;
 const POLL: Duration = Duration::from_millis(20);
 
 pub(super) struct Watch<'a> {
@@ -25,12 +25,12 @@ pub(super) struct Watch<'a> {
 impl Watch<'_> {
     /// Returns when no host had a path to a store majority, if the fault does that.
     pub async fn keep(self) -> Option<Span> {
-        let (Stage { site, herald, board, clock, .. }, fault) = (self.stage, self.fault);
+        let (Stage { site, notifier, board, clock, .. }, fault) = (self.stage, self.fault);
         let planned = &site.plan.faults[fault as usize];
         clock.until(planned.at.saturating_sub(FORESIGHT)).await;
         let agents = self.name_victims(planned).await;
         board.send_modify(|board| board.victims[fault as usize] = agents.clone());
-        herald.tell_all(Notice::FaultBegan { fault, agents, at: planned.at });
+        notifier.tell_all(Notice::FaultBegan { fault, agents, at: planned.at });
 
         let mut news = board.subscribe();
         let mut over = news
@@ -40,38 +40,39 @@ impl Watch<'_> {
             .fault_over(fault)?;
         let outage = is_outage(&site.plan, planned);
         if outage {
-            while !self.stage.tenancy.can_read().await && clock.now() < over + RECOVERY_PATIENCE {
+            while !self.stage.api_driver.can_read().await && clock.now() < over + RECOVERY_TIMEOUT {
                 tokio::time::sleep(POLL).await;
             }
             over = clock.now();
         }
-        herald.tell_all(Notice::FaultEnded { fault, at: over });
+        notifier.tell_all(Notice::FaultEnded { fault, at: over });
         outage.then_some((planned.at, over))
     }
 
     async fn name_victims(&self, planned: &Fault) -> Vec<HostIx> {
-        let tell = |seen| self.stage.hub.tell_all(Down::Sighting { fault: self.fault, seen });
+        let tell = |seen| self.stage.hub.tell_all(Down::Observation { fault: self.fault, seen });
         match &planned.victims {
             Victims::Agents(agents) => return agents.clone(),
             Victims::Busiest { among, count } => {
                 let agents = self.busiest(planned, among.clone(), *count as usize);
-                tell(Sighting::Busiest(agents.clone()));
+                tell(Observation::Busiest(agents.clone()));
                 return agents;
             }
             Victims::Control(Target::StoreLeader) => {
-                tell(Sighting::Leader(self.leader(planned).await))
+                tell(Observation::Leader(self.leader(planned).await))
             }
             Victims::Control(_) => {}
         }
         Vec::new()
     }
 
-    /// Leaves out those that another fault holds.
+    /// Leaves out the agents that are under another fault.
     fn busiest(&self, planned: &Fault, among: Range<HostIx>, count: usize) -> Vec<HostIx> {
         let board = self.stage.board.borrow();
         let faults = self.stage.site.plan.faults.iter().zip(&board.victims);
-        let others = faults
-            .filter(|(other, _)| other.until > planned.at && !matches!(other.harm, Harm::Lose(_)));
+        let others = faults.filter(|(other, _)| {
+            other.until > planned.at && !matches!(other.kind, FaultKind::Lose(_))
+        });
         let held: Vec<_> = others.flat_map(|(_, victims)| victims).collect();
         let connections = board.connections_by_agent();
         let mut agents: Vec<_> = among.filter(|agent| !held.contains(&agent)).collect();
@@ -81,7 +82,7 @@ impl Watch<'_> {
     }
 
     async fn leader(&self, planned: &Fault) -> usize {
-        while self.stage.clock.now() < planned.at + ELECTION_PATIENCE {
+        while self.stage.clock.now() < planned.at + ELECTION_TIMEOUT {
             if let Some(leader) = self.stage.cluster.store_leader().await {
                 return leader.index;
             }

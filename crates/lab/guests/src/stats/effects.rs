@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meshgate_workload::{ChangeIx, HostIx, Micros, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Tally};
+use super::{Findings, Stats};
 
 /// What one prober saw of one change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,8 +66,8 @@ impl Effect {
     }
 }
 
-impl Tally {
-    /// One for each saved change that was probed, in order. Call it on the merged tally.
+impl Stats {
+    /// One for each saved change that was probed, in order. Call it on the merged stats.
     pub fn effects(&self) -> Vec<Effect> {
         let mut effects = BTreeMap::new();
         let lateness = |at: Option<Micros>| at.unwrap_or(Micros::MAX);
@@ -82,7 +82,7 @@ impl Tally {
     }
 
     /// Cases where an agent showed a tenant's later change without an earlier one. Call it on the
-    /// merged tally; `clock_error` is how far two players' clocks may differ.
+    /// merged stats; `clock_error` is how far two generators' clocks may differ.
     pub fn out_of_order(&self, plan: &Plan, clock_error: Micros) -> Findings {
         let mut by_decider = BTreeMap::<_, Vec<_>>::new();
         for probe in &self.probes {

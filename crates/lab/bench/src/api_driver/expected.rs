@@ -8,7 +8,7 @@ use uuid::Uuid;
 
 /// An object of the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Thing {
+pub(super) enum Resource {
     Network(TenantIx, u32),
     Subnet(TenantIx, u32),
     Group(TenantIx, u16),
@@ -29,7 +29,7 @@ pub(super) enum Thing {
     Floating(FloatingIx),
 }
 
-impl Thing {
+impl Resource {
     /// Its description in the API, by which it is known even if its creation was never answered.
     pub fn label(self) -> String {
         format!("{self:?}")
@@ -39,7 +39,7 @@ impl Thing {
 /// `None` is absent. A port's state is its host, a floating IP's is its port, others' is empty.
 pub(super) type State = Option<String>;
 
-/// The state of a thing that merely exists.
+/// The state of a resource that merely exists.
 pub(super) const PRESENT: State = Some(String::new());
 
 #[derive(Default)]
@@ -54,10 +54,10 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(super) struct Ledger {
-    entries: HashMap<Thing, Entry>,
+pub(super) struct ExpectedState {
+    entries: HashMap<Resource, Entry>,
     /// The floating IP that leads to each port.
-    floating: HashMap<String, Thing>,
+    floating: HashMap<String, Resource>,
 }
 
 /// Where the API contradicts itself.
@@ -67,63 +67,63 @@ pub(crate) struct Contradictions {
     pub refused_but_applied: Findings,
 }
 
-impl Ledger {
-    pub fn id(&self, thing: Thing) -> Option<Uuid> {
-        self.entries.get(&thing).filter(|entry| entry.saved.is_some())?.id
+impl ExpectedState {
+    pub fn id(&self, resource: Resource) -> Option<Uuid> {
+        self.entries.get(&resource).filter(|entry| entry.saved.is_some())?.id
     }
 
-    pub fn state(&self, thing: Thing) -> State {
-        self.entries.get(&thing)?.saved.clone()
+    pub fn state(&self, resource: Resource) -> State {
+        self.entries.get(&resource)?.saved.clone()
     }
 
-    /// The latest id of each thing that ever had one.
-    pub fn ids(&self) -> impl Iterator<Item = (Uuid, Thing)> {
-        self.entries.iter().filter_map(|(&thing, entry)| Some((entry.id?, thing)))
+    /// The latest id of each resource that ever had one.
+    pub fn ids(&self) -> impl Iterator<Item = (Uuid, Resource)> {
+        self.entries.iter().filter_map(|(&resource, entry)| Some((entry.id?, resource)))
     }
 
-    pub fn floating_of(&self, port: Uuid) -> Option<Thing> {
+    pub fn floating_of(&self, port: Uuid) -> Option<Resource> {
         self.floating.get(&port.to_string()).copied()
     }
 
     /// Whether a write that asked for `state` was refused since the last one that was saved.
-    pub fn was_refused(&self, thing: Thing, state: &State) -> bool {
-        self.entries.get(&thing).is_some_and(|entry| entry.refused.contains(state))
+    pub fn was_refused(&self, resource: Resource, state: &State) -> bool {
+        self.entries.get(&resource).is_some_and(|entry| entry.refused.contains(state))
     }
 
     /// `id` is given for a creation.
-    pub fn saved(&mut self, thing: Thing, state: State, id: Option<Uuid>) {
-        let entry = self.entries.entry(thing).or_default();
-        if let Thing::Floating(_) = thing {
+    pub fn saved(&mut self, resource: Resource, state: State, id: Option<Uuid>) {
+        let entry = self.entries.entry(resource).or_default();
+        if let Resource::Floating(_) = resource {
             entry.saved.iter().for_each(|port| _ = self.floating.remove(port));
-            self.floating.extend(state.clone().map(|port| (port, thing)));
+            self.floating.extend(state.clone().map(|port| (port, resource)));
         }
         *entry = Entry { id: id.or(entry.id), saved: state, ..Entry::default() };
     }
 
-    pub fn refused(&mut self, thing: Thing, state: State) {
-        if !self.was_refused(thing, &state) {
-            self.entries.entry(thing).or_default().refused.push(state);
+    pub fn refused(&mut self, resource: Resource, state: State) {
+        if !self.was_refused(resource, &state) {
+            self.entries.entry(resource).or_default().refused.push(state);
         }
     }
 
-    pub fn unknown(&mut self, thing: Thing, state: State) {
-        self.entries.entry(thing).or_default().possible.push(state);
+    pub fn unknown(&mut self, resource: Resource, state: State) {
+        self.entries.entry(resource).or_default().possible.push(state);
     }
 
-    /// Compares every thing with `listed`: the state of each object that exists, by its label.
+    /// Compares every resource with `listed`: the state of each object that exists, by its label.
     pub fn compare(&self, listed: &BTreeMap<String, Vec<String>>, found: &mut Contradictions) {
         let mut entries: Vec<_> = self.entries.iter().collect();
-        entries.sort_by_key(|(thing, _)| **thing);
-        for (thing, entry) in entries {
+        entries.sort_by_key(|(resource, _)| **resource);
+        for (resource, entry) in entries {
             // A membership goes with its port.
-            if matches!(*thing, Thing::Member(vm) if !listed.contains_key(&Thing::Port(vm).label()))
+            if matches!(*resource, Resource::Member(vm) if !listed.contains_key(&Resource::Port(vm).label()))
             {
                 continue;
             }
-            let copies = listed.get(&thing.label()).map_or(&[][..], Vec::as_slice);
+            let copies = listed.get(&resource.label()).map_or(&[][..], Vec::as_slice);
             let actual = copies.first().cloned();
             let describe =
-                || format!("{thing:?} was saved as {:?}, but is {copies:?}", entry.saved);
+                || format!("{resource:?} was saved as {:?}, but is {copies:?}", entry.saved);
             if copies.len() > 1 {
                 found.refused_but_applied.add(describe);
             } else if actual != entry.saved && !entry.possible.contains(&actual) {
@@ -140,25 +140,25 @@ impl Ledger {
 mod tests {
     use super::*;
 
-    fn counts(ledger: &Ledger, hosts: &[&str]) -> (u64, u64) {
+    fn counts(expected: &ExpectedState, hosts: &[&str]) -> (u64, u64) {
         let hosts = hosts.iter().map(|host| host.to_string()).collect();
         let mut found = Contradictions::default();
-        ledger.compare(&BTreeMap::from([(Thing::Port(7).label(), hosts)]), &mut found);
+        expected.compare(&BTreeMap::from([(Resource::Port(7).label(), hosts)]), &mut found);
         (found.lost_writes.count, found.refused_but_applied.count)
     }
 
     #[test]
     fn only_a_saved_or_unknown_write_may_show() {
-        let mut ledger = Ledger::default();
-        ledger.saved(Thing::Port(7), Some("earlier".into()), None);
-        ledger.saved(Thing::Port(7), Some("saved".into()), None);
-        ledger.refused(Thing::Port(7), Some("refused".into()));
-        ledger.unknown(Thing::Port(7), Some("unknown".into()));
-        assert_eq!(counts(&ledger, &["saved"]), (0, 0));
-        assert_eq!(counts(&ledger, &["unknown"]), (0, 0));
-        assert_eq!(counts(&ledger, &["earlier"]), (1, 0));
-        assert_eq!(counts(&ledger, &[]), (1, 0));
-        assert_eq!(counts(&ledger, &["refused"]), (0, 1));
-        assert_eq!(counts(&ledger, &["saved", "saved"]), (0, 1));
+        let mut expected = ExpectedState::default();
+        expected.saved(Resource::Port(7), Some("earlier".into()), None);
+        expected.saved(Resource::Port(7), Some("saved".into()), None);
+        expected.refused(Resource::Port(7), Some("refused".into()));
+        expected.unknown(Resource::Port(7), Some("unknown".into()));
+        assert_eq!(counts(&expected, &["saved"]), (0, 0));
+        assert_eq!(counts(&expected, &["unknown"]), (0, 0));
+        assert_eq!(counts(&expected, &["earlier"]), (1, 0));
+        assert_eq!(counts(&expected, &[]), (1, 0));
+        assert_eq!(counts(&expected, &["refused"]), (0, 1));
+        assert_eq!(counts(&expected, &["saved", "saved"]), (0, 1));
     }
 }

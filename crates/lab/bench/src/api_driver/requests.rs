@@ -9,15 +9,15 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use super::{
-    Tenancy,
-    ledger::{PRESENT, State, Thing},
+    ApiDriver,
+    expected::{PRESENT, Resource, State},
     writer::Write,
 };
 
 /// ICMP's type and code, which a rule gives in place of its ports.
 const ECHO_REQUEST: [u16; 2] = [8, 0];
 
-impl Thing {
+impl Resource {
     /// Its collection in a path, and its name in a body.
     pub(super) fn nouns(self) -> (&'static str, &'static str) {
         match self {
@@ -38,24 +38,24 @@ impl Thing {
 
 /// One object to be made.
 pub(super) struct Creation {
-    thing: Thing,
+    resource: Resource,
     state: State,
     pub fields: Value,
 }
 
 impl Write {
-    pub fn new(tenant: TenantIx, request: Request, sets: Vec<(Thing, State)>) -> Self {
+    pub fn new(tenant: TenantIx, request: Request, sets: Vec<(Resource, State)>) -> Self {
         Self { tenant, request, sets, needed_by: None }
     }
 
     /// One request for objects of one kind.
     pub fn create(tenant: TenantIx, objects: Vec<Creation>) -> Option<Self> {
-        let (collection, noun) = objects.first()?.thing.nouns();
+        let (collection, noun) = objects.first()?.resource.nouns();
         let (mut sets, mut all) = (Vec::new(), Vec::new());
-        for Creation { thing, state, mut fields } in objects {
+        for Creation { resource, state, mut fields } in objects {
             fields["project_id"] = format!("bench-{tenant}").into();
-            fields["description"] = thing.label().into();
-            sets.push((thing, state));
+            fields["description"] = resource.label().into();
+            sets.push((resource, state));
             all.push(fields);
         }
         let body = match all.as_slice() {
@@ -66,28 +66,28 @@ impl Write {
     }
 }
 
-impl Tenancy {
-    pub(super) fn creation(&self, thing: Thing) -> Option<Creation> {
+impl ApiDriver {
+    pub(super) fn creation(&self, resource: Resource) -> Option<Creation> {
         let mut state = PRESENT;
-        let fields = match thing {
-            Thing::Network(_, network) => json!({"name": format!("network-{network}")}),
-            Thing::Subnet(tenant, network) => {
+        let fields = match resource {
+            Resource::Network(_, network) => json!({"name": format!("network-{network}")}),
+            Resource::Subnet(tenant, network) => {
                 let subnet = self.plan.tenant(tenant).networks[network as usize];
-                let network = self.id(Thing::Network(tenant, network))?;
+                let network = self.id(Resource::Network(tenant, network))?;
                 json!({"network_id": network, "ip_version": 4, "cidr": subnet.cidr, "gateway_ip": subnet.gateway})
             }
-            Thing::Group(_, group) => json!({"name": format!("group-{group}")}),
-            Thing::OpenRule(tenant, group, port) => {
+            Resource::Group(_, group) => json!({"name": format!("group-{group}")}),
+            Resource::OpenRule(tenant, group, port) => {
                 let tcp = port == meshgate_workload::OPEN_TCP_PORT;
                 let protocol = if tcp { Protocol::Tcp } else { Protocol::Udp };
                 self.rule(tenant, group, protocol, [port; 2])?
             }
-            Thing::PingRule(tenant) => {
+            Resource::PingRule(tenant) => {
                 let mut fields = self.rule(tenant, PING_GROUP, Protocol::Icmp, ECHO_REQUEST)?;
                 fields["remote_ip_prefix"] = json!(PRIVATE_RANGE);
                 fields
             }
-            Thing::EgressRule(tenant, group, protocol) => {
+            Resource::EgressRule(tenant, group, protocol) => {
                 let ports = if protocol == Protocol::Icmp {
                     ECHO_REQUEST
                 } else {
@@ -97,45 +97,49 @@ impl Tenancy {
                 fields["direction"] = "egress".into();
                 fields
             }
-            Thing::Rule(tenant, rule) => {
+            Resource::Rule(tenant, rule) => {
                 let rule = self.plan.tenant(tenant).rules[usize::from(rule)];
                 let mut fields =
                     self.rule(tenant, rule.group, rule.protocol, [rule.port, rule.last_port])?;
                 match rule.remote {
                     Remote::Cidr(cidr) => fields["remote_ip_prefix"] = json!(cidr),
                     Remote::Group(group) => {
-                        fields["remote_group_id"] = json!(self.id(Thing::Group(tenant, group))?);
+                        fields["remote_group_id"] = json!(self.id(Resource::Group(tenant, group))?);
                     }
                 }
                 fields
             }
-            Thing::Router(_) => {
+            Resource::Router(_) => {
                 json!({"name": "router", "external_gateway_info": {"network_id": self.public_network}})
             }
-            Thing::Port(vm) => {
+            Resource::Port(vm) => {
                 state = Some(self.plan.host_name(self.plan.vm(vm).host));
                 self.port_fields(vm)?
             }
-            Thing::Floating(floating) => {
+            Resource::Floating(floating) => {
                 return self.claim(floating, self.plan.floating_ips[floating as usize].vm);
             }
-            Thing::Route(..) | Thing::Member(_) | Thing::DefaultEgress(..) => return None,
+            Resource::Route(..) | Resource::Member(_) | Resource::DefaultEgress(..) => return None,
         };
-        Some(Creation { thing, state, fields })
+        Some(Creation { resource, state, fields })
     }
 
     pub(super) fn claim(&self, floating: FloatingIx, vm: VmIx) -> Option<Creation> {
         let port = self.port(vm)?;
         let mut fields = self.floating_fields(floating);
         fields["port_id"] = json!(port);
-        Some(Creation { thing: Thing::Floating(floating), state: Some(port.to_string()), fields })
+        Some(Creation {
+            resource: Resource::Floating(floating),
+            state: Some(port.to_string()),
+            fields,
+        })
     }
 
     pub(super) fn reassignment(&self, floating: FloatingIx, vm: VmIx) -> Option<Write> {
-        let (thing, port) = (Thing::Floating(floating), self.port(vm)?);
-        let path = format!("/v2.0/floatingips/{}", self.id(thing)?);
+        let (resource, port) = (Resource::Floating(floating), self.port(vm)?);
+        let path = format!("/v2.0/floatingips/{}", self.id(resource)?);
         let request = Request::put(path, &json!({"floatingip": {"port_id": port}}));
-        Some(Write::new(self.plan.vm(vm).tenant, request, vec![(thing, Some(port.to_string()))]))
+        Some(Write::new(self.plan.vm(vm).tenant, request, vec![(resource, Some(port.to_string()))]))
     }
 
     pub(super) fn floating_fields(&self, floating: FloatingIx) -> Value {
@@ -145,35 +149,36 @@ impl Tenancy {
         })
     }
 
-    pub(super) fn deletion(&self, tenant: TenantIx, thing: Thing) -> Option<Write> {
-        let request = Request::delete(format!("/v2.0/{}/{}", thing.nouns().0, self.id(thing)?));
-        Some(Write::new(tenant, request, vec![(thing, None)]))
+    pub(super) fn deletion(&self, tenant: TenantIx, resource: Resource) -> Option<Write> {
+        let request =
+            Request::delete(format!("/v2.0/{}/{}", resource.nouns().0, self.id(resource)?));
+        Some(Write::new(tenant, request, vec![(resource, None)]))
     }
 
     /// Adds or removes a router's interface on one network.
     pub(super) fn interface(&self, tenant: TenantIx, network: u32, add: bool) -> Option<Write> {
-        let body = json!({"subnet_id": self.id(Thing::Subnet(tenant, network))?});
+        let body = json!({"subnet_id": self.id(Resource::Subnet(tenant, network))?});
         let action = if add { "add_router_interface" } else { "remove_router_interface" };
         Some(Write::new(tenant, self.router_action(tenant, action, &body)?, Vec::new()))
     }
 
     /// Adds or removes those of `routes` that are not yet as asked.
     pub(super) fn routes(&self, tenant: TenantIx, routes: &[u16], add: bool) -> Option<Write> {
-        let differs = |&route: &u16| self.state(Thing::Route(tenant, route)).is_some() != add;
+        let differs = |&route: &u16| self.state(Resource::Route(tenant, route)).is_some() != add;
         let routes: Vec<_> = routes.iter().copied().filter(differs).collect();
         let nexthop = self.plan.vm(self.plan.tenant(tenant).appliance).address;
         let fields = |&route| json!({"destination": route_destination(route), "nexthop": nexthop});
         let body = json!({"router": {"routes": routes.iter().map(fields).collect::<Vec<_>>()}});
         let action = if add { "add_extraroutes" } else { "remove_extraroutes" };
         let sets =
-            routes.iter().map(|&route| (Thing::Route(tenant, route), PRESENT.filter(|_| add)));
+            routes.iter().map(|&route| (Resource::Route(tenant, route), PRESENT.filter(|_| add)));
         let write = Write::new(tenant, self.router_action(tenant, action, &body)?, sets.collect());
         (!routes.is_empty()).then_some(write)
     }
 
     fn router_action(&self, tenant: TenantIx, action: &str, body: &Value) -> Option<Request> {
         Some(Request::put(
-            format!("/v2.0/routers/{}/{action}", self.id(Thing::Router(tenant))?),
+            format!("/v2.0/routers/{}/{action}", self.id(Resource::Router(tenant))?),
             body,
         ))
     }
@@ -186,7 +191,7 @@ impl Tenancy {
         ports: [u16; 2],
     ) -> Option<Value> {
         Some(json!({
-            "security_group_id": self.id(Thing::Group(tenant, group))?,
+            "security_group_id": self.id(Resource::Group(tenant, group))?,
             "direction": "ingress",
             "ethertype": "IPv4",
             "protocol": match protocol { Protocol::Tcp => "tcp", Protocol::Udp => "udp", Protocol::Icmp => "icmp" },
@@ -199,15 +204,15 @@ impl Tenancy {
     pub(super) fn membership(&self, vm: VmIx, joins: bool) -> Option<Write> {
         let body = json!({"port": {"security_groups": self.groups(vm, joins)?}});
         let request = Request::put(format!("/v2.0/ports/{}", self.port(vm)?), &body);
-        let sets = vec![(Thing::Member(vm), PRESENT.filter(|_| joins))];
-        let differs = self.state(Thing::Member(vm)).is_some() != joins;
+        let sets = vec![(Resource::Member(vm), PRESENT.filter(|_| joins))];
+        let differs = self.state(Resource::Member(vm)).is_some() != joins;
         differs.then(|| Write::new(self.plan.vm(vm).tenant, request, sets))
     }
 
     pub(super) fn groups(&self, vm: VmIx, has_joined: bool) -> Option<Vec<Uuid>> {
         let vm = self.plan.vm(vm);
         let groups = vm.groups.into_iter().chain(vm.joins.filter(|_| has_joined));
-        let groups = groups.map(|group| self.id(Thing::Group(vm.tenant, group)));
+        let groups = groups.map(|group| self.id(Resource::Group(vm.tenant, group)));
         let mut groups = groups.collect::<Option<Vec<_>>>()?;
         groups.dedup();
         Some(groups)
@@ -215,10 +220,10 @@ impl Tenancy {
 
     fn port_fields(&self, index: VmIx) -> Option<Value> {
         let (vm, groups) = (self.plan.vm(index), self.groups(index, false)?);
-        let subnet = self.id(Thing::Subnet(vm.tenant, vm.network))?;
+        let subnet = self.id(Resource::Subnet(vm.tenant, vm.network))?;
         let mut fields = json!({
             "name": format!("vm-{index}"),
-            "network_id": self.id(Thing::Network(vm.tenant, vm.network))?,
+            "network_id": self.id(Resource::Network(vm.tenant, vm.network))?,
             "mac_address": meshgate_model::Mac(self.plan.mac(vm.tenant, vm.address)).to_string(),
             "fixed_ips": [{"subnet_id": subnet, "ip_address": vm.address}],
             "security_groups": groups,

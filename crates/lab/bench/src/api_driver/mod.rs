@@ -1,8 +1,8 @@
-//! The plan's tenants and operator, as clients of the public API.
+//! Makes the API calls of the plan's tenants and of its operator.
 
 mod changes;
+mod expected;
 mod history;
-mod ledger;
 mod requests;
 mod servers;
 mod tenants;
@@ -10,46 +10,46 @@ mod writer;
 
 use std::sync::{Arc, OnceLock};
 
-pub(crate) use changes::Audience;
+pub(crate) use changes::ChangeListener;
 use meshgate_client::Client;
 use meshgate_workload::{Plan, VmIx};
 use parking_lot::Mutex;
 use uuid::Uuid;
-pub(crate) use writer::{Attempt, Fate, Journal};
+pub(crate) use writer::{Attempt, AttemptResult, Journal};
 
 use self::{
-    ledger::{Ledger, Thing},
+    expected::{ExpectedState, Resource},
     servers::Servers,
 };
 use crate::clock::Clock;
 
 /// Makes the plan's objects and changes, and remembers what it was answered.
-pub(crate) struct Tenancy {
+pub(crate) struct ApiDriver {
     plan: Arc<Plan>,
     servers: Arc<Servers>,
     public_network: String,
-    ledger: Mutex<Ledger>,
+    expected: Mutex<ExpectedState>,
     pub journal: Mutex<Journal>,
     /// Unset while the first objects are loaded.
     clock: OnceLock<Clock>,
 }
 
-impl Tenancy {
+impl ApiDriver {
     pub fn new(plan: Arc<Plan>, admin: Client, public_network: String) -> Self {
-        let (ledger, journal, clock) = Default::default();
-        Self { plan, servers: Servers::watch(admin), public_network, ledger, journal, clock }
+        let (expected, journal, clock) = Default::default();
+        Self { plan, servers: Servers::watch(admin), public_network, expected, journal, clock }
     }
 
     /// The id of a VM's port, while it has one.
     pub fn port(&self, vm: VmIx) -> Option<Uuid> {
-        self.id(Thing::Port(vm))
+        self.id(Resource::Port(vm))
     }
 
-    fn id(&self, thing: Thing) -> Option<Uuid> {
-        self.ledger.lock().id(thing)
+    fn id(&self, resource: Resource) -> Option<Uuid> {
+        self.expected.lock().id(resource)
     }
 
-    fn state(&self, thing: Thing) -> ledger::State {
-        self.ledger.lock().state(thing)
+    fn state(&self, resource: Resource) -> expected::State {
+        self.expected.lock().state(resource)
     }
 }
