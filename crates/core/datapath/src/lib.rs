@@ -3,19 +3,24 @@
 //! A [`Host`] takes frames, config and the time, and hands what it decides to a [`Sink`].
 
 mod conntrack;
+mod counters;
 mod drops;
+mod effects;
 pub mod gateway;
 mod host;
 mod io;
 mod migration;
+mod pending;
 mod pipeline;
+mod ports;
 mod recovery;
 pub mod services;
 mod slab;
 mod tables;
 pub mod timeouts;
 
+pub use counters::{Counter, Stats};
 pub use drops::{DropCounts, DropReason};
-pub use host::{ApplyError, Host, Settings, Stats};
+pub use host::{ApplyError, Host, Settings};
 pub use io::{FlowMemory, PersistentMemory, Sink};
 pub use recovery::Device;

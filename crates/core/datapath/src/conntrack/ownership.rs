@@ -61,20 +61,32 @@ impl Ownership {
     /// meanwhile got no answer from here and so kept off these ranges, but its tuples are unknown.
     pub fn suspect_erased_move(&mut self) {
         (self.state_loss.since, self.state_loss.tuples_unknown) = (Some(StateLoss::NOT_YET), true);
-        self.superseded
-            .iter_mut()
-            .for_each(|supersede| supersede.loss_extent = LossExtent::Everything);
+        if let Some(superseded) = &mut self.superseded {
+            superseded.loss_extent = LossExtent::Everything;
+        }
     }
 
     /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.
     pub fn lose_imports(&mut self) {
         self.state_loss.lose_state(true);
-        self.superseded
-            .iter_mut()
-            .for_each(|supersede| supersede.loss_extent = LossExtent::Everything);
+        if let Some(superseded) = &mut self.superseded {
+            superseded.loss_extent = LossExtent::Everything;
+        }
     }
 
-    /// The least generation that may be active here.
+    /// The later binding on another host that this host's flows are frozen for.
+    pub fn frozen_for(&self) -> Option<Binding> {
+        self.successor.filter(|binding| binding.generation > self.holds)
+    }
+
+    /// The same port and the same freeze, with no flows and no loss of state.
+    #[must_use]
+    pub fn without_flows(&self) -> Self {
+        let Self { port, known_at, successor, floor, unknown_move, .. } = *self;
+        Self { port, known_at, successor, floor, unknown_move, ..Self::default() }
+    }
+
+    /// The lowest generation that may be active here: the highest that this host has seen.
     pub fn fence(&self) -> u64 {
         self.holds.max(self.floor).max(self.successor.map_or(0, |binding| binding.generation))
     }

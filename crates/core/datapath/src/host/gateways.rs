@@ -8,11 +8,9 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
-use meshgate_wire::tunnel::{Header, Kind};
+use meshgate_model::{HostId, HostRef};
 
-use super::{Host, hold::Wait};
-use crate::{Sink, conntrack::Millis};
+use crate::conntrack::Millis;
 
 /// A gateway that has been without proof for this long gives way to one with later proof.
 const SILENCE: Millis = 100;
@@ -208,8 +206,34 @@ impl Gateways {
         self.probe_at.min(self.release_at).min(self.homing.0)
     }
 
-    fn is_trusted(&self, now: Millis) -> bool {
-        now < self.trusted_until
+    /// Whether there has been no sign of the gateway for so long that packets should wait for a probe.
+    pub fn needs_check(&self, now: Millis) -> bool {
+        now >= self.trusted_until && (self.release_at != Millis::MAX || !self.list.is_empty())
+    }
+
+    /// Starts a check, unless one is under way. Returns the gateways to probe.
+    pub fn start_check(&mut self, now: Millis) -> Vec<HostRef> {
+        if self.release_at != Millis::MAX {
+            return Vec::new();
+        }
+        if now >= self.trusted_until + ALLOWANCE_LIFE {
+            self.allowance = 0;
+        }
+        let Some(gateway) = self.choose(Expectation::Strong, now) else { return Vec::new() };
+        self.release_at = now + CHECK_TIME;
+        // If its own has died, the outside has already turned to one that lives.
+        match self.lately_heard(now) {
+            Some(other) if other != gateway => vec![gateway, other],
+            _ => vec![gateway],
+        }
+    }
+
+    pub fn is_check_over(&self, now: Millis) -> bool {
+        now >= self.release_at
+    }
+
+    pub fn end_check(&mut self, now: Millis) {
+        (self.release_at, self.trusted_until) = (Millis::MAX, now + TRUST_TIME);
     }
 
     /// The gateway that a packet would go to now.
@@ -249,17 +273,14 @@ impl Gateways {
         if is_outdone { self.latest } else { self.current }
     }
 
-    fn due_for_probe(&mut self, now: Millis) -> Vec<HostRef> {
+    /// The gateways to probe now.
+    pub fn take_due_probes(&mut self, now: Millis) -> Vec<HostRef> {
         if now < self.probe_at {
-            let is_due = now >= self.homing.0;
-            self.homing.0 = if is_due { Millis::MAX } else { self.homing.0 };
-            return self
-                .list
-                .get(self.home())
-                .filter(|_| is_due)
-                .map(|it| it.0)
-                .into_iter()
-                .collect();
+            if now < self.homing.0 {
+                return Vec::new();
+            }
+            self.homing.0 = Millis::MAX;
+            return self.list.get(self.home()).map_or_else(Vec::new, |&(home, _)| vec![home]);
         }
         let (count, current) = (self.list.len(), self.current);
         let width = if self.release_at == Millis::MAX { PER_PROBE } else { PER_CHECK };
@@ -275,52 +296,5 @@ impl Gateways {
         self.probe_at =
             if self.probes_sent < self.probes_wanted { now + wait } else { Millis::MAX };
         due
-    }
-}
-
-impl Host {
-    /// Whether a port's packet for the outside should wait. If so, a gateway has been probed.
-    pub(super) fn checks_gateway(&mut self, port: ObjectRef, sink: &mut dyn Sink) -> bool {
-        if self.gateways.is_trusted(self.now) || !self.held.has_room((Wait::Gateway, port)) {
-            return false;
-        }
-        if self.gateways.release_at == Millis::MAX {
-            if self.now >= self.gateways.trusted_until + ALLOWANCE_LIFE {
-                self.gateways.allowance = 0;
-            }
-            let Some(gateway) = self.gateways.choose(Expectation::Strong, self.now) else {
-                return false;
-            };
-            self.gateways.release_at = self.now + CHECK_TIME;
-            self.probe(gateway, sink);
-            // If its own has died, the outside has already turned to one that lives.
-            if let Some(other) = self.gateways.lately_heard(self.now).filter(|&it| it != gateway) {
-                self.probe(other, sink);
-            }
-        }
-        true
-    }
-
-    /// Sends on the packets that have waited for a check, if it is over.
-    pub(super) fn end_gateway_check(&mut self, sink: &mut dyn Sink) {
-        if self.now >= self.gateways.release_at {
-            self.gateways.release_at = Millis::MAX;
-            self.gateways.trusted_until = self.now + TRUST_TIME;
-            self.retry_for(Wait::Gateway, sink);
-        }
-    }
-
-    pub(super) fn probe_gateways(&mut self, sink: &mut dyn Sink) {
-        for gateway in self.gateways.due_for_probe(self.now) {
-            self.probe(gateway, sink);
-        }
-    }
-
-    fn probe(&mut self, gateway: HostRef, sink: &mut dyn Sink) {
-        let Some((secret, sender)) = self.fleet.secret.zip(self.id()) else { return };
-        let header =
-            Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
-        self.output.stats.gateway_probes_sent += 1;
-        self.output.tunnel(gateway, header, &secret, &[], sink);
     }
 }

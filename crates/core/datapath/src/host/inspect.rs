@@ -5,58 +5,54 @@ use std::{net::SocketAddr, time::Duration};
 use meshgate_model::ObjectRef;
 use meshgate_wire::admin;
 
-use super::{Host, Stats, ports::Phase};
+use super::Host;
 use crate::{
+    Counter, Stats,
     conntrack::{Flow, Millis, NatKind, Side, State},
     pipeline::SnatPool,
+    ports::Phase,
 };
+
+const COUNTERS: &[Counter] = &[
+    Counter::VmReceived,
+    Counter::VmSent,
+    Counter::TunnelReceived,
+    Counter::TunnelSent,
+    Counter::Redirected,
+    Counter::Held,
+    Counter::WantsSent,
+    Counter::BehindHintsSent,
+    Counter::GatewayProbesSent,
+    Counter::RangeRequestsSent,
+    Counter::StateMessagesSent,
+    Counter::MigrationsCompleted,
+    Counter::MigrationsOverdue,
+    Counter::MovesStartedByGuests,
+    Counter::FlowsRecovered,
+];
 
 impl Host {
     /// Counters since the start.
     pub fn stats(&self) -> &Stats {
-        &self.output.stats
+        &self.worker.output.stats
     }
 
     /// Counters and levels, by name. It reads every flow.
     pub fn counters(&self, now: Duration) -> admin::Counters {
-        let (stats, now) = (self.stats(), self.clock_at(now));
-        let mut drops = stats.drops.clone();
-        self.held.overdue(now).for_each(|reason| drops.count(reason));
-        let counters = [
-            ("vm_received", stats.from_vms),
-            ("vm_sent", stats.delivered),
-            ("tunnel_received", stats.from_tunnels),
-            ("tunnel_sent", stats.tunnelled),
-            ("redirected", stats.redirected),
-            ("held", stats.held),
-            ("wants_sent", stats.wants_sent),
-            ("behind_hints_sent", stats.behind_hints_sent),
-            ("gateway_probes_sent", stats.gateway_probes_sent),
-            ("range_asks_sent", stats.range_asks_sent),
-            ("state_messages_sent", stats.state_messages_sent),
-            ("migrations_completed", stats.migrations_completed),
-            ("migrations_overdue", stats.migrations_overdue),
-            ("moves_started_by_guests", stats.moves_started_by_guests),
-            ("flows_recovered", stats.flows_recovered),
-            ("flows_opened", self.flows.opened),
-            ("flow_tables_refused", self.flows.losses),
-        ];
-        admin::Counters {
-            counters: named(counters),
-            gauges: named(self.levels(now).map(|(name, level)| (name, level as u64))),
-            drops: named(drops.iter().map(|(reason, count)| (reason.name(), count))),
-        }
+        let (mut stats, now, flows) =
+            (self.stats().clone(), self.clock_at(now), &self.worker.flows);
+        self.worker.queues.overdue(now).for_each(|reason| stats.drops.count(reason));
+        let totals = [("flows_opened", flows.opened), ("flow_tables_refused", flows.losses)];
+        stats.report(COUNTERS, &totals, &self.levels(now))
     }
 
     /// A port's connections, up to `limit` of them.
     pub fn flows(&self, port: ObjectRef, limit: usize, now: Duration) -> admin::Flows {
         let now = self.clock_at(now);
-        let all = || {
-            self.ports
-                .index_of(port)
-                .into_iter()
-                .flat_map(|port_index| self.flows.of(port_index, now))
+        let Some(index) = self.worker.ports.index_of(port) else {
+            return admin::Flows { total: 0, flows: Vec::new() };
         };
+        let all = || self.worker.flows.of(index, now);
         admin::Flows {
             total: all().count(),
             flows: all().take(limit).map(|flow| describe(&flow, now)).collect(),
@@ -64,31 +60,31 @@ impl Host {
     }
 
     fn levels(&self, now: Millis) -> [(&'static str, usize); 8] {
-        let flows = self.flows.iter_from(0).map(|found| found.flow).filter(|f| !f.is_expired(now));
+        let flows =
+            self.worker.flows.iter_from(0).map(|found| found.flow).filter(|f| !f.is_expired(now));
         let (flows, nat_flows) = flows.fold((0, 0), |(all, nat), flow| {
             (all + 1, nat + usize::from(flow.nat == Some(NatKind::Source)))
         });
-        let active =
-            || self.ports.iter().map(|(_, port)| port).filter(|p| p.phase == Phase::Active);
+        let active = || self.worker.ports.iter().filter(|p| p.phase() == Phase::Active);
         let ranges =
-            active().flat_map(|port| port.config.iter().flat_map(|c| port.pool().ranges(c)));
+            active().flat_map(|port| port.config.iter().flat_map(|c| port.snat_pool().ranges(c)));
         [
             ("flows", flows),
-            ("flow_capacity", self.flows.capacity()),
+            ("flow_capacity", self.worker.flows.capacity()),
             ("nat_flows", nat_flows),
             ("nat_ports", ranges.map(|range| SnatPool::size(range) as usize).sum()),
             ("local_ports", active().count()),
-            ("known_ports", self.tenants.values().map(|tenant| tenant.ports.len()).sum()),
-            ("tenants", self.tenants.values().filter(|tenant| !tenant.left).count()),
-            ("held_packets", self.held.len() - self.held.overdue(now).count()),
+            (
+                "known_ports",
+                self.worker.config.tenants.values().map(|tenant| tenant.ports.len()).sum(),
+            ),
+            ("tenants", self.worker.config.tenants.values().filter(|tenant| !tenant.left).count()),
+            (
+                "held_packets",
+                self.worker.queues.pending_len() - self.worker.queues.overdue(now).count(),
+            ),
         ]
     }
-}
-
-fn named<C: FromIterator<(String, u64)>>(
-    pairs: impl IntoIterator<Item = (&'static str, u64)>,
-) -> C {
-    pairs.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
 }
 
 fn describe(flow: &Flow, now: Millis) -> admin::Flow {

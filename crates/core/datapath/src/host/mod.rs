@@ -1,42 +1,48 @@
-//! The host role: it carries out the pipeline's decisions, and looks after its ports.
+//! The host role: the packets of the VMs on one hypervisor.
+//!
+//! ```text
+//!                            stages: read only           worker.rs: carries verdicts out
+//!  from_vm ------------------> egress.rs --.          .-> Forward: commit.rs, then output.rs
+//!                 .----------> ingress.rs -+-Verdict--+-> Local: a reply from services.rs
+//!  from_tunnel -> tunnel.rs -> control.rs -'     |    |-> Defer: to the pending queue
+//!       ^                                        |    '-> Drop
+//!       |                                   SideEffects
+//!  work queue <-- Effects <-- ports/, migration/ <-'
+//! ```
+//!
+//! Calls go one way. A stage calls nothing that changes state, and a port's state machine never
+//! processes a packet: packets that may now pass are put on the work queue, which every public
+//! method empties before it returns. So no code has to be re-entrant.
 
-mod answers;
 mod apply;
 mod clock;
+mod commit;
+mod config;
+mod control;
+mod egress;
 mod gateways;
-mod hold;
+mod ingress;
 mod inspect;
-mod lifecycle;
-mod moves;
 mod output;
-mod ports;
-mod ranges;
-mod receive;
-mod record;
-mod recovery;
-mod send;
-mod switchover;
+mod queue;
+mod services;
 mod trace;
+mod tunnel;
+mod verdict;
+mod view;
+mod worker;
 
-use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
-pub use apply::ApplyError;
+pub use config::ApplyError;
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
-use meshgate_wire::tunnel::Peers;
-pub use output::Stats;
+use meshgate_wire::{stream::Update, tunnel::Peers};
 
-use self::{
-    clock::Clock,
-    gateways::Gateways,
-    hold::{Entry, Held},
-    output::Output,
-    ports::LocalPorts,
-};
+use self::{clock::Clock, config::Config, queue::Entry, worker::Worker};
 use crate::{
-    FlowMemory, Sink,
+    Counter, Device, FlowMemory, Sink,
     conntrack::{FlowTable, Millis},
-    pipeline::Fragments,
-    tables::{Fleet, Hosts, Tenant},
+    ports::Event,
 };
 
 /// What a host is told when it starts.
@@ -53,63 +59,76 @@ pub struct Settings {
 /// Every `now` is the time since any fixed instant, and never goes back. After any call, ask
 /// [`next_deadline`](Self::next_deadline) again; it is cheap.
 pub struct Host {
-    settings: Settings,
-    fleet: Fleet,
-    hosts: Hosts,
-    tenants: BTreeMap<TenantId, Box<Tenant>>,
-    ports: LocalPorts,
-    flows: FlowTable,
-    fragments: Fragments,
-    held: Held,
-    gateways: Gateways,
-    output: Output,
+    worker: Worker,
     clock: Clock,
-    now: Millis,
-    /// Until the first packet or timer, frames are history from the log, and start no migration.
-    started: bool,
-    /// No port needs attention before this.
-    ports_due: Millis,
-    /// The first config has come to a new rollback guard, and the ports in it have yet to be reconciled.
+    /// Until the first packet or timer, updates are history from the log, and start no migration.
+    is_started: bool,
+    /// The rollback guard was just created, so the ports in the config may have had flows that are
+    /// now lost. They have not been reconciled yet.
     needs_initial_reconcile: bool,
-    /// The config is no older than any that this host held before its rollback guard was new.
-    is_current: bool,
-    /// A number that no earlier life of this host has used.
-    nonce: u64,
 }
 
 impl Host {
-    /// Starts on whatever `memory` holds. Apply the logged frames next, then pass packets.
+    /// Starts on whatever `memory` holds. Apply the logged updates next, then pass packets.
     pub fn new(settings: Settings, memory: FlowMemory, peers: Peers, now: Duration) -> Self {
-        let flows = FlowTable::open(memory, settings.seed);
+        let seed = settings.seed;
+        let flows = FlowTable::open(memory, seed);
         let (clock, now) = Clock::resume(&flows, now);
-        Self {
-            fleet: Fleet::default(),
-            hosts: Hosts::default(),
-            tenants: BTreeMap::new(),
-            ports: LocalPorts::restore(&flows, settings.seed),
-            flows,
-            fragments: Fragments::default(),
-            held: Held::default(),
-            gateways: Gateways::new(settings.seed),
-            output: Output::new(peers),
-            clock,
-            now,
-            started: false,
-            ports_due: now,
-            needs_initial_reconcile: false,
-            is_current: true,
-            nonce: settings.seed,
-            settings,
+        let worker = Worker::new(Config::new(settings), flows, peers, seed, now);
+        Self { worker, clock, is_started: false, needs_initial_reconcile: false }
+    }
+
+    /// Applies one tenant's step. In a batch, apply the fleet's update first.
+    pub fn apply(
+        &mut self,
+        update: &Update<'_>,
+        now: Duration,
+        sink: &mut impl Sink,
+    ) -> Result<(), ApplyError> {
+        self.worker.config.check_order(update)?;
+        self.set_time(now);
+        let touched = apply::apply(&mut self.worker, update, sink);
+        if update.tenant == TenantId::FLEET {
+            self.schedule_initial_reconcile();
         }
+        if self.is_started {
+            for index in touched {
+                self.worker.port_event(index, Event::Reconcile, sink);
+            }
+            self.worker.queues.retry_tenant(update.tenant);
+            self.worker.drain(sink);
+        }
+        Ok(())
     }
 
     /// Says whether the config is known to be no older than any that this host has held. Until it is,
-    /// a host without a rollback guard must assume that later config shows VMs which already ran here.
+    /// a host that has rebooted must assume that later config shows VMs which already ran here.
     pub fn set_current(&mut self, is_current: bool) {
-        let was_current = std::mem::replace(&mut self.is_current, is_current);
-        if is_current && !was_current && self.flows.guard.is_new() {
-            self.needs_initial_reconcile = true;
-            self.wake_ports_at(self.now);
+        let was_current = std::mem::replace(&mut self.worker.config.is_current, is_current);
+        if is_current && !was_current {
+            self.schedule_initial_reconcile();
+        }
+    }
+
+    /// The agent has attached to a port's device. Call it before passing any frame from there.
+    pub fn plug(&mut self, id: ObjectRef, device: Device, now: Duration, sink: &mut impl Sink) {
+        self.wake(now, sink);
+        let worker = &mut self.worker;
+        let Some(index) = worker.ports.index_of(id) else { return };
+        if device.is_unused {
+            // A pending frame would pass for the first frame of this device.
+            worker.queues.discard_from_vm(id, &mut worker.output.stats.drops);
+        }
+        worker.port_event(index, Event::Plugged(device), sink);
+        worker.drain(sink);
+    }
+
+    /// A relay has just sent all that it has, and said that its own copy of the store is `stale`.
+    pub fn heard_relay(&mut self, stale: Duration, now: Duration) {
+        let current_at = self.clock_at(now).saturating_sub(stale.as_millis() as Millis);
+        let verified = self.worker.ports.verify_guests(current_at);
+        if verified > 0 {
+            self.worker.wake_ports_at(self.worker.now);
         }
     }
 
@@ -122,8 +141,8 @@ impl Host {
         sink: &mut impl Sink,
     ) {
         self.wake(now, sink);
-        self.output.stats.from_vms += 1;
-        self.process(Entry::Vm { port, relayed: false }, frame, self.now, sink);
+        self.worker.output.stats.count(Counter::VmReceived);
+        self.worker.run(Entry::Vm { port, relayed: false }, frame, sink);
     }
 
     /// A UDP datagram from another agent. It is rewritten in place.
@@ -135,61 +154,56 @@ impl Host {
         sink: &mut impl Sink,
     ) {
         self.wake(now, sink);
-        self.output.stats.from_tunnels += 1;
-        self.process(Entry::Sealed { from }, datagram, self.now, sink);
-        self.end_gateway_check(sink);
+        self.worker.output.stats.count(Counter::TunnelReceived);
+        self.worker.run(Entry::Tunnel { from }, datagram, sink);
+        self.worker.end_gateway_check(sink);
     }
 
     /// Does what was due by `now`.
     pub fn on_timer(&mut self, now: Duration, sink: &mut impl Sink) {
         self.wake(now, sink);
-        if self.now >= self.ports_due {
-            self.reconcile_all(sink);
-        }
-        self.end_gateway_check(sink);
-        self.probe_gateways(sink);
+        self.worker.on_timer(sink);
     }
 
     /// When to call [`on_timer`](Self::on_timer). `None` on a quiet host.
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.clock.deadline(&self.flows, self.ports_due.min(self.gateways.due()))
+        self.clock.deadline(&self.worker.flows, self.worker.due())
     }
 
     /// Its id in the fleet, once it has been told.
     pub fn id(&self) -> Option<HostId> {
-        self.fleet.me.map(|me| me.id)
+        self.worker.config.id()
     }
 
     /// The tenants held, in order of id.
     pub fn versions(&self) -> impl Iterator<Item = (TenantId, Version)> + '_ {
-        let fleet = self.fleet.version.map(|version| (TenantId::FLEET, version));
-        let held = self.tenants.iter().filter(|(_, tenant)| !tenant.left);
-        fleet.into_iter().chain(held.map(|(&id, tenant)| (id, tenant.version)))
+        self.worker.config.versions()
+    }
+
+    fn schedule_initial_reconcile(&mut self) {
+        if self.worker.flows.guard.is_new() {
+            self.needs_initial_reconcile = true;
+            self.worker.wake_ports_at(self.worker.now);
+        }
     }
 
     fn wake(&mut self, now: Duration, sink: &mut dyn Sink) {
         self.set_time(now);
-        if !self.started || self.needs_initial_reconcile {
-            self.started = true;
-            self.reconcile_all(sink);
-            if std::mem::take(&mut self.needs_initial_reconcile) && self.is_current {
-                self.flows.guard.set_initialized();
+        if !self.is_started || self.needs_initial_reconcile {
+            self.worker.reconcile_all(sink);
+            if self.needs_initial_reconcile && self.worker.config.is_current {
+                self.worker.flows.guard.set_initialized();
             }
+            (self.is_started, self.needs_initial_reconcile) = (true, false);
         }
     }
 
     fn set_time(&mut self, now: Duration) {
-        self.now = self.now.max(self.clock.advance(&self.flows, now));
-        self.held.expire(self.now, &mut self.output.stats.drops);
+        let now = self.clock.advance(&self.worker.flows, now);
+        self.worker.set_time(now);
     }
 
     fn clock_at(&self, now: Duration) -> Millis {
-        self.now.max(self.clock.read(&self.flows, now))
-    }
-
-    /// Far enough from the last that the rounds of one migration can count up from it.
-    fn next_nonce(&mut self) -> u64 {
-        self.nonce = self.nonce.wrapping_add(1 << 32);
-        self.nonce
+        self.worker.now.max(self.clock.read(&self.worker.flows, now))
     }
 }

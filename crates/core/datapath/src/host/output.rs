@@ -2,40 +2,20 @@
 
 use std::collections::VecDeque;
 
-use meshgate_model::{HostId, HostRef, ObjectRef, Secret, TenantId};
+use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
 use meshgate_wire::{
     stream::{Want, Wanted},
-    tunnel::{Header, Kind, Peers},
+    tunnel::{End, Header, Kind, Peers},
 };
 
-use crate::{DropCounts, Sink, conntrack::Millis};
+use super::config::Config;
+use crate::{Counter, DropReason, Sink, Stats, conntrack::Millis, migration::Message};
 
 /// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it.
 const HINT_GAP: Millis = 100;
 const MAX_HINTS: usize = 64;
 
-/// Counters since the start.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-#[allow(missing_docs, reason = "the names say it")]
-pub struct Stats {
-    pub drops: DropCounts,
-    pub from_vms: u64,
-    pub from_tunnels: u64,
-    pub delivered: u64,
-    pub tunnelled: u64,
-    pub redirected: u64,
-    pub held: u64,
-    pub wants_sent: u64,
-    pub behind_hints_sent: u64,
-    pub gateway_probes_sent: u64,
-    pub range_asks_sent: u64,
-    pub state_messages_sent: u64,
-    pub migrations_completed: u64,
-    pub migrations_overdue: u64,
-    pub moves_started_by_guests: u64,
-    pub flows_recovered: u64,
-}
-
+/// A message that only speeds something up. Packets cause them, so their rate is limited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hint {
     Want(Want),
@@ -48,53 +28,101 @@ pub enum Hint {
 pub struct Output {
     pub peers: Peers,
     pub stats: Stats,
-    recent: VecDeque<(Hint, Millis)>,
+    recent_hints: VecDeque<(Hint, Millis)>,
 }
 
 impl Output {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, stats: Stats::default(), recent: VecDeque::new() }
+        Self { peers, stats: Stats::default(), recent_hints: VecDeque::new() }
     }
 
     pub fn deliver(&mut self, port: ObjectRef, frame: &[u8], sink: &mut dyn Sink) {
-        self.stats.delivered += 1;
+        self.stats.count(Counter::VmSent);
         sink.deliver(port, frame);
     }
 
+    /// Encapsulates a VM's frame for another agent.
     pub fn tunnel(
         &mut self,
+        config: &Config,
         to: HostRef,
         header: Header,
-        secret: &Secret,
-        payload: &[u8],
+        frame: &[u8],
         sink: &mut dyn Sink,
     ) {
-        self.stats.tunnelled += u64::from(header.kind == Kind::Data);
-        let header = Header { sequence: self.peers.next_sequence(to.id), ..header };
-        sink.tunnel(to.tunnel, &header.seal(secret, to.id, payload), payload);
+        match self.send(config, to, header, frame, sink) {
+            Ok(()) => self.stats.count(Counter::TunnelSent),
+            Err(reason) => self.stats.drops.count(reason),
+        }
+    }
+
+    pub fn state_message(
+        &mut self,
+        config: &Config,
+        to: HostRef,
+        port: ObjectRef,
+        message: &Message,
+        sink: &mut dyn Sink,
+    ) {
+        let Some((tenant, sender)) = config.tenant(port.tenant).zip(config.id()) else { return };
+        let header = Header {
+            kind: Kind::State,
+            tenant: port.tenant,
+            destination: End { port: port.id, generation: 0 },
+            sender,
+            version: tenant.version,
+            ..Header::default()
+        };
+        let Ok(()) = self.send(config, to, header, &message.encode(), sink) else { return };
+        self.stats.count(match message {
+            Message::Behind => Counter::BehindHintsSent,
+            _ => Counter::StateMessagesSent,
+        });
+    }
+
+    pub fn probe(&mut self, config: &Config, gateway: HostRef, sink: &mut dyn Sink) {
+        let Some(sender) = config.id() else { return };
+        let header =
+            Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
+        let Ok(()) = self.send(config, gateway, header, &[], sink) else { return };
+        self.stats.count(Counter::GatewayProbesSent);
     }
 
     pub fn want(&mut self, tenant: TenantId, what: Wanted, now: Millis, sink: &mut dyn Sink) {
         let want = Want { tenant, what };
-        if self.may_hint(Hint::Want(want), now) {
-            self.stats.wants_sent += 1;
+        self.rate_limited(Hint::Want(want), now, |output| {
+            output.stats.count(Counter::WantsSent);
             sink.want(want);
-        }
+        });
     }
 
-    /// Says yes once for each hint that should be sent.
-    pub fn may_hint(&mut self, hint: Hint, now: Millis) -> bool {
-        while self.recent.pop_front_if(|(_, at)| now >= *at + HINT_GAP).is_some() {}
+    /// Calls `send`, unless the same hint or too many others were sent a moment ago.
+    pub fn rate_limited(&mut self, hint: Hint, now: Millis, send: impl FnOnce(&mut Self)) {
+        let recent = &mut self.recent_hints;
+        recent.drain(..recent.partition_point(|&(_, at)| now >= at + HINT_GAP));
         // Scans for addresses, and forgeries, must not crowd out the hints that packets wait for.
         let can_wait = matches!(
             hint,
             Hint::Moved(..) | Hint::Want(Want { what: Wanted::Address(_) | Wanted::Tenant, .. })
         );
         let room = if can_wait { MAX_HINTS / 2 } else { MAX_HINTS };
-        let is_new = self.recent.len() < room && self.recent.iter().all(|(sent, _)| *sent != hint);
-        if is_new {
-            self.recent.push_back((hint, now));
+        if recent.len() < room && recent.iter().all(|(sent, _)| *sent != hint) {
+            recent.push_back((hint, now));
+            send(self);
         }
-        is_new
+    }
+
+    fn send(
+        &mut self,
+        config: &Config,
+        to: HostRef,
+        header: Header,
+        payload: &[u8],
+        sink: &mut dyn Sink,
+    ) -> Result<(), DropReason> {
+        let secret = config.secret(header.tenant).ok_or(DropReason::UnknownTenant)?;
+        let header = Header { sequence: self.peers.next_sequence(to.id), ..header };
+        sink.tunnel(to.tunnel, &header.seal(secret, to.id, payload), payload);
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Explains what the pipeline would do with an imagined packet. It takes `&self`.
+//! Explains what the pipeline would do with a made-up packet, and changes nothing.
 
 use std::{net::Ipv4Addr, time::Duration};
 
@@ -10,11 +10,12 @@ use meshgate_wire::{
     tunnel::End,
 };
 
-use super::{Host, answers::resolve, ports::Phase};
+use super::{Host, services::resolve, view::HostView};
 use crate::{
     DropReason,
     conntrack::{NatKind, Side},
     pipeline::{CtState, Plan, Rejection, View},
+    ports::Phase,
     tables::{Destination, Hop, RouteLookup, Start, v4},
 };
 
@@ -29,6 +30,12 @@ struct TraceLog {
 impl Host {
     /// What this host would do with a packet.
     pub fn trace(&self, query: &TraceQuery, now: Duration) -> Trace {
+        HostView { now: self.clock_at(now), ..self.worker.view() }.trace(query)
+    }
+}
+
+impl HostView<'_> {
+    fn trace(&self, query: &TraceQuery) -> Trace {
         let (port, source) = match query.entry {
             TraceEntry::Vm { port } => (Some(port), None),
             TraceEntry::Tunnel { source, destination } => (destination, source),
@@ -37,35 +44,37 @@ impl Host {
         let port = port.and_then(ObjectRef::from_uuid).unwrap_or_default();
         let mut log = TraceLog { port, steps: Vec::new() };
         let outcome = match (query.entry, source.map(ObjectRef::from_uuid)) {
-            (TraceEntry::Vm { .. }, _) => self.trace_egress(query, now, &mut log),
-            (_, None) => self.trace_ingress(query, End::OUTSIDE.port, now, &mut log),
+            (TraceEntry::Vm { .. }, _) => self.trace_egress(query, &mut log),
+            (_, None) => self.trace_ingress(query, End::OUTSIDE.port, &mut log),
             (_, Some(Some(source))) if source.tenant == port.tenant => {
-                self.trace_ingress(query, source.id, now, &mut log)
+                self.trace_ingress(query, source.id, &mut log)
             }
             _ => Err(DropReason::UnknownSource),
         };
         let dropped =
             |reason: DropReason| TraceOutcome::Dropped { reason: reason.name().to_owned() };
         Trace {
-            version: self.versions().find(|&(tenant, _)| tenant == port.tenant).map(|held| held.1),
+            version: self
+                .config
+                .versions()
+                .find(|&(tenant, _)| tenant == port.tenant)
+                .map(|held| held.1),
             steps: log.steps,
             outcome: outcome.unwrap_or_else(dropped),
         }
     }
 
-    fn active_view(&self, port: ObjectRef, now: Duration) -> Result<View<'_>, DropReason> {
-        let active = self.ports.find(port).filter(|(_, port)| port.phase == Phase::Active);
-        let (port_index, local) = active.ok_or(DropReason::NotHere)?;
-        Ok(View { now: self.clock_at(now), ..self.view(port_index, local)? })
+    fn active_view(&self, port: ObjectRef) -> Result<View<'_>, DropReason> {
+        let active = self.ports.find(port).filter(|port| port.phase() == Phase::Active);
+        self.of_port(active.ok_or(DropReason::NotHere)?)
     }
 
     fn trace_egress(
         &self,
         query: &TraceQuery,
-        now: Duration,
         log: &mut TraceLog,
     ) -> Result<TraceOutcome, DropReason> {
-        let view = self.active_view(log.port, now)?;
+        let view = self.active_view(log.port)?;
         let own = view.port.fixed_ips.first().map(|ip| ip.address);
         let mut bytes = synthesize(&TraceQuery { source: query.source.or(own), ..*query })?;
         let mut packet = Ipv4::parse(&mut bytes[..]).map_err(|_| DropReason::Malformed)?;
@@ -86,7 +95,7 @@ impl Host {
                     format!("the port with MAC {} takes it", port.mac()),
                     Some(id.id),
                 );
-                (self.whereabouts(id).ok_or(DropReason::NoSuchAddress)?.host, Some(id))
+                (self.location(id).ok_or(DropReason::NoSuchAddress)?.host, Some(id))
             }
         };
         let Tuple { protocol, source, source_port, destination: to, destination_port } =
@@ -98,10 +107,10 @@ impl Host {
         let (source, to) = (Some(source.into()), to.into());
         let next =
             TraceQuery { entry, protocol, source, source_port, destination: to, destination_port };
-        match destination.filter(|_| Some(host.id) == self.id()) {
+        match destination.filter(|_| Some(host.id) == self.config.id()) {
             Some(port) => {
                 log.port = port;
-                self.trace_ingress(&next, view.id, now, log)
+                self.trace_ingress(&next, view.id, log)
             }
             None => Ok(TraceOutcome::Tunnelled { host: host.id, next }),
         }
@@ -111,15 +120,14 @@ impl Host {
         &self,
         query: &TraceQuery,
         source: Id,
-        now: Duration,
         log: &mut TraceLog,
     ) -> Result<TraceOutcome, DropReason> {
-        let moved = self.whereabouts(log.port).filter(|b| Some(b.host.id) != self.id());
+        let moved = self.location(log.port).filter(|b| Some(b.host.id) != self.config.id());
         if let Some(Binding { host, .. }) = moved {
             log.add("pass on", "the port has moved".to_owned(), Some(log.port.id));
             return Ok(TraceOutcome::Tunnelled { host: host.id, next: *query });
         }
-        let view = self.active_view(log.port, now)?;
+        let view = self.active_view(log.port)?;
         let bytes = synthesize(query)?;
         let packet = Ipv4::parse(&bytes[..]).map_err(|_| DropReason::Malformed)?;
         log.verdict(&view, Side::Peer, view.ingress(source, &packet.meta()))?;

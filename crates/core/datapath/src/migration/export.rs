@@ -1,48 +1,44 @@
 //! The old host's side: the chunks that answer a pull.
 
-use std::mem;
+use std::{mem, ops::Range};
 
-use super::{
-    BindingStatus, Cursor, Pull, Record,
-    message::{Chunk, Run},
+use super::{BindingStatus, Chunk, Cursor, Message, Pull, Record, message::Run};
+use crate::{
+    conntrack::{FlowTable, Found, Millis, PortIndex},
+    slab::Slot,
 };
-use crate::conntrack::{FlowTable, Found, PortIndex};
 
 /// The most chunks for one pull. They fit in the asker's socket buffer.
 const BURST_CHUNKS: usize = 48;
 
-/// Keeps a chunk, with its headers, within a 1,500-byte underlay.
+/// What a 1,500-byte underlay has room for, after IPv6, UDP and the tunnel's own header.
+const MAX_MESSAGE_BYTES: usize = 1_500 - 48 - meshgate_wire::tunnel::HEADER_BYTES;
+
+/// The most that the runs of one chunk take.
 const RUNS_BYTES: usize = 1_260;
 
 /// The most that a changed flow takes for each of its slots, and that an unchanged run takes.
 const CHANGED_BYTES: usize = 69;
 const UNCHANGED_BYTES: usize = 8;
 
-/// `held` is the port's number and holding, if this host has the binding that `pull` asks for.
+/// The answer of a host that has the flows that `pull` asks for, under `port_index`.
 pub fn answer(
     pull: &Pull,
-    held: Option<(PortIndex, BindingStatus)>,
+    port_index: PortIndex,
+    status: BindingStatus,
     flows: &FlowTable,
     cursor: Cursor,
 ) -> Vec<Chunk> {
     let now = cursor.time;
-    let since = pull
-        .since
-        .filter(|since| since.sync_epoch == cursor.sync_epoch)
-        .map_or(0, |since| since.time);
-    let status = held.map(|(_, status)| status.flipped(now));
-    let start =
-        |slots| Chunk { round: pull.round, cursor, status, slots, runs: Vec::new(), pause: false };
+    let copied = pull.since.filter(|since| since.sync_epoch == cursor.sync_epoch);
+    let copied_at = copied.map_or(0, |since| since.time);
+    let start = |slots| empty_chunk(pull, cursor, Some(status.flipped(now)), slots);
     let mut chunks = Vec::new();
     'burst: for wanted in pull.slots.iter().take(BURST_CHUNKS) {
         let (mut chunk, mut bytes) = (start(wanted.clone()), 0);
-        let within = held.iter().flat_map(|&(port_index, _)| {
-            let within = flows.iter_from(wanted.start).take_while(|found| found.slot < wanted.end);
-            within.filter(move |found| {
-                found.flow.port_index == port_index && !found.flow.is_expired(now)
-            })
-        });
-        for Found { slot, flow } in within {
+        let within = flows.iter_from(wanted.start).take_while(|found| found.slot < wanted.end);
+        let live = within.filter(|it| it.flow.port_index == port_index && !it.flow.is_expired(now));
+        for Found { slot, flow } in live {
             let changed_bytes = CHANGED_BYTES * flow.slots() as usize;
             if bytes + changed_bytes > RUNS_BYTES {
                 chunk.slots.end = slot;
@@ -53,12 +49,12 @@ pub fn answer(
                 }
             }
             match chunk.runs.last_mut() {
-                _ if flow.changed >= since => {
+                _ if flow.changed >= copied_at => {
                     chunk.runs.push((slot, Run::Changed(Record::new(&flow, now))));
                     bytes += changed_bytes;
                 }
                 Some((first, Run::Unchanged(count))) if *first + *count == slot => {
-                    *count += flow.slots()
+                    *count += flow.slots();
                 }
                 _ => {
                     chunk.runs.push((slot, Run::Unchanged(flow.slots())));
@@ -68,8 +64,30 @@ pub fn answer(
         }
         chunks.push(chunk);
     }
+    end_burst(chunks)
+}
+
+/// The answer of a host that has nothing of the binding that `pull` asks for.
+pub fn answer_nothing(pull: &Pull, now: Millis) -> Vec<Chunk> {
+    let (wanted, cursor) =
+        (pull.slots.iter().take(BURST_CHUNKS), Cursor { sync_epoch: 0, time: now });
+    end_burst(wanted.map(|slots| empty_chunk(pull, cursor, None, slots.clone())).collect())
+}
+
+fn empty_chunk(
+    pull: &Pull,
+    cursor: Cursor,
+    status: Option<BindingStatus>,
+    slots: Range<Slot>,
+) -> Chunk {
+    Chunk { round: pull.round, cursor, status, slots, runs: Vec::new(), pause: false }
+}
+
+fn end_burst(mut chunks: Vec<Chunk>) -> Vec<Chunk> {
     if let Some(last) = chunks.last_mut() {
         last.pause = true;
     }
+    let fits = |chunk: &Chunk| Message::Chunk(chunk.clone()).encode().len() <= MAX_MESSAGE_BYTES;
+    debug_assert!(chunks.iter().all(fits), "a chunk would be fragmented on the underlay");
     chunks
 }

@@ -1,158 +1,196 @@
 //! The new host's side: whom to ask, what has come, and when that is all.
 //!
-//! A VM may move again before its flows have. So the new host asks its earlier hosts in turn,
-//! newest first, until one says that it had heard from all before it. Each is frozen by the asking.
+//! A VM may move again before its flows have caught up, and then they are spread over several hosts.
+//! So the new host asks the earlier hosts in turn, newest first, until one says that it is settled:
+//! it had the flows of all the hosts before it. Being asked freezes each of them.
 
 use meshgate_model::{Binding, HostId, HostRef, MAX_PREVIOUS_BINDINGS, Version};
 
 use super::{
-    BindingStatus, Pull,
-    message::Chunk,
-    source::{SLOW_RETRY, Source},
+    BindingStatus, Chunk, Pull, Switchover,
+    source::{Answer, SLOW_RETRY, Source},
 };
-use crate::conntrack::{
-    Flow, FlowTable, LossExtent, Millis, Ownership, PortIndex, StateLoss, Superseded,
-};
+use crate::conntrack::{Flow, FlowTable, LossExtent, Millis, PortIndex, StateLoss, Superseded};
 
-/// With no news for this long, the port goes on with what was copied.
-pub const IMPORT_TIMEOUT: Millis = 500;
+/// When no chunk has come for this long, the port becomes active with what has been copied.
+const IMPORT_TIMEOUT: Millis = 500;
 
 /// After this long the missing flows are given up.
 const GIVE_UP: Millis = 300_000;
 
-/// A host that is silent for this long no longer delays asking the one before it.
-const TURN: Millis = 50;
+/// Once a host has been silent for this long, the one before it is asked as well.
+const NEXT_SOURCE_AFTER: Millis = 50;
 
 /// The longest wait between pulls while the port's packets are held.
 const URGENT_RETRY: Millis = 40;
 
+/// The most post-freeze updates that are kept until the other flows have come.
+const MAX_POST_FREEZE_UPDATES: usize = 4_096;
+
 #[derive(Debug)]
 pub struct Import {
     me: HostRef,
-    /// This host's own, once it is active. Until then the flows are copied ahead.
-    pub generation: Option<u64>,
-    /// Newest first.
+    /// Of this host's own binding. `None` during a pre-copy.
+    generation: Option<u64>,
+    /// One for each earlier binding, newest first.
     sources: Vec<Source>,
-    pub began: Millis,
-    last_news: Millis,
+    began: Millis,
+    last_chunk_at: Millis,
     next_round: u64,
     /// The store has not activated the binding, so only the old host's answer can end the wait.
-    pub needs_consent: bool,
-    /// Flows that changed after the freeze.
-    pub post_freeze: Vec<Flow>,
+    needs_consent: bool,
+    post_freeze_updates: Vec<Flow>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// Every flow has come, with this from the last host that had them all.
-    Complete(BindingStatus),
-    /// No more will come.
-    Lost,
-    /// Some host is silent.
-    Overdue,
     Waiting,
+    /// Some host has been silent for too long. It may still answer.
+    Overdue,
+    /// Every flow has come. This is the status of the oldest source, which was settled.
+    Complete(BindingStatus),
+    /// Some flows may be missing, and no more will come.
+    Lost,
 }
 
 impl Import {
-    /// Copies from the host that runs the VM, and straight into the table if the port has no flows
-    /// of its own there. `seed` must differ from any earlier arrival's.
-    pub fn ahead(me: HostRef, from: Binding, into_table: bool, seed: u64, now: Millis) -> Self {
-        let (sources, post_freeze) = (vec![Source::new(from, into_table)], Vec::new());
-        let (began, last_news, needs_consent) = (now, now, false);
-        Self {
-            me,
-            generation: None,
-            sources,
-            began,
-            last_news,
-            next_round: seed,
-            needs_consent,
-            post_freeze,
-        }
+    /// Copies from the host that still runs the VM. With `into_table` the flows also go straight into
+    /// the flow table, which shortens the VM's outage. `nonce` must differ from any earlier import's.
+    pub fn pre_copy(me: HostRef, from: Binding, into_table: bool, nonce: u64, now: Millis) -> Self {
+        Self::new(me, None, vec![Source::new(from, into_table)], nonce, now)
     }
 
-    /// Whether the port's flows in the table are this arrival's copy.
-    pub fn fills_table(&self) -> bool {
-        self.sources.iter().any(|source| source.is_in_table)
-    }
-
-    /// The port is active, so the table is no longer a mere copy.
-    pub fn leave_table(&mut self) {
-        self.sources.iter_mut().for_each(|source| source.is_in_table = false);
-    }
-
-    /// Whether this copies ahead from that binding.
-    pub fn copies(&self, from: Binding) -> bool {
-        self.generation.is_none() && self.sources.iter().any(|source| source.binding == from)
-    }
-
-    /// Freezes `previous` and takes the rest, keeping what `earlier` copied.
-    pub fn last(
+    /// Freezes the earlier hosts and takes what the `pre_copy` lacks, for this host's own `binding`.
+    pub fn final_copy(
         binding: Binding,
-        previous: &[Binding],
-        ownership: &Ownership,
-        earlier: Option<Self>,
-        seed: u64,
+        switchover: Switchover,
+        pre_copy: Option<Self>,
+        nonce: u64,
         now: Millis,
     ) -> Self {
-        let mut sources: Vec<_> = previous.iter().map(|&from| Source::new(from, false)).collect();
-        for source in sources.iter_mut().filter(|source| source.binding.host.id == binding.host.id)
-        {
+        let own = switchover.ownership;
+        let mut sources: Vec<_> = switchover.previous().map(|it| Source::new(it, false)).collect();
+        // The VM may have been on this host before. Then the answer needs no message.
+        for source in sources.iter_mut().filter(|it| it.binding.host.id == binding.host.id) {
             // After a reboot, the lost state of the prepared binding stands for earlier stays too.
-            let is_held = ownership.holds == source.binding.generation
-                || ownership.unknown_move == binding.generation;
-            source.answer = Some(is_held.then(|| BindingStatus::of(ownership)));
+            let has_flows =
+                own.holds == source.binding.generation || own.unknown_move == binding.generation;
+            source.answer =
+                if has_flows { Answer::Flows(BindingStatus::of(own)) } else { Answer::Nothing };
         }
-        // A copy of any but the latest binding may have been overtaken.
+        // A pre-copy of any but the latest binding may be out of date.
         if let Some(latest) = sources.first_mut()
-            && let Some(copy) = earlier.and_then(|import| import.sources.into_iter().next())
+            && let Some(copy) = pre_copy.and_then(|import| import.sources.into_iter().next())
             && copy.binding == latest.binding
         {
             latest.resume(copy);
         }
-        let (me, generation) = (binding.host, Some(binding.generation));
-        let mut import = Self { generation, sources, ..Self::ahead(me, binding, false, seed, now) };
-        let is_own = ownership.holds == binding.generation
-            || previous.iter().any(|from| from.generation == ownership.holds);
-        if is_own {
-            import.supersede(BindingStatus::of(ownership));
+        let mut import = Self::new(binding.host, Some(binding.generation), sources, nonce, now);
+        let mut bindings = switchover.previous().chain([binding]);
+        if bindings.any(|it| it.generation == own.holds) {
+            import.skip_superseded(BindingStatus::of(own));
+        }
+        let never_ran: Vec<_> = switchover.never_ran().collect();
+        for source in &mut import.sources {
+            if never_ran.contains(&source.binding.generation) {
+                source.answer = Answer::Nothing;
+            }
         }
         import
     }
 
-    /// These bindings are known never to have run, so their hosts are not asked.
-    pub fn rule_out(&mut self, generations: &[u64]) {
-        let named = self.sources.iter_mut().filter(|s| generations.contains(&s.binding.generation));
-        named.for_each(|source| source.answer = Some(None));
+    fn new(
+        me: HostRef,
+        generation: Option<u64>,
+        sources: Vec<Source>,
+        nonce: u64,
+        now: Millis,
+    ) -> Self {
+        Self {
+            me,
+            generation,
+            sources,
+            began: now,
+            last_chunk_at: now,
+            next_round: nonce,
+            needs_consent: false,
+            post_freeze_updates: Vec::new(),
+        }
     }
 
-    /// Sends the pulls that are due, and says when to call again.
-    pub fn poll(&mut self, now: Millis, mut send: impl FnMut(HostRef, Pull)) -> Millis {
-        let is_urgent = self.generation.is_some() && now < self.last_news + IMPORT_TIMEOUT;
-        let mut due = if is_urgent { self.last_news + IMPORT_TIMEOUT } else { now + SLOW_RETRY };
+    pub fn generation(&self) -> Option<u64> {
+        self.generation
+    }
+
+    pub fn began(&self) -> Millis {
+        self.began
+    }
+
+    pub fn is_pre_copy_of(&self, from: Binding) -> bool {
+        self.generation.is_none() && self.sources.iter().any(|source| source.binding == from)
+    }
+
+    /// Whether the port's flows in the table are this import's copy.
+    pub fn fills_table(&self) -> bool {
+        self.sources.iter().any(|source| source.is_in_table)
+    }
+
+    /// The port has become active, so later chunks may no longer overwrite or remove its flows.
+    pub fn detach_from_table(&mut self) {
+        for source in &mut self.sources {
+            source.is_in_table = false;
+        }
+    }
+
+    pub fn require_consent(&mut self, is_required: bool) {
+        self.needs_consent = is_required;
+    }
+
+    /// Whether the port must not become active, because its old host may still be serving it.
+    pub fn lacks_consent(&self) -> bool {
+        self.needs_consent && self.sources.first().is_some_and(|old| !old.has_answered())
+    }
+
+    /// Whether the old host says that nobody had taken its flows before. `None` until it answers.
+    pub fn is_first_to_freeze(&self) -> Option<bool> {
+        let old = self.sources.first().filter(|old| old.has_answered())?;
+        Some(old.status().is_some_and(|status| status.never_stopped))
+    }
+
+    pub fn add_post_freeze_update(&mut self, flow: Flow) {
+        if self.post_freeze_updates.len() < MAX_POST_FREEZE_UPDATES {
+            self.post_freeze_updates.push(flow);
+        }
+    }
+
+    /// The pulls that are due, and when to call again.
+    pub fn poll(&mut self, now: Millis) -> (Vec<(HostRef, Pull)>, Millis) {
+        let timeout = self.last_chunk_at + IMPORT_TIMEOUT;
+        let is_urgent = self.generation.is_some() && now < timeout;
+        let (mut pulls, mut due) = (Vec::new(), if is_urgent { timeout } else { now + SLOW_RETRY });
         let relevant = self.relevant().len();
-        for source in self.sources[..relevant].iter_mut().filter(|source| source.answer.is_none()) {
+        for source in self.sources[..relevant].iter_mut().filter(|it| !it.has_answered()) {
             if now >= source.pull_at {
                 source.back_off(if is_urgent { URGENT_RETRY } else { SLOW_RETRY }, now);
                 self.next_round = self.next_round.wrapping_add(1);
-                send(source.binding.host, source.pull(self.me, self.generation, self.next_round));
+                let pull = source.pull(self.me, self.generation, self.next_round);
+                pulls.push((source.binding.host, pull));
             }
             due = due.min(source.pull_at);
-            if now < *source.contact.get_or_insert(now) + TURN {
+            let silent_since = *source.last_contact.get_or_insert(now);
+            if now < silent_since + NEXT_SOURCE_AFTER {
                 break;
             }
         }
-        due
+        (pulls, due)
     }
 
-    /// Whether this chunk of a copy ahead shows that the VM has yet to leave its host, and that this
-    /// host is not needed: either that one has all the flows, or the VM never `ran_here`.
+    /// Whether this chunk of a pre-copy proves that the VM has yet to leave its host, and that this
+    /// host cannot have lost flows that matter: that one has them all, or the VM never `ran_here`.
     pub fn shows_vm_unmoved(&self, from: HostId, chunk: &Chunk, ran_here: bool) -> bool {
         self.generation.is_none()
-            && self.sources.iter().any(|s| s.binding.host.id == from && s.awaits(chunk))
-            && chunk
-                .status
-                .is_some_and(|status| status.never_stopped && (status.settled || !ran_here))
+            && self.sources.iter().any(|source| source.awaits(from, chunk))
+            && chunk.status.is_some_and(|it| it.never_stopped && (it.settled || !ran_here))
     }
 
     /// Takes a chunk in. Call [`poll`](Self::poll) next.
@@ -164,75 +202,66 @@ impl Import {
         flows: &mut FlowTable,
         now: Millis,
     ) {
-        let Some(source) =
-            self.sources.iter_mut().find(|s| s.binding.host.id == from && s.awaits(chunk))
-        else {
+        let Some(source) = self.sources.iter_mut().find(|it| it.awaits(from, chunk)) else {
             return;
         };
-        self.last_news = now;
-        if source.starts_over(chunk, now) {
-            return;
-        }
-        source.stage(chunk, port_index, flows, now);
-        if source.advance(chunk, now) && self.generation.is_some() {
+        self.last_chunk_at = now;
+        let ends_round = source.receive(chunk, port_index, flows, now);
+        if ends_round && self.generation.is_some() {
             let status = chunk.status.map(|status| status.flipped(now));
-            source.answer = Some(status);
-            status.into_iter().for_each(|status| self.supersede(status));
+            source.answer = status.map_or(Answer::Nothing, Answer::Flows);
+            if let Some(status) = status {
+                self.skip_superseded(status);
+            }
         }
-    }
-
-    /// Whether the old host says that nobody had taken its flows before. `None` until it answers.
-    pub fn is_first_to_freeze(&self) -> Option<bool> {
-        Some(self.sources.first()?.answer?.is_some_and(|status| status.never_stopped))
-    }
-
-    pub fn lacks_consent(&self) -> bool {
-        self.needs_consent && self.sources.first().is_some_and(|old| old.answer.is_none())
     }
 
     pub fn outcome(&self, now: Millis) -> Outcome {
         let relevant = self.relevant();
-        let is_answered = relevant.iter().all(|source| source.answer.is_some());
+        let is_answered = relevant.iter().all(Source::has_answered);
         match relevant.last().and_then(Source::settled) {
             _ if self.generation.is_none() || self.lacks_consent() => Outcome::Waiting,
             Some(status) if is_answered => Outcome::Complete(status),
             _ if is_answered || now >= self.began + GIVE_UP => Outcome::Lost,
-            _ if now >= self.last_news + IMPORT_TIMEOUT => Outcome::Overdue,
+            _ if now >= self.last_chunk_at + IMPORT_TIMEOUT => Outcome::Overdue,
             _ => Outcome::Waiting,
         }
     }
 
-    /// Whether every host that the VM was ever bound to has nothing, or has given all that it made
-    /// while it waited for the others. Then the VM never ran on the rest, or left so long ago that no
-    /// datagram flow is alive. That does not follow if a restore before `version` may have erased a
-    /// move, or the oldest bindings are forgotten.
-    pub fn misses_nothing(&self, version: Version) -> bool {
+    /// Whether no live UDP or ICMP flow can be missing, although no source was settled.
+    ///
+    /// That holds if every host that the VM was ever bound to has answered. Those with flows have
+    /// sent them. On the others the VM never ran, or ran so long ago that such flows have timed out.
+    /// It does not hold if the list of bindings is full, and so may have lost its oldest, or if a
+    /// restore before `version` may have erased one.
+    pub fn misses_no_datagram_flow(&self, version: Version) -> bool {
         let has_given_all = |source: &Source| {
-            source.answer.is_some_and(|status| status.is_none_or(|status| !status.settled))
+            source.has_answered()
+                && source.settled().is_none()
                 && Version(source.binding.generation).epoch() >= version.epoch()
         };
         self.sources.len() < MAX_PREVIOUS_BINDINGS && self.sources.iter().all(has_given_all)
     }
 
-    /// All that has come and is not yet in the table, oldest host first.
+    /// The flows that have come and are not yet in the table, from the oldest host first.
     pub fn flows(&self) -> impl Iterator<Item = &Flow> {
         let apart = self.relevant().iter().rev().filter(|source| !source.is_in_table);
-        apart.flat_map(Source::flows).chain(&self.post_freeze)
+        apart.flat_map(Source::flows).chain(&self.post_freeze_updates)
     }
 
-    /// Whether any flow that has come is translated.
-    pub fn is_translated(&self) -> bool {
+    pub fn has_translated_flows(&self) -> bool {
         let flows = self.relevant().iter().flat_map(Source::flows);
-        flows.chain(&self.post_freeze).any(|flow| flow.nat.is_some())
+        flows.chain(&self.post_freeze_updates).any(|flow| flow.nat.is_some())
     }
 
-    /// The bindings that turned out to have run, with what each holds.
+    /// The earlier bindings whose hosts turned out to have flows, newest first.
     pub fn statuses(&self) -> impl Iterator<Item = (Binding, BindingStatus)> {
-        self.relevant().iter().filter_map(|source| Some((source.binding, source.answer??)))
+        self.relevant().iter().filter_map(|source| Some((source.binding, source.status()?)))
     }
 
-    /// A later host has passed on an earlier binding's flows, so that one's host need not be asked.
-    fn supersede(&mut self, later: BindingStatus) {
+    /// If a `later` host has merged the flows of an earlier, settled binding into its own, this
+    /// answers in that binding's name, so that its host is not asked. See [`Superseded`].
+    fn skip_superseded(&mut self, later: BindingStatus) {
         let Some(Superseded { generation, loss_extent }) = later.superseded else { return };
         let state_loss = match loss_extent {
             LossExtent::Nothing => StateLoss::default(),
@@ -241,12 +270,12 @@ impl Import {
         };
         if let Some(source) = self.sources.iter_mut().find(|s| s.binding.generation == generation) {
             *source = Source::new(source.binding, false);
-            source.answer =
-                Some(Some(BindingStatus { settled: true, state_loss, ..BindingStatus::default() }));
+            let status = BindingStatus { settled: true, state_loss, ..BindingStatus::default() };
+            source.answer = Answer::Flows(status);
         }
     }
 
-    /// The sources down to the first that had heard from all before it.
+    /// The sources down to the first that is settled. Any older one has nothing to add.
     fn relevant(&self) -> &[Source] {
         let last = self.sources.iter().position(|source| source.settled().is_some());
         &self.sources[..last.map_or(self.sources.len(), |last| last + 1)]

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use meshgate_model::{Binding, HostRef};
+use meshgate_model::{Binding, HostId, HostRef};
 
 use super::{
     BindingStatus, Cursor, Pull,
@@ -15,25 +15,36 @@ use crate::{
 
 const FIRST_RETRY: Millis = 10;
 
-/// Between copies ahead of a move, and between pulls once the port has stopped waiting.
+/// Between the rounds of a pre-copy, and between pulls once the port has stopped waiting.
 pub const SLOW_RETRY: Millis = 1_000;
 
-/// The most gaps that one pull names.
+/// The most ranges of missing slots that one pull names.
 const MAX_GAPS: usize = 32;
+
+/// What an earlier host has said after it was frozen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The final round is not complete.
+    Pending,
+    /// It has nothing of the binding: the VM never ran under it, or its flows were released.
+    Nothing,
+    /// It has sent all its flows.
+    Flows(BindingStatus),
+}
 
 #[derive(Debug)]
 pub struct Source {
     pub binding: Binding,
-    /// The copy is kept in the flow table too, so that a freeze has little left to put there.
+    /// The copy is kept in the flow table too, so that little is left to put there at the end.
     pub is_in_table: bool,
-    /// Its host's last word, after the freeze.
-    pub answer: Option<Option<BindingStatus>>,
-    /// When its host was first asked, or last heard.
-    pub contact: Option<Millis>,
+    pub answer: Answer,
+    /// When its host was first asked, or last sent a chunk.
+    pub last_contact: Option<Millis>,
     pub pull_at: Millis,
     retry: Millis,
-    /// By their slots there.
+    /// By their slots in its host's table.
     flows: BTreeMap<Slot, Flow>,
+    /// Its host's cursor at the start of the last complete round.
     copied: Option<Cursor>,
     round: Option<Round>,
 }
@@ -41,7 +52,9 @@ pub struct Source {
 #[derive(Debug)]
 struct Round {
     id: u64,
+    /// The slots that no chunk has covered yet.
     missing: Vec<Range<Slot>>,
+    /// The earliest cursor in its chunks.
     began: Option<Cursor>,
 }
 
@@ -50,8 +63,8 @@ impl Source {
         Self {
             binding,
             is_in_table,
-            answer: None,
-            contact: None,
+            answer: Answer::Pending,
+            last_contact: None,
             pull_at: 0,
             retry: FIRST_RETRY,
             flows: BTreeMap::new(),
@@ -60,7 +73,7 @@ impl Source {
         }
     }
 
-    /// Goes on from what was copied ahead.
+    /// Goes on from a pre-copy of the same binding.
     pub fn resume(&mut self, copy: Self) {
         (self.flows, self.copied, self.is_in_table) = (copy.flows, copy.copied, copy.is_in_table);
     }
@@ -69,11 +82,23 @@ impl Source {
         self.flows.values()
     }
 
-    pub fn settled(&self) -> Option<BindingStatus> {
-        self.answer.flatten().filter(|status| status.settled)
+    pub fn has_answered(&self) -> bool {
+        self.answer != Answer::Pending
     }
 
-    /// `id` names the round, if this pull begins one.
+    pub fn status(&self) -> Option<BindingStatus> {
+        match self.answer {
+            Answer::Flows(status) => Some(status),
+            Answer::Pending | Answer::Nothing => None,
+        }
+    }
+
+    /// Its host's status, if that host had the flows of all the hosts before it.
+    pub fn settled(&self) -> Option<BindingStatus> {
+        self.status().filter(|status| status.settled)
+    }
+
+    /// A pull for the slots that the current round lacks. If there is none, it begins round `id`.
     pub fn pull(&mut self, asker: HostRef, freeze: Option<u64>, id: u64) -> Pull {
         let all =
             || Round { id, missing: Vec::from_iter(std::iter::once(0..Slot::MAX)), began: None };
@@ -92,31 +117,43 @@ impl Source {
         (self.pull_at, self.retry) = (now + self.retry, (self.retry * 2).min(longest));
     }
 
-    /// Whether the chunk has slots that the round still lacks.
-    pub fn awaits(&self, chunk: &Chunk) -> bool {
+    /// Whether the chunk is from this source's host, and has slots that the current round lacks.
+    pub fn awaits(&self, from: HostId, chunk: &Chunk) -> bool {
+        let Some(round) = &self.round else { return false };
         let overlaps =
             |gap: &Range<Slot>| gap.start.max(chunk.slots.start) < gap.end.min(chunk.slots.end);
-        self.round
-            .as_ref()
-            .is_some_and(|round| round.id == chunk.round && round.missing.iter().any(overlaps))
+        self.binding.host.id == from
+            && round.id == chunk.round
+            && round.missing.iter().any(overlaps)
     }
 
-    /// Starts over if the host has restarted or taken in flows between two chunks of a round, which
-    /// may come in either order. Together they would describe no table that it ever had.
-    pub fn starts_over(&mut self, chunk: &Chunk, now: Millis) -> bool {
+    /// Takes in a chunk that it [awaits](Self::awaits). Returns whether that ends the round.
+    #[must_use]
+    pub fn receive(
+        &mut self,
+        chunk: &Chunk,
+        port_index: PortIndex,
+        table: &mut FlowTable,
+        now: Millis,
+    ) -> bool {
         let began = self.round.as_ref().and_then(|round| round.began);
-        // A flow may now be in another slot, and forgetting the old one would take it out of the table.
-        self.is_in_table &=
-            began.or(self.copied).is_none_or(|cursor| cursor.sync_epoch == chunk.cursor.sync_epoch);
-        let is_mixed = began.is_some_and(|began| began.sync_epoch != chunk.cursor.sync_epoch);
-        if is_mixed {
-            (self.round, self.copied, self.pull_at) = (None, None, now);
+        let is_other_epoch = |cursor: Cursor| cursor.sync_epoch != chunk.cursor.sync_epoch;
+        if began.or(self.copied).is_some_and(is_other_epoch) {
+            // A flow may now be in another slot. Forgetting its old slot would remove it from the table.
+            self.is_in_table = false;
         }
-        is_mixed
+        if began.is_some_and(is_other_epoch) {
+            // The host has restarted or imported flows between two chunks of this round. Together
+            // they would describe no table that it ever had, so the copy starts over.
+            (self.round, self.copied, self.pull_at) = (None, None, now);
+            return false;
+        }
+        self.copy_slots(chunk, port_index, table, now);
+        self.advance_round(chunk, now)
     }
 
-    /// Makes the copy of the chunk's slots what the chunk says.
-    pub fn stage(
+    /// Updates the copy of the chunk's slots. A slot that no run mentions is empty.
+    fn copy_slots(
         &mut self,
         chunk: &Chunk,
         port_index: PortIndex,
@@ -141,7 +178,7 @@ impl Source {
     }
 
     /// Notes that the chunk's slots have come. Returns whether that ends the round.
-    pub fn advance(&mut self, chunk: &Chunk, now: Millis) -> bool {
+    fn advance_round(&mut self, chunk: &Chunk, now: Millis) -> bool {
         let Some(round) = &mut self.round else { return false };
         let Range { start, end } = chunk.slots;
         let rest = |gap: &Range<Slot>| [gap.start..gap.end.min(start), gap.start.max(end)..gap.end];
@@ -151,7 +188,7 @@ impl Source {
             round.began.filter(|began| began.time <= chunk.cursor.time).unwrap_or(chunk.cursor);
         round.began = Some(began);
         let is_complete = round.missing.is_empty();
-        (self.contact, self.retry) = (Some(now), FIRST_RETRY);
+        (self.last_contact, self.retry) = (Some(now), FIRST_RETRY);
         self.pull_at = if chunk.pause { now } else { now + FIRST_RETRY };
         if is_complete {
             (self.round, self.copied, self.pull_at) = (None, Some(began), now + SLOW_RETRY);
@@ -162,7 +199,10 @@ impl Source {
     fn keep(&mut self, slot: Slot, flow: Flow, table: &mut FlowTable) {
         self.flows.insert(slot, flow);
         // If there is no room now, the whole copy is tried again at the end, and a loss counted.
-        self.is_in_table = self.is_in_table && table.import(&flow).is_ok();
+        if self.is_in_table {
+            let imported = table.import(&flow);
+            self.is_in_table = imported.is_ok();
+        }
     }
 
     fn forget(&mut self, slots: Range<Slot>, table: &mut FlowTable) {

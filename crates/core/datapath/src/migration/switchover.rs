@@ -1,8 +1,9 @@
-//! A prepared move that the guest completes by speaking on its new host, with no write to the store.
+//! A prepared move that the guest completes by sending a frame on its new host.
 //!
-//! The old host arbitrates. The new one serves the port only once the old one has answered its
-//! freeze, or the store has activated the binding. So an old host that was never frozen knows that
-//! a rolled-back move never began, and need not ask a new host that may be dead.
+//! The store learns of that only later, when Nova activates the binding. Until then the move is
+//! *unrecorded*, and the old host is the arbiter: the new one serves the port only once the old one
+//! has answered its freeze. So if the move is rolled back, an old host that was never frozen knows
+//! that the VM never left, and need not ask a new host that may be dead.
 
 use meshgate_model::{Binding, HostId, Port, Version};
 use meshgate_wire::packet::{EtherType, Ethernet};
@@ -12,7 +13,7 @@ use crate::conntrack::{Millis, Ownership};
 /// How often a new host repeats where the VM is, until the store has recorded the move.
 const ANNOUNCE_GAP: Millis = 1_000;
 
-/// How long after a move is prepared only a hypervisor's announcement can start it.
+/// For this long after a move is prepared, only QEMU's RARP announcement can start it.
 const LEFTOVER_TIME: Millis = 1_000;
 
 /// What one host can tell of a port's moves, from its config and its own durable record.
@@ -31,7 +32,7 @@ impl<'a> Switchover<'a> {
         self.port.pending_move(self.version)
     }
 
-    /// The prepared binding, if it is on this host and the guest has spoken here.
+    /// The prepared binding, if it is on this host and the guest has sent a frame here.
     pub fn unrecorded(self) -> Option<Binding> {
         self.incoming().filter(|to| self.ownership.floor == to.generation)
     }
@@ -49,9 +50,10 @@ impl<'a> Switchover<'a> {
 
     /// The binding that a frame from the port's device starts, if it shows that the guest runs here.
     ///
-    /// The frame came `after` this host heard of the move, or before if that is `None`. An earlier
-    /// one, or an ordinary one soon after, may be left over from an earlier stay on this host.
-    /// A host's own kernel speaks on a TAP too, but from another address or only IPv6.
+    /// `after` is the time from when this host heard of the move until the frame came, or `None` if
+    /// the frame came first. Such a frame, or any but a RARP soon afterwards, may be left over from
+    /// an earlier stay of the VM on this host. The host's own kernel sends on a TAP device too, but
+    /// from another MAC address, or only IPv6.
     pub fn started_by(self, link: Ethernet, after: Option<Millis>) -> Option<Binding> {
         let is_evidence = match link.ether_type {
             EtherType::RARP => after.is_some(),
@@ -71,15 +73,16 @@ impl<'a> Switchover<'a> {
             && self.pending().is_some_and(|to| to.rollback_generation() == generation)
     }
 
-    /// The generations of abandoned moves away from this host, for which it never stopped.
+    /// The generations of rolled-back moves away from this host, for which it was never frozen. The
+    /// VM cannot have run under those.
     pub fn never_ran(self) -> impl Iterator<Item = u64> + use<'a> {
         let Ownership { holds, unknown_move, .. } = *self.ownership;
-        let agreed_up_to = self.ownership.fence().max(unknown_move);
+        let frozen_up_to = self.ownership.fence().max(unknown_move);
         self.port.detail.iter().filter(move |_| holds != 0).flat_map(move |detail| {
             let moves = detail.previous.iter().zip(detail.previous.iter().skip(1));
             let own = moves.filter(move |(_, from)| from.host.id == self.me);
             own.map(|(to, _)| to.generation)
-                .filter(move |to| *to > agreed_up_to && detail.abandoned.contains(to))
+                .filter(move |to| *to > frozen_up_to && detail.abandoned.contains(to))
         })
     }
 
@@ -108,16 +111,13 @@ impl Announcer {
 
 #[cfg(test)]
 mod tests {
-    use meshgate_model::{Epoch, HostRef, Mac, PortDetail};
+    use meshgate_model::{Epoch, Mac, PortDetail};
 
     use super::*;
+    use crate::migration::tests::on;
 
     const GUEST: Mac = Mac([0xfa, 0, 0, 0, 0, 1]);
     const TAP: Mac = Mac([0xfe, 0, 0, 0, 0, 1]);
-
-    fn on(host: u64, generation: u64) -> Binding {
-        Binding { host: HostRef { id: HostId(host), tunnel: ([1; 4], 1).into() }, generation }
-    }
 
     fn port(binding: Binding, previous: &[Binding], abandoned: &[u64]) -> Port {
         let (previous, abandoned) = (previous.into(), abandoned.into());

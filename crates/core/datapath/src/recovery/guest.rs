@@ -1,6 +1,6 @@
 //! Whether a guest has just booted, going by the first thing that it sends.
 
-use meshgate_wire::packet::{Arp, ETHERNET_BYTES, EtherType, Ethernet, Ipv4};
+use meshgate_wire::packet::{Arp, EtherType, Ethernet, Ipv4};
 
 use crate::services::dhcp;
 
@@ -17,8 +17,7 @@ pub enum Sign {
 
 impl Sign {
     /// `None` for a frame that says nothing either way, such as IPv6 or a DHCP REQUEST.
-    pub fn of(link: Ethernet, frame: &[u8]) -> Option<Self> {
-        let payload = frame.get(ETHERNET_BYTES..)?;
+    pub fn of(link: Ethernet, payload: &[u8]) -> Option<Self> {
         let source = match link.ether_type {
             EtherType::RARP => return Some(Self::Resumed),
             EtherType::ARP => Arp::parse(payload).ok()?.sender_ip,

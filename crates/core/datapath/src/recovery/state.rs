@@ -114,9 +114,10 @@ impl Recovery {
         is_new
     }
 
-    /// Whether a packet that cannot be translated yet should be held.
+    /// Whether a packet that cannot be translated yet should be held. If the queries have yet to
+    /// [begin](Self::begin), that packet begins them.
     pub fn expects_reports(&self, now: Millis) -> bool {
-        self.began.is_some_and(|began| now < began + HOLD_TIME) && !self.knows_datagrams
+        self.began.is_none_or(|began| now < began + HOLD_TIME) && !self.knows_datagrams
     }
 
     /// Whether the table has every live translation of the port that is not TCP.

@@ -1,0 +1,132 @@
+//! What a port's state machines may read, and the effects that they ask for.
+//!
+//! The machines ([`ports`](crate::ports), [`migration`](crate::migration)) send nothing and forward
+//! no packet. They return [`Effect`]s, which the host carries out afterwards. The one thing that they
+//! change directly is the crash-safe memory: the flow table and the port's [`Ownership`] record.
+//! The order of those writes decides what a restart finds, so it has to be visible in the machine.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use meshgate_model::{HostId, HostRef, Id, NatRange, Port, RangeRequest, RangeState};
+
+use crate::{
+    Counter, DropReason,
+    conntrack::{FlowTable, Millis, Ownership, PortIndex},
+    migration::{Message, Switchover},
+    tables::Tenant,
+};
+
+/// Something that the host must do for the port whose machine returned it.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Send a state message about the port to another agent.
+    Send(HostRef, Message),
+    /// Send a request about the port's SNAT ranges to the relay.
+    RequestRanges(RangeRequest),
+    /// Tell the agent whether the port needs a device on this host.
+    SetPresent(bool),
+    /// Route packets for the port to its prepared binding, which has this generation.
+    FollowMove(u64),
+    /// Put the port's pending packets on the work queue.
+    RetryPackets,
+    /// Reconcile the port again no later than this.
+    WakeAt(Millis),
+    /// Remove the port from memory. Its flows and its record in the rollback guard are gone already.
+    Remove,
+    Count(Counter),
+    CountDrop(DropReason),
+}
+
+/// Numbers that no earlier process on this host has used.
+#[derive(Debug)]
+pub struct Nonces(u64);
+
+impl Nonces {
+    /// `seed` must be random.
+    pub fn new(seed: u64) -> Self {
+        Self(seed)
+    }
+
+    /// They are far apart, so that a migration can number its rounds by counting up from one.
+    pub fn draw(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(1 << 32);
+        self.0
+    }
+}
+
+/// The parts of the host that a port's machines work with.
+pub struct HostParts<'a> {
+    /// `None` until the fleet's config names this host.
+    pub me: Option<HostRef>,
+    /// The port's tenant, if this host holds it.
+    pub tenant: Option<&'a Tenant>,
+    pub gateways: &'a BTreeMap<HostId, SocketAddr>,
+    /// After a reboot, the config may be older than what this host acted on before.
+    pub is_config_unconfirmed: bool,
+    pub flows: &'a mut FlowTable,
+    pub nonces: &'a mut Nonces,
+    pub now: Millis,
+}
+
+/// One port, for the duration of one event.
+pub struct Context<'a> {
+    pub host: HostParts<'a>,
+    pub index: PortIndex,
+    /// `None` while the config has no such port.
+    pub config: Option<&'a Port>,
+    ownership: &'a mut Ownership,
+    effects: Vec<Effect>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(
+        host: HostParts<'a>,
+        index: PortIndex,
+        config: Option<&'a Port>,
+        ownership: &'a mut Ownership,
+    ) -> Self {
+        Self { host, index, config, ownership, effects: Vec::new() }
+    }
+
+    pub fn emit(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub fn into_effects(self) -> Vec<Effect> {
+        self.effects
+    }
+
+    pub fn ownership(&self) -> &Ownership {
+        self.ownership
+    }
+
+    /// Changes the port's ownership record. When this returns, the change would survive a kill.
+    pub fn update_ownership(&mut self, change: impl FnOnce(&mut Ownership)) {
+        let before = *self.ownership;
+        change(self.ownership);
+        debug_assert_eq!(self.ownership.port, before.port, "a record never changes its port");
+        if *self.ownership != before {
+            self.host.flows.guard.write(self.index, self.ownership);
+        }
+    }
+
+    pub fn is_me(&self, host: HostRef) -> bool {
+        self.host.me.is_some_and(|me| me.id == host.id)
+    }
+
+    /// `None` until the config has both this host and the port.
+    pub fn switchover(&self) -> Option<Switchover<'_>> {
+        let (me, version) = (self.host.me?.id, self.host.tenant?.version);
+        Some(Switchover { me, port: self.config?, version, ownership: self.ownership })
+    }
+
+    /// The port's SNAT ranges, in every state.
+    pub fn ranges(&self) -> impl Iterator<Item = &'a NatRange> + Clone + use<'a> {
+        self.config.and_then(|port| port.detail.as_ref()).into_iter().flat_map(|it| &it.ranges)
+    }
+
+    /// The SNAT range that the port keeps unused, for the time after a loss of state.
+    pub fn spare_range(&self) -> Option<Id> {
+        self.ranges().filter(|range| range.state == RangeState::Spare).map(|range| range.id).max()
+    }
+}

@@ -1,0 +1,123 @@
+//! What a packet leaves behind in conntrack. It is stored before the packet goes on, so that no peer
+//! ever sees a translation that a restart could forget.
+
+use meshgate_model::{HostRef, Id, ObjectRef, Version};
+use meshgate_wire::packet::{Fragment, Ipv4, protocol};
+
+use crate::{
+    DropReason,
+    conntrack::{Flow, FlowTable, Found, Millis, NatKind, PortIndex, Side},
+    pipeline::{CtState, Fragments},
+    ports::LocalPorts,
+    slab::Slot,
+};
+
+/// A packet that a local port has accepted.
+#[derive(Clone, Copy, Debug)]
+pub struct FlowUpdate {
+    pub port: ObjectRef,
+    pub port_index: PortIndex,
+    pub side: Side,
+    pub peer: Id,
+    pub ct_state: CtState,
+    /// The version of the config that allowed it.
+    pub version: Version,
+    /// The port is frozen, so its new host must be told if the flow changes.
+    pub copy_to: Option<HostRef>,
+    /// It came straight from a gateway.
+    pub is_from_gateway: bool,
+}
+
+impl FlowUpdate {
+    pub fn is_new(&self) -> bool {
+        matches!(self.ct_state, CtState::New(_))
+    }
+
+    /// Stores it. Returns the flow if that is new, has changed state, or has had its timer restarted.
+    pub fn commit(
+        &self,
+        packet: &Ipv4<&[u8]>,
+        flows: &mut FlowTable,
+        ports: &mut LocalPorts,
+        now: Millis,
+    ) -> Result<Option<Flow>, DropReason> {
+        match self.ct_state {
+            CtState::New(flow) => {
+                check_checksum(self.side, packet)?;
+                if flow.nat.is_some()
+                    && let Some(local) = ports.get_mut(self.port_index)
+                {
+                    local.mark_translated(flows);
+                }
+                flows.open_flow(&flow, now)?;
+                Ok(Some(flow))
+            }
+            CtState::Established(found) => {
+                let old = found.flow;
+                let mut flow = Flow { validated: old.validated.max(self.version), ..old };
+                let proto = flow.proto_after(self.side, packet.transport(), now);
+                if proto.differs_in_state(old.proto) {
+                    check_checksum(self.side, packet)?;
+                }
+                flow.see(proto, now);
+                flows.update(found, &flow);
+                Ok((proto != old.proto || flow.changed != old.changed).then_some(flow))
+            }
+            CtState::Untracked | CtState::Related(_) | CtState::Fragment(_) => Ok(None),
+        }
+    }
+
+    /// Lets the later fragments follow this first one, which is not yet translated.
+    pub fn remember_fragment(&self, packet: &Ipv4<&[u8]>, fragments: &mut Fragments, now: Millis) {
+        let meta = packet.meta();
+        let key = self.ct_state.flow().map_or(meta.key, |flow| flow.translated(self.side));
+        let address = if self.side == Side::Vm { key.source } else { key.destination };
+        fragments.remember((self.port_index, self.side), &meta, (self.peer, address), now);
+    }
+
+    /// Whether it came from the peer, and keeps its flow for longer than a gateway's record would.
+    pub fn outlasts_record(&self, now: Millis) -> bool {
+        match self.ct_state {
+            _ if self.side == Side::Vm => false,
+            CtState::New(flow) => flow.nat == Some(NatKind::Forward),
+            CtState::Established(Found { flow, .. }) => flow.is_due(flow.proto, now),
+            _ => false,
+        }
+    }
+
+    /// Whether it shows for the first time that the peer hears the VM. It left its flow `changed`.
+    pub fn is_first_answer(&self, changed: &Flow) -> bool {
+        let is_answered = |flow: &Flow| flow.proto.has_answered(Side::Peer);
+        matches!(&self.ct_state, CtState::Established(found) if !is_answered(&found.flow))
+            && is_answered(changed)
+    }
+}
+
+/// A flow that the config refuses stays for a while, so that it gets no second translation. Dropped
+/// datagrams do not renew it, or a steady sender would never be heard again.
+pub fn cut_flow(flows: &mut FlowTable, slot: Slot, side: Side, now: Millis) {
+    let found = flows.at(slot);
+    let (mut flow, mut proto) = (found.flow, found.flow.proto);
+    let is_tcp = flow.protocol() == protocol::TCP;
+    if is_tcp && side == Side::Vm || !proto.is_cut() {
+        proto.set_cut(true);
+        if is_tcp {
+            flow.see(proto, now);
+        }
+        flow.proto = proto;
+        flows.update(found, &flow);
+    }
+}
+
+/// The VM would silently drop a damaged packet, so such a packet must not change a flow.
+fn check_checksum(side: Side, packet: &Ipv4<&[u8]>) -> Result<(), DropReason> {
+    if side == Side::Peer && packet.has_bad_checksum() {
+        Err(DropReason::BadChecksum)
+    } else {
+        Ok(())
+    }
+}
+
+pub fn is_first_fragment(packet: &Ipv4<&[u8]>) -> bool {
+    matches!(packet.fragment(), Some(Fragment { offset: 0, .. }))
+}

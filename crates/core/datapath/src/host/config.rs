@@ -1,0 +1,111 @@
+//! The config that a host holds: the fleet, and each tenant that has a port here.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{HostId, ObjectRef, Secret, TenantId, Version};
+use meshgate_wire::{
+    stream::{Update, UpdateKind},
+    tunnel::{End, Header},
+};
+
+use super::Settings;
+use crate::{
+    conntrack::FlowTable,
+    tables::{Fleet, Hosts, Tenant},
+};
+
+/// An update was refused, and changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ApplyError {
+    /// It does not build on the version held, or would take it back.
+    #[error("an update does not build on version {held} of tenant {tenant}; resume the stream")]
+    Gap {
+        /// Whose.
+        tenant: TenantId,
+        /// The version held, or zero.
+        held: Version,
+    },
+}
+
+pub struct Config {
+    pub settings: Settings,
+    pub fleet: Fleet,
+    pub hosts: Hosts,
+    pub tenants: BTreeMap<TenantId, Box<Tenant>>,
+    /// It is known to be no older than any that this host held before it last rebooted.
+    pub is_current: bool,
+}
+
+impl Config {
+    pub fn new(settings: Settings) -> Self {
+        let (fleet, hosts, tenants) = Default::default();
+        Self { settings, fleet, hosts, tenants, is_current: true }
+    }
+
+    pub fn id(&self) -> Option<HostId> {
+        self.fleet.me.map(|me| me.id)
+    }
+
+    pub fn tenant(&self, id: TenantId) -> Option<&Tenant> {
+        self.tenants.get(&id).map(Box::as_ref)
+    }
+
+    /// The key that authenticates a tenant's tunnel packets, or the fleet's probes.
+    pub fn secret(&self, id: TenantId) -> Option<&Secret> {
+        match id {
+            TenantId::FLEET => self.fleet.secret.as_ref(),
+            id => self.tenant(id)?.secret.as_ref(),
+        }
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = (TenantId, Version)> + '_ {
+        let fleet = self.fleet.version.map(|version| (TenantId::FLEET, version));
+        let held = self.tenants.iter().filter(|(_, tenant)| !tenant.left);
+        fleet.into_iter().chain(held.map(|(&id, tenant)| (id, tenant.version)))
+    }
+
+    /// Whether this host has rebooted, and may have acted on newer config than it now holds.
+    pub fn is_unconfirmed(&self, flows: &FlowTable) -> bool {
+        !self.is_current && flows.guard.is_new()
+    }
+
+    /// Whether the sender of this header held a newer version than this host does.
+    pub fn is_behind(&self, header: &Header) -> bool {
+        self.tenant(header.tenant).is_none_or(|tenant| tenant.version < header.version)
+    }
+
+    pub fn check_order(&self, update: &Update<'_>) -> Result<(), ApplyError> {
+        let held = match update.tenant {
+            TenantId::FLEET => self.fleet.version,
+            id => self.tenant(id).filter(|tenant| !tenant.left).map(|tenant| tenant.version),
+        };
+        let follows = match update.kind {
+            UpdateKind::Snapshot => held <= Some(update.version),
+            UpdateKind::Delta(from) => held == Some(from) && from <= update.version,
+            UpdateKind::Leave => true,
+        };
+        let gap = ApplyError::Gap { tenant: update.tenant, held: held.unwrap_or_default() };
+        if follows { Ok(()) } else { Err(gap) }
+    }
+
+    /// Routes to a port's prepared binding from now on, if that has this generation.
+    pub fn follow_move(&mut self, port: ObjectRef, generation: u64) {
+        if let Some(tenant) = self.tenants.get_mut(&port.tenant) {
+            tenant.ports.follow_move(port.id, generation);
+        }
+    }
+
+    /// A VM's packet shows where it runs, perhaps before this host's config does.
+    pub fn learn_location(&mut self, header: &Header) {
+        let End { port, generation } = header.source;
+        let Some(tenant) = self.tenants.get_mut(&header.tenant) else { return };
+        tenant.ports.follow_move(port, generation);
+        // The UDP source is not authenticated, so the address has to come from config.
+        if tenant.version < header.version
+            && tenant.ports.get(port).is_some_and(|known| known.generation() < generation)
+            && let Some(host) = self.hosts.slot_of(header.sender)
+        {
+            tenant.ports.place(port, host, generation);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The stage for a state message from another agent. Most become an event for the port that it names.
+
+use meshgate_model::ObjectRef;
+use meshgate_wire::{stream::Wanted, tunnel::Header};
+
+use super::{
+    verdict::{SideEffect, Verdict},
+    view::HostView,
+};
+use crate::{DropReason, migration::Message, ports::Event};
+
+pub fn decide(
+    host: &HostView,
+    header: &Header,
+    payload: &[u8],
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    let Some(message) = Message::decode(payload) else { return DropReason::MalformedTunnel.into() };
+    let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
+    let index = host.ports.index_of(id);
+    let for_port = |event| index.map(|index| SideEffect::Port(index, event));
+    let effect = match message {
+        Message::Pull(pull) => {
+            may_answer_pull(host, id, header).then_some(SideEffect::Pull(id, pull, header.version))
+        }
+        Message::Chunk(chunk) => for_port(Event::Chunk(header.sender, chunk)),
+        Message::Done { generation } => for_port(Event::Done(generation)),
+        Message::PostFreezeUpdate(record) => {
+            index.and_then(|index| for_port(Event::PostFreezeUpdate(record.flow(index, host.now))))
+        }
+        Message::InFlightPacket(frame) => Some(SideEffect::Relayed(id, frame)),
+        Message::Moved { generation } => {
+            effects.push(SideEffect::FollowMove(id, generation));
+            for_port(Event::Moved(generation))
+        }
+        Message::Report(report) => for_port(Event::Report(header.sender, report)),
+        Message::Behind if host.config.is_behind(header) => {
+            Some(SideEffect::Want(id.tenant, Wanted::Version(header.version)))
+        }
+        Message::Behind | Message::Query(_) | Message::Renew(_) => None,
+    };
+    if let Some(effect) = effect {
+        effects.push(effect);
+    }
+    Verdict::Local(None)
+}
+
+/// An asker takes "I have no flows" as proof that the VM never ran here. A host that cannot be sure of
+/// that must stay silent.
+fn may_answer_pull(host: &HostView, id: ObjectRef, header: &Header) -> bool {
+    // Config from before a reboot may not show a binding that did run here.
+    let may_have_forgotten =
+        host.config.is_unconfirmed(host.flows) && host.config.is_behind(header);
+    // A deleted port's flows are gone, although the asker does not know of the deletion yet.
+    let is_deleted = host.config.tenant(id.tenant).is_some_and(|tenant| {
+        !tenant.left && tenant.version > header.version && tenant.ports.get(id.id).is_none()
+    });
+    !may_have_forgotten && !is_deleted
+}

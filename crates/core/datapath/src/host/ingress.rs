@@ -1,0 +1,180 @@
+//! The stage for a frame that is addressed to a port: from another agent, or from a VM on this host.
+
+use std::net::SocketAddr;
+
+use meshgate_model::{Binding, HostRef, ObjectRef};
+use meshgate_wire::{
+    packet::Ipv4,
+    stream::Wanted,
+    tunnel::{End, Header},
+};
+
+use super::{
+    commit::FlowUpdate,
+    output::Hint,
+    queue::Wait,
+    services,
+    verdict::{Action, SideEffect, Target, Verdict},
+    view::{Frame, HostView},
+};
+use crate::{
+    Counter, DropReason,
+    conntrack::Side,
+    migration::{Message, Switchover},
+    pipeline::{FollowUp, Rejection},
+    ports::{LocalPort, Phase},
+};
+
+pub fn decide(
+    host: &HostView,
+    header: &Header,
+    from: SocketAddr,
+    frame: &Frame,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    let id = ObjectRef { tenant: header.tenant, id: header.destination.port };
+    // A sender that names a later generation knows of a move that this host has missed.
+    let named = header.destination.generation;
+    let is_named = |local: &LocalPort| {
+        named <= local.ownership().holds
+            || host.switchover(local).is_some_and(|it| it.is_rollback(named))
+    };
+    match host.ports.find(id) {
+        Some(local) if local.phase() == Phase::Importing => {
+            Verdict::Defer(Wait::Migration, id, DropReason::NotHere)
+        }
+        Some(local) if local.phase() == Phase::Active && is_named(local) => match frame.packet() {
+            Some(packet) => deliver(host, local, header, packet, effects),
+            None => DropReason::Malformed.into(),
+        },
+        _ => redirect(host, id, header, from, effects),
+    }
+}
+
+fn deliver(
+    host: &HostView,
+    local: &LocalPort,
+    header: &Header,
+    packet: Ipv4<&[u8]>,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    let (port, peer) = (local.id(), header.source.port);
+    let is_from_outside = header.source == End::OUTSIDE;
+    let is_known =
+        || host.config.tenant(port.tenant).is_some_and(|it| it.ports.get(peer).is_some());
+    if !is_from_outside && !is_known() {
+        if !host.config.is_behind(header) {
+            return DropReason::UnknownSource.into();
+        }
+        // The VM's answer will need that port, whatever becomes of this packet.
+        effects.push(SideEffect::Want(port.tenant, Wanted::Version(header.version)));
+    }
+    let view = host.of_port(local).map_err(Rejection::from);
+    match view.and_then(|view| Ok((view.ingress(peer, &packet.meta())?, view.tenant.version))) {
+        Ok((plan, version)) => {
+            let update = FlowUpdate {
+                port,
+                port_index: local.index(),
+                side: Side::Peer,
+                peer,
+                ct_state: plan.ct_state,
+                version,
+                copy_to: None,
+                is_from_gateway: is_from_outside && !header.forwarded,
+            };
+            if update.is_new() {
+                effects.push(SideEffect::PolicyUsed(port.tenant));
+            }
+            Verdict::Forward(Action {
+                flow: Some((update, plan.rewrite())),
+                target: Target::Vm(port),
+            })
+        }
+        Err(rejection) => {
+            effects.push(SideEffect::PolicyUsed(port.tenant));
+            reject(host, local, header, packet, rejection, effects)
+        }
+    }
+}
+
+fn reject(
+    host: &HostView,
+    local: &LocalPort,
+    header: &Header,
+    packet: Ipv4<&[u8]>,
+    Rejection { reason, follow_up }: Rejection,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    match follow_up {
+        FollowUp::Report(from, error) => {
+            let report = services::icmp_error_for_outside(from, error, packet);
+            if let Some((report, sender)) = report.zip(host.config.id()) {
+                let (source, destination) = (local.end(), End::OUTSIDE);
+                let header = Header { source, destination, sender, forwarded: false, ..*header };
+                effects.push(SideEffect::ReportOutside(header, report));
+            }
+        }
+        // Newer rules, routes and addresses of a local port are on their way without being asked for.
+        _ if reason == DropReason::OrphanFragment || host.config.is_behind(header) => {
+            return Verdict::Defer(Wait::Config, local.id(), reason);
+        }
+        FollowUp::Cut(slot) => effects.push(SideEffect::CutFlow(slot, Side::Peer)),
+        _ => {}
+    }
+    Verdict::Drop(reason)
+}
+
+/// The port is not active here under the generation that the sender named. A packet is sent on at
+/// most once, only to a newer binding, and never back to its sender. So it cannot loop.
+fn redirect(
+    host: &HostView,
+    id: ObjectRef,
+    header: &Header,
+    from: SocketAddr,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    let Some(me) = host.config.id() else { return DropReason::NotHere.into() };
+    let sender = HostRef { id: header.sender, tunnel: from };
+    let is_later = |it: &Binding| it.generation > header.destination.generation && it.host.id != me;
+    let Some(later) = host.location(id).filter(is_later) else {
+        return await_or_drop(host, id, header, sender, effects);
+    };
+    // No config will tell the sender of a move that the store has yet to record.
+    let switchover = host.ports.find(id).and_then(|local| host.switchover(local));
+    let is_unrecorded = switchover.and_then(Switchover::pending) == Some(later);
+    if is_unrecorded && !header.forwarded && sender.id != me {
+        let message = Message::Moved { generation: later.generation };
+        effects.push(SideEffect::Hint(Hint::Moved(sender.id, id), sender, id, message));
+    }
+    if header.forwarded || later.host.id == sender.id {
+        return DropReason::AlreadyForwarded.into();
+    }
+    // A frame from a VM on this host has yet to cross a tunnel.
+    let forwarded = sender.id != me;
+    if forwarded {
+        effects.push(SideEffect::Count(Counter::Redirected));
+    }
+    let destination = End { port: id.id, generation: later.generation };
+    let header = Header { forwarded, destination, sender: me, ..*header };
+    Verdict::Forward(Action { flow: None, target: Target::Host(later.host, header) })
+}
+
+/// This host knows no better place for the port. Either it or the sender is behind.
+fn await_or_drop(
+    host: &HostView,
+    id: ObjectRef,
+    header: &Header,
+    sender: HostRef,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    if header.forwarded || host.config.is_behind(header) {
+        effects.push(SideEffect::Want(id.tenant, Wanted::Version(header.version)));
+        return Verdict::Defer(Wait::Migration, id, DropReason::NotHere);
+    }
+    let is_ahead = host.config.tenant(id.tenant).is_some_and(|it| it.version > header.version);
+    if is_ahead && header.source != End::OUTSIDE {
+        let hint = Hint::Behind(sender.id, id.tenant);
+        effects.push(SideEffect::Hint(hint, sender, id, Message::Behind));
+    }
+    DropReason::NotHere.into()
+}

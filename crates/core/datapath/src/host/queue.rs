@@ -1,0 +1,207 @@
+//! A host's two queues of packets.
+//!
+//! The *pending* queue holds packets that wait for something. No timer runs for them: whatever they
+//! wait for moves them to the *work* queue, and the first event after their deadline drops them.
+//! The work queue is emptied before the host returns to its caller.
+
+use std::net::SocketAddr;
+
+use meshgate_model::{ObjectRef, TenantId};
+use meshgate_wire::tunnel::Header;
+
+use crate::{
+    DropCounts, DropReason,
+    conntrack::Millis,
+    pending::{Limits, Pending, Waiting},
+};
+
+const MAX_PENDING_BYTES: usize = 4 << 20;
+
+/// All the pending packets may be retried at once, and each may be split into fragments.
+const MAX_WORK_BYTES: usize = 2 * MAX_PENDING_BYTES;
+
+/// The stage at which a packet goes in.
+#[derive(Clone, Copy, Debug)]
+pub enum Entry {
+    /// A frame from a VM, or `relayed` for it by its old host.
+    Vm { port: ObjectRef, relayed: bool },
+    /// A datagram that has not been authenticated.
+    Tunnel { from: SocketAddr },
+    /// A frame for a port, from an authenticated agent or from a VM on this host.
+    Port { header: Header, from: SocketAddr },
+}
+
+/// What a packet waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wait {
+    /// Config, or its first fragment.
+    Config,
+    /// Its port's activation and flows.
+    Migration,
+    /// A gateway's answer to a probe or a query.
+    Gateway,
+}
+
+impl Wait {
+    /// Counted from when the packet first came to this host.
+    fn timeout(self) -> Millis {
+        match self {
+            // A guest's TCP sends it again after about this long.
+            Self::Config => 200,
+            // An import waits 500 ms for a silent host.
+            Self::Migration => 700,
+            // This wait may follow one of the others.
+            Self::Gateway => 900,
+        }
+    }
+
+    /// Most of the room is kept for migrations, which carry established connections.
+    fn limits(self) -> Limits {
+        let (bytes, packets_per_key) = match self {
+            Self::Config => (MAX_PENDING_BYTES / 4, 256),
+            Self::Migration => (MAX_PENDING_BYTES, 4_096),
+            Self::Gateway => (MAX_PENDING_BYTES / 4, 4_096),
+        };
+        Limits { bytes, packets: usize::MAX, packets_per_key }
+    }
+}
+
+#[derive(Debug)]
+pub struct Work {
+    pub entry: Entry,
+    pub bytes: Vec<u8>,
+    /// When it first came to this host.
+    pub came: Millis,
+}
+
+type Key = (Wait, ObjectRef);
+
+#[derive(Debug, Default)]
+pub struct Queues {
+    pending: Pending<Key, (Entry, Millis)>,
+    /// What was queued since the last [`pop`](Self::pop), oldest first.
+    fresh: Vec<Work>,
+    /// The rest of the work, with the next at the end.
+    backlog: Vec<Work>,
+    work_bytes: usize,
+}
+
+impl Queues {
+    pub fn has_room(&self, wait: Wait, port: ObjectRef) -> bool {
+        self.pending.has_room((wait, port), wait.limits())
+    }
+
+    /// Ask [`has_room`](Self::has_room) first.
+    pub fn defer(&mut self, work: Work, wait: Wait, port: ObjectRef, reason: DropReason) {
+        let Work { entry, bytes, came } = work;
+        let (key, context, deadline) = ((wait, port), (entry, came), came + wait.timeout());
+        self.pending.push(Waiting { key, context, bytes, deadline, reason });
+    }
+
+    pub fn expire(&mut self, now: Millis, drops: &mut DropCounts) {
+        self.pending.expire(now, drops);
+    }
+
+    /// Drops the pending frames that a VM has sent.
+    pub fn discard_from_vm(&mut self, id: ObjectRef, drops: &mut DropCounts) {
+        for packet in
+            self.pending.take(|it| matches!(it.context.0, Entry::Vm { port, .. } if port == id))
+        {
+            drops.count(packet.reason);
+        }
+    }
+
+    /// The reasons of the packets whose time is up, but that no event has come by to drop.
+    pub fn overdue(&self, now: Millis) -> impl Iterator<Item = DropReason> {
+        self.pending.overdue(now)
+    }
+
+    pub fn pending_len(&self) -> usize {
+        self.pending.len()
+    }
+
+    /// Retries what waits on a tenant's config. Everything depends on the fleet's.
+    pub fn retry_tenant(&mut self, tenant: TenantId) {
+        self.retry(|Waiting { key: (_, port), context: (entry, _), .. }| {
+            let may_be_anyones = matches!(entry, Entry::Tunnel { .. });
+            tenant == TenantId::FLEET || may_be_anyones || port.tenant == tenant
+        });
+    }
+
+    pub fn retry_port(&mut self, port: ObjectRef) {
+        self.retry(|packet| packet.key.1 == port);
+    }
+
+    pub fn retry_fragments(&mut self, port: ObjectRef) {
+        self.retry(|packet| packet.key.1 == port && packet.reason == DropReason::OrphanFragment);
+    }
+
+    pub fn retry_waiting_for(&mut self, wait: Wait) {
+        self.retry(|packet| packet.key.0 == wait);
+    }
+
+    /// Adds a packet that was not pending to the work queue.
+    pub fn push(&mut self, work: Work) -> Result<(), DropReason> {
+        if self.work_bytes >= MAX_WORK_BYTES {
+            return Err(DropReason::HoldFull);
+        }
+        self.work_bytes += work.bytes.len();
+        self.fresh.push(work);
+        Ok(())
+    }
+
+    /// The next packet to process. What one packet has queued goes before the packets behind it, so
+    /// that a flow stays in order.
+    pub fn pop(&mut self) -> Option<Work> {
+        if !self.fresh.is_empty() {
+            self.backlog.extend(std::mem::take(&mut self.fresh).into_iter().rev());
+        }
+        let work = self.backlog.pop()?;
+        self.work_bytes -= work.bytes.len();
+        if self.backlog.is_empty() {
+            self.backlog = Vec::new();
+        }
+        Some(work)
+    }
+
+    fn retry(&mut self, wanted: impl Fn(&Waiting<Key, (Entry, Millis)>) -> bool) {
+        for Waiting { context: (entry, came), bytes, .. } in self.pending.take(wanted) {
+            self.work_bytes += bytes.len();
+            self.fresh.push(Work { entry, bytes, came });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn work(bytes: &[u8]) -> Work {
+        let entry = Entry::Vm { port: ObjectRef::default(), relayed: false };
+        Work { entry, bytes: bytes.to_vec(), came: 0 }
+    }
+
+    #[test]
+    fn what_a_packet_queues_goes_before_the_packets_behind_it() {
+        let (mut queues, port) = (Queues::default(), ObjectRef::default());
+        for name in [b"a", b"d"] {
+            queues.defer(work(name), Wait::Migration, port, DropReason::NotHere);
+        }
+        assert!(queues.pop().is_none(), "pending packets are not work");
+        queues.retry_port(port);
+        let mut order = queues.pop().unwrap().bytes;
+        queues.push(work(b"b")).unwrap();
+        queues.push(work(b"c")).unwrap();
+        order.extend(std::iter::from_fn(|| queues.pop()).flat_map(|work| work.bytes));
+        assert_eq!(order, b"abcd");
+    }
+
+    #[test]
+    fn the_work_queue_is_bounded() {
+        let mut queues = Queues::default();
+        queues.push(work(&vec![0; MAX_WORK_BYTES])).unwrap();
+        assert_eq!(queues.push(work(b"a")), Err(DropReason::HoldFull));
+        queues.pop();
+        assert_eq!(queues.push(work(b"a")), Ok(()));
+    }
+}

@@ -1,0 +1,71 @@
+//! The first step for a datagram from another agent: who sent it, and is it the first copy?
+//!
+//! Unlike the stages after it, this one keeps state: the replay window, and what every authentic
+//! packet shows about its sender.
+
+use std::net::SocketAddr;
+
+use meshgate_model::{ObjectRef, TenantId};
+use meshgate_wire::{
+    stream::Wanted,
+    tunnel::{End, Header, Kind, Peers, Sealed},
+};
+
+use super::{
+    config::Config,
+    gateways::Gateways,
+    queue::Wait,
+    verdict::{SideEffect, Verdict},
+};
+use crate::{DropReason, Sink, conntrack::Millis};
+
+pub fn authenticate(
+    config: &Config,
+    peers: &mut Peers,
+    from: SocketAddr,
+    datagram: &[u8],
+    sink: &mut dyn Sink,
+) -> Result<Header, DropReason> {
+    let sealed = Sealed::parse(datagram).map_err(|_| DropReason::MalformedTunnel)?;
+    let secret = config.secret(sealed.claimed().tenant);
+    let (secret, me) = secret.zip(config.id()).ok_or(DropReason::UnknownTenant)?;
+    let header = sealed.verify(secret, me).map_err(|_| DropReason::Forged)?;
+    let reply = |resync: Header| sink.tunnel(from, &resync.seal(secret, header.sender, &[]), &[]);
+    let is_first_copy = peers.accept(&header, me, reply);
+    if is_first_copy { Ok(header) } else { Err(DropReason::Replayed) }
+}
+
+/// The verdict on a datagram that was not authenticated, for `reason`.
+pub fn reject(
+    config: &Config,
+    reason: DropReason,
+    datagram: &[u8],
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    if reason != DropReason::UnknownTenant {
+        return Verdict::Drop(reason);
+    }
+    // A VM may have come and gone before this host got its tenant. Its next host needs an answer.
+    if let Ok(sealed) = Sealed::parse(datagram)
+        && sealed.claimed().kind == Kind::State
+        && config.secret(sealed.claimed().tenant).is_none()
+    {
+        effects.push(SideEffect::Want(sealed.claimed().tenant, Wanted::Tenant));
+    }
+    // Anyone could have sent it, so all such datagrams share the allowance of one port.
+    Verdict::Defer(Wait::Config, ObjectRef::default(), reason)
+}
+
+/// An authentic packet shows how its gateway is, or where its VM now runs.
+pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now: Millis) {
+    let is_withdrawn = header.marks & Header::WITHDRAWN != 0;
+    match header.kind {
+        Kind::ProbeReply if is_withdrawn => gateways.withdrawn(header.sender, now),
+        Kind::ProbeReply => gateways.replied(header.sender, now),
+        Kind::Data if header.forwarded || header.tenant == TenantId::FLEET => {}
+        Kind::Data if header.source != End::OUTSIDE => config.learn_location(header),
+        Kind::Data if is_withdrawn => gateways.withdrawn(header.sender, now),
+        Kind::Data => gateways.heard(header.sender, now),
+        Kind::State | Kind::Probe | Kind::Resync => {}
+    }
+}

@@ -1,0 +1,99 @@
+//! What a stage decides about a packet. All of it is plain data, which the worker carries out.
+
+use meshgate_model::{HostRef, ObjectRef, TenantId, Version};
+use meshgate_wire::{stream::Wanted, tunnel::Header};
+use smallvec::SmallVec;
+
+use super::{
+    commit::FlowUpdate,
+    gateways::Expectation,
+    output::Hint,
+    queue::{Entry, Wait},
+};
+use crate::{
+    Counter, DropReason,
+    conntrack::{PortIndex, Side},
+    migration::{Message, Pull},
+    pipeline::Rewrite,
+    ports::Event,
+    slab::Slot,
+};
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "it is carried out at once, and never stored")]
+pub enum Verdict {
+    Forward(Action),
+    /// This host was its destination, and may have a reply.
+    Local(Option<Reply>),
+    /// It waits in the pending queue, on the account of this port. If that takes too long, it is
+    /// dropped for this reason.
+    Defer(Wait, ObjectRef, DropReason),
+    Drop(DropReason),
+    /// Once the side effects are applied, it is decided again at `entry`, without its first `skip` bytes.
+    Recirculate {
+        entry: Entry,
+        skip: usize,
+    },
+}
+
+impl From<DropReason> for Verdict {
+    fn from(reason: DropReason) -> Self {
+        Self::Drop(reason)
+    }
+}
+
+#[derive(Debug)]
+pub struct Action {
+    /// What to store in conntrack before the packet leaves, and how to rewrite it. `None` for a frame
+    /// that is passed to another host as it is.
+    pub flow: Option<(FlowUpdate, Rewrite)>,
+    pub target: Target,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Target {
+    /// The device of a local VM.
+    Vm(ObjectRef),
+    /// The host of the destination port, which may be this one.
+    Host(HostRef, Header),
+    /// Whichever gateway is best when the packet leaves.
+    Gateway(Header, Expectation),
+    /// The new host of the frozen port that sent it, which will treat it as its own VM's.
+    Successor(HostRef, ObjectRef),
+}
+
+/// A frame that this host has made for one of its VMs. An ARP reply needs no allocation.
+#[derive(Debug)]
+pub struct Reply {
+    pub port: ObjectRef,
+    pub frame: SmallVec<[u8; 48]>,
+}
+
+/// What else follows from a packet. It is applied before the verdict, in order.
+#[derive(Debug)]
+pub enum SideEffect {
+    /// For a local port's state machine.
+    Port(PortIndex, Event),
+    /// Another host that holds this version asks for a port's flows. The port may not be local yet.
+    Pull(ObjectRef, Pull, Version),
+    /// The prepared move of this generation has happened.
+    FollowMove(ObjectRef, u64),
+    /// Puts a frame that a port's old host has relayed on the work queue.
+    Relayed(ObjectRef, Vec<u8>),
+    /// Asks the relay to send this part of a tenant's config first.
+    Want(TenantId, Wanted),
+    /// Sends another agent a message about a port, unless the same hint was sent a moment ago.
+    Hint(Hint, HostRef, ObjectRef, Message),
+    /// The tenant's rules and routes have just decided on a new connection, for it or against.
+    PolicyUsed(TenantId),
+    /// The config refuses a packet that this side sent in a known flow.
+    CutFlow(Slot, Side),
+    RemoveFlow(Slot),
+    /// An ICMP error for a local VM.
+    ReportToVm(Reply),
+    /// An ICMP error for the outside, with its tunnel header.
+    ReportOutside(Header, Vec<u8>),
+    /// Probes the gateway in use, unless that is under way.
+    CheckGateway,
+    Count(Counter),
+}

@@ -1,0 +1,89 @@
+//! All that a stage may read: the host's tables, and the frame.
+
+use meshgate_model::{Binding, ObjectRef};
+use meshgate_wire::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4};
+
+use super::{config::Config, gateways::Gateways, queue::Queues};
+use crate::{
+    DropReason,
+    conntrack::{FlowTable, Millis},
+    migration::Switchover,
+    pipeline::{Fragments, View},
+    ports::{LocalPort, LocalPorts},
+};
+
+/// A host at one instant.
+#[derive(Clone, Copy)]
+pub struct HostView<'a> {
+    pub config: &'a Config,
+    pub ports: &'a LocalPorts,
+    pub flows: &'a FlowTable,
+    pub fragments: &'a Fragments,
+    pub gateways: &'a Gateways,
+    pub queues: &'a Queues,
+    pub now: Millis,
+}
+
+impl<'a> HostView<'a> {
+    /// What the pipeline reads of a port that is up.
+    pub fn of_port(&self, local: &'a LocalPort) -> Result<View<'a>, DropReason> {
+        let ObjectRef { tenant, id } = local.id();
+        let tenant = self.config.tenant(tenant).ok_or(DropReason::UnknownTenant)?;
+        if !tenant.unreadable.is_empty() {
+            return Err(DropReason::UnreadableConfig);
+        }
+        let port = local.config.as_ref().ok_or(DropReason::NotHere)?;
+        if !port.up || tenant.mtu(port.network).is_none() {
+            return Err(DropReason::AdminDown);
+        }
+        let Self { flows, fragments, now, .. } = *self;
+        let (port_index, pool, port_order) = (local.index(), local.snat_pool(), local.snat_order());
+        Ok(View { tenant, port, id, port_index, pool, port_order, flows, fragments, now })
+    }
+
+    /// `None` until the config has both this host and the port.
+    pub fn switchover(&self, local: &'a LocalPort) -> Option<Switchover<'a>> {
+        let (me, version) = (self.config.id()?, self.config.tenant(local.id().tenant)?.version);
+        Some(Switchover { me, port: local.config.as_ref()?, version, ownership: local.ownership() })
+    }
+
+    /// A port's newest binding, whether the config or a freeze has shown it.
+    pub fn location(&self, id: ObjectRef) -> Option<Binding> {
+        let port = self.config.tenant(id.tenant).and_then(|tenant| tenant.ports.get(id.id));
+        let configured = port.and_then(|port| port.binding(&self.config.hosts));
+        let frozen_for = self.ports.find(id).and_then(|port| port.ownership().frozen_for());
+        configured.into_iter().chain(frozen_for).max_by_key(|binding| binding.generation)
+    }
+}
+
+/// An Ethernet frame. It is parsed once, for both the stage and the rewrite.
+#[derive(Default)]
+pub struct Frame<'a> {
+    /// `None` if the frame is too short.
+    pub link: Option<Ethernet>,
+    /// `None` if it carries another protocol, or is malformed.
+    pub ipv4: Option<Ipv4<&'a mut [u8]>>,
+    other: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(bytes: &'a mut [u8]) -> Self {
+        let Ok(link) = Ethernet::parse(bytes) else { return Self::default() };
+        let payload = &mut bytes[ETHERNET_BYTES..];
+        match link.ether_type {
+            EtherType::IPV4 => {
+                Self { link: Some(link), ipv4: Ipv4::parse(payload).ok(), other: &[] }
+            }
+            _ => Self { link: Some(link), ipv4: None, other: payload },
+        }
+    }
+
+    pub fn packet(&self) -> Option<Ipv4<&[u8]>> {
+        self.ipv4.as_ref().map(Ipv4::view)
+    }
+
+    /// What follows the Ethernet header. Empty for malformed IPv4.
+    pub fn payload(&self) -> &[u8] {
+        self.ipv4.as_ref().map_or(self.other, Ipv4::bytes)
+    }
+}

@@ -1,0 +1,434 @@
+//! The loop that asks a stage for a verdict on each packet, and carries it out.
+//!
+//! This file decides nothing. Each method calls only methods that come after it.
+
+use std::mem;
+
+use meshgate_model::{ObjectRef, TenantId, Version};
+use meshgate_wire::{
+    packet::{ETHERNET_BYTES, Ipv4},
+    stream::Wanted,
+    tunnel::{HEADER_BYTES, Kind, Peers},
+};
+
+use super::{
+    commit::{FlowUpdate, cut_flow, is_first_fragment},
+    config::Config,
+    control, egress,
+    gateways::{Expectation, Gateways},
+    ingress,
+    output::Output,
+    queue::{Entry, Queues, Wait, Work},
+    tunnel,
+    verdict::{Action, Reply, SideEffect, Target, Verdict},
+    view::{Frame, HostView},
+};
+use crate::{
+    Counter, DropReason, Sink,
+    conntrack::{FlowTable, Millis, NatKind, Ownership, PortIndex},
+    effects::{Effect, HostParts, Nonces},
+    migration::{self, Message, Pull, Record},
+    pipeline::Fragments,
+    ports::{Event, LocalPort, LocalPorts},
+    recovery::Translation,
+};
+
+/// More than any packet needs: its sender's egress twice, and then a local port's ingress.
+const MAX_PASSES: usize = 4;
+
+/// All the hosts of a tenant this small hear of an edit at once, so none need ask to go first.
+const SMALL_TENANT_PORTS: usize = 32;
+
+pub struct Worker {
+    pub config: Config,
+    pub ports: LocalPorts,
+    pub flows: FlowTable,
+    pub queues: Queues,
+    pub gateways: Gateways,
+    pub output: Output,
+    pub nonces: Nonces,
+    pub now: Millis,
+    fragments: Fragments,
+    /// No port needs to be reconciled before this.
+    ports_due: Millis,
+    /// Empty between packets. It is kept so that a packet needs no allocation.
+    side_effects: Vec<SideEffect>,
+}
+
+/// Where a packet goes in again, and which of its bytes.
+type Again = Option<(Entry, std::ops::Range<usize>)>;
+
+impl Worker {
+    pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Millis) -> Self {
+        Self {
+            config,
+            ports: LocalPorts::restore(&flows, seed),
+            flows,
+            queues: Queues::default(),
+            gateways: Gateways::new(seed),
+            output: Output::new(peers),
+            nonces: Nonces::new(seed),
+            now,
+            fragments: Fragments::default(),
+            ports_due: now,
+            side_effects: Vec::new(),
+        }
+    }
+
+    pub fn set_time(&mut self, now: Millis) {
+        self.now = self.now.max(now);
+        self.queues.expire(self.now, &mut self.output.stats.drops);
+    }
+
+    /// When [`on_timer`](Self::on_timer) has something to do.
+    pub fn due(&self) -> Millis {
+        self.ports_due.min(self.gateways.due())
+    }
+
+    pub fn on_timer(&mut self, sink: &mut dyn Sink) {
+        if self.now >= self.ports_due {
+            self.reconcile_all(sink);
+        }
+        self.end_gateway_check(sink);
+        for gateway in self.gateways.take_due_probes(self.now) {
+            self.output.probe(&self.config, gateway, sink);
+        }
+    }
+
+    pub fn reconcile_all(&mut self, sink: &mut dyn Sink) {
+        self.ports_due = Millis::MAX;
+        for index in self.ports.iter().map(LocalPort::index).collect::<Vec<_>>() {
+            self.port_event(index, Event::Reconcile, sink);
+            self.drain(sink);
+        }
+    }
+
+    /// Retries the packets that have waited for a check of the gateway, if that is over.
+    pub fn end_gateway_check(&mut self, sink: &mut dyn Sink) {
+        if self.gateways.is_check_over(self.now) {
+            self.gateways.end_check(self.now);
+            self.queues.retry_waiting_for(Wait::Gateway);
+            self.drain(sink);
+        }
+    }
+
+    /// Processes a packet that has just come, and then all the work that it causes.
+    pub fn run(&mut self, entry: Entry, bytes: &mut [u8], sink: &mut dyn Sink) {
+        self.process(entry, bytes, self.now, sink);
+        self.drain(sink);
+    }
+
+    /// Empties the work queue.
+    pub fn drain(&mut self, sink: &mut dyn Sink) {
+        while let Some(Work { entry, mut bytes, came }) = self.queues.pop() {
+            self.process(entry, &mut bytes, came, sink);
+        }
+    }
+
+    fn process(
+        &mut self,
+        mut entry: Entry,
+        mut bytes: &mut [u8],
+        mut came: Millis,
+        sink: &mut dyn Sink,
+    ) {
+        for _ in 0..MAX_PASSES {
+            match self.pass(entry, bytes, came, sink) {
+                Ok(Some((next, range))) => {
+                    if let (Entry::Vm { .. }, Entry::Port { .. }) = (entry, next) {
+                        // Its wait at the receiving port starts now, as it would on another host.
+                        came = self.now;
+                    }
+                    (entry, bytes) = (next, &mut bytes[range]);
+                }
+                Ok(None) => return,
+                Err(reason) => return self.output.stats.drops.count(reason),
+            }
+        }
+        debug_assert!(false, "a packet is recirculated without end, at {entry:?}");
+        self.output.stats.drops.count(DropReason::TtlExpired);
+    }
+
+    /// One stage, and its verdict.
+    fn pass(
+        &mut self,
+        entry: Entry,
+        bytes: &mut [u8],
+        came: Millis,
+        sink: &mut dyn Sink,
+    ) -> Result<Again, DropReason> {
+        let (mut effects, mut length) = (mem::take(&mut self.side_effects), bytes.len());
+        let mut frame = Frame::default();
+        let verdict = match entry {
+            Entry::Vm { port, relayed } => {
+                frame = Frame::parse(bytes);
+                let index = self.ports.index_of(port);
+                if let Some(local) = index.and_then(|it| self.ports.get(it)).filter(|_| !relayed) {
+                    egress::observe(&self.view(), local, &frame, came, &mut effects);
+                    self.apply_side_effects(&mut effects, sink);
+                }
+                let local = index.and_then(|index| self.ports.get(index));
+                egress::decide(&self.view(), port, local, relayed, &frame, &mut effects)
+            }
+            Entry::Port { header, from } => {
+                frame = Frame::parse(bytes);
+                ingress::decide(&self.view(), &header, from, &frame, &mut effects)
+            }
+            Entry::Tunnel { from } => self.decapsulate(from, bytes, &mut effects, sink),
+        };
+        self.apply_side_effects(&mut effects, sink);
+        self.side_effects = effects;
+
+        match verdict {
+            Verdict::Forward(Action { ref flow, target }) => {
+                let target = self.choose_gateway(target)?;
+                let Some((update, rewrite)) = flow else {
+                    return Ok(self.emit(target, bytes, sink));
+                };
+                let mut packet = frame.ipv4.ok_or(DropReason::Malformed)?;
+                self.commit(update, &packet.view(), sink)?;
+                rewrite.translate(&mut packet, update.side);
+                length = ETHERNET_BYTES + packet.bytes().len();
+                let mut again = None;
+                rewrite.emit(&mut bytes[..length], |piece| match self.emit(target, piece, sink) {
+                    Some((entry, _)) if piece.len() < length => self.enqueue(entry, piece.to_vec()),
+                    whole => again = whole,
+                });
+                Ok(again)
+            }
+            Verdict::Local(Some(Reply { port, ref frame })) => {
+                self.output.deliver(port, frame, sink);
+                Ok(None)
+            }
+            Verdict::Local(None) => Ok(None),
+            Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
+                if came == self.now && wait != Wait::Gateway {
+                    self.output.stats.count(Counter::Held);
+                }
+                self.queues.defer(Work { entry, bytes: bytes.to_vec(), came }, wait, port, reason);
+                Ok(None)
+            }
+            Verdict::Defer(Wait::Migration, ..) => Err(DropReason::HoldFull),
+            Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => Err(reason),
+            Verdict::Recirculate { entry, skip } => Ok(Some((entry, skip..length))),
+        }
+    }
+
+    fn decapsulate(
+        &mut self,
+        from: std::net::SocketAddr,
+        datagram: &[u8],
+        effects: &mut Vec<SideEffect>,
+        sink: &mut dyn Sink,
+    ) -> Verdict {
+        let peers = &mut self.output.peers;
+        let header = match tunnel::authenticate(&self.config, peers, from, datagram, sink) {
+            Ok(header) => header,
+            Err(reason) => return tunnel::reject(&self.config, reason, datagram, effects),
+        };
+        tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
+        match header.kind {
+            Kind::ProbeReply | Kind::Resync => Verdict::Local(None),
+            _ if header.tenant == TenantId::FLEET => DropReason::Unsupported.into(),
+            Kind::Data => {
+                Verdict::Recirculate { entry: Entry::Port { header, from }, skip: HEADER_BYTES }
+            }
+            Kind::State => {
+                control::decide(&self.view(), &header, &datagram[HEADER_BYTES..], effects)
+            }
+            Kind::Probe => DropReason::Unsupported.into(),
+        }
+    }
+
+    #[inline]
+    fn apply_side_effects(&mut self, effects: &mut Vec<SideEffect>, sink: &mut dyn Sink) {
+        if effects.is_empty() {
+            return;
+        }
+        for effect in effects.drain(..) {
+            self.apply_side_effect(effect, sink);
+        }
+    }
+
+    fn apply_side_effect(&mut self, effect: SideEffect, sink: &mut dyn Sink) {
+        let Self { config, output, now, .. } = self;
+        match effect {
+            SideEffect::Port(index, event) => self.port_event(index, event, sink),
+            SideEffect::Pull(port, pull, version) => self.answer_pull(port, pull, version, sink),
+            SideEffect::FollowMove(port, generation) => config.follow_move(port, generation),
+            SideEffect::Relayed(port, frame) => {
+                self.enqueue(Entry::Vm { port, relayed: true }, frame)
+            }
+            SideEffect::Want(tenant, what) => output.want(tenant, what, *now, sink),
+            SideEffect::Hint(hint, to, port, message) => {
+                output.rate_limited(hint, *now, |output| {
+                    output.state_message(config, to, port, &message, sink);
+                })
+            }
+            SideEffect::PolicyUsed(id) => {
+                let Some(tenant) = config.tenants.get_mut(&id) else { return };
+                let is_busy = tenant.activity.note_verdict(*now);
+                if is_busy && tenant.ports.len() > SMALL_TENANT_PORTS {
+                    output.want(id, Wanted::Policy, *now, sink);
+                }
+            }
+            SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
+            SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
+            SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
+            SideEffect::ReportOutside(header, frame) => {
+                if let Some(gateway) = self.gateways.choose(Expectation::None, *now) {
+                    output.tunnel(config, gateway, header, &frame, sink);
+                }
+            }
+            SideEffect::CheckGateway => {
+                for gateway in self.gateways.start_check(*now) {
+                    output.probe(config, gateway, sink);
+                }
+            }
+            SideEffect::Count(counter) => output.stats.count(counter),
+        }
+    }
+
+    fn answer_pull(&mut self, port: ObjectRef, pull: Pull, version: Version, sink: &mut dyn Sink) {
+        if pull.freeze.is_some() {
+            // Config that has yet to come may bind the port here, so even an unknown port is frozen.
+            let blank = Ownership { port, known_at: version, ..Ownership::default() };
+            self.ports.find_or_add(blank, &self.flows, self.nonces.draw());
+        }
+        if let Some(index) = self.ports.index_of(port) {
+            self.port_event(index, Event::Pull(pull, version), sink);
+        } else if pull.freeze.is_none() {
+            for chunk in migration::answer_nothing(&pull, self.now) {
+                self.output.state_message(
+                    &self.config,
+                    pull.asker,
+                    port,
+                    &Message::Chunk(chunk),
+                    sink,
+                );
+            }
+        }
+    }
+
+    /// Stores a packet's flow, and tells those who must know of a change to it.
+    fn commit(
+        &mut self,
+        update: &FlowUpdate,
+        packet: &Ipv4<&[u8]>,
+        sink: &mut dyn Sink,
+    ) -> Result<(), DropReason> {
+        let (port, index, now) = (update.port, update.port_index, self.now);
+        let changed = update.commit(packet, &mut self.flows, &mut self.ports, now)?;
+        if is_first_fragment(packet) {
+            update.remember_fragment(packet, &mut self.fragments, now);
+            self.queues.retry_fragments(port);
+        }
+        let Some(flow) = changed else { return Ok(()) };
+        if update.is_new() && flow.nat == Some(NatKind::Source) {
+            self.port_event(index, Event::SnatPortTaken(flow), sink);
+        }
+        if let Some(successor) = update.copy_to {
+            let message = Message::PostFreezeUpdate(Record::new(&flow, now));
+            self.output.state_message(&self.config, successor, port, &message, sink);
+        }
+        if update.is_from_gateway && update.is_first_answer(&flow) {
+            self.gateways.answered(now);
+        }
+        // A gateway sees no private address in a packet from the outside, so it is told of the flow.
+        if update.outlasts_record(now)
+            && let Some((translation, gateway)) =
+                Translation::of(&flow).zip(self.gateways.peek(now))
+        {
+            self.output.state_message(
+                &self.config,
+                gateway,
+                port,
+                &Message::Renew(translation),
+                sink,
+            );
+        }
+        Ok(())
+    }
+
+    /// Gives an event to a port's state machine, and carries out the effects that it returns.
+    pub fn port_event(&mut self, index: PortIndex, event: Event, sink: &mut dyn Sink) {
+        let Some(local) = self.ports.get_mut(index) else { return };
+        let port = local.id();
+        let host = HostParts {
+            me: self.config.fleet.me,
+            tenant: self.config.tenant(port.tenant),
+            gateways: &self.config.fleet.gateways,
+            is_config_unconfirmed: self.config.is_unconfirmed(&self.flows),
+            flows: &mut self.flows,
+            nonces: &mut self.nonces,
+            now: self.now,
+        };
+        let mut is_removed = false;
+        for effect in local.handle(event, host) {
+            match effect {
+                Effect::Send(to, message) => {
+                    self.output.state_message(&self.config, to, port, &message, sink);
+                }
+                Effect::RequestRanges(request) => sink.ask_ranges(request),
+                Effect::SetPresent(is_present) => sink.port_present(port, is_present),
+                Effect::FollowMove(generation) => self.config.follow_move(port, generation),
+                Effect::RetryPackets => self.queues.retry_port(port),
+                Effect::WakeAt(time) => self.wake_ports_at(time),
+                // Last, because the tenant's key may go with it.
+                Effect::Remove => is_removed = true,
+                Effect::Count(counter) => self.output.stats.count(counter),
+                Effect::CountDrop(reason) => self.output.stats.drops.count(reason),
+            }
+        }
+        if is_removed {
+            self.remove_port(port, index);
+        }
+    }
+
+    fn remove_port(&mut self, port: ObjectRef, index: PortIndex) {
+        self.fragments.forget(index);
+        self.ports.remove(port);
+        let has_left = self.config.tenant(port.tenant).is_some_and(|tenant| tenant.left);
+        if has_left && self.ports.of_tenant(port.tenant).next().is_none() {
+            self.config.tenants.remove(&port.tenant);
+        }
+    }
+
+    fn choose_gateway(&mut self, target: Target) -> Result<Target, DropReason> {
+        let Target::Gateway(header, expectation) = target else { return Ok(target) };
+        let gateway = self.gateways.choose(expectation, self.now).ok_or(DropReason::NoGateway)?;
+        Ok(Target::Host(gateway, header))
+    }
+
+    /// Sends a finished frame. One for a port on this host has yet to pass that port's ingress.
+    fn emit(&mut self, target: Target, frame: &[u8], sink: &mut dyn Sink) -> Again {
+        match target {
+            Target::Vm(port) => self.output.deliver(port, frame, sink),
+            Target::Host(to, header) if Some(to.id) == self.config.id() => {
+                return Some((Entry::Port { header, from: to.tunnel }, 0..frame.len()));
+            }
+            Target::Host(to, header) => self.output.tunnel(&self.config, to, header, frame, sink),
+            Target::Successor(to, port) => {
+                let message = Message::InFlightPacket(frame.to_vec());
+                self.output.state_message(&self.config, to, port, &message, sink);
+            }
+            Target::Gateway(..) => debug_assert!(false, "no gateway has been chosen"),
+        }
+        None
+    }
+
+    fn enqueue(&mut self, entry: Entry, bytes: Vec<u8>) {
+        if let Err(reason) = self.queues.push(Work { entry, bytes, came: self.now }) {
+            self.output.stats.drops.count(reason);
+        }
+    }
+
+    pub fn wake_ports_at(&mut self, time: Millis) {
+        self.ports_due = self.ports_due.min(time);
+    }
+
+    pub fn view(&self) -> HostView<'_> {
+        let Self { config, ports, flows, fragments, gateways, queues, now, .. } = self;
+        HostView { config, ports, flows, fragments, gateways, queues, now: *now }
+    }
+}

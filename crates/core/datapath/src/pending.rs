@@ -1,0 +1,147 @@
+//! A bounded queue of packets that would be dropped only because something is late: config, a
+//! migration, a first fragment. Hosts and gateways both use it.
+
+use std::collections::BTreeMap;
+
+use crate::{DropCounts, DropReason, conntrack::Millis};
+
+/// How much may wait.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub bytes: usize,
+    pub packets: usize,
+    /// So that no one port, tenant or datagram takes all the room.
+    pub packets_per_key: usize,
+}
+
+/// A packet that waits. It counts against the limit of its `key`.
+#[derive(Debug)]
+pub struct Waiting<K, C> {
+    pub key: K,
+    /// What its owner needs in order to process it again.
+    pub context: C,
+    pub bytes: Vec<u8>,
+    /// When it is dropped, and under which reason that is counted.
+    pub deadline: Millis,
+    pub reason: DropReason,
+}
+
+impl<K, C> Waiting<K, C> {
+    fn cost(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
+#[derive(Debug)]
+pub struct Pending<K, C> {
+    /// Oldest first.
+    packets: Vec<Waiting<K, C>>,
+    counts: BTreeMap<K, usize>,
+    bytes: usize,
+    next_deadline: Option<Millis>,
+}
+
+impl<K, C> Default for Pending<K, C> {
+    fn default() -> Self {
+        Self { packets: Vec::new(), counts: BTreeMap::new(), bytes: 0, next_deadline: None }
+    }
+}
+
+impl<K: Copy + Ord, C> Pending<K, C> {
+    pub fn len(&self) -> usize {
+        self.packets.len()
+    }
+
+    pub fn count(&self, key: K) -> usize {
+        self.counts.get(&key).copied().unwrap_or(0)
+    }
+
+    pub fn has_room(&self, key: K, limits: Limits) -> bool {
+        self.bytes < limits.bytes
+            && self.len() < limits.packets
+            && self.count(key) < limits.packets_per_key
+    }
+
+    /// Ask [`has_room`](Self::has_room) first, before the packet is copied.
+    pub fn push(&mut self, packet: Waiting<K, C>) {
+        *self.counts.entry(packet.key).or_default() += 1;
+        self.bytes += packet.cost();
+        self.next_deadline = Some(self.next_deadline.unwrap_or(Millis::MAX).min(packet.deadline));
+        self.packets.push(packet);
+    }
+
+    /// Removes the packets that are `wanted`, and returns them oldest first.
+    pub fn take(&mut self, wanted: impl Fn(&Waiting<K, C>) -> bool) -> Vec<Waiting<K, C>> {
+        let taken: Vec<_> = self.packets.extract_if(.., |packet| wanted(packet)).collect();
+        if taken.is_empty() {
+            return taken;
+        }
+        for packet in &taken {
+            self.bytes -= packet.cost();
+            match self.counts.get_mut(&packet.key) {
+                Some(count @ 2..) => *count -= 1,
+                _ => _ = self.counts.remove(&packet.key),
+            }
+        }
+        self.next_deadline = self.packets.iter().map(|packet| packet.deadline).min();
+        debug_assert_eq!(self.counts.values().sum::<usize>(), self.len());
+        if self.packets.is_empty() {
+            *self = Self::default();
+        }
+        taken
+    }
+
+    /// Drops the packets whose time is up.
+    pub fn expire(&mut self, now: Millis, drops: &mut DropCounts) {
+        if self.next_deadline.is_some_and(|deadline| now >= deadline) {
+            for packet in self.take(|packet| now >= packet.deadline) {
+                drops.count(packet.reason);
+            }
+        }
+    }
+
+    /// What [`expire`](Self::expire) would count.
+    pub fn overdue(&self, now: Millis) -> impl Iterator<Item = DropReason> {
+        self.packets.iter().filter(move |packet| now >= packet.deadline).map(|it| it.reason)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn filled(packets: &[(char, Millis)]) -> Pending<char, ()> {
+        let mut pending = Pending::default();
+        for &(key, deadline) in packets {
+            let (bytes, reason) = (vec![0; 1_000], DropReason::NotHere);
+            pending.push(Waiting { key, context: (), bytes, deadline, reason });
+        }
+        pending
+    }
+
+    #[test]
+    fn each_limit_holds_by_itself() {
+        let pending = filled(&[('a', 1), ('a', 1), ('b', 1)]);
+        for (key, bytes, packets, packets_per_key, has_room) in [
+            ('a', 9_000, 4, 3, true),
+            ('a', 3_000, 4, 3, false),
+            ('a', 9_000, 3, 3, false),
+            ('a', 9_000, 4, 2, false),
+            ('b', 9_000, 4, 2, true),
+        ] {
+            let limits = Limits { bytes, packets, packets_per_key };
+            assert_eq!(pending.has_room(key, limits), has_room, "{key} {limits:?}");
+        }
+    }
+
+    #[test]
+    fn packets_leave_in_order_and_give_their_room_back() {
+        let mut pending = filled(&[('a', 30), ('b', 10), ('a', 20), ('b', 40)]);
+        let mut drops = DropCounts::default();
+        pending.expire(10, &mut drops);
+        assert_eq!((drops.get(DropReason::NotHere), pending.count('b')), (1, 1));
+        let taken = pending.take(|packet| packet.key == 'a');
+        assert!(taken.iter().map(|packet| packet.deadline).eq([30, 20]));
+        assert_eq!((pending.count('a'), pending.next_deadline), (0, Some(40)));
+    }
+}

@@ -1,0 +1,115 @@
+//! How long a host keeps the flows of a port that is no longer bound to it.
+
+use crate::{
+    conntrack::Millis,
+    effects::Context,
+    migration::{IN_FLIGHT_TIME, Migration},
+};
+
+/// How long the flows of a VM that has left are kept for a new host that has yet to ask for them.
+const UNCLAIMED_TIME: Millis = 600_000;
+
+/// The facts that decide it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Retention {
+    config: PortConfig,
+    has_flows: bool,
+    /// The port's part of the flow table is a pre-copy, for a move to this host.
+    is_pre_copy: bool,
+    /// A later binding on another host is known.
+    is_frozen: bool,
+    /// A later host has confirmed that it has the flows.
+    is_handed_over: bool,
+}
+
+/// What this host's config says of the port.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum PortConfig {
+    /// It has the port, and none of the special cases below applies.
+    #[default]
+    Present,
+    /// The port is frozen for a prepared move that the store has yet to record.
+    MoveUnrecorded,
+    /// The VM has moved so often since that this host is no longer among its earlier ones.
+    HostForgotten,
+    Deleted,
+    /// The relay no longer sends the tenant.
+    TenantLeft,
+    /// It lacks the port, perhaps only because it is behind.
+    Missing,
+}
+
+impl Retention {
+    pub fn of(migration: &Migration, cx: &Context) -> Self {
+        let (ownership, tenant) = (cx.ownership(), cx.host.tenant);
+        let current = tenant.filter(|it| !it.left && it.version >= ownership.known_at);
+        let frozen_for = ownership.frozen_for();
+        let config = match cx.config {
+            Some(port) if frozen_for.is_some() && port.prepared == frozen_for => {
+                PortConfig::MoveUnrecorded
+            }
+            Some(port) if current.is_some() && port.detail.is_none() => PortConfig::HostForgotten,
+            Some(_) => PortConfig::Present,
+            None if current.is_some_and(|it| it.ports.get(ownership.port.id).is_none()) => {
+                PortConfig::Deleted
+            }
+            None if tenant.is_some_and(|it| it.left) => PortConfig::TenantLeft,
+            None => PortConfig::Missing,
+        };
+        Self {
+            config,
+            has_flows: ownership.holds != 0,
+            is_pre_copy: migration.pre_copy_fills_table(),
+            is_frozen: frozen_for.is_some(),
+            is_handed_over: migration.is_handed_over(),
+        }
+    }
+
+    /// Counted from when the port went away. `None` means until one of the facts changes.
+    pub fn time(self) -> Option<Millis> {
+        use PortConfig::{Deleted, HostForgotten, Missing, MoveUnrecorded, Present, TenantLeft};
+        match self.config {
+            Deleted => Some(0),
+            Present | MoveUnrecorded | HostForgotten if self.is_pre_copy => None,
+            Present | MoveUnrecorded | HostForgotten if !self.has_flows => Some(0),
+            // The move may yet be rolled back, for instance because the new host has died.
+            MoveUnrecorded => None,
+            _ if self.is_handed_over => Some(IN_FLIGHT_TIME),
+            HostForgotten => Some(IN_FLIGHT_TIME),
+            Present => self.is_frozen.then_some(UNCLAIMED_TIME),
+            TenantLeft => Some(UNCLAIMED_TIME),
+            // Unless it is frozen, the VM may still be running here.
+            Missing => (self.is_frozen || !self.has_flows).then_some(UNCLAIMED_TIME),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{PortConfig::*, *};
+
+    #[test]
+    fn flows_are_kept_while_any_host_may_need_them() {
+        let empty = Retention::default();
+        let running = Retention { has_flows: true, ..empty };
+        let frozen = Retention { is_frozen: true, ..running };
+        let handed_over = Retention { is_handed_over: true, ..frozen };
+        for (config, facts, time) in [
+            (Deleted, running, Some(0)),
+            (Present, empty, Some(0)),
+            (Present, Retention { is_pre_copy: true, ..empty }, None),
+            (Present, running, None),
+            (Present, frozen, Some(UNCLAIMED_TIME)),
+            (Present, handed_over, Some(IN_FLIGHT_TIME)),
+            (MoveUnrecorded, handed_over, None),
+            (HostForgotten, frozen, Some(IN_FLIGHT_TIME)),
+            (TenantLeft, running, Some(UNCLAIMED_TIME)),
+            (TenantLeft, handed_over, Some(IN_FLIGHT_TIME)),
+            (Missing, running, None),
+            (Missing, frozen, Some(UNCLAIMED_TIME)),
+            (Missing, empty, Some(UNCLAIMED_TIME)),
+        ] {
+            assert_eq!(Retention { config, ..facts }.time(), time, "{config:?} {facts:?}");
+        }
+    }
+}
