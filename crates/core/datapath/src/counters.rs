@@ -32,6 +32,8 @@ counters! {
     WantsSent = "wants_sent",
     /// Another host was told that its config is behind.
     BehindHintsSent = "behind_hints_sent",
+    /// A gateway was told that the outside is keeping a flow alive.
+    RecordRenewalsSent = "record_renewals_sent",
     /// A gateway was probed.
     GatewayProbesSent = "gateway_probes_sent",
     /// A port asked to grow, rotate or release its SNAT ranges.

@@ -246,10 +246,14 @@ impl Flow {
 
     /// Notes a packet, which left it in the state `proto`.
     pub fn see(&mut self, proto: ProtoState, now: Millis) {
+        let recorded_at = self.is_translated_datagram().then(|| self.recorded_at());
         if self.is_due(proto, now) || proto.differs_in_state(self.proto) {
             self.changed = now;
         }
         (self.proto, self.seen) = (proto, now);
+        if let Some(time) = recorded_at {
+            self.set_recorded_at(time);
+        }
     }
 
     /// Whether both describe the same connection, perhaps at different times.

@@ -14,6 +14,7 @@ mod guard;
 mod ownership;
 mod proto_state;
 mod record;
+mod record_age;
 mod slots;
 mod snat_usage;
 mod table;
@@ -24,6 +25,7 @@ pub use guard::PortIndex;
 pub use ownership::{LossExtent, Ownership, Rotation, StateLoss, Superseded};
 pub use proto_state::{DATAGRAM_IDLE, ESTABLISHED_IDLE, ProtoState, Side, State};
 pub use record::Packed;
+pub use record_age::Renewal;
 pub use table::{FlowTable, Found};
 
 /// A time or a span, in milliseconds. The clock stands still while the agent is down or

@@ -10,7 +10,7 @@
 //! 4  the peer's port id
 //! 5  the version that last validated it                            change in place
 //! 6  `changed` (40 bits), seconds from then to `seen` (9), protocol state (15)
-//! 7  TCP's sequence numbers
+//! 7  TCP's sequence numbers, or when a gateway last recorded a flow of datagrams
 //! ```
 //!
 //! Both tuples are there in full, so a load balancer's member needs no more room.

@@ -122,11 +122,12 @@ impl Gateway {
         self.start_record();
         match Message::decode(payload).ok_or(DropReason::MalformedTunnel)? {
             Message::Moved { generation } => self.config.follow_move(port, generation),
-            Message::Renew(flow) => {
+            Message::Renew(flow, sent_at) => {
                 let (address, protocol) = (*flow.public.ip(), flow.key.protocol);
                 let end = Endpoint { address, protocol, port: flow.public.port() };
                 let kind = kind_of(self.claim_of(port, |claim| claim.covers(end))?);
                 self.record.record(port, &Translation { kind, ..flow }, now);
+                self.reply((header, from), &Message::Renewed(flow, sent_at), sink)?;
             }
             Message::Query(query) => {
                 // The asker may now use ports that an earlier host took for flows that no gateway
@@ -142,24 +143,33 @@ impl Gateway {
                 let coverage = self.coverage.as_ref().ok_or(DropReason::OutOfService)?;
                 let covered = coverage.of(port.tenant, ids, header.version.epoch(), now);
                 let gateways = digest_of(self.config.gateways.keys());
-                let (secret, version) = self.config.secret(port.tenant)?;
-                let sender = self.id().ok_or(DropReason::OutOfService)?;
                 for report in self.record.answer((header, &query), covered, gateways, now) {
-                    let reply = Header {
-                        kind: Kind::State,
-                        tenant: port.tenant,
-                        destination: End { port: port.id, generation: 0 },
-                        sender,
-                        version,
-                        sequence: self.peers.next_sequence(header.sender),
-                        ..Header::default()
-                    };
-                    let payload = Message::Report(report).encode();
-                    sink.tunnel(from, &reply.seal(&secret, header.sender, &payload), &payload);
+                    self.reply((header, from), &Message::Report(report), sink)?;
                 }
             }
             _ => return Err(DropReason::Unsupported),
         }
+        Ok(())
+    }
+
+    fn reply(
+        &mut self,
+        (request, from): (&Header, SocketAddr),
+        message: &Message,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let (secret, version) = self.config.secret(request.tenant)?;
+        let reply = Header {
+            kind: Kind::State,
+            tenant: request.tenant,
+            destination: End { port: request.destination.port, generation: 0 },
+            sender: self.id().ok_or(DropReason::OutOfService)?,
+            version,
+            sequence: self.peers.next_sequence(request.sender),
+            ..Header::default()
+        };
+        let payload = message.encode();
+        sink.tunnel(from, &reply.seal(&secret, request.sender, &payload), &payload);
         Ok(())
     }
 }

@@ -47,6 +47,11 @@ impl Clock {
         time
     }
 
+    /// Since when it has run without a restart or a pause.
+    pub fn awake_since(&self) -> Millis {
+        self.origin.1
+    }
+
     /// When to wake for something that is `due`, or for the pulse.
     pub fn deadline(&self, flows: &FlowTable, due: Millis) -> Option<Duration> {
         let (due, (start, time)) = (due.min(self.pulse(flows)), self.origin);

@@ -6,7 +6,7 @@ use meshgate_wire::packet::{Fragment, Ipv4, protocol};
 
 use crate::{
     DropReason,
-    conntrack::{Flow, FlowTable, Found, Millis, NatKind, PortIndex, Side},
+    conntrack::{Flow, FlowTable, Millis, PortIndex, Side},
     pipeline::{CtState, Fragments},
     ports::LocalPorts,
     slab::Slot,
@@ -73,16 +73,6 @@ impl FlowUpdate {
         let key = self.ct_state.flow().map_or(meta.key, |flow| flow.translated(self.side));
         let address = if self.side == Side::Vm { key.source } else { key.destination };
         fragments.remember((self.port_index, self.side), &meta, (self.peer, address), now);
-    }
-
-    /// Whether it came from the peer, and keeps its flow for longer than a gateway's record would.
-    pub fn outlasts_record(&self, now: Millis) -> bool {
-        match self.ct_state {
-            _ if self.side == Side::Vm => false,
-            CtState::New(flow) => flow.nat == Some(NatKind::Forward),
-            CtState::Established(Found { flow, .. }) => flow.is_due(flow.proto, now),
-            _ => false,
-        }
     }
 
     /// Whether it shows for the first time that the peer hears the VM. It left its flow `changed`.

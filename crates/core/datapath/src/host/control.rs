@@ -37,7 +37,8 @@ pub fn decide(
         Message::Behind if host.config.is_behind(header) => {
             Some(SideEffect::Want(id.tenant, Wanted::Version(header.version)))
         }
-        Message::Behind | Message::Query(_) | Message::Renew(_) => None,
+        Message::Renewed(flow, sent_at) => Some(SideEffect::Renewed(id, (flow, sent_at))),
+        Message::Behind | Message::Query(_) | Message::Renew(..) => None,
     };
     if let Some(effect) = effect {
         effects.push(effect);

@@ -13,7 +13,7 @@ use super::{
     commit::FlowUpdate,
     output::Hint,
     queue::Wait,
-    services,
+    renewal, services,
     verdict::{Action, SideEffect, Target, Verdict},
     view::{Frame, HostView},
 };
@@ -72,6 +72,9 @@ fn deliver(
     let view = host.of_port(local).map_err(Rejection::from);
     match view.and_then(|view| Ok((view.ingress(peer, &packet.meta())?, view.tenant.version))) {
         Ok((plan, version)) => {
+            if renewal::request(host, header, &plan.ct_state, || packet.transport(), effects) {
+                return Verdict::Defer(Wait::Renewal, port, DropReason::Unconfirmed);
+            }
             let update = FlowUpdate {
                 port,
                 port_index: local.index(),

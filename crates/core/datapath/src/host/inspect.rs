@@ -22,6 +22,7 @@ const COUNTERS: &[Counter] = &[
     Counter::Held,
     Counter::WantsSent,
     Counter::BehindHintsSent,
+    Counter::RecordRenewalsSent,
     Counter::GatewayProbesSent,
     Counter::RangeRequestsSent,
     Counter::StateMessagesSent,

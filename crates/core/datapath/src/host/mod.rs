@@ -25,6 +25,7 @@ mod ingress;
 mod inspect;
 mod output;
 mod queue;
+mod renewal;
 mod services;
 mod trace;
 mod tunnel;
@@ -200,6 +201,7 @@ impl Host {
 
     fn set_time(&mut self, now: Duration) {
         let now = self.clock.advance(&self.worker.flows, now);
+        self.worker.awake_since = self.clock.awake_since();
         self.worker.set_time(now);
     }
 

@@ -76,6 +76,7 @@ impl Output {
         let Ok(()) = self.send(config, to, header, &message.encode(), sink) else { return };
         self.stats.count(match message {
             Message::Behind => Counter::BehindHintsSent,
+            Message::Renew(..) => Counter::RecordRenewalsSent,
             _ => Counter::StateMessagesSent,
         });
     }

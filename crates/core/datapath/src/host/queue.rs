@@ -40,6 +40,8 @@ pub enum Wait {
     Migration,
     /// A gateway's answer to a probe or a query.
     Gateway,
+    /// A gateway's word that it has renewed its record of the packet's flow.
+    Renewal,
 }
 
 impl Wait {
@@ -51,7 +53,7 @@ impl Wait {
             // An import waits 500 ms for a silent host.
             Self::Migration => 700,
             // This wait may follow one of the others.
-            Self::Gateway => 900,
+            Self::Gateway | Self::Renewal => 900,
         }
     }
 
@@ -60,7 +62,7 @@ impl Wait {
         let (bytes, packets_per_key) = match self {
             Self::Config => (MAX_PENDING_BYTES / 4, 256),
             Self::Migration => (MAX_PENDING_BYTES, 4_096),
-            Self::Gateway => (MAX_PENDING_BYTES / 4, 4_096),
+            Self::Gateway | Self::Renewal => (MAX_PENDING_BYTES / 4, 4_096),
         };
         Limits { bytes, packets: usize::MAX, packets_per_key }
     }
@@ -130,6 +132,10 @@ impl Queues {
 
     pub fn retry_port(&mut self, port: ObjectRef) {
         self.retry(|packet| packet.key.1 == port);
+    }
+
+    pub fn retry_renewals(&mut self, port: ObjectRef) {
+        self.retry(|packet| packet.key == (Wait::Renewal, port));
     }
 
     pub fn retry_fragments(&mut self, port: ObjectRef) {

@@ -12,10 +12,11 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    conntrack::{PortIndex, Side},
+    conntrack::{Millis, PortIndex, Side},
     migration::{Message, Pull},
     pipeline::Rewrite,
     ports::Event,
+    recovery::Translation,
     slab::Slot,
 };
 
@@ -84,6 +85,10 @@ pub enum SideEffect {
     Want(TenantId, Wanted),
     /// Sends another agent a message about a port, unless the same hint was sent a moment ago.
     Hint(Hint, HostRef, ObjectRef, Message),
+    /// Sends another agent a message about a port.
+    Send(HostRef, ObjectRef, Message),
+    /// A gateway has renewed its record of this flow, as it was asked to at that time.
+    Renewed(ObjectRef, (Translation, Millis)),
     /// The tenant's rules and routes have just decided on a new connection, for it or against.
     PolicyUsed(TenantId),
     /// The config refuses a packet that this side sent in a known flow.

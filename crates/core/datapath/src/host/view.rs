@@ -22,6 +22,7 @@ pub struct HostView<'a> {
     pub gateways: &'a Gateways,
     pub queues: &'a Queues,
     pub now: Millis,
+    pub awake_since: Millis,
 }
 
 impl<'a> HostView<'a> {

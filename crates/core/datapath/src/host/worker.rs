@@ -19,7 +19,7 @@ use super::{
     ingress,
     output::Output,
     queue::{Entry, Queues, Wait, Work},
-    tunnel,
+    renewal, tunnel,
     verdict::{Action, Reply, SideEffect, Target, Verdict},
     view::{Frame, HostView},
 };
@@ -30,7 +30,6 @@ use crate::{
     migration::{self, Message, Pull, Record},
     pipeline::Fragments,
     ports::{Event, LocalPort, LocalPorts},
-    recovery::Translation,
 };
 
 /// More than any packet needs: its sender's egress twice, and then a local port's ingress.
@@ -48,6 +47,8 @@ pub struct Worker {
     pub output: Output,
     pub nonces: Nonces,
     pub now: Millis,
+    /// Since when the clock has run without a restart or a pause.
+    pub awake_since: Millis,
     fragments: Fragments,
     /// No port needs to be reconciled before this.
     ports_due: Millis,
@@ -69,6 +70,7 @@ impl Worker {
             output: Output::new(peers),
             nonces: Nonces::new(seed),
             now,
+            awake_since: now,
             fragments: Fragments::default(),
             ports_due: now,
             side_effects: Vec::new(),
@@ -202,7 +204,7 @@ impl Worker {
             }
             Verdict::Local(None) => Ok(None),
             Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
-                if came == self.now && wait != Wait::Gateway {
+                if came == self.now && !matches!(wait, Wait::Gateway | Wait::Renewal) {
                     self.output.stats.count(Counter::Held);
                 }
                 self.queues.defer(Work { entry, bytes: bytes.to_vec(), came }, wait, port, reason);
@@ -264,6 +266,14 @@ impl Worker {
                 output.rate_limited(hint, *now, |output| {
                     output.state_message(config, to, port, &message, sink);
                 })
+            }
+            SideEffect::Send(to, port, message) => {
+                output.state_message(config, to, port, &message, sink)
+            }
+            SideEffect::Renewed(port, answer) => {
+                let Some(index) = self.ports.index_of(port) else { return };
+                renewal::note_answer(&mut self.flows, index, answer, *now);
+                self.queues.retry_renewals(port);
             }
             SideEffect::PolicyUsed(id) => {
                 let Some(tenant) = config.tenants.get_mut(&id) else { return };
@@ -333,19 +343,6 @@ impl Worker {
         }
         if update.is_from_gateway && update.is_first_answer(&flow) {
             self.gateways.answered(now);
-        }
-        // A gateway sees no private address in a packet from the outside, so it is told of the flow.
-        if update.outlasts_record(now)
-            && let Some((translation, gateway)) =
-                Translation::of(&flow).zip(self.gateways.peek(now))
-        {
-            self.output.state_message(
-                &self.config,
-                gateway,
-                port,
-                &Message::Renew(translation),
-                sink,
-            );
         }
         Ok(())
     }
@@ -429,6 +426,15 @@ impl Worker {
 
     pub fn view(&self) -> HostView<'_> {
         let Self { config, ports, flows, fragments, gateways, queues, now, .. } = self;
-        HostView { config, ports, flows, fragments, gateways, queues, now: *now }
+        HostView {
+            config,
+            ports,
+            flows,
+            fragments,
+            gateways,
+            queues,
+            now: *now,
+            awake_since: self.awake_since,
+        }
     }
 }

@@ -39,7 +39,10 @@ pub enum Message {
     Query(Query),
     Report(Report),
     /// To a gateway: packets from the outside alone are keeping this flow alive.
-    Renew(Translation),
+    /// The time is the host's, and comes back in the answer.
+    Renew(Translation, Millis),
+    /// The gateway has recorded that.
+    Renewed(Translation, Millis),
 }
 
 /// Asks a host for the flows of one of a port's bindings.
@@ -234,11 +237,12 @@ mod tests {
                 unused_spare: Some(Id(5)),
                 gateways: 6,
             }),
-            Message::Renew(translation),
+            Message::Renew(translation, 4),
+            Message::Renewed(translation, 5),
         ];
         let bytes = messages.map(|message| message.encode()).concat();
         let digest =
             bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
-        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "6913331457b9afc3"));
+        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "30e4203f1cc4a94e"));
     }
 }

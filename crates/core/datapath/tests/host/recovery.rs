@@ -123,6 +123,45 @@ fn flows_that_only_the_outside_keeps_alive_are_resumed() {
 }
 
 #[test]
+fn the_outside_keeps_no_flow_alive_that_the_gateways_would_forget() {
+    // The host's renewals are lost, and so are the VM's packets, which restart the flow's timer.
+    for (to, vm_speaks) in [(SERVER, false), (SERVER, true), (RESOLVER, false)] {
+        let (mut world, vm, (stream, has_passed)) = lose(Loss::Reboot, |world, vm| {
+            let stream = world.connect(vm, to, UDP).unwrap();
+            world.network = Box::new(|it| (usize::from(it.to < HOSTS), false));
+            let mut has_passed = false;
+            for _ in 0..10 {
+                world.wait(20_000);
+                assert!(!(vm_speaks && world.client_speaks(&stream)));
+                has_passed = world.server_speaks(&stream);
+            }
+            world.network = Box::new(|_| (1, false));
+            (stream, has_passed)
+        });
+        let seen = world.send(vm, &stream.request).map(|(_, seen)| seen.from);
+        assert!(!has_passed || seen.is_none_or(|from| from == stream.response.to));
+    }
+}
+
+#[test]
+fn a_steady_stream_from_the_outside_is_never_held_and_seldom_renewed() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    for _ in 0..100 {
+        world.wait(1_000);
+        world.arrived.clear();
+        let (gateway, now) = (&mut world.gateways[1], world.now);
+        gateway.take_from_outside(&stream.response.bytes(), now);
+        let Output::Tunnel(_, bytes) = gateway.outputs.0.remove(0) else { panic!() };
+        world.receive(Datagram { from: HOSTS + 1, to: 0, bytes });
+        assert!(world.hosts[0].outputs.0.iter().any(|it| matches!(it, Output::Arrived(..))));
+        world.settle();
+    }
+    assert!(world.count("record_renewals_sent") <= 2 * 100 / 8);
+}
+
+#[test]
 fn flows_of_a_floating_ip_are_resumed_with_their_verdicts() {
     let (mut world, _, flows) = lose(Loss::Reboot, |world, vm| {
         let older = world.connect(vm, SERVER, UDP).unwrap();

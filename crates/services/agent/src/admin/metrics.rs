@@ -28,6 +28,9 @@ fn heading(key: &str, name: &str, kind: &str) -> String {
 fn help(key: &str) -> &'static str {
     match key {
         "behind_hints_sent" => "Times that another host was told that its config is old",
+        "record_renewals_sent" => {
+            "Times that a gateway was told that the outside is keeping a flow alive"
+        }
         "config_confirmed" => "1 if the config is known to be no older than before the last reboot",
         "connected" => "1 while a relay serves this agent",
         "control_received_bytes" => "Bytes of config and heartbeats from relays",

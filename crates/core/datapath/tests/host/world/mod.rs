@@ -11,8 +11,8 @@ pub use cloud::{Cloud, GROUP, ROUTER, ip, net};
 use meshgate_datapath::DropReason;
 use meshgate_model::ObjectRef;
 use meshgate_wire::stream::Want;
-pub use node::{Disk, Node};
-use node::{GatewayNode, Output, host_ref};
+pub use node::{Disk, Node, Output};
+use node::{GatewayNode, host_ref};
 pub use packet::{Kind, Packet};
 pub use traffic::{Connection, Party, SERVER, TCP, UDP};
 

@@ -1,0 +1,60 @@
+//! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow.
+
+use meshgate_model::{HostRef, ObjectRef};
+use meshgate_wire::{packet::Transport, tunnel::Header};
+
+use super::{verdict::SideEffect, view::HostView};
+use crate::{
+    conntrack::{Flow, FlowTable, Found, Millis, NatKind, PortIndex, Renewal, Side},
+    migration::Message,
+    pipeline::CtState,
+    recovery::Translation,
+};
+
+/// Asks for a renewal if this inbound packet makes one due. Returns whether the packet must wait for
+/// the answer.
+pub fn request(
+    host: &HostView,
+    header: &Header,
+    ct_state: &CtState,
+    transport: impl FnOnce() -> Transport,
+    effects: &mut Vec<SideEffect>,
+) -> bool {
+    let (flow, renewal) = match *ct_state {
+        CtState::New(flow) if flow.nat == Some(NatKind::Forward) => (flow, Renewal::Due),
+        CtState::Established(Found { flow, .. }) if flow.is_translated_datagram() => {
+            let proto = flow.proto_after(Side::Peer, transport(), host.now);
+            (Flow { proto, ..flow }, flow.renewal(proto, host.awake_since, host.now))
+        }
+        _ => return false,
+    };
+    if renewal != Renewal::NotDue
+        && let Some(translation) = Translation::of(&flow)
+    {
+        // The gateway that brought the packet is alive, and the usual one is known to hear this host.
+        let sender = host.config.fleet.gateways.get(&header.sender);
+        let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
+        let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
+        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+        let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
+        effects.extend(sender.into_iter().chain(usual).map(send));
+    }
+    // A floating IP gives a forgotten flow the same translation again.
+    renewal == Renewal::Overdue && flow.nat != Some(NatKind::Floating)
+}
+
+/// A gateway has acknowledged a renewal that was sent at that time.
+pub fn note_answer(
+    flows: &mut FlowTable,
+    port_index: PortIndex,
+    (translation, sent_at): (Translation, Millis),
+    now: Millis,
+) {
+    let renewed = translation.flow(port_index, now);
+    let found = flows.find(port_index, renewed.sent_by(Side::Vm), now);
+    if let Some(found) = found.filter(|it| it.flow.public() == renewed.public() && sent_at <= now) {
+        let mut flow = found.flow;
+        flow.note_recorded(sent_at, renewed.proto.is_stream());
+        flows.update(found, &flow);
+    }
+}
