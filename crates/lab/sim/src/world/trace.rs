@@ -47,7 +47,12 @@ impl World {
 fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
         Message::FromVm(port, frame, _) => {
-            format!("{}/{} {}", port.tenant, port.id.0, describe_packet(&frame[ETHERNET_BYTES..]))
+            format!(
+                "{}/{} {}",
+                port.tenant,
+                port.id.0,
+                describe_packet(frame.get(ETHERNET_BYTES..).unwrap_or_default())
+            )
         }
         Message::FromOutside(packet) => describe_packet(packet),
         Message::Tunnel(datagram) => {
