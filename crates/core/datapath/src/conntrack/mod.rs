@@ -11,6 +11,7 @@
 
 mod flow;
 mod guard;
+mod live;
 mod ownership;
 mod proto_state;
 mod record;

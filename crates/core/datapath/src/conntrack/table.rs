@@ -5,8 +5,12 @@
 use meshgate_wire::packet::{FlowKey, protocol};
 
 use super::{
-    Flow, Millis, Ownership, Packed, PortIndex, Side, State, guard::RollbackGuard, record::Key,
-    slots::Slots, snat_usage::SnatUsage,
+    Flow, Millis, Ownership, Packed, PortIndex, Side, State,
+    guard::RollbackGuard,
+    live::{Live, LiveCounts},
+    record::Key,
+    slots::Slots,
+    snat_usage::SnatUsage,
 };
 use crate::{
     DropReason, FlowMemory,
@@ -69,6 +73,7 @@ pub struct FlowTable {
     /// By port index.
     usage: Vec<Usage>,
     pub snat: SnatUsage,
+    live: LiveCounts,
     /// Where the next check for expired flows starts.
     hand: Slot,
     /// When the whole table was last swept.
@@ -94,6 +99,7 @@ impl FlowTable {
             by_peer: Index::seeded(seed),
             usage: Vec::new(),
             snat: SnatUsage::new(seed),
+            live: LiveCounts::default(),
             hand: 0,
             swept: 0,
             datagrams_until: 0,
@@ -111,6 +117,11 @@ impl FlowTable {
     /// In slots. An IPv4 flow takes one, and an IPv6 flow two.
     pub fn capacity(&self) -> usize {
         self.slots.capacity()
+    }
+
+    /// How many flows are alive. It reads running counters, and no flow.
+    pub fn live(&self, now: Millis) -> Live {
+        self.live.at(now)
     }
 
     /// Makes room in the index for many flows in one step.
@@ -238,8 +249,8 @@ impl FlowTable {
             self.guard.update_tombstone(slot, tombstone);
         }
         self.slots.update(slot, new, &self.guard);
-        self.note_life(new);
-        if old.state() != new.state() {
+        if old.changed != new.changed || old.proto.differs_in_state(new.proto) {
+            self.note_life(new);
             self.count(old, -1);
             self.count(new, 1);
         }
@@ -394,7 +405,9 @@ impl FlowTable {
         }
     }
 
+    /// Adds a flow to the running counters, or takes it from them.
     fn count(&mut self, flow: &Flow, change: i32) {
+        self.live.count(flow, change);
         if self.usage.len() <= flow.port_index.as_usize() {
             self.usage.resize(flow.port_index.as_usize() + 1, Usage::default());
         }

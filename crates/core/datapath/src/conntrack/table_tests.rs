@@ -3,7 +3,11 @@
 use std::{
     cell::RefCell,
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use meshgate_model::{Id, Version};
@@ -13,8 +17,8 @@ use proptest::{collection::vec, prelude::*};
 use super::*;
 use crate::{
     PersistentMemory,
-    conntrack::{NatKind, ProtoState, guard::load},
-    timeouts::UDP_SHORT,
+    conntrack::{NatKind, ProtoState, guard::load, proto_state::flag},
+    timeouts::{TCP_ESTABLISHED, UDP_SHORT},
 };
 
 type Files = [Arc<[AtomicU64]>; 2];
@@ -132,4 +136,190 @@ fn an_unanswered_translation_replaces_an_answered_one_only_once_that_has_expired
             assert_eq!(table.of(PortIndex(0), 20).collect::<Vec<_>>(), [kept]);
         }
     }
+}
+
+/// Changes to a table that has flows of both families and of every timeout.
+#[derive(Clone, Debug)]
+enum Step {
+    Open(u16),
+    /// The peer answers, or resets a TCP flow that it has answered.
+    Advance(u16),
+    Remove(u16),
+    Wait(Millis),
+}
+
+/// Flow `number`. Those of one family differ only in one part of one address, so that every word of
+/// a record has to take part in a lookup. The second half of each family has both ends translated.
+fn numbered(number: u16, now: Millis) -> Flow {
+    let (is_ipv6, variant) = (number % 2 == 1, u32::from(number / 2));
+    let address = |base: u32, is_varied: bool| match u128::from(is_varied) {
+        varied if is_ipv6 => IpAddr::V6(
+            (u128::from(base) | varied << (variant / 2 % 4 * 32 + 8 + variant / 8)).into(),
+        ),
+        varied => IpAddr::V4((base | (varied as u32) << (8 + variant)).into()),
+    };
+    let key = |source, destination, port| Tuple {
+        protocol: [protocol::UDP, protocol::TCP, protocol::ICMP][usize::from(number % 3)],
+        source: address(source, variant % 2 == 0),
+        source_port: port,
+        destination: address(destination, variant % 2 == 1),
+        destination_port: port,
+    };
+    let flow = Flow::new(PortIndex(0), Side::Vm, key(1, 2, 7), now);
+    if variant < 8 { flow } else { flow.with_nat(NatKind::Source, key(3, 4, 8)) }
+}
+
+const NUMBERS: u16 = 32;
+
+fn steps(longest_wait: u32) -> impl Strategy<Value = Vec<Step>> {
+    let step = prop_oneof![
+        4 => (0..NUMBERS).prop_map(Step::Open),
+        3 => (0..NUMBERS).prop_map(Step::Advance),
+        1 => (0..NUMBERS).prop_map(Step::Remove),
+        2 => (0..longest_wait, 1u64..1_000).prop_map(|(scale, time)| Step::Wait(time << scale)),
+    ];
+    vec(step, 1..60)
+}
+
+/// A table beside the plain map of what it should hold.
+struct Model {
+    table: FlowTable,
+    flows: BTreeMap<u16, Flow>,
+    now: Millis,
+}
+
+impl Model {
+    fn new(files: Files) -> Self {
+        Self { table: open(files), flows: BTreeMap::new(), now: 1 << 20 }
+    }
+
+    fn take(&mut self, step: &Step) {
+        let Self { table, flows, now } = self;
+        let find = |number| table.find(PortIndex(0), &numbered(number, 0).original, *now);
+        match *step {
+            Step::Open(number) => {
+                table.open_flow(&numbered(number, *now), *now).unwrap();
+                flows.insert(number, numbered(number, *now));
+            }
+            Step::Advance(number) => {
+                let Some(found) = find(number) else { return };
+                let mut flow = Flow { changed: *now, seen: *now, ..found.flow };
+                let is_answered = flow.state() != State::HalfOpen;
+                flow.proto.bits |= if is_answered {
+                    flag::RESET
+                } else {
+                    ProtoState::ANSWERED.bits | flag::MATURE
+                };
+                table.update(found, &flow);
+                flows.insert(number, flow);
+            }
+            Step::Remove(number) => {
+                let Some(found) = find(number) else { return };
+                table.remove(found);
+                flows.remove(&number);
+            }
+            Step::Wait(time) => *now += time,
+        }
+        flows.retain(|_, flow| !flow.is_expired(*now));
+    }
+}
+
+/// Every live flow by its number. Each must be found by both its tuples, and listed once.
+fn contents(table: &FlowTable, now: Millis) -> BTreeMap<u16, Flow> {
+    let find = |number| {
+        let Flow { original, reply, nat, .. } = numbered(number, 0);
+        let found = table.find(PortIndex(0), &original, now);
+        let by_reply = table.find_translated(PortIndex(0), &reply, now);
+        assert_eq!(by_reply.map(|it| it.slot), nat.and(found).map(|it| it.slot));
+        Some((number, found?.flow))
+    };
+    let flows: BTreeMap<_, _> = (0..NUMBERS).filter_map(find).collect();
+    assert_eq!(table.of(PortIndex(0), now).count(), flows.len());
+    flows
+}
+
+fn files(slots: usize) -> Files {
+    [FlowMemory::heap_words(slots * 64), FlowMemory::heap_words(17 * 1400)]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+    #[test]
+    fn a_kill_at_any_store_keeps_flows_of_both_families_whole(steps in steps(6)) {
+        let files = files(80);
+        let mut model = Model::new(files.clone());
+        for step in steps {
+            let before = model.flows.clone();
+            WATCH.set(Some((files.clone(), Vec::new())));
+            model.take(&step);
+            for copy in WATCH.take().unwrap().1 {
+                let restarted = open(copy);
+                prop_assert_eq!(restarted.losses, 0);
+                let kept = contents(&restarted, model.now);
+                for number in 0..NUMBERS {
+                    let [old, new, kept] = [&before, &model.flows, &kept].map(|flows| flows.get(&number));
+                    // A flow that is opened again is absent between the removal and the insertion.
+                    let is_replaced = matches!(step, Step::Open(opened) if opened == number);
+                    prop_assert!(kept == old || kept == new || is_replaced && kept.is_none());
+                }
+            }
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn flows_of_both_families_are_found_counted_and_expired_as_in_a_plain_map(steps in steps(14)) {
+        let files = files(80);
+        let mut model = Model::new(files.clone());
+        for step in steps {
+            model.take(&step);
+            let Model { table, flows, now } = &model;
+            prop_assert_eq!(&contents(table, *now), flows);
+
+            // The counters may leave a flow out for the last sixteenth of its life.
+            let is_within_idle_time = |flow: &&Flow| *now <= flow.changed + flow.proto.idle_limit(flow.protocol());
+            for (is_only_snat, counted) in [(false, table.live(*now).flows), (true, table.live(*now).snat_flows)] {
+                let alive = flows.values().filter(|flow| !is_only_snat || flow.nat.is_some());
+                let (least, most) = (alive.clone().filter(is_within_idle_time).count(), alive.count());
+                prop_assert!((least..=most).contains(&(counted as usize)), "{least} {counted} {most}");
+            }
+        }
+        let restarted = open(files);
+        prop_assert_eq!(contents(&restarted, model.now), model.flows);
+        prop_assert_eq!(restarted.live(model.now), model.table.live(model.now));
+        model.table.sweep_all(model.now + 2 * TCP_ESTABLISHED);
+        prop_assert_eq!((model.table.slots.len(), model.table.live(model.now)), (0, Live::default()));
+    }
+}
+
+#[test]
+fn a_table_is_refused_if_any_word_of_a_flow_but_its_sequence_numbers_is_damaged() {
+    // An IPv6 flow in slots 0 and 1, and an IPv4 flow in slot 2.
+    for (word, bit) in (0..3 * 8).flat_map(|word| [0, 6, 7, 40, 63].map(|bit| (word, bit))) {
+        let files = files(4);
+        let mut table = open(files.clone());
+        for number in [17, 16] {
+            table.open_flow(&numbered(number, 0), 0).unwrap();
+        }
+        files[0][word].fetch_xor(1 << bit, Ordering::Relaxed);
+        assert_eq!(
+            open(files).losses,
+            u64::from(![7, 23].contains(&word)),
+            "word {word}, bit {bit}"
+        );
+    }
+}
+
+#[test]
+fn an_ipv6_flow_needs_two_slots_side_by_side_and_gets_them_from_expired_flows() {
+    let mut table = open(files(4));
+    let mut open = |number, now| table.open_flow(&numbered(number, now), now);
+    // UDP, which lives for 30 s, and ICMP, which lives for 60 s.
+    assert_eq!([0, 2, 6].map(|number| open(number, 0)), [Ok(()); 3]);
+    assert_eq!(open(1, 0), Err(DropReason::TableFull));
+    assert_eq!(open(1, 40_000), Ok(()));
+    assert_eq!(open(3, 40_000), Err(DropReason::TableFull));
+    assert_eq!(open(4, 40_000), Ok(()));
+    assert_eq!(Vec::from_iter(contents(&table, 40_000).into_keys()), [1, 2, 4]);
 }

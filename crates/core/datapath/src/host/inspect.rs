@@ -8,7 +8,7 @@ use meshgate_wire::admin;
 use super::Host;
 use crate::{
     Counter, Stats,
-    conntrack::{Flow, Millis, NatKind, Side, State},
+    conntrack::{Flow, Millis, Side, State},
     pipeline::SnatPool,
     ports::Phase,
 };
@@ -38,7 +38,7 @@ impl Host {
         &self.worker.output.stats
     }
 
-    /// Counters and levels, by name. It reads every flow.
+    /// Counters and levels, by name. It reads no flow.
     pub fn counters(&self, now: Duration) -> admin::Counters {
         let (mut stats, now, flows) =
             (self.stats().clone(), self.clock_at(now), &self.worker.flows);
@@ -61,18 +61,14 @@ impl Host {
     }
 
     fn levels(&self, now: Millis) -> [(&'static str, usize); 8] {
-        let flows =
-            self.worker.flows.iter_from(0).map(|found| found.flow).filter(|f| !f.is_expired(now));
-        let (flows, nat_flows) = flows.fold((0, 0), |(all, nat), flow| {
-            (all + 1, nat + usize::from(flow.nat == Some(NatKind::Source)))
-        });
+        let live = self.worker.flows.live(now);
         let active = || self.worker.ports.iter().filter(|p| p.phase() == Phase::Active);
         let ranges =
             active().flat_map(|port| port.config.iter().flat_map(|c| port.snat_pool().ranges(c)));
         [
-            ("flows", flows),
+            ("flows", live.flows as usize),
             ("flow_capacity", self.worker.flows.capacity()),
-            ("nat_flows", nat_flows),
+            ("nat_flows", live.snat_flows as usize),
             ("nat_ports", ranges.map(|range| SnatPool::size(range) as usize).sum()),
             ("local_ports", active().count()),
             (

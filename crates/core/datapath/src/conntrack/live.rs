@@ -1,0 +1,86 @@
+//! How many flows are alive, for metrics, without reading the table.
+//!
+//! A plain counter would not do. Nothing removes an expired flow until new ones come, so an idle
+//! host would report its last burst for ever. Instead flows are counted by when they will expire,
+//! in one timing wheel for each idle timeout, and a reading adds up the buckets that lie ahead.
+//!
+//! A bucket is at most a sixteenth of its timeout wide. A flow is counted for at least its whole
+//! idle time from its last renewal, and never once it has expired.
+
+use super::{Flow, Millis, NatKind};
+
+/// A timeout spans 16 to 32 buckets, and a flow may live a sixteenth longer.
+const BUCKETS: usize = 36;
+
+/// A number of live flows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Live {
+    pub flows: u32,
+    /// Those of them that use a source NAT port.
+    pub snat_flows: u32,
+}
+
+#[derive(Default)]
+pub(super) struct LiveCounts {
+    /// One for each timeout that has been used, so a handful.
+    wheels: Vec<Wheel>,
+    /// Flows whose timers have yet to start.
+    waiting: Live,
+}
+
+struct Wheel {
+    /// Each bucket is `1 << shift` milliseconds wide.
+    shift: u32,
+    buckets: [Bucket; BUCKETS],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Bucket {
+    /// The start of the span in which its flows expire.
+    start: Millis,
+    live: Live,
+}
+
+impl Live {
+    fn count(&mut self, flow: &Flow, change: i32) {
+        debug_assert!(self.flows.checked_add_signed(change).is_some(), "it was never counted");
+        self.flows = self.flows.saturating_add_signed(change);
+        if flow.nat == Some(NatKind::Source) {
+            self.snat_flows = self.snat_flows.saturating_add_signed(change);
+        }
+    }
+}
+
+impl LiveCounts {
+    /// Adds a flow (`change` is 1), or takes one away that was added with the same timer (-1).
+    pub fn count(&mut self, flow: &Flow, change: i32) {
+        if flow.changed == Flow::NOT_YET {
+            return self.waiting.count(flow, change);
+        }
+        let shift = (flow.proto.idle_limit(flow.protocol()) / 16).ilog2();
+        let at = self.wheels.iter().position(|wheel| wheel.shift == shift).unwrap_or_else(|| {
+            self.wheels.reserve_exact(1);
+            self.wheels.push(Wheel { shift, buckets: [Bucket::default(); BUCKETS] });
+            self.wheels.len() - 1
+        });
+        let number = flow.expiry() >> shift;
+        let (bucket, start) =
+            (&mut self.wheels[at].buckets[number as usize % BUCKETS], number << shift);
+        // Of two spans that share a bucket, the earlier is a whole turn of the wheel in the past.
+        // Its flows have expired, and need no counting.
+        if bucket.start < start {
+            *bucket = Bucket { start, live: Live::default() };
+        }
+        if bucket.start == start {
+            bucket.live.count(flow, change);
+        }
+    }
+
+    pub fn at(&self, now: Millis) -> Live {
+        let buckets = self.wheels.iter().flat_map(|wheel| &wheel.buckets);
+        buckets.filter(|bucket| now <= bucket.start).fold(self.waiting, |sum, bucket| Live {
+            flows: sum.flows + bucket.live.flows,
+            snat_flows: sum.snat_flows + bucket.live.snat_flows,
+        })
+    }
+}
