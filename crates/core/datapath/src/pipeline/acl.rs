@@ -39,3 +39,31 @@ pub fn rule_for(view: &View, flow: &Flow) -> Option<Id> {
 fn remote<'a>(flow: &Flow, groups: &'a [Id]) -> RemoteEndpoint<'a> {
     RemoteEndpoint { address: flow.sent_by(Side::Vm).destination, groups }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::pipeline::fixture::*;
+
+    #[test]
+    fn rules_match_the_direction_the_service_and_the_remote_of_either_family() {
+        for (text, expected) in [
+            ("S 10.0.0.5:1 10.0.0.7:80", "new"),
+            ("S [fd00::5]:1 [fd00::7]:80", "new"),
+            ("S 10.0.0.5:80 10.0.0.7:22", "egress_denied"),
+            ("U 10.0.0.5:1 10.0.0.7:53", "new"),
+            ("U [fd00::5]:1 [fd00::7]:53", "egress_denied"),
+        ] {
+            assert_eq!(Fixture::new().send(NEIGHBOUR, text), expected, "{text}");
+        }
+        for (source, text, expected) in [
+            (NEIGHBOUR, "S 10.0.0.7:1 10.0.0.5:80", "new"),
+            (ROUTED, "S 10.0.1.5:1 10.0.0.5:80", "ingress_denied"),
+            (ROUTED, "S 10.0.1.5:1 10.0.0.5:22", "new"),
+            (ROUTED, "S [fd00:0:0:1::5]:1 [fd00::5]:22", "ingress_denied"),
+            (ROUTED, "S [fd00:0:0:1::5]:1 [fd00::5]:443", "new"),
+            (ROUTED, "S [fd00:0:0:1::4]:1 [fd00::5]:443", "ingress_denied"),
+        ] {
+            assert_eq!(Fixture::new().receive(source, text), expected, "{text}");
+        }
+    }
+}

@@ -47,3 +47,53 @@ pub fn check_outside_source(view: &View, flow: &Flow) -> Result<(), DropReason> 
         || view.tenant.private_ranges.contains(source) && !acl::allows(view, flow, anyone);
     if is_inside { Err(DropReason::InsideSource) } else { Ok(()) }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{AddressPair, Id};
+
+    use super::*;
+    use crate::pipeline::fixture::*;
+
+    #[test]
+    fn a_vm_sends_only_unicast_and_only_from_its_own_addresses_and_pairs() {
+        use DropReason::{NotUnicast, Spoofed};
+        const PAIR: Id = Id(99);
+        let mut port = Fixture::new().port;
+        let pair = |cidr: &str| AddressPair { cidr: cidr.parse().unwrap(), mac: mac(PAIR) };
+        port.address_pairs = vec![pair("10.0.0.128/25"), pair("fd00::8000/113")];
+        for (sender, text, expected) in [
+            (VM, "U 10.0.0.5:1 10.0.0.7:1", Ok(())),
+            (VM, "U [fd00::6]:1 [fd00::7]:1", Ok(())),
+            (VM, "U 10.0.0.7:1 10.0.1.5:1", Err(Spoofed)),
+            (VM, "U [::ffff:10.0.0.5]:1 [fd00::7]:1", Err(Spoofed)),
+            (VM, "U 10.0.0.200:1 10.0.0.7:1", Err(Spoofed)),
+            (PAIR, "U 10.0.0.200:1 10.0.0.7:1", Ok(())),
+            (PAIR, "U 10.0.0.5:1 10.0.0.7:1", Err(Spoofed)),
+            (PAIR, "U [fd00::ffff]:1 [fd00::7]:1", Ok(())),
+            (PAIR, "U [fd00::7fff]:1 [fd00::7]:1", Err(Spoofed)),
+            (VM, "U 10.0.0.5:1 224.0.0.18:1", Err(NotUnicast)),
+            (VM, "U 10.0.0.5:1 255.255.255.255:1", Err(NotUnicast)),
+            (VM, "U [fd00::5]:1 [ff02::1]:1", Err(NotUnicast)),
+        ] {
+            let link = Ethernet::ipv4(mac(sender), mac(ROUTER));
+            assert_eq!(check_egress(&port, link, &packet(text)), expected, "{text}");
+        }
+    }
+
+    #[test]
+    fn the_outside_gains_nothing_by_posing_as_the_tenant() {
+        for (case, text, expected) in [
+            ("a subnet on the router", "S 10.0.1.5:1 203.0.113.9:22", "inside_source"),
+            ("another subnet, where all may call", "S 10.9.0.5:1 203.0.113.9:22", "new"),
+            (
+                "another subnet, where a rule names it",
+                "S 10.9.0.5:1 203.0.113.9:443",
+                "inside_source",
+            ),
+            ("no subnet of the tenant", "S 10.8.0.5:1 203.0.113.9:443", "new"),
+        ] {
+            assert!(Fixture::new().receive(OUTSIDE, text).starts_with(expected), "{case}");
+        }
+    }
+}

@@ -140,3 +140,52 @@ pub fn replaces(view: &View, packet: &Packet, peer: Id, flow: &Flow) -> bool {
             && view.tenant.ports.get(flow.peer).is_some();
     packet.can_open() && !is_in_use
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pipeline::fixture::*;
+
+    #[test]
+    fn a_reply_passes_by_its_flow_and_only_a_syn_opens_one() {
+        for (vm, other) in [("10.0.0.5", "10.0.1.5"), ("[fd00::5]", "[fd00:0:0:1::5]")] {
+            let mut fixture = Fixture::new();
+            // Who sends it, its flags, and the VM's port.
+            for (sender, flags, port, expected) in [
+                (ROUTED, "SA", 1, "no_flow"),
+                (VM, "A", 1, "no_flow"),
+                (VM, "S", 1, "new"),
+                (VM, "S", 1, "established"),
+                (ROUTED, "SA", 2, "no_flow"),
+                (NEIGHBOUR, "SA", 1, "flow_cut"),
+                (ROUTED, "SA", 1, "established"),
+                (VM, "A", 1, "established"),
+                // A port that has taken the address cannot take a connection that is in use.
+                (NEIGHBOUR, "S", 1, "flow_cut"),
+            ] {
+                let outcome = match sender {
+                    VM => fixture.send(ROUTER, &format!("{flags} {vm}:{port} {other}:80")),
+                    _ => fixture.receive(sender, &format!("{flags} {other}:80 {vm}:{port}")),
+                };
+                assert_eq!(outcome, expected, "{flags} from {sender:?}, for {vm}:{port}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_icmp_error_belongs_to_the_connection_that_it_quotes_if_it_goes_to_its_sender() {
+        let quoted = packet("U 10.0.0.5:1 10.0.1.5:53").key;
+        for (outer, expected) in [
+            ("U 10.0.0.1:0 10.0.0.5:0", Ok(quoted.reversed())),
+            ("U 10.0.0.1:0 10.0.0.6:0", Err(DropReason::Malformed)),
+        ] {
+            let transport = Transport::IcmpError { kind: icmp::UNREACHABLE, code: 0 };
+            let meta = PacketMeta { quoted: Some(quoted), transport, ..packet(outer) };
+            assert_eq!(
+                Packet::new(Side::Peer, &meta).map(|packet| packet.key),
+                expected,
+                "{outer}"
+            );
+        }
+    }
+}

@@ -119,3 +119,40 @@ fn is_unproven(view: &View, packet: &Packet, flow: &Flow) -> bool {
         && packet.side == Side::Vm
         && !flow.proto.has_answered(Side::Peer)
 }
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{Object, Router};
+
+    use crate::pipeline::fixture::*;
+
+    #[test]
+    fn a_flow_is_cut_only_by_the_loss_of_what_it_relies_on() {
+        type Change = fn(&mut Fixture);
+        let cases: [(&str, Change, &str); 4] = [
+            ("another port is deleted", |it| it.put(ROUTED, None), "established"),
+            ("its rule is deleted", |it| it.put(EGRESS_RULE, None), "egress_denied"),
+            ("its range is taken away", |it| it.port.detail = None, "flow_cut"),
+            (
+                "its router stops SNAT",
+                |it| {
+                    it.put(
+                        ROUTER,
+                        Some(Object::Router(Router {
+                            up: true,
+                            external: true,
+                            ..Router::default()
+                        })),
+                    )
+                },
+                "flow_cut",
+            ),
+        ];
+        for (case, change, expected) in cases {
+            let (mut fixture, syn) = (Fixture::new(), "S 10.0.0.5:1 198.51.100.1:80");
+            assert!(fixture.send(ROUTER, syn).starts_with("new"));
+            change(&mut fixture);
+            assert!(fixture.send(ROUTER, syn).starts_with(expected), "{case}");
+        }
+    }
+}

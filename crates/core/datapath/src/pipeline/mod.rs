@@ -18,22 +18,22 @@
 mod acl;
 mod antispoof;
 mod conntrack;
-mod established;
-mod route;
-
 mod egress;
+mod established;
+#[cfg(test)]
+mod fixture;
 mod fragments;
 mod ingress;
 mod nat;
 mod port_order;
 mod rewrite;
+mod route;
 
 use std::net::IpAddr;
 
+pub use conntrack::CtState;
 pub use fragments::Fragments;
 use meshgate_model::{Id, Mac, Port};
-
-pub use conntrack::CtState;
 pub use nat::SnatPool;
 pub use port_order::PortOrder;
 pub use rewrite::Rewrite;

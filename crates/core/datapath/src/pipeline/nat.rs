@@ -245,3 +245,43 @@ fn forwarded_port(forward: &Forward, key: &FlowKey) -> Option<u16> {
         && (first..=last).contains(&key.destination_port);
     covers.then(|| low.saturating_add(key.destination_port - first).min(high))
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::pipeline::fixture::*;
+
+    #[test]
+    fn every_kind_of_nat_is_undone_on_the_reply() {
+        // Who sends it, the packet, and what becomes of it. They follow on from each other.
+        #[rustfmt::skip]
+        let steps = [
+            (VM, "S 10.0.0.5:1 198.51.100.1:80", "new 203.0.113.1:1024 198.51.100.1:80"),
+            (OUTSIDE, "SA 198.51.100.1:80 203.0.113.1:1024", "established 198.51.100.1:80 10.0.0.5:1"),
+            (VM, "S 10.0.0.5:2 198.51.100.1:80", "nat_exhausted"),
+            (VM, "S 10.0.0.5:2 198.51.100.2:80", "new 203.0.113.1:1024 198.51.100.2:80"),
+            (OUTSIDE, "S 198.51.100.3:1 203.0.113.1:1024", "no_flow"),
+
+            (VM, "S 10.0.0.6:1 198.51.100.1:80", "new 203.0.113.9:1 198.51.100.1:80"),
+            (OUTSIDE, "SA 198.51.100.1:80 203.0.113.9:1", "established 198.51.100.1:80 10.0.0.6:1"),
+            (OUTSIDE, "S 198.51.100.1:7 203.0.113.9:22", "new 198.51.100.1:7 10.0.0.6:22"),
+            (VM, "SA 10.0.0.6:22 198.51.100.1:7", "established 203.0.113.9:22 198.51.100.1:7"),
+
+            // The rule is for port 22, which is the port after DNAT.
+            (OUTSIDE, "S 198.51.100.1:7 203.0.113.2:2222", "new 198.51.100.1:7 10.0.0.5:22"),
+            (VM, "SA 10.0.0.5:22 198.51.100.1:7", "established 203.0.113.2:2222 198.51.100.1:7"),
+            (OUTSIDE, "S 198.51.100.1:7 203.0.113.2:22", "no_flow"),
+            (OUTSIDE, "S 198.51.100.1:7 203.0.113.3:22", "not_owner"),
+
+            (VM, "S [fd00::5]:1 [2001:db8::1]:80", "no_public_address"),
+        ];
+        let mut fixture = Fixture::new();
+        for (sender, text, expected) in steps {
+            let outcome = if sender == VM {
+                fixture.send(ROUTER, text)
+            } else {
+                fixture.receive(sender, text)
+            };
+            assert_eq!(outcome, expected, "{text}");
+        }
+    }
+}

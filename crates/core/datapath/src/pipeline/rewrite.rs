@@ -95,3 +95,56 @@ fn translate(packet: &mut Ipv4<&mut [u8]>, side: Side, old: Tuple, new: Tuple) {
     let source = if is_from_an_end { new.source } else { outer.source };
     packet.set_tuple(Tuple { source, destination: new.destination, ..outer });
 }
+
+#[cfg(test)]
+mod tests {
+    use etherparse::{Icmpv4Type, PacketBuilder, icmpv4::DestUnreachableHeader};
+
+    use super::*;
+    use crate::pipeline::fixture::packet;
+
+    fn tuple(text: &str) -> Tuple {
+        packet(text).key.ipv4().unwrap()
+    }
+
+    fn datagram(tuple: Tuple) -> Vec<u8> {
+        let (ip, mut bytes) = (
+            PacketBuilder::ipv4(tuple.source.octets(), tuple.destination.octets(), 64),
+            Vec::new(),
+        );
+        ip.udp(tuple.source_port, tuple.destination_port).write(&mut bytes, b"data").unwrap();
+        bytes
+    }
+
+    fn error_about(cause: Tuple, from: [u8; 4]) -> Vec<u8> {
+        let (ip, mut bytes) = (PacketBuilder::ipv4(from, cause.source.octets(), 64), Vec::new());
+        let kind = Icmpv4Type::DestinationUnreachable(DestUnreachableHeader::Port);
+        ip.icmpv4(kind).write(&mut bytes, &datagram(cause)).unwrap();
+        bytes
+    }
+
+    #[test]
+    fn a_flow_may_change_its_source_its_destination_or_both() {
+        let vm = tuple("U 10.0.0.5:1 10.0.0.100:53");
+        for translated in [
+            "U 203.0.113.1:1024 10.0.0.100:53",
+            "U 10.0.0.5:1 10.0.1.5:5353",
+            "U 10.0.0.100:2 10.0.0.5:5353",
+        ] {
+            let (peer, router) = (tuple(translated).reversed(), [192, 0, 2, 1]);
+            let nat = Nat::Flow { vm: vm.into(), peer: peer.into() };
+            let rewrite = Rewrite { nat, link: None, hops: 0, mtu: u16::MAX };
+            let error_from_end = |cause: Tuple| error_about(cause, cause.destination.octets());
+            for (side, mut bytes, expected) in [
+                (Side::Vm, datagram(vm), datagram(peer.reversed())),
+                (Side::Peer, datagram(peer), datagram(vm.reversed())),
+                (Side::Vm, error_from_end(vm.reversed()), error_from_end(peer)),
+                (Side::Peer, error_from_end(peer.reversed()), error_from_end(vm)),
+                (Side::Peer, error_about(peer.reversed(), router), error_about(vm, router)),
+            ] {
+                rewrite.translate(&mut Ipv4::parse(&mut bytes[..]).unwrap(), side);
+                assert_eq!(bytes, expected, "{side:?}, {translated}");
+            }
+        }
+    }
+}

@@ -106,3 +106,44 @@ fn too_big(path: &RoutePath, from: IpAddr) -> Rejection {
     let follow_up = FollowUp::Report(from, IcmpError::TooBig { mtu: path.mtu });
     Rejection { reason: DropReason::TooBig, follow_up }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pipeline::fixture::*;
+
+    #[test]
+    fn both_families_are_switched_and_routed_alike() {
+        use DropReason::*;
+        const DELETED: Id = Id(99);
+        let fixture = Fixture::new();
+        // The MAC's owner, the destinations, the TTL and length; then the peer and the hops.
+        for (next_hop, destinations, ttl, length, expected) in [
+            (NEIGHBOUR, ["10.0.0.7", "fd00::7"], 1, 1_400, Ok((Some(NEIGHBOUR), 0))),
+            (DELETED, ["10.0.0.7", "fd00::7"], 1, 1_400, Ok((Some(NEIGHBOUR), 0))),
+            (DELETED, ["10.0.0.8", "fd00::8"], 64, 60, Err(NoSuchAddress)),
+            (ROUTER, ["10.0.1.5", "fd00:0:0:1::5"], 2, 1_300, Ok((Some(ROUTED), 1))),
+            (ROUTER, ["10.0.1.5", "fd00:0:0:1::5"], 1, 60, Err(TtlExpired)),
+            (ROUTER, ["10.0.1.5", "fd00:0:0:1::5"], 64, 1_301, Err(TooBig)),
+            (ROUTER, ["10.0.1.6", "fd00:0:0:1::6"], 64, 60, Err(NoSuchAddress)),
+            (ROUTER, ["10.0.1.1", "fd00:0:0:1::1"], 1, 60, Ok((None, 0))),
+            (ROUTER, ["198.51.100.1", "2001:db8::1"], 64, 60, Ok((Some(OUTSIDE), 1))),
+        ] {
+            for destination in destinations.map(ip) {
+                let mut meta = PacketMeta { ttl, length, ..packet("U 0.0.0.0:1 0.0.0.0:1") };
+                meta.key.destination = destination;
+                let (view, link) =
+                    (fixture.view(), Ethernet::ip(mac(VM), mac(next_hop), destination));
+                let found = from_vm(&view, link, &meta, None).map_err(RouteError::reason).and_then(
+                    |path| {
+                        check_mtu(&view, link, &meta, &path)
+                            .map_err(|rejection| rejection.reason)?;
+                        assert_eq!(path.link.unwrap_or(link).ether_type, link.ether_type);
+                        Ok((path.destination.peer(), path.hops))
+                    },
+                );
+                assert_eq!(found, expected, "{destination}, TTL {ttl}, {length} bytes");
+            }
+        }
+    }
+}
