@@ -189,8 +189,8 @@ impl ChangeRun<'_> {
 
     /// Makes the write that the guests must hear of. Returns whether it was saved.
     async fn commit(&self, write: Write) -> bool {
-        let witness = |step| self.listener.step(self.index, step, 0);
-        let policy = WritePolicy { witness: Some(&witness), ..self.policy() };
+        let on_step = |step| self.listener.step(self.index, step, 0);
+        let policy = WritePolicy { on_step: Some(&on_step), ..self.policy() };
         if self.api_driver.write(write, policy).await.is_err() {
             return false;
         }
@@ -199,7 +199,7 @@ impl ChangeRun<'_> {
         {
             self.listener.port(vm, Notice::Port { vm, port });
         }
-        witness(Step::Saved);
+        on_step(Step::Saved);
         true
     }
 
@@ -223,7 +223,7 @@ impl ChangeRun<'_> {
             change: Some(self.index),
             gives_up: !self.change.of_event,
             awaits_release: matches!(self.change.action, Action::Claim { .. }),
-            witness: None,
+            on_step: None,
         }
     }
 

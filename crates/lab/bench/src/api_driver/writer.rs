@@ -46,7 +46,7 @@ pub(super) struct WritePolicy<'a> {
     /// Whether a 409 only means that a released address is not free yet.
     pub awaits_release: bool,
     /// Told whenever the write is sent or refused.
-    pub witness: Option<&'a (dyn Fn(Step) + Sync)>,
+    pub on_step: Option<&'a (dyn Fn(Step) + Sync)>,
 }
 
 /// What became of one attempt.
@@ -94,7 +94,7 @@ impl ApiDriver {
         policy: WritePolicy<'_>,
     ) -> Result<(), String> {
         let deadline = self.deadline();
-        let tell = |step| policy.witness.iter().for_each(|witness| witness(step));
+        let tell = |step| policy.on_step.iter().for_each(|on_step| on_step(step));
         for pause in pauses() {
             let known = self.journal.lock().versions.get(&write.tenant).copied();
             tell(Step::Sent);

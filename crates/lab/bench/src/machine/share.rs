@@ -88,7 +88,7 @@ pub(super) fn threads(site: &Site) -> u32 {
     site.args.threads.unwrap_or(usual).min(MAX_THREADS)
 }
 
-/// A store member is two: its keeper and etcd.
+/// A store member is two processes: its supervisor and etcd.
 pub(super) fn processes(site: &Site) -> u32 {
     let places = site.layout.on_machine(site.machine);
     places.map(|place| if place.id.role == Role::Store { 2 } else { 1 }).sum()

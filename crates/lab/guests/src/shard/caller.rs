@@ -157,7 +157,7 @@ impl Shard {
         }
         match self.connections[slot].role {
             Role::Standing(stream) => self.timers.set(self.now, Timer::Standing(stream)),
-            Role::Witness(prober) => self.lose_witness(prober),
+            Role::MoveProbe(prober) => self.lose_connection(prober),
             _ => {}
         }
         self.connections.remove(slot);
@@ -175,7 +175,7 @@ impl Shard {
         let connection = &self.connections[slot];
         let is_kept = matches!(
             connection.role,
-            Role::Offered | Role::Standing(_) | Role::Push | Role::Witness(_)
+            Role::Offered | Role::Standing(_) | Role::Push | Role::MoveProbe(_)
         );
         is_kept
             && connection.asked < self.world.end_at
@@ -245,8 +245,8 @@ impl Shard {
             }
             (role, Turn::Request | Turn::MoreReply, Turn::Reply) => {
                 self.on_reply(slot, turn, mark.part);
-                if let Role::Witness(prober) = role {
-                    self.on_witness_answer(prober, mark.placement, placement);
+                if let Role::MoveProbe(prober) = role {
+                    self.on_move_probe_answer(prober, mark.placement, placement);
                 }
             }
             (_, Turn::Fin, Turn::LastAck) | (_, Turn::Push, Turn::PushAck) => {
@@ -338,7 +338,7 @@ impl Shard {
                 self.oracle.attempted(attempt);
             }
             (_, Some(last_answer)) => {
-                let standing = !matches!(role, Role::Witness(_));
+                let standing = !matches!(role, Role::MoveProbe(_));
                 let tries = tries.count - u32::from(answered);
                 let wait = Wait {
                     call,

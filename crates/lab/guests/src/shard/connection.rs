@@ -82,7 +82,7 @@ pub(super) enum Role {
     /// A probe that is not repeated.
     Cold(ColdId),
     /// Established ahead of a move, to time it.
-    Witness(ProberId),
+    MoveProbe(ProberId),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -58,8 +58,8 @@ pub(super) struct Prober {
     /// When the next probe is due.
     due: Time,
     /// For a move: the connection, and when the VM first answered on it from its new host.
-    witness: Option<Slot>,
-    witnessed: Option<Time>,
+    connection: Option<Slot>,
+    answered_after_move: Option<Time>,
     /// The first attempt of the last check, and when that began.
     check: Option<(usize, Time)>,
     awaits_check: bool,
@@ -82,7 +82,7 @@ impl Prober {
             (false, None) => Some(attempt.sent),
         };
         match self.action {
-            Action::Move { .. } => self.witnessed,
+            Action::Move { .. } => self.answered_after_move,
             Action::Boot { .. } => self.attempts.iter().filter_map(shown).min(),
             _ => {
                 let mut runs = self.attempts.windows(RUN);
@@ -104,7 +104,7 @@ impl Shard {
     pub(super) fn prepare_move(&mut self, change: ChangeIx) {
         self.prepare_guest(change);
         for id in self.assign_probers(change) {
-            self.open_witness(id);
+            self.open_connection(id);
         }
     }
 
@@ -120,7 +120,7 @@ impl Shard {
         mut prober: Prober,
         slot_of: impl Fn(Slot) -> Option<Slot>,
     ) {
-        prober.witness = prober.witness.and_then(slot_of);
+        prober.connection = prober.connection.and_then(slot_of);
         let facts = &self.oracle.facts;
         let missed = [
             (Step::Sent, prober.started.is_none() && facts.was_sent(id.change, self.now)),
@@ -163,8 +163,8 @@ impl Shard {
                 attempts: Vec::new(),
                 refused: 0,
                 due: NEVER,
-                witness: None,
-                witnessed: None,
+                connection: None,
+                answered_after_move: None,
                 check: None,
                 awaits_check: false,
                 checked: false,
@@ -241,7 +241,7 @@ impl Shard {
         let counted = u64::from(self.now >= self.world.warm_at);
         if matches!(prober.action, Action::Move { .. }) {
             self.oracle.stats.work.probes_sent += counted;
-            return self.ask_witness(id);
+            return self.ask_connection(id);
         }
         let attempt = prober.refused + prober.attempts.len() as u32;
         prober.attempts.push(Attempt { sent: self.now, answered: None, control_answered: None });
@@ -270,32 +270,34 @@ impl Shard {
         }
     }
 
-    fn open_witness(&mut self, id: ProberId) {
-        let Some(prober) = self.probers.get(&id).filter(|it| it.witness.is_none()) else { return };
-        let connection = self.dial(prober.call, Role::Witness(id), Purpose::Probe, self.now);
+    fn open_connection(&mut self, id: ProberId) {
+        let Some(prober) = self.probers.get(&id).filter(|it| it.connection.is_none()) else {
+            return;
+        };
+        let connection = self.dial(prober.call, Role::MoveProbe(id), Purpose::Probe, self.now);
         let slot = self.open(connection);
-        self.probers.entry(id).and_modify(|prober| prober.witness = slot);
+        self.probers.entry(id).and_modify(|prober| prober.connection = slot);
     }
 
-    fn ask_witness(&mut self, id: ProberId) {
-        match self.probers[&id].witness {
-            None => self.open_witness(id),
+    fn ask_connection(&mut self, id: ProberId) {
+        match self.probers[&id].connection {
+            None => self.open_connection(id),
             Some(slot) if self.connections[slot].turn.is_some() => self.transmit_turn(slot),
             Some(slot) => self.begin_exchange(slot, self.now),
         }
     }
 
-    pub(super) fn lose_witness(&mut self, id: ProberId) {
-        self.probers.entry(id).and_modify(|prober| prober.witness = None);
+    pub(super) fn lose_connection(&mut self, id: ProberId) {
+        self.probers.entry(id).and_modify(|prober| prober.connection = None);
     }
 
     /// The placements are those that the callee and the caller had.
-    pub(super) fn on_witness_answer(&mut self, id: ProberId, callee: u8, caller: u8) {
+    pub(super) fn on_move_probe_answer(&mut self, id: ProberId, callee: u8, caller: u8) {
         let Some(prober) = self.probers.get_mut(&id) else { return };
         let Some(vm) = prober.action.vm() else { return };
         let placement = if prober.call.callee == Party::Vm(vm) { callee } else { caller };
         if placement.wrapping_sub(self.world.placement(vm, id.change)) as i8 >= 0 {
-            prober.witnessed.get_or_insert(self.now);
+            prober.answered_after_move.get_or_insert(self.now);
         }
     }
 
@@ -335,7 +337,8 @@ impl Shard {
         let Some(prober) = self.probers.remove(&id) else { return };
         // A connection that still waits for an answer is kept, so that the oracle notices if it is
         // broken.
-        if let Some(slot) = prober.witness.filter(|&slot| self.connections[slot].turn.is_none()) {
+        if let Some(slot) = prober.connection.filter(|&slot| self.connections[slot].turn.is_none())
+        {
             self.vouch(slot);
             self.reset(slot);
         }
