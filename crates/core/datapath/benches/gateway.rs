@@ -11,9 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use etherparse::PacketBuilder;
 use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink};
 use meshgate_model::*;
+use meshgate_testkit::{Kind, Packet, agent_record, ethernet_frame};
 use meshgate_wire::{
     packet::Ipv4,
     stream::{Update, UpdateKind, Want, put_entry},
@@ -58,13 +58,8 @@ fn start(vms: u32) -> Gateway {
         let frame = Update { tenant: at.tenant, kind, version, entries: &entries };
         gateway.apply(&frame, NOW, &mut Count(0));
     };
-    let me = Host {
-        name: "me".into(),
-        tunnel: host().tunnel,
-        role: HostRole::Gateway,
-        unknown: Default::default(),
-    };
-    put(ObjectRef { tenant: TenantId::FLEET, id: Id(GATEWAY.0) }, Object::Host(me));
+    let (id, me) = agent_record("me", HostRole::Gateway, HostRef { id: GATEWAY, ..host() });
+    put(ObjectRef { tenant: TenantId::FLEET, id }, me);
     for (port, public) in (0..vms).map(vm) {
         let (address, first, state) = ((*public.ip()).into(), public.port(), RangeState::Active);
         let range = NatRange { id: Id(1), router: Id(1), address, first, last: first + 511, state };
@@ -78,10 +73,9 @@ fn start(vms: u32) -> Gateway {
 
 fn datagram((index, flow): (u32, u32), sequence: u64, is_recorded: bool) -> Vec<u8> {
     let ((port, public), server) = (vm(index), Ipv4Addr::from(0xcb00_7100 + flow / 512));
-    let ip =
-        PacketBuilder::ethernet2([0; 6], [0; 6]).ipv4(public.ip().octets(), server.octets(), 64);
-    let mut frame = Vec::new();
-    ip.udp(public.port() + (flow % 512) as u16, 53).write(&mut frame, &[0; 64]).unwrap();
+    let from = SocketAddrV4::new(*public.ip(), public.port() + (flow % 512) as u16);
+    let packet = Packet::new(from, SocketAddrV4::new(server, 53), Kind::Udp).with_data([0; 64]);
+    let frame = ethernet_frame(Mac::default(), Mac::default(), &packet.bytes());
     let address = SocketAddrV4::new([10, 0, 0, 5].into(), flow as u16);
     let private = PrivateSource { address, is_inbound: false, idle_s: 30 };
     let header = Header {

@@ -7,15 +7,14 @@
 
 use std::{
     hint::black_box,
-    net::{Ipv4Addr, SocketAddr},
-    sync::{Arc, atomic::AtomicU64},
+    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     time::{Duration, Instant},
 };
 
-use etherparse::{PacketBuilder, TcpHeader};
 use ipnet::Ipv4Net;
-use meshgate_datapath::{FlowMemory, Host, PersistentMemory, Settings, Sink};
-use meshgate_model::{self as model, *};
+use meshgate_datapath::{FlowMemory, Host, Settings, Sink};
+use meshgate_model::*;
+use meshgate_testkit::{HostFiles, Kind, Packet, agent_record, ethernet_frame, snapshot};
 use meshgate_wire::{
     stream::{Update, UpdateKind, Want, put_entry},
     tunnel::Peers,
@@ -122,28 +121,16 @@ fn tenant(vms: u32, rules: u32) -> Vec<u8> {
     entries
 }
 
-type Files = [Arc<[AtomicU64]>; 2];
-
-fn files() -> Files {
-    [16 << 20, FlowMemory::GUARD_BYTES].map(FlowMemory::heap_words)
+fn files() -> HostFiles {
+    HostFiles::new(16 << 20, FlowMemory::GUARD_BYTES)
 }
 
-fn start(index: u32, [table, guard]: Files, entries: &[u8]) -> Host {
-    let memory =
-        FlowMemory { table: PersistentMemory::Heap(table), guard: PersistentMemory::Heap(guard) };
+fn start(index: u32, files: HostFiles, entries: &[u8]) -> Host {
     let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
-    let mut host = Host::new(settings, memory, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
-    let (HostRef { id, tunnel }, mut fleet) = (host_ref(index), Vec::new());
-    let me = model::Host {
-        name: "me".into(),
-        tunnel,
-        role: HostRole::Host,
-        unknown: Default::default(),
-    };
-    put_entry(&mut fleet, Id(id.0), Some(&Object::Host(me)));
+    let mut host = files.start(settings, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
+    let fleet = meshgate_testkit::entries([agent_record("me", HostRole::Host, host_ref(index))]);
     for (tenant, entries) in [(TenantId::FLEET, &fleet[..]), (TenantId(1), entries)] {
-        let frame = Update { tenant, kind: UpdateKind::Snapshot, version: Version(1), entries };
-        host.apply(&frame, NOW, &mut Wire::default()).unwrap();
+        host.apply(&snapshot(tenant, Version(1), entries), NOW, &mut Wire::default()).unwrap();
     }
     host.on_timer(NOW, &mut Wire::default());
     host
@@ -153,11 +140,8 @@ fn datagram(from: u32, to: u32, ports: (u16, u16)) -> Vec<u8> {
     let ((_, source, own), (_, destination, mac)) = (vm(from), vm(to));
     let network = from / VMS_PER_NETWORK;
     let next = if network == to / VMS_PER_NETWORK { mac } else { station(network, 1).1 };
-    let ip =
-        PacketBuilder::ethernet2(own.0, next.0).ipv4(source.octets(), destination.octets(), 64);
-    let mut frame = Vec::new();
-    ip.udp(ports.0, ports.1).write(&mut frame, &[0; 100]).unwrap();
-    frame
+    let (from, to) = (SocketAddrV4::new(source, ports.0), SocketAddrV4::new(destination, ports.1));
+    ethernet_frame(own, next, &Packet::new(from, to, Kind::Udp).with_data([0; 100]).bytes())
 }
 
 /// The median time of a call, in nanoseconds. Each must pass its packet on.
@@ -227,13 +211,10 @@ fn segments() {
         let ((sender, source, own), (_, destination, mac)) = (vm(from), vm(1 - from));
         let segment = |port| {
             let ports = if from == 0 { (port, 80) } else { (80, port) };
-            let mut tcp = TcpHeader::new(ports.0, ports.1, sequence, 1000);
-            [tcp.syn, tcp.ack, tcp.fin] = ['S', 'A', 'F'].map(|flag| flags.contains(flag));
-            tcp.acknowledgment_number = acknowledgement;
-            let link = PacketBuilder::ethernet2(own.0, mac.0);
-            let (ip, mut frame) = (link.ipv4(source.octets(), destination.octets(), 64), vec![]);
-            ip.tcp_header(tcp).write(&mut frame, &vec![7; bytes]).unwrap();
-            frame
+            let (from, to) =
+                (SocketAddrV4::new(source, ports.0), SocketAddrV4::new(destination, ports.1));
+            let packet = Packet::new(from, to, Kind::tcp(flags, sequence, acknowledgement));
+            ethernet_frame(own, mac, &packet.with_data(vec![7; bytes]).bytes())
         };
         let (frames, mut sealed) = (Vec::from_iter((1..10_000).map(segment)), Vec::new());
         let sent = median(&frames, false, |frame, wire| {

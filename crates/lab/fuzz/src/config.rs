@@ -6,10 +6,10 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{
-    Binding, Direction, FixedIp, Floating, Host, HostId, HostRef, HostRole, Id, Mac, NatRange,
-    Network, Object, Port, PortDetail, RangeState, Remote, Router, Rule, Secret, Subnet, TenantId,
+    Binding, Direction, FixedIp, Floating, HostId, HostRef, HostRole, Id, Mac, NatRange, Network,
+    Object, Port, PortDetail, RangeState, Remote, Router, Rule, Secret, Subnet, TenantId,
 };
-use meshgate_wire::stream::put_entry;
+use meshgate_testkit::{agent_record, entries};
 
 pub const TENANT: TenantId = TenantId(1);
 pub const BYSTANDER: TenantId = TenantId(2);
@@ -39,22 +39,10 @@ fn placement(generation: u64) -> Binding {
     Binding { host: agent(2 - (generation % 2) as u8), generation }
 }
 
-pub fn entries(objects: impl IntoIterator<Item = (Id, Object)>) -> Vec<u8> {
-    let mut entries = Vec::new();
-    objects.into_iter().for_each(|(id, object)| put_entry(&mut entries, id, Some(&object)));
-    entries
-}
-
 pub fn fleet() -> Vec<u8> {
     let host = |number: u8| {
         let role = if number == GATEWAY { HostRole::Gateway } else { HostRole::Host };
-        let host = Host {
-            name: number.to_string(),
-            tunnel: agent(number).tunnel,
-            role,
-            unknown: Default::default(),
-        };
-        (Id(number.into()), Object::Host(host))
+        agent_record(number, role, agent(number))
     };
     entries((1..=GATEWAY).map(host).chain([(Id::SECRET, Object::Secret(secret(TenantId::FLEET)))]))
 }

@@ -1,10 +1,12 @@
 //! Valid inputs, so that fuzzing starts deep inside the code.
 
-use etherparse::PacketBuilder;
+use std::net::SocketAddrV4;
+
 use meshgate_model::{Head, HostId, Id, Mac, ObjectRef, Revision, Secret, Version};
+use meshgate_testkit::{Kind, Packet, ethernet_frame, snapshot};
 use meshgate_wire::{
-    packet::{Arp, ArpOperation, EtherType, Ethernet, Ipv4, icmp},
-    stream::{Batch, PREFIX_BYTES, ToAgent, Update, UpdateKind, put_message},
+    packet::{Arp, ArpOperation, EtherType, Ethernet},
+    stream::{Batch, PREFIX_BYTES, ToAgent, put_message},
     tunnel::Header,
 };
 
@@ -38,33 +40,28 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 /// TCP, UDP, a ping, an error about the other direction, and two fragments.
 fn packets(from: [u8; 4], to: [u8; 4]) -> Vec<Vec<u8>> {
-    let (ip, data) = (|| PacketBuilder::ipv4(from, to, 64), [0; 48]);
-    let (mut packets, mut cause) = (vec![Vec::new(); 4], Vec::new());
-    let _ = PacketBuilder::ipv4(to, from, 64).udp(1000, 1000).write(&mut cause, &[]);
-    let _ = ip().tcp(1000, 1000, 1, 1000).syn().write(&mut packets[0], &data);
-    let _ = ip().udp(1000, 1000).write(&mut packets[1], &data);
-    let _ = ip().icmpv4_echo_request(1000, 1).write(&mut packets[2], &data);
-    let _ = ip().icmpv4_raw(icmp::UNREACHABLE, 3, [0; 4]).write(&mut packets[3], &cause);
-    if let Ok(whole) = Ipv4::parse(packets[1].clone()) {
-        whole.split(60, |header, piece| packets.push([header, piece].concat()));
-    }
+    let [from, to] = [from, to].map(|address| SocketAddrV4::new(address.into(), 1000));
+    let packet = |kind| Packet::new(from, to, kind).with_data([0; 48]);
+    let datagram = packet(Kind::Udp);
+    let whole = [
+        packet(Kind::tcp("S", 1, 0)),
+        datagram.clone(),
+        packet(Kind::Ping),
+        datagram.reply(Kind::Udp).refusal(),
+    ];
+    let mut packets = Vec::from(whole.map(|packet| packet.bytes()));
+    packets.extend(Packet { may_split: true, ..datagram }.pieces(40));
     packets
 }
 
 fn batch() -> Vec<u8> {
     let (entries, mut message) = (config::tenant(TENANT, 1), Vec::new());
-    let frame = Update {
-        tenant: TENANT,
-        kind: UpdateKind::Snapshot,
-        version: Version(1),
-        entries: &entries,
-    };
     let batch = Batch {
         revision: Revision(1),
         stale_ms: 0,
         confirm: true,
         current: true,
-        updates: vec![frame],
+        updates: vec![snapshot(TENANT, Version(1), &entries)],
     };
     put_message(&mut message, &ToAgent::Batch(batch));
     message
@@ -85,28 +82,20 @@ fn step(action: Action, choice: u8, bytes: &[u8]) -> Vec<u8> {
 /// A frame from the mover on the first host, or the stayer on the second, to its router.
 fn from_vm(port: Id, packet: &[u8]) -> Vec<u8> {
     let (choice, router) = if port == MOVER { (0, Id(11)) } else { (3, Id(12)) };
-    step(
-        Action::FromVm,
-        choice,
-        &[&Ethernet::ipv4(mac(port), mac(router)).to_bytes(), packet].concat(),
-    )
+    step(Action::FromVm, choice, &ethernet_frame(mac(port), mac(router), packet))
 }
 
 fn local_questions() -> Vec<Vec<u8>> {
-    let (source, mut dhcp) = (mac(MOVER), Vec::new());
+    let source = mac(MOVER);
     let link = Ethernet { source, destination: Mac::BROADCAST, ether_type: EtherType::ARP };
     let mut arp = link.to_bytes().to_vec();
     let (sender_ip, target_ip) = (MOVER_IP.into(), [10, 1, 0, 1].into());
     let operation = ArpOperation::Request;
     let target_mac = Mac::default();
     arp.extend(Arp { operation, sender_mac: source, sender_ip, target_mac, target_ip }.to_bytes());
-    let discover =
-        [&[1, 1, 6][..], &[0; 25], &source.0, &[0; 202], &[99, 130, 83, 99, 53, 1, 1, 255]];
-    let _ =
-        PacketBuilder::ipv4([0; 4], [255; 4], 64).udp(68, 67).write(&mut dhcp, &discover.concat());
     vec![
         step(Action::FromVm, 0, &arp),
-        from_vm(MOVER, &dhcp),
+        from_vm(MOVER, &Packet::dhcp_discover(source).bytes()),
         step(Action::Trace, 0, trace().as_bytes()),
     ]
 }

@@ -4,24 +4,16 @@
 //! fuzzer holds the tenant's secret, so it gets behind the tag as a buggy or hostile peer would.
 
 use std::{
-    collections::VecDeque,
-    net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
+    collections::VecDeque, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 
-use meshgate_datapath::{
-    FlowMemory, Host, PersistentMemory, Settings, Sink,
-    gateway::{Gateway, GatewaySettings, GatewaySink},
-};
-use meshgate_model::{ObjectRef, RangeRequest, TenantId, Version};
+use meshgate_datapath::{Settings, gateway::GatewaySettings};
+use meshgate_model::{ObjectRef, TenantId, Trust, Version};
+use meshgate_testkit::{Agent, GatewayFiles, HostFiles, Output, Outputs, Party, snapshot};
 use meshgate_wire::{
     admin::Query,
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
-    stream::{Update, UpdateKind, Want},
+    stream::{Update, UpdateKind},
     tunnel::{End, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
 
@@ -29,6 +21,9 @@ use crate::{
     config::{self, BYSTANDER, GATEWAY, MOVER, STAYER, TENANT, agent},
     parsers::mend,
 };
+
+/// The order in which agents get config and timers.
+const GATEWAY_FIRST: [usize; 3] = [2, 0, 1];
 
 const MAX_STEPS: usize = 32;
 
@@ -73,42 +68,12 @@ pub fn play(mut script: &[u8]) {
     }
 }
 
-/// Datagrams in flight.
-#[derive(Default)]
-struct Underlay(VecDeque<(SocketAddr, Vec<u8>)>);
-
-impl Sink for Underlay {
-    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
-        assert_ne!(port.tenant, BYSTANDER, "a frame reached another tenant");
-        if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
-            assert_eq!(Ipv4::parse(&frame[ETHERNET_BYTES..]).err(), None, "a VM got {frame:x?}");
-        }
-    }
-
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.0.push_back((to, [header, payload].concat()));
-    }
-
-    fn want(&mut self, _: Want) {}
-    fn ask_ranges(&mut self, _: RangeRequest) {}
-    fn port_present(&mut self, _: ObjectRef, _: bool) {}
-}
-
-impl GatewaySink for Underlay {
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        Sink::tunnel(self, to, header, payload);
-    }
-
-    fn outside(&mut self, _: Ipv4<&[u8]>) {}
-    fn want(&mut self, _: Want) {}
-}
-
 struct World {
-    hosts: Vec<Host>,
-    /// Each host's flow table and rollback guard.
-    memories: [[Arc<[AtomicU64]>; 2]; 2],
-    gateway: Gateway,
-    underlay: Underlay,
+    /// The two hosts, and then the gateway.
+    agents: Vec<Agent>,
+    files: [HostFiles; 2],
+    outputs: Outputs,
+    in_flight: VecDeque<(SocketAddr, Vec<u8>)>,
     now: Duration,
     generation: u64,
     version: Version,
@@ -118,29 +83,18 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let settings = GatewaySettings { name: GATEWAY.to_string(), ..Default::default() };
         let mut world = Self {
-            hosts: Vec::new(),
-            memories: [(); 2].map(|()| [2048, 4096].map(FlowMemory::heap_words)),
-            gateway: Gateway::new(settings, Peers::in_memory(8, 0)),
-            underlay: Underlay::default(),
+            agents: Vec::new(),
+            files: [(); 2].map(|()| HostFiles::new(2048, 4096)),
+            outputs: Outputs::default(),
+            in_flight: VecDeque::new(),
             now: Duration::ZERO,
             generation: 1,
             version: Version(1),
             forged: 0,
             tampering: Vec::new(),
         };
-        world.hosts = vec![world.start_host(0), world.start_host(1)];
-        for (tenant, entries) in world.snapshots() {
-            let frame = Update {
-                tenant,
-                kind: UpdateKind::Snapshot,
-                version: Version(1),
-                entries: &entries,
-            };
-            world.gateway.apply(&frame, world.now, &mut world.underlay);
-        }
-        world.gateway.set_trust(meshgate_model::Trust::Confirmed);
+        world.agents = vec![world.start_host(0), world.start_host(1), world.start_gateway()];
         world
     }
 
@@ -149,36 +103,48 @@ impl World {
         [(TenantId::FLEET, config::fleet()), (TENANT, own), (BYSTANDER, other)]
     }
 
-    fn start_host(&mut self, index: usize) -> Host {
-        let [table, guard] = self.memories[index].clone().map(PersistentMemory::Heap);
+    fn start_host(&mut self, index: usize) -> Agent {
         let settings = Settings { name: (index + 1).to_string(), seed: index as u64 };
         let peers = Peers::in_memory(8, self.now.as_nanos() as u64);
-        let mut host = Host::new(settings, FlowMemory { table, guard }, peers, self.now);
-        for (tenant, entries) in self.snapshots() {
-            let frame = Update {
-                tenant,
-                kind: UpdateKind::Snapshot,
-                version: self.version,
-                entries: &entries,
-            };
-            assert_eq!(host.apply(&frame, self.now, &mut self.underlay), Ok(()));
-        }
-        host.on_timer(self.now, &mut self.underlay);
+        let mut host = Agent::Host(self.files[index].start(settings, peers, self.now).into());
+        self.load_config(&mut host);
+        host.on_timer(self.now, &mut self.outputs);
         host
+    }
+
+    fn start_gateway(&mut self) -> Agent {
+        let settings = GatewaySettings { name: GATEWAY.to_string(), ..Default::default() };
+        let gateway = GatewayFiles::new(4096, 4096).start(settings, Peers::in_memory(8, 0));
+        let mut gateway = Agent::Gateway(gateway.into());
+        self.load_config(&mut gateway);
+        gateway.set_trust(Trust::Confirmed);
+        gateway
+    }
+
+    fn load_config(&mut self, agent: &mut Agent) {
+        for (tenant, entries) in self.snapshots() {
+            let update = snapshot(tenant, self.version, &entries);
+            assert_eq!(agent.apply(&update, self.now, &mut self.outputs), Ok(()));
+        }
     }
 
     fn act(&mut self, action: Action, choice: u8, mut bytes: Vec<u8>) {
         self.now += Duration::from_millis(1);
         let (index, now) = (usize::from(choice & 1), self.now);
         let port = ObjectRef { tenant: TENANT, id: if choice & 2 == 0 { MOVER } else { STAYER } };
+        let Ok([Agent::Host(host), Agent::Gateway(gateway)]) =
+            self.agents.get_disjoint_mut([index, 2])
+        else {
+            unreachable!("the gateway comes last")
+        };
         match action {
             Action::FromVm => {
                 mend_frame(&mut bytes);
-                self.hosts[index].from_vm(port, &mut bytes, now, &mut self.underlay);
+                host.from_vm(port, &mut bytes, now, &mut self.outputs);
             }
             Action::FromOutside => {
                 mend(&mut bytes);
-                self.gateway.from_outside(&bytes, now, &mut self.underlay);
+                gateway.from_outside(&bytes, now, &mut self.outputs);
             }
             Action::Data => {
                 mend_frame(&mut bytes);
@@ -192,34 +158,35 @@ impl World {
                 self.configure(UpdateKind::Snapshot, &config::tenant(TENANT, self.generation));
             }
             Action::Restart => {
-                let words = self.memories[index][usize::from(choice >> 1 & 1)].iter();
+                let HostFiles { table, guard } = &self.files[index];
+                let words = if choice & 2 == 0 { table } else { guard }.iter();
                 for (word, &noise) in words.zip(bytes.as_chunks().0) {
                     word.fetch_xor(u64::from_le_bytes(noise), Relaxed);
                 }
-                self.hosts[index] = self.start_host(index);
+                self.agents[index] = self.start_host(index);
             }
             Action::Configure => self.configure(UpdateKind::Delta(self.version), &bytes),
             Action::Trace => {
                 if let Ok(Query::Trace(query)) = serde_json::from_slice(&bytes) {
-                    drop((self.hosts[index].trace(&query, now), self.gateway.trace(&query)));
+                    drop((host.trace(&query, now), gateway.trace(&query)));
                 }
-                drop((self.hosts[index].flows(port, 10, now), self.hosts[index].counters(now)));
+                drop((host.flows(port, 10, now), host.counters(now)));
             }
         }
     }
 
     fn wait(&mut self, time: Duration) {
         self.now += time;
-        self.gateway.on_timer(self.now, &mut self.underlay);
-        self.hosts.iter_mut().for_each(|host| host.on_timer(self.now, &mut self.underlay));
+        for index in GATEWAY_FIRST {
+            self.agents[index].on_timer(self.now, &mut self.outputs);
+        }
     }
 
     fn configure(&mut self, kind: UpdateKind, entries: &[u8]) {
         self.version.0 += 1;
-        let frame = Update { tenant: TENANT, kind, version: self.version, entries };
-        self.gateway.apply(&frame, self.now, &mut self.underlay);
-        for host in &mut self.hosts {
-            assert_eq!(host.apply(&frame, self.now, &mut self.underlay), Ok(()));
+        let update = Update { tenant: TENANT, kind, version: self.version, entries };
+        for index in GATEWAY_FIRST {
+            assert_eq!(self.agents[index].apply(&update, self.now, &mut self.outputs), Ok(()));
         }
     }
 
@@ -247,13 +214,14 @@ impl World {
             sequence: self.forged,
         };
         let sealed = header.seal(&config::secret(TENANT), agent(to).id, payload);
-        Sink::tunnel(&mut self.underlay, agent(to).tunnel, &sealed, payload);
+        self.in_flight.push_back((agent(to).tunnel, [&sealed, payload].concat()));
     }
 
     /// Delivers datagrams until none is left.
     fn carry(&mut self) {
         for _ in 0..MAX_DATAGRAMS {
-            let Some((to, mut datagram)) = self.underlay.0.pop_front() else { return };
+            self.collect();
+            let Some((to, mut datagram)) = self.in_flight.pop_front() else { return };
             let Some(number) = (1..=GATEWAY).find(|&n| agent(n).tunnel == to) else { continue };
             let Ok(header) = Sealed::parse(&datagram).map(|sealed| *sealed.claimed()) else {
                 continue;
@@ -262,12 +230,22 @@ impl World {
                 self.tamper(header, number, &mut datagram);
             }
             let from = agent(header.sender.0 as u8).tunnel;
-            match self.hosts.get_mut(usize::from(number) - 1) {
-                Some(host) => host.from_tunnel(from, &mut datagram, self.now, &mut self.underlay),
-                None => self.gateway.from_tunnel(from, &datagram, self.now, &mut self.underlay),
+            let receiver = &mut self.agents[usize::from(number) - 1];
+            receiver.receive(from, &mut datagram, self.now, &mut self.outputs);
+        }
+        self.collect();
+        assert!(self.in_flight.is_empty(), "datagrams go round in a circle");
+    }
+
+    /// Checks each frame that a VM was given, and queues the datagrams.
+    fn collect(&mut self) {
+        for output in self.outputs.0.drain(..) {
+            match output {
+                Output::Tunnel(to, datagram) => self.in_flight.push_back((to, datagram)),
+                Output::Arrived(Party::Vm(port), frame) => check_delivery(port, &frame),
+                _ => {}
             }
         }
-        assert!(self.underlay.0.is_empty(), "datagrams go round in a circle");
     }
 
     /// Its first byte counts the messages to leave alone first.
@@ -282,6 +260,13 @@ impl World {
             .zip(self.tampering.drain(..).skip(1))
             .for_each(|(byte, noise)| *byte ^= noise);
         sealed.copy_from_slice(&header.seal(&config::secret(TENANT), agent(receiver).id, payload));
+    }
+}
+
+fn check_delivery(port: ObjectRef, frame: &[u8]) {
+    assert_ne!(port.tenant, BYSTANDER, "a frame reached another tenant");
+    if Ethernet::parse(frame).is_ok_and(|link| link.ether_type == EtherType::IPV4) {
+        assert_eq!(Ipv4::parse(&frame[ETHERNET_BYTES..]).err(), None, "a VM got {frame:x?}");
     }
 }
 

@@ -56,9 +56,7 @@ fn restart_gateways(world: &mut World) {
 }
 
 fn send_discover(world: &mut World, vm: ObjectRef) {
-    let (from, to) = ("0.0.0.0:68".parse().unwrap(), "255.255.255.255:67".parse().unwrap());
-    let data = [&[1, 1, 6][..], &[0; 233], &[99, 130, 83, 99, 53, 1, 1, 255]].concat();
-    world.inject(vm, &Packet { data, ..Packet::new(from, to, Kind::Udp) }.bytes());
+    world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
     world.settle();
     assert_eq!(world.arrived.drain(..).count(), 1, "no offer came");
 }

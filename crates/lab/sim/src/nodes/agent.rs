@@ -18,7 +18,7 @@ use rand::Rng;
 use super::{
     Disk, Io, Message, Observation, Process,
     devices::HostDevices,
-    role::{Outputs, Role},
+    role::{self, Outputs, Role},
 };
 use crate::scenario::{Fleet, Node, ms};
 
@@ -58,7 +58,7 @@ pub struct Agent {
 impl Agent {
     pub fn start(fleet: Fleet, index: usize, disk: Rc<RefCell<Disk>>, io: &mut Io) -> Self {
         io.show(Observation::Started);
-        let mut role = Role::start(fleet, index, &mut disk.borrow_mut(), io);
+        let mut role = role::start(fleet, index, &mut disk.borrow_mut(), io);
         let devices = Rc::new(RefCell::new(HostDevices::new(index)));
         role.set_trust(Trust::Empty);
         let (follower, stage) = open_log(&mut disk.borrow_mut(), index, &mut role, &devices, io);
@@ -122,7 +122,7 @@ impl Agent {
         }
         let mut out = self.outputs(io);
         let frames = batch.updates.iter().filter(|_| !is_first);
-        frames.for_each(|frame| self.role.apply(frame, &mut out));
+        frames.for_each(|frame| role::apply(&mut self.role, frame, &mut out));
         self.follower.advance(batch);
         self.role.set_trust(self.trust());
         let synced = if self.sync_at.is_none() { self.follower.revision() } else { self.synced };
@@ -157,11 +157,13 @@ impl Agent {
         let saved = log::first_config(log, *guard, first);
         let batches = Replay::read(&saved, *guard).into_iter().flat_map(|replay| replay.batches);
         let mut out = self.outputs(io);
-        batches.flat_map(|batch| batch.updates).for_each(|frame| self.role.apply(&frame, &mut out));
+        batches
+            .flat_map(|batch| batch.updates)
+            .for_each(|frame| role::apply(&mut self.role, &frame, &mut out));
     }
 
     fn show_service(&mut self, io: &mut Io) {
-        let service = (self.trust(), self.role.in_service_until());
+        let service = (self.trust(), role::in_service_until(&self.role));
         if std::mem::replace(&mut self.service, service) != service {
             io.show(Observation::Service { trust: service.0, until: service.1 });
         }
@@ -196,7 +198,10 @@ impl Process for Agent {
                 self.probes.push(probe);
                 self.read_probes(io);
             }
-            packet => self.role.carry(from, packet, &mut self.outputs(io)),
+            packet => {
+                let mut out = self.outputs(io);
+                role::carry(&mut self.role, from, packet, &mut out);
+            }
         }
         self.show_service(io);
     }
@@ -230,7 +235,7 @@ impl Process for Agent {
             self.synced = self.follower.revision();
         }
         if self.role.deadline() <= io.now {
-            self.role.on_timer(&mut self.outputs(io));
+            self.role.on_timer(io.now, &mut self.outputs(io));
         }
         self.read_probes(io);
         while let Some(action) = self.selector.poll(self.follower.floor(), io.now) {
@@ -270,7 +275,7 @@ fn open_log(
     };
     let mut out = Outputs { io, relay: None, devices: devices.clone() };
     let in_use = batches.into_iter().filter(|_| guard.stage > Stage::Waiting);
-    in_use.flat_map(|batch| batch.updates).for_each(|frame| role.apply(&frame, &mut out));
+    in_use.flat_map(|batch| batch.updates).for_each(|frame| role::apply(role, &frame, &mut out));
     disk.log.truncate(good_bytes);
     disk.log_guard = Some(guard);
     (follower, guard.stage)

@@ -3,14 +3,11 @@
 use std::{
     mem,
     ops::{Deref, DerefMut},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
-use meshgate_datapath::{FlowMemory, PersistentMemory};
 use meshgate_sync::follow::log::RollbackGuard;
+use meshgate_testkit::{GatewayFiles, HostFiles};
 use meshgate_wire::tunnel::Peers;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::SmallRng};
@@ -19,7 +16,7 @@ use rand::{Rng, rngs::SmallRng};
 const TABLE_BYTES: usize = 256 << 10;
 const CRAMPED_TABLE_BYTES: usize = 4 << 10;
 /// Room for about 100 ports.
-const WITNESS_BYTES: usize = 17 * (32 << 10);
+const GUARD_BYTES: usize = 17 * (32 << 10);
 /// Room for 1,024 ports.
 const FENCE_BYTES: usize = 32 << 10;
 /// Room for 2,047 flows.
@@ -39,17 +36,10 @@ pub struct Disk {
     pub synced_bytes: usize,
     pub log_guard: Option<RollbackGuard>,
     /// A gateway has none.
-    flows: Option<Flows>,
+    flows: Option<HostFiles>,
     peers: Arc<Mutex<Vec<u8>>>,
-    /// A host leaves it empty.
-    pub fences: Arc<[AtomicU64]>,
     /// A host has none.
-    nat_record: Option<Arc<[AtomicU64]>>,
-}
-
-struct Flows {
-    table: Arc<[AtomicU64]>,
-    guard: Arc<[AtomicU64]>,
+    gateway: Option<GatewayFiles>,
 }
 
 impl Disk {
@@ -61,31 +51,18 @@ impl Disk {
             log_guard: None,
             flows: None,
             peers,
-            fences: FlowMemory::heap_words(FENCE_BYTES),
-            nat_record: None,
+            gateway: None,
         }
     }
 
-    pub fn flow_memory(&mut self, is_cramped: bool) -> FlowMemory {
-        let Flows { table, guard } = self.flows.get_or_insert_with(|| Flows {
-            table: FlowMemory::heap_words(if is_cramped {
-                CRAMPED_TABLE_BYTES
-            } else {
-                TABLE_BYTES
-            }),
-            guard: FlowMemory::heap_words(WITNESS_BYTES),
-        });
-        FlowMemory {
-            table: PersistentMemory::Heap(table.clone()),
-            guard: PersistentMemory::Heap(guard.clone()),
-        }
+    pub fn host_files(&mut self, is_cramped: bool) -> &HostFiles {
+        let bytes = if is_cramped { CRAMPED_TABLE_BYTES } else { TABLE_BYTES };
+        self.flows.get_or_insert_with(|| HostFiles::new(bytes, GUARD_BYTES))
     }
 
-    pub fn nat_record(&mut self, is_cramped: bool) -> PersistentMemory {
+    pub fn gateway_files(&mut self, is_cramped: bool) -> &GatewayFiles {
         let bytes = if is_cramped { CRAMPED_TABLE_BYTES } else { RECORD_BYTES };
-        PersistentMemory::Heap(
-            self.nat_record.get_or_insert_with(|| FlowMemory::heap_words(bytes)).clone(),
-        )
+        self.gateway.get_or_insert_with(|| GatewayFiles::new(FENCE_BYTES, bytes))
     }
 
     pub fn peers(&self, floor: u64) -> Peers {
@@ -95,13 +72,12 @@ impl Disk {
     pub fn copy(&self) -> Files {
         Files {
             log: self.log.clone(),
-            table: self.table().map(|word| word.load(Relaxed)).collect(),
+            table: self.flows.as_ref().map(HostFiles::copy_table).unwrap_or_default(),
         }
     }
 
     pub fn replace(&mut self, files: Files) {
-        let words = files.table.into_iter().chain(std::iter::repeat(0));
-        self.table().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
+        self.flows.iter().for_each(|flows| flows.replace_table(&files.table));
         self.log = files.log;
     }
 
@@ -117,13 +93,8 @@ impl Disk {
 
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.
     pub fn lose_guards(&mut self) {
-        (self.log_guard, self.nat_record) = (None, None);
-        let words = self.flows.iter().flat_map(|flows| &*flows.guard).chain(&*self.fences);
-        words.for_each(|word| word.store(0, Relaxed));
-    }
-
-    fn table(&self) -> impl Iterator<Item = &AtomicU64> {
-        self.flows.iter().flat_map(|flows| &*flows.table)
+        (self.log_guard, self.gateway) = (None, None);
+        self.flows.iter().for_each(HostFiles::lose_guard);
     }
 }
 

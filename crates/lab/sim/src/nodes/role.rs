@@ -3,12 +3,13 @@
 use std::{cell::RefCell, net::SocketAddr, rc::Rc};
 
 use meshgate_datapath::{
-    Host, PersistentMemory, Settings, Sink,
-    gateway::{Gateway, GatewaySettings, GatewaySink},
+    Settings, Sink,
+    gateway::{GatewaySettings, GatewaySink},
     timeouts,
 };
-use meshgate_model::{ObjectRef, RangeRequest, Trust};
+use meshgate_model::{ObjectRef, RangeRequest};
 use meshgate_sync::{fanout::StreamId, timing::Now};
+pub use meshgate_testkit::Agent as Role;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ipv4},
     stream::{FromAgent, Update, Want},
@@ -21,11 +22,6 @@ use super::{
 };
 use crate::scenario::{Fleet, Node, ms};
 
-pub enum Role {
-    Host(Box<Host>),
-    Gateway(Box<Gateway>),
-}
-
 pub struct Outputs<'a> {
     pub io: &'a mut Io,
     /// The stream that is serving the agent.
@@ -33,103 +29,66 @@ pub struct Outputs<'a> {
     pub devices: Rc<RefCell<HostDevices>>,
 }
 
-impl Role {
-    pub fn start(fleet: Fleet, agent: usize, disk: &mut Disk, io: &mut Io) -> Self {
-        let (name, seed) = (Fleet::name(agent), io.random.random());
-        let peers = disk.peers(io.now.as_nanos() as u64);
-        if fleet.is_gateway(agent) {
-            // Nothing ran before the run began.
-            let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED) } else { Now::ZERO };
-            let settings = GatewaySettings {
-                name,
-                seed,
-                protected: Vec::new(),
-                downtime,
-                hold_down: super::HOLD_DOWN,
-            };
-            let fences = PersistentMemory::Heap(disk.fences.clone());
-            let gateway = Gateway::new(settings, peers).with_fences(fences);
-            let record = disk.nat_record(fleet.is_cramped);
-            return Self::Gateway(gateway.with_saved_record(record).into());
-        }
-        let memory = disk.flow_memory(fleet.is_cramped);
-        Self::Host(Host::new(Settings { name, seed }, memory, peers, io.now).into())
-    }
-
-    pub fn apply(&mut self, frame: &Update, out: &mut Outputs) {
-        let now = out.io.now;
-        match self {
-            Self::Gateway(gateway) => gateway.apply(frame, now, out),
-            Self::Host(host) => {
-                if let Err(error) = host.apply(frame, now, out) {
-                    return out.io.show(Observation::Rejected(error.to_string()));
-                }
-            }
-        }
-        let Update { tenant, kind, version, .. } = *frame;
-        let entries =
-            frame.entries().map(|entry| (entry.id, entry.object().ok().flatten())).collect();
-        out.io.show(Observation::Applied(AppliedFrame { tenant, kind, version, entries }));
-    }
-
-    pub fn set_trust(&mut self, trust: Trust) {
-        match self {
-            Self::Host(host) => host.set_current(trust == Trust::Confirmed),
-            Self::Gateway(gateway) => gateway.set_trust(trust),
-        }
-    }
-
-    /// For a gateway.
-    pub fn in_service_until(&self) -> Option<Now> {
-        match self {
-            Self::Host(_) => None,
-            Self::Gateway(gateway) => gateway.in_service_until(),
-        }
-    }
-
-    pub fn carry(&mut self, from: Node, packet: Message, out: &mut Outputs) {
-        let now = out.io.now;
-        match (self, from, packet) {
-            (Self::Host(host), _, Message::FromVm(port, mut frame, device)) => {
-                let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));
-                match (attach, device) {
-                    (Some(Attach::Now), Some(device)) => host.plug(port, device, now, out),
-                    // The agent misses a DISCOVER or a RARP. Other frames are passed on, so that
-                    // the hold for config is tried too, as an emulated VM's frames would.
-                    (Some(Attach::NotYet), _) if frame.starts_with(&[0xff; 6]) => return,
-                    (Some(Attach::NotYet), Some(device)) if device.is_unused => return,
-                    _ => {}
-                }
-                if !frame.is_empty() {
-                    host.from_vm(port, &mut frame, now, out);
-                }
-            }
-            (Self::Host(host), Node::Agent(from), Message::Tunnel(mut bytes)) => {
-                host.from_tunnel(Fleet::tunnel(from), &mut bytes, now, out);
-            }
-            (Self::Gateway(gateway), _, Message::FromOutside(packet)) => {
-                gateway.from_outside(&packet, now, out);
-            }
-            (Self::Gateway(gateway), Node::Agent(from), Message::Tunnel(bytes)) => {
-                gateway.from_tunnel(Fleet::tunnel(from), &bytes, now, out);
-            }
-            _ => {}
-        }
-    }
-
-    pub fn deadline(&self) -> Now {
-        let deadline = match self {
-            Self::Host(host) => host.next_deadline(),
-            Self::Gateway(gateway) => gateway.next_deadline(),
+pub fn start(fleet: Fleet, agent: usize, disk: &mut Disk, io: &mut Io) -> Role {
+    let (name, seed) = (Fleet::name(agent), io.random.random());
+    let peers = disk.peers(io.now.as_nanos() as u64);
+    if fleet.is_gateway(agent) {
+        // Nothing ran before the run began.
+        let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED) } else { Now::ZERO };
+        let settings = GatewaySettings {
+            name,
+            seed,
+            protected: Vec::new(),
+            downtime,
+            hold_down: super::HOLD_DOWN,
         };
-        deadline.unwrap_or(Now::MAX)
+        return Role::Gateway(disk.gateway_files(fleet.is_cramped).start(settings, peers).into());
     }
+    let files = disk.host_files(fleet.is_cramped);
+    Role::Host(files.start(Settings { name, seed }, peers, io.now).into())
+}
 
-    pub fn on_timer(&mut self, out: &mut Outputs) {
-        match self {
-            Self::Host(host) => host.on_timer(out.io.now, out),
-            Self::Gateway(gateway) => gateway.on_timer(out.io.now, out),
+pub fn apply(role: &mut Role, update: &Update, out: &mut Outputs) {
+    if let Err(error) = role.apply(update, out.io.now, out) {
+        return out.io.show(Observation::Rejected(error));
+    }
+    let Update { tenant, kind, version, .. } = *update;
+    let entries = update.entries().map(|entry| (entry.id, entry.object().ok().flatten())).collect();
+    out.io.show(Observation::Applied(AppliedFrame { tenant, kind, version, entries }));
+}
+
+/// For a gateway.
+pub fn in_service_until(role: &Role) -> Option<Now> {
+    match role {
+        Role::Host(_) => None,
+        Role::Gateway(gateway) => gateway.in_service_until(),
+    }
+}
+
+pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
+    let now = out.io.now;
+    match (role, from, packet) {
+        (Role::Host(host), _, Message::FromVm(port, mut frame, device)) => {
+            let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));
+            match (attach, device) {
+                (Some(Attach::Now), Some(device)) => host.plug(port, device, now, out),
+                // The agent misses a DISCOVER or a RARP. Other frames are passed on, so that
+                // the hold for config is tried too, as an emulated VM's frames would.
+                (Some(Attach::NotYet), _) if frame.starts_with(&[0xff; 6]) => return,
+                (Some(Attach::NotYet), Some(device)) if device.is_unused => return,
+                _ => {}
+            }
+            if !frame.is_empty() {
+                host.from_vm(port, &mut frame, now, out);
+            }
         }
+        (role, Node::Agent(from), Message::Tunnel(mut bytes)) => {
+            role.receive(Fleet::tunnel(from), &mut bytes, now, out);
+        }
+        (Role::Gateway(gateway), _, Message::FromOutside(packet)) => {
+            gateway.from_outside(&packet, now, out);
+        }
+        _ => {}
     }
 }
 

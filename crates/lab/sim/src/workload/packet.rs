@@ -1,13 +1,10 @@
-//! Packets, built and read by a library that shares no code with the datapath.
+//! The simulator's packets: each is one step of a connection, and carries a unique mark.
 
 use std::net::SocketAddrV4;
 
-use etherparse::{
-    Icmpv4Type, Ipv4Header, PacketBuilder, SlicedPacket, TransportSlice, checksum::Sum16BitWords,
-};
+use etherparse::{Icmpv4Type, Ipv4Header, SlicedPacket, TransportSlice, checksum::Sum16BitWords};
 use meshgate_model::Mac;
-
-const TTL: u8 = 64;
+use meshgate_testkit::{self as testkit, Kind, ethernet_frame};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Protocol {
@@ -46,47 +43,34 @@ pub const DHCP_CLIENT_PORT: u16 = 68;
 
 /// The frame with which a guest that has just booted looks for a DHCP server.
 pub fn discover(mac: Mac) -> Vec<u8> {
-    let cookie_and_type = [99, 130, 83, 99, 53, 1, 1, 255];
-    let message = [&[1, 1, 6][..], &[0; 25], &mac.0, &[0; 202], &cookie_and_type].concat();
-    let ip = PacketBuilder::ethernet2(mac.0, [0xff; 6]).ipv4([0; 4], [0xff; 4], TTL);
-    let mut frame = Vec::new();
-    // Writing so little to a vector has no way to fail.
-    let _ = ip.udp(DHCP_CLIENT_PORT, 67).write(&mut frame, &message);
-    frame
+    ethernet_frame(mac, Mac::BROADCAST, &testkit::Packet::dhcp_discover(mac).bytes_with_id(0))
 }
 
 impl Packet {
     /// Both ends of a TCP connection count from `first_sequence`.
     pub fn build(self, step: Step, first_sequence: u32) -> Vec<u8> {
-        let (from, to, payload) =
-            (self.from.port(), self.to.port(), (self.mark as u64).to_be_bytes());
-        let ip = PacketBuilder::ipv4(self.from.ip().octets(), self.to.ip().octets(), TTL);
-        let mut bytes = Vec::with_capacity(64);
-        // Writing so little to a vector has no way to fail.
-        let _ = match self.protocol {
-            Protocol::Udp => ip.udp(from, to).write(&mut bytes, &payload),
-            Protocol::Icmp if to == 0 => {
-                ip.icmpv4_echo_request(from, 1).write(&mut bytes, &payload)
-            }
-            Protocol::Icmp => ip.icmpv4_echo_reply(to, 1).write(&mut bytes, &payload),
+        let kind = match self.protocol {
+            Protocol::Udp => Kind::Udp,
+            Protocol::Icmp if self.to.port() == 0 => Kind::Ping,
+            Protocol::Icmp => Kind::Pong,
             Protocol::Tcp => {
-                let tcp = |sent| ip.tcp(from, to, first_sequence.wrapping_add(sent), 1000);
-                let (data, end) = (first_sequence.wrapping_add(9), first_sequence.wrapping_add(26));
-                let segment = match step {
-                    Step::Open => tcp(0).syn(),
-                    Step::Accept => tcp(0).syn().ack(data),
-                    Step::Data => tcp(9).ack(data),
-                    Step::Close => tcp(17).fin().ack(data),
-                    Step::CloseBack => tcp(17).fin().ack(end),
-                    Step::LastAck => tcp(26).ack(end),
-                    Step::ForgedFin => tcp(1_000).fin().ack(first_sequence),
-                    Step::ForgedSyn => tcp(1 << 20).syn(),
-                    Step::ForgedReset => tcp(1_009).rst(),
+                let (flags, sent, acknowledged) = match step {
+                    Step::Open => ("S", 0, None),
+                    Step::Accept => ("SA", 0, Some(9)),
+                    Step::Data => ("A", 9, Some(9)),
+                    Step::Close => ("AF", 17, Some(9)),
+                    Step::CloseBack => ("AF", 17, Some(26)),
+                    Step::LastAck => ("A", 26, Some(26)),
+                    Step::ForgedFin => ("AF", 1_000, Some(0)),
+                    Step::ForgedSyn => ("S", 1 << 20, None),
+                    Step::ForgedReset => ("R", 1_009, None),
                 };
-                segment.write(&mut bytes, &payload)
+                let number = |bytes: u32| first_sequence.wrapping_add(bytes);
+                Kind::tcp(flags, number(sent), acknowledged.map_or(0, number))
             }
         };
-        bytes
+        let payload = (self.mark as u64).to_be_bytes();
+        testkit::Packet::new(self.from, self.to, kind).with_data(payload).bytes_with_id(0)
     }
 
     /// `Ok(None)` for an ICMP error, which is a router's and no user's.

@@ -10,6 +10,7 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::*;
+use meshgate_testkit::agent_record;
 
 use super::{HOSTS, node::host_ref};
 
@@ -43,11 +44,9 @@ impl Cloud {
         let mut cloud = Self { last_id: 7 << 40, ..Self::default() };
         cloud.objects(TenantId::FLEET).insert(Id::SECRET, Object::Secret(Secret([9; 16])));
         for index in 0..HOSTS + 2 {
-            let HostRef { id, tunnel } = host_ref(index);
             let role = if index < HOSTS { HostRole::Host } else { HostRole::Gateway };
-            let host =
-                Host { name: format!("agent-{index}"), tunnel, role, unknown: Default::default() };
-            cloud.objects(TenantId::FLEET).insert(Id(id.0), Object::Host(host));
+            let record = agent_record(format!("agent-{index}"), role, host_ref(index));
+            cloud.objects(TenantId::FLEET).extend([record]);
         }
         for tenant in 0..2 {
             cloud.put(tenant, Id::SECRET, Object::Secret(Secret([tenant as u8; 16])));

@@ -2,7 +2,6 @@
 
 mod cloud;
 mod node;
-mod packet;
 mod traffic;
 
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
@@ -10,11 +9,11 @@ use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 pub use cloud::{Cloud, GROUP, ROUTER, ip, net};
 use meshgate_datapath::DropReason;
 use meshgate_model::ObjectRef;
+pub use meshgate_testkit::{Kind, Output, Packet, Party};
 use meshgate_wire::stream::Want;
-pub use node::{Disk, Node, Output};
+pub use node::{Disk, Node};
 use node::{GatewayNode, host_ref};
-pub use packet::{Kind, Packet};
-pub use traffic::{Connection, Party, SERVER, TCP, UDP};
+pub use traffic::{Connection, SERVER, TCP, UDP};
 
 pub const HOSTS: usize = 4;
 

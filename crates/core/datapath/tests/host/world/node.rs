@@ -1,69 +1,24 @@
 //! One agent: its datapath, its disk, and what it has been sent.
 
-use std::{
-    collections::BTreeMap,
-    mem,
-    net::SocketAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    FlowMemory, Host, PersistentMemory, Settings, Sink,
-    gateway::{Gateway, GatewaySettings, GatewaySink},
+    Host, Settings,
+    gateway::{Gateway, GatewaySettings},
 };
-use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, RangeRequest, TenantId, Version};
+use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, TenantId, Version};
+use meshgate_testkit::{GatewayFiles, HostFiles, Outputs};
 use meshgate_wire::{
     admin::Counters,
-    packet::Ipv4,
-    stream::{Update, UpdateKind, Want, put_entry},
+    stream::{Update, UpdateKind, put_entry},
     tunnel::{Kind, Peers, Sealed},
 };
 
-use super::{Cloud, Party};
+use super::Cloud;
 
 pub fn host_ref(index: usize) -> HostRef {
     let tunnel = SocketAddr::from(([127, 0, 0, 1], 6000 + index as u16));
     HostRef { id: HostId(index as u64 + 1), tunnel }
-}
-
-pub enum Output {
-    Arrived(Party, Vec<u8>),
-    Tunnel(SocketAddr, Vec<u8>),
-    Want(Want),
-    Ask(RangeRequest),
-}
-
-#[derive(Default)]
-pub struct Outputs(pub Vec<Output>);
-
-impl Sink for Outputs {
-    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
-        self.0.push(Output::Arrived(Party::Vm(port), frame.to_vec()));
-    }
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.0.push(Output::Tunnel(to, [header, payload].concat()));
-    }
-    fn want(&mut self, want: Want) {
-        self.0.push(Output::Want(want));
-    }
-    fn ask_ranges(&mut self, ask: RangeRequest) {
-        self.0.push(Output::Ask(ask));
-    }
-    fn port_present(&mut self, _: ObjectRef, _: bool) {}
-}
-
-impl GatewaySink for Outputs {
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        Sink::tunnel(self, to, header, payload);
-    }
-    fn outside(&mut self, packet: Ipv4<&[u8]>) {
-        self.0.push(Output::Arrived(Party::Outside, packet.bytes().to_vec()));
-    }
-    fn want(&mut self, _: Want) {}
 }
 
 type Objects = BTreeMap<Id, Object>;
@@ -128,8 +83,7 @@ pub struct Node {
     index: usize,
     lives: u64,
     log: Log,
-    table: Arc<[AtomicU64]>,
-    guard: Arc<[AtomicU64]>,
+    files: HostFiles,
 }
 
 impl Node {
@@ -142,15 +96,14 @@ impl Node {
             index,
             lives: 0,
             log: Log::default(),
-            table: FlowMemory::heap_words(table_bytes),
-            guard: FlowMemory::heap_words((table_bytes / 64).max(4 << 10) * 17),
+            files: HostFiles::new(table_bytes, (table_bytes / 64).max(4 << 10) * 17),
         };
         node.restart(Disk::Kept, Duration::ZERO);
         node
     }
 
     pub fn copy_disk(&self) -> Disk {
-        Disk::Copy(self.log.clone(), self.table.iter().map(|word| word.load(Relaxed)).collect())
+        Disk::Copy(self.log.clone(), self.files.copy_table())
     }
 
     pub fn kill(&mut self) {
@@ -170,25 +123,22 @@ impl Node {
     pub fn restart(&mut self, disk: Disk, now: Duration) {
         self.kill();
         if matches!(disk, Disk::Blank) {
-            self.guard = (0..self.guard.len()).map(|_| AtomicU64::new(0)).collect();
+            self.files.lose_guard();
         }
         let replacement = match disk {
             Disk::Kept => None,
-            Disk::Empty | Disk::Blank => Some((Log::default(), vec![0; self.table.len()])),
+            Disk::Empty | Disk::Blank => Some((Log::default(), Vec::new())),
             Disk::Copy(log, words) => Some((log, words)),
         };
         if let Some((log, words)) = replacement {
-            (self.log, self.table) = (log, words.into_iter().map(AtomicU64::new).collect());
+            self.log = log;
+            self.files.replace_table(&words);
         }
         self.lives += 1;
         let seed = (self.lives << 8 | self.index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let settings = Settings { name: format!("agent-{}", self.index), seed };
-        let (table, guard) = (
-            PersistentMemory::Heap(self.table.clone()),
-            PersistentMemory::Heap(self.guard.clone()),
-        );
         let peers = Peers::in_memory(16, self.lives << 32);
-        let mut host = Host::new(settings, FlowMemory { table, guard }, peers, now);
+        let mut host = self.files.start(settings, peers, now);
         self.log.from(0).for_each(|frame| host.apply(&frame, now, &mut self.outputs).unwrap());
         self.host = Some(host);
     }
@@ -196,7 +146,7 @@ impl Node {
     /// With no rollback guard, on an old config log that nothing has confirmed.
     pub fn reboot_on(&mut self, old: Disk, now: Duration) {
         self.kill();
-        self.guard = (0..self.guard.len()).map(|_| AtomicU64::new(0)).collect();
+        self.files.lose_guard();
         self.restart(old, now);
         self.host.iter_mut().for_each(|host| host.set_current(false));
     }
@@ -264,8 +214,7 @@ pub struct GatewayNode {
     pub outputs: Outputs,
     index: usize,
     lives: u64,
-    fences: Arc<[AtomicU64]>,
-    record: Arc<[AtomicU64]>,
+    files: GatewayFiles,
     pub gateway: Gateway,
     log: Log,
 }
@@ -275,34 +224,22 @@ const RECORD_BYTES: usize = 128 << 10;
 
 impl GatewayNode {
     pub fn new(index: usize) -> Self {
-        let fences = FlowMemory::heap_words(4 << 10);
-        let record = FlowMemory::heap_words(RECORD_BYTES);
-        let mut gateway = Self::start(index, 0, &fences, &record);
+        let files = GatewayFiles::new(4 << 10, RECORD_BYTES);
+        let mut gateway = Self::start(index, 0, &files);
         gateway.set_trust(meshgate_model::Trust::Confirmed);
         let (is_dead, is_cut, ignores_queries, outputs, log, lives) = Default::default();
-        Self {
-            is_dead,
-            is_cut,
-            ignores_queries,
-            outputs,
-            index,
-            lives,
-            fences,
-            record,
-            gateway,
-            log,
-        }
+        Self { is_dead, is_cut, ignores_queries, outputs, index, lives, files, gateway, log }
     }
 
     /// With its config log, and without its record of translations.
     pub fn restart(&mut self, now: Duration) {
-        self.record = FlowMemory::heap_words(RECORD_BYTES);
+        self.files.lose_nat_record();
         self.restart_with_record(now);
     }
 
     pub fn restart_with_record(&mut self, now: Duration) {
         self.lives += 1;
-        self.gateway = Self::start(self.index, self.lives, &self.fences, &self.record);
+        self.gateway = Self::start(self.index, self.lives, &self.files);
         self.is_dead = false;
         self.log.from(0).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
         self.gateway.set_trust(meshgate_model::Trust::Confirmed);
@@ -312,16 +249,9 @@ impl GatewayNode {
         self.gateway.counters()
     }
 
-    fn start(
-        index: usize,
-        lives: u64,
-        fences: &Arc<[AtomicU64]>,
-        record: &Arc<[AtomicU64]>,
-    ) -> Gateway {
+    fn start(index: usize, lives: u64, files: &GatewayFiles) -> Gateway {
         let settings = GatewaySettings { name: format!("agent-{index}"), ..Default::default() };
-        Gateway::new(settings, Peers::in_memory(16, lives << 32 | 1))
-            .with_fences(PersistentMemory::Heap(fences.clone()))
-            .with_saved_record(PersistentMemory::Heap(record.clone()))
+        files.start(settings, Peers::in_memory(16, lives << 32 | 1))
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {

@@ -2,9 +2,10 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use meshgate_model::{Mac, ObjectRef};
+use meshgate_model::ObjectRef;
+use meshgate_testkit::ethernet_frame;
 
-use super::{Cloud, Kind, Packet, World};
+use super::{Cloud, Kind, Packet, Party, World};
 
 /// On the outside.
 pub const SERVER: &str = "203.0.113.9:80";
@@ -16,18 +17,6 @@ pub enum Protocol {
 }
 pub const TCP: Protocol = Protocol::Tcp;
 pub const UDP: Protocol = Protocol::Udp;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Party {
-    Vm(ObjectRef),
-    Outside,
-}
-
-impl From<ObjectRef> for Party {
-    fn from(vm: ObjectRef) -> Self {
-        Self::Vm(vm)
-    }
-}
 
 /// An established connection.
 #[derive(Clone, Debug)]
@@ -55,8 +44,8 @@ impl World {
     pub fn frame(&self, vm: ObjectRef, packet: &[u8]) -> Vec<u8> {
         let [a, b, c, _] = self.cloud.address(vm).octets();
         let last = if packet[16..19] == [a, b, c] { packet[19] } else { 1 };
-        let Mac(to) = Cloud::mac_of(Ipv4Addr::new(a, b, c, last));
-        [&to[..], &self.cloud.read(vm).mac.0, &[8, 0], packet].concat()
+        let to = Cloud::mac_of(Ipv4Addr::new(a, b, c, last));
+        ethernet_frame(self.cloud.read(vm).mac, to, packet)
     }
 
     /// Hands an IP packet to the sender's host, or to the last live gateway.

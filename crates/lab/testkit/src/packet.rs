@@ -1,45 +1,80 @@
 //! Packets, built and checked by a library that shares no code with the datapath.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use etherparse::{
     IcmpEchoHeader, Icmpv4Header, Icmpv4Type, Ipv4Header, TcpHeader, UdpHeader,
     checksum::Sum16BitWords, ip_number,
 };
+use meshgate_model::Mac;
 
+/// The IP identification of a packet, unless it is given another.
+const USUAL_ID: u16 = 77;
+
+/// What follows the IP header.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The flags are letters: S, A, F and R.
+    /// The flags as letters (S, A, F and R), the sequence number and the acknowledgement number.
     Tcp(String, u32, u32),
+    /// A datagram.
     Udp,
-    /// Its identifier is the caller's port.
+    /// An ICMP echo request. Its identifier is the source port.
     Ping,
+    /// An ICMP echo reply. Its identifier is the destination port.
     Pong,
-    /// A type, and the whole packet that caused it.
+    /// An ICMP error: its type, and the whole packet that caused it.
     Error(u8, Box<Packet>),
 }
 
 impl Kind {
+    /// See [`Kind::Tcp`].
     pub fn tcp(flags: &str, sequence: u32, acknowledgement: u32) -> Self {
         Self::Tcp(flags.to_owned(), sequence, acknowledgement)
     }
 }
 
+/// An IPv4 packet.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Packet {
+    /// Its source. Where the protocol has no port, the port is 0.
     pub from: SocketAddrV4,
+    /// Its destination.
     pub to: SocketAddrV4,
+    /// Its protocol.
     pub kind: Kind,
+    /// Its time to live.
     pub ttl: u8,
+    /// Whether it may be fragmented: the opposite of the DF bit.
     pub may_split: bool,
+    /// Its payload.
     pub data: Vec<u8>,
 }
 
+/// Puts an IPv4 packet in an Ethernet frame.
+pub fn ethernet_frame(from: Mac, to: Mac, packet: &[u8]) -> Vec<u8> {
+    [&to.0[..], &from.0, &[8, 0], packet].concat()
+}
+
 impl Packet {
+    /// With no payload.
     pub fn new(from: SocketAddrV4, to: SocketAddrV4, kind: Kind) -> Self {
         Self { from, to, kind, ttl: 64, may_split: false, data: Vec::new() }
     }
 
+    /// What a guest that has just booted broadcasts to find a DHCP server.
+    pub fn dhcp_discover(mac: Mac) -> Self {
+        let cookie_and_type = [99, 130, 83, 99, 53, 1, 1, 255];
+        let data = [&[1, 1, 6][..], &[0; 25], &mac.0, &[0; 202], &cookie_and_type].concat();
+        let from = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 68);
+        Self::new(from, SocketAddrV4::new(Ipv4Addr::BROADCAST, 67), Kind::Udp).with_data(data)
+    }
+
+    /// The same packet with this payload.
+    pub fn with_data(self, data: impl Into<Vec<u8>>) -> Self {
+        Self { data: data.into(), ..self }
+    }
+
+    /// A packet in the other direction, with no payload.
     pub fn reply(&self, kind: Kind) -> Self {
         Self::new(self.to, self.from, kind)
     }
@@ -50,18 +85,28 @@ impl Packet {
         Self::new(portless(self.to), portless(self.from), Kind::Error(3, Box::new(self.clone())))
     }
 
+    /// In one piece, from the IP header on.
     pub fn bytes(&self) -> Vec<u8> {
-        self.pieces(usize::MAX).remove(0)
+        self.bytes_with_id(USUAL_ID)
+    }
+
+    /// The same, with this IP identification.
+    pub fn bytes_with_id(&self, id: u16) -> Vec<u8> {
+        self.encode(id, usize::MAX).remove(0)
     }
 
     /// In fragments with at most `step` bytes each.
     pub fn pieces(&self, step: usize) -> Vec<Vec<u8>> {
+        self.encode(USUAL_ID, step)
+    }
+
+    fn encode(&self, id: u16, step: usize) -> Vec<Vec<u8>> {
         let (protocol, body) = self.body();
         let piece = |(index, piece): (usize, &[u8])| {
             let (from, to) = (self.from.ip().octets(), self.to.ip().octets());
             let mut header =
                 Ipv4Header::new(piece.len() as u16, self.ttl, protocol, from, to).unwrap();
-            (header.dont_fragment, header.identification) = (!self.may_split, 77);
+            (header.dont_fragment, header.identification) = (!self.may_split, id);
             header.more_fragments = index * step + piece.len() < body.len();
             header.fragment_offset = ((index * step / 8) as u16).try_into().unwrap();
             header.header_checksum = header.calc_header_checksum();

@@ -1,0 +1,73 @@
+//! One interface to both roles of the datapath.
+
+use std::{net::SocketAddr, time::Duration};
+
+use meshgate_datapath::{
+    Host, Sink,
+    gateway::{Gateway, GatewaySink},
+};
+use meshgate_model::Trust;
+use meshgate_wire::stream::Update;
+
+/// The real datapath of one agent. Match on it for what only one role does.
+pub enum Agent {
+    /// It runs VMs.
+    Host(Box<Host>),
+    /// It joins the fleet to the outside.
+    Gateway(Box<Gateway>),
+}
+
+impl Agent {
+    /// Puts config into use. The error says why a host refused it.
+    pub fn apply(
+        &mut self,
+        update: &Update,
+        now: Duration,
+        out: &mut (impl Sink + GatewaySink),
+    ) -> Result<(), String> {
+        match self {
+            Self::Host(host) => host.apply(update, now, out).map_err(|error| error.to_string())?,
+            Self::Gateway(gateway) => gateway.apply(update, now, out),
+        }
+        Ok(())
+    }
+
+    /// Says how far its config can be relied on.
+    pub fn set_trust(&mut self, trust: Trust) {
+        match self {
+            Self::Host(host) => host.set_current(trust == Trust::Confirmed),
+            Self::Gateway(gateway) => gateway.set_trust(trust),
+        }
+    }
+
+    /// Takes a datagram from another agent.
+    pub fn receive(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        now: Duration,
+        out: &mut (impl Sink + GatewaySink),
+    ) {
+        match self {
+            Self::Host(host) => host.from_tunnel(from, datagram, now, out),
+            Self::Gateway(gateway) => gateway.from_tunnel(from, datagram, now, out),
+        }
+    }
+
+    /// When [`on_timer`](Self::on_timer) has something to do, or else [`Duration::MAX`].
+    pub fn deadline(&self) -> Duration {
+        let deadline = match self {
+            Self::Host(host) => host.next_deadline(),
+            Self::Gateway(gateway) => gateway.next_deadline(),
+        };
+        deadline.unwrap_or(Duration::MAX)
+    }
+
+    /// Does what is due.
+    pub fn on_timer(&mut self, now: Duration, out: &mut (impl Sink + GatewaySink)) {
+        match self {
+            Self::Host(host) => host.on_timer(now, out),
+            Self::Gateway(gateway) => gateway.on_timer(now, out),
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! An agent's mapped files, on the heap. They outlive the agent, as real ones do.
+
+use std::{
+    iter,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use meshgate_datapath::{
+    FlowMemory, Host,
+    PersistentMemory::Heap,
+    Settings,
+    gateway::{Gateway, GatewaySettings},
+};
+use meshgate_wire::tunnel::Peers;
+
+type File = Arc<[AtomicU64]>;
+
+/// A host's connection state. Clones share it.
+#[derive(Clone)]
+pub struct HostFiles {
+    /// The flow table.
+    pub table: File,
+    /// Its rollback guard.
+    pub guard: File,
+}
+
+impl HostFiles {
+    /// Empty files of these sizes.
+    pub fn new(table_bytes: usize, guard_bytes: usize) -> Self {
+        let [table, guard] = [table_bytes, guard_bytes].map(FlowMemory::heap_words);
+        Self { table, guard }
+    }
+
+    /// Starts a host on them. It has no config yet.
+    pub fn start(&self, settings: Settings, peers: Peers, now: Duration) -> Host {
+        let memory =
+            FlowMemory { table: Heap(self.table.clone()), guard: Heap(self.guard.clone()) };
+        Host::new(settings, memory, peers, now)
+    }
+
+    /// The table as it is now.
+    pub fn copy_table(&self) -> Vec<u64> {
+        self.table.iter().map(|word| word.load(Relaxed)).collect()
+    }
+
+    /// Overwrites the table with a copy, and with zeros where that is too short.
+    pub fn replace_table(&self, words: &[u64]) {
+        overwrite(&self.table, words);
+    }
+
+    /// Empties the rollback guard, as a reboot does.
+    pub fn lose_guard(&self) {
+        overwrite(&self.guard, &[]);
+    }
+}
+
+/// What a gateway keeps until its machine reboots. Clones share it.
+#[derive(Clone)]
+pub struct GatewayFiles {
+    fences: File,
+    nat_record: File,
+}
+
+impl GatewayFiles {
+    /// Empty files of these sizes.
+    pub fn new(fence_bytes: usize, nat_record_bytes: usize) -> Self {
+        let [fences, nat_record] = [fence_bytes, nat_record_bytes].map(FlowMemory::heap_words);
+        Self { fences, nat_record }
+    }
+
+    /// Starts a gateway on them. It has no config yet.
+    pub fn start(&self, settings: GatewaySettings, peers: Peers) -> Gateway {
+        Gateway::new(settings, peers)
+            .with_fences(Heap(self.fences.clone()))
+            .with_saved_record(Heap(self.nat_record.clone()))
+    }
+
+    /// Empties its record of NAT translations.
+    pub fn lose_nat_record(&self) {
+        overwrite(&self.nat_record, &[]);
+    }
+}
+
+fn overwrite(file: &File, words: &[u64]) {
+    let words = words.iter().chain(iter::repeat(&0));
+    file.iter().zip(words).for_each(|(word, &value)| word.store(value, Relaxed));
+}

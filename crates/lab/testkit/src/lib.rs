@@ -1,0 +1,26 @@
+//! What the datapath's tests and benches, the fuzzer and the simulator have in common.
+//!
+//! | to | use |
+//! |---|---|
+//! | build or read a guest's packet | [`Packet`] |
+//! | write config as a relay would | [`entries`], [`snapshot`], [`agent_record`] |
+//! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`] |
+//! | drive either role | [`Agent`] |
+//! | collect what they send | [`Outputs`] |
+//!
+//! The benchmark's oracle and the checks in `tests/` must not use this crate. They are kept
+//! independent, so that one mistake cannot blind every check.
+
+#![allow(clippy::unwrap_used, reason = "only tests use it, and a panic is how they fail")]
+
+mod agent;
+mod config;
+mod files;
+mod outputs;
+mod packet;
+
+pub use agent::Agent;
+pub use config::{agent_record, entries, snapshot};
+pub use files::{GatewayFiles, HostFiles};
+pub use outputs::{Output, Outputs, Party};
+pub use packet::{Kind, Packet, ethernet_frame};

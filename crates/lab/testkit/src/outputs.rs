@@ -1,0 +1,64 @@
+//! A sink that keeps what hosts and gateways send.
+
+use std::net::SocketAddr;
+
+use meshgate_datapath::{Sink, gateway::GatewaySink};
+use meshgate_model::{ObjectRef, RangeRequest};
+use meshgate_wire::{packet::Ipv4, stream::Want};
+
+/// Who sends or receives a tenant's packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    /// The VM on this port.
+    Vm(ObjectRef),
+    /// Anything beyond the gateways.
+    Outside,
+}
+
+impl From<ObjectRef> for Party {
+    fn from(vm: ObjectRef) -> Self {
+        Self::Vm(vm)
+    }
+}
+
+/// One thing that an agent has sent.
+pub enum Output {
+    /// A frame for a VM, or an IP packet for the outside.
+    Arrived(Party, Vec<u8>),
+    /// A datagram for another agent.
+    Tunnel(SocketAddr, Vec<u8>),
+    /// A host's priority hint for its relay.
+    Want(Want),
+    /// A request for NAT ranges.
+    Ask(RangeRequest),
+}
+
+/// All that has been sent, oldest first.
+#[derive(Default)]
+pub struct Outputs(pub Vec<Output>);
+
+impl Sink for Outputs {
+    fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
+        self.0.push(Output::Arrived(Party::Vm(port), frame.to_vec()));
+    }
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        self.0.push(Output::Tunnel(to, [header, payload].concat()));
+    }
+    fn want(&mut self, want: Want) {
+        self.0.push(Output::Want(want));
+    }
+    fn ask_ranges(&mut self, ask: RangeRequest) {
+        self.0.push(Output::Ask(ask));
+    }
+    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+}
+
+impl GatewaySink for Outputs {
+    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+        Sink::tunnel(self, to, header, payload);
+    }
+    fn outside(&mut self, packet: Ipv4<&[u8]>) {
+        self.0.push(Output::Arrived(Party::Outside, packet.bytes().to_vec()));
+    }
+    fn want(&mut self, _: Want) {}
+}
