@@ -14,8 +14,8 @@ from linux import boot, make_bridge, start_host
 from rig import Tenant, address_of, attach
 
 PREFIX = "172.18.0"
-# Each VM stays under its quota of unanswered connections.
-VMS, FLOWS_PER_VM = 32, 31_250
+# Each VM stays under its quota of unanswered connections, and together they nearly fill the table.
+VMS, FLOWS_PER_VM = 32, 28_000
 # Where the source port is in a datagram for the VM socket: after the tag, Ethernet and IP.
 SOURCE_PORT_AT = 16 + 14 + 20
 
@@ -23,7 +23,7 @@ SOURCE_PORT_AT = 16 + 14 + 20
 def measure(rig, seconds):
     tenant = Tenant(rig, "interference")
     make_bridge(rig, "br-busy", PREFIX)
-    flags = f"--vm-listen {PREFIX}.1:7000 --metrics-listen {PREFIX}.1:7001 --flow-table-mib 128"
+    flags = f"--vm-listen {PREFIX}.1:7000 --metrics-listen {PREFIX}.1:7001"
     host, agent = start_host(rig, "busy", "br-busy", PREFIX, 1, flags)
     other = start_host(rig, "quiet", "br-busy", PREFIX, 2)
     [near], [far] = tenant.ports(1, ["busy"]), tenant.ports(2, ["quiet"])

@@ -7,7 +7,7 @@ All of it happens in network namespaces of its own.
   tap, veth  two Linux guests through a router and firewall: latency, throughput, connections
   ceilings   the most packets a second that one agent and one gateway carry
   tables     a first packet's cost as rules and VMs grow; restart with 100,000 flows
-  interference  ping times during scrapes, flow listings and checkpoints, with a million flows
+  interference  ping times during scrapes, flow listings and checkpoints, with 896,000 flows
 """
 
 import argparse
