@@ -36,7 +36,7 @@ use crate::{
     net::{Source, Tunnel},
     packet_loop::ControlSide,
     role::{Inspect, Role},
-    worker::{Config, Worker, Workers},
+    worker::{Config, Freshness, Worker, Workers},
 };
 
 const MAX_EVENTS: usize = 64;
@@ -205,22 +205,22 @@ struct OwnedConfig {
     /// Each update without its entries, and then those.
     updates: Vec<(Update<'static>, Vec<u8>)>,
     trust: Trust,
-    relay_staleness: Option<Duration>,
+    freshness: Option<Freshness>,
 }
 
 impl OwnedConfig {
-    fn copy(Config { updates, trust, relay_staleness }: Config<'_>) -> Self {
+    fn copy(Config { updates, trust, freshness }: Config<'_>) -> Self {
         let copy = |&Update { tenant, kind, version, entries }: &Update<'_>| {
             (Update { tenant, kind, version, entries: &[] }, entries.to_vec())
         };
-        Self { updates: updates.iter().map(copy).collect(), trust, relay_staleness }
+        Self { updates: updates.iter().map(copy).collect(), trust, freshness }
     }
 
     fn apply_to(&self, worker: &mut impl Workers) {
-        let Self { ref updates, trust, relay_staleness } = *self;
+        let Self { ref updates, trust, freshness } = *self;
         let updates: Vec<_> =
             updates.iter().map(|(head, entries)| Update { entries, ..*head }).collect();
-        worker.apply(Config { updates: &updates, trust, relay_staleness });
+        worker.apply(Config { updates: &updates, trust, freshness });
     }
 }
 

@@ -42,8 +42,20 @@ pub struct Config<'a> {
     pub updates: &'a [Update<'a>],
     /// How far the config can be relied on, with these updates.
     pub trust: Trust,
-    /// How old the relay says that its copy of the store is. `None` if this came from the log.
-    pub relay_staleness: Option<Duration>,
+    /// `None` if the config came from the log.
+    pub freshness: Option<Freshness>,
+}
+
+/// What a relay said about a batch of config, and when.
+#[derive(Clone, Copy)]
+pub struct Freshness {
+    /// How old the relay's copy of the store was.
+    pub staleness: Duration,
+    /// Whether the agent now has all that the relay had for it.
+    pub is_current: bool,
+    /// When the batch was read. Packets are forwarded while it is being logged, so a worker may have
+    /// seen things since that the batch cannot account for.
+    pub received_at: Duration,
 }
 
 /// Everything that a packet touches.
@@ -67,8 +79,8 @@ impl<R: Role> Workers for Worker<R> {
             self.role.apply(update, now(), &mut self.uplink);
         }
         self.role.set_trust(config.trust);
-        if let Some(staleness) = config.relay_staleness {
-            self.role.heard_relay(staleness, now());
+        if let Some(freshness) = config.freshness {
+            self.role.heard_relay(freshness, now());
         }
     }
 

@@ -26,7 +26,10 @@ use meshgate_wire::stream::{
 use mio::{Registry, Token};
 
 use self::{apply_log::ApplyLog, config_log::ConfigLog, link::Link};
-use crate::worker::{Config, Workers};
+use crate::{
+    clock,
+    worker::{Config, Freshness, Workers},
+};
 
 /// After this much config has been decoded and freed, it is worth giving pages back to the kernel.
 const TRIM_AFTER_BYTES: usize = 256 << 10;
@@ -97,6 +100,8 @@ struct State {
     rejected: u64,
     /// Bytes of config applied since free memory was last given back.
     untrimmed_bytes: usize,
+    /// When the stream was last read.
+    read_at: Duration,
 }
 
 impl RelayClient {
@@ -112,11 +117,11 @@ impl RelayClient {
         // No packet is read before this returns, so the trust can follow in a call of its own.
         let (log, follower) = ConfigLog::open(options, |updates| {
             untrimmed_bytes = size_of_updates(updates);
-            workers.apply(Config { updates, trust: Trust::Empty, relay_staleness: None });
+            workers.apply(Config { updates, trust: Trust::Empty, freshness: None });
         })?;
         let waits_until = log.has_saved().then(|| Instant::now() + RELAY_WAIT);
         let in_use = if waits_until.is_some() { &Follower::default() } else { &follower };
-        workers.apply(Config { updates: &[], trust: in_use.trust(), relay_staleness: None });
+        workers.apply(Config { updates: &[], trust: in_use.trust(), freshness: None });
         let apply_log = ApplyLog::open(options.apply_log.as_deref(), in_use)?;
         let (stale_ms, received_bytes, rejected) = (u32::MAX, 0, 0);
         let mut state = State {
@@ -128,6 +133,7 @@ impl RelayClient {
             received_bytes,
             rejected,
             untrimmed_bytes,
+            read_at: Duration::ZERO,
         };
         state.trim_memory();
         Ok(Self { link, state, role: options.role, queries: VecDeque::new() })
@@ -135,6 +141,7 @@ impl RelayClient {
 
     /// Takes in all that has arrived. Call it on each event for the token.
     pub fn receive(&mut self, workers: &mut impl Workers) {
+        self.state.read_at = clock::now();
         let received = self.link.receive();
         if let Err(error) = self.read_messages(workers).and(received) {
             self.link.fail(&error);
@@ -257,7 +264,7 @@ impl State {
         let records = self.apply_log.records(batch, &self.follower);
         self.follower.advance(batch);
         let (updates, (_, trust)) = (&batch.updates, self.in_use());
-        workers.apply(Config { updates, trust, relay_staleness: Some(staleness(batch)) });
+        workers.apply(Config { updates, trust, freshness: Some(self.freshness(batch)) });
         self.apply_log.write(records.into_iter());
         self.untrimmed_bytes += size_of_updates(updates);
         Ok(())
@@ -265,12 +272,17 @@ impl State {
 
     /// Puts the log from before a reboot into use, together with a relay's `first` batch if any.
     fn use_saved_log(&mut self, first: Option<&Batch>, workers: &mut impl Workers) {
-        let (trust, relay_staleness) = (self.follower.trust(), first.map(staleness));
+        let (trust, freshness) = (self.follower.trust(), first.map(|batch| self.freshness(batch)));
         self.log.use_saved(first, |updates| {
             self.untrimmed_bytes += size_of_updates(updates);
-            workers.apply(Config { updates, trust, relay_staleness });
+            workers.apply(Config { updates, trust, freshness });
         });
         self.apply_log.note_all(&self.follower);
+    }
+
+    fn freshness(&self, batch: &Batch) -> Freshness {
+        let staleness = Duration::from_millis(batch.stale_ms.into());
+        Freshness { staleness, is_current: batch.current, received_at: self.read_at }
     }
 
     fn trim_memory(&mut self) {
@@ -284,10 +296,6 @@ impl State {
         self.rejected += 1;
         io::Error::new(io::ErrorKind::InvalidData, error)
     }
-}
-
-fn staleness(batch: &Batch) -> Duration {
-    Duration::from_millis(batch.stale_ms.into())
 }
 
 fn size_of_updates(updates: &[Update]) -> usize {

@@ -24,6 +24,7 @@ use crate::{
     folders::Folders,
     lab::Rings,
     net::{DeviceReader, Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
+    worker::Freshness,
 };
 
 /// RFC 1918 and RFC 6598.
@@ -127,8 +128,8 @@ fn protected(args: &Args) -> Vec<IpNet> {
 }
 
 impl Role for GatewayShell {
-    fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink) {
-        self.gateway.apply(frame, now, &mut Outputs { outside: &mut self.outside, uplink });
+    fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink) {
+        self.gateway.apply(update, now, &mut Outputs { outside: &mut self.outside, uplink });
     }
 
     fn set_trust(&mut self, trust: Trust) {
@@ -136,8 +137,8 @@ impl Role for GatewayShell {
         self.gateway.set_trust(if self.tun_gone { Trust::Empty } else { trust });
     }
 
-    fn heard_relay(&mut self, stale: Duration, now: Duration) {
-        self.gateway.heard_relay(stale, now);
+    fn heard_relay(&mut self, freshness: Freshness, now: Duration) {
+        self.gateway.heard_relay(freshness.staleness, now);
         self.log_withdrawal(now);
     }
 

@@ -19,6 +19,7 @@ use crate::{
     folders::Folders,
     lab::{Rings, VmSocket},
     net::{DeviceReader, Losses, Source, Taps},
+    worker::Freshness,
 };
 
 pub struct HostShell {
@@ -65,15 +66,19 @@ impl Role for HostShell {
         self.host.set_current(trust == Trust::Confirmed);
     }
 
-    fn heard_relay(&mut self, stale: Duration, now: Duration) {
-        self.host.heard_relay(stale, now);
+    fn heard_relay(&mut self, freshness: Freshness, now: Duration) {
+        // The host takes this as proof that it lacks no change from before that time.
+        if freshness.is_current {
+            let waited = now.saturating_sub(freshness.received_at);
+            self.host.heard_relay(freshness.staleness + waited, now);
+        }
     }
 
-    fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink) {
+    fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
         // The control link has checked the same thing, so this would be a bug.
-        if let Err(error) = self.host.apply(frame, now, &mut out) {
-            tracing::error!(%error, "the datapath refused a frame");
+        if let Err(error) = self.host.apply(update, now, &mut out) {
+            tracing::error!(%error, "the datapath refused an update");
         }
     }
 

@@ -18,18 +18,19 @@ use meshgate_wire::{
 use crate::{
     lab::Rings,
     net::{Source, Tunnel},
+    worker::Freshness,
 };
 
 /// What the packet loop drives.
 pub trait Role: Inspect {
-    /// Puts one frame of config into use.
-    fn apply(&mut self, frame: &Update<'_>, now: Duration, uplink: &mut Uplink);
+    /// Puts one update of config into use.
+    fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink);
 
     /// Says whether the config is no older than any that this agent has held before.
     fn set_trust(&mut self, trust: Trust);
 
-    /// A relay has just spoken, and said that its own copy of the store is `stale`.
-    fn heard_relay(&mut self, _stale: Duration, _now: Duration) {}
+    /// A relay has spoken, and what it sent has been applied.
+    fn heard_relay(&mut self, freshness: Freshness, now: Duration);
 
     /// Takes one batch from the VMs or the outside, and returns whether more may be waiting.
     fn read_edge(
