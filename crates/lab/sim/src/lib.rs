@@ -13,22 +13,22 @@
 //! of the control plane. Each of the last two ends in an audit of every connection.
 
 mod checks;
+mod coverage;
 mod nodes;
 mod scenario;
-mod tally;
 mod workload;
 mod world;
 
 use std::panic::catch_unwind;
 
 pub use checks::Violation;
-pub use tally::Tally;
+pub use coverage::Coverage;
 
 /// What a clean run came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Summary {
     /// How often things happened that the checks need in order to mean anything.
-    pub tally: Tally,
+    pub coverage: Coverage,
     /// Of every message's time and path, and every packet's bytes.
     pub digest: u64,
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use clap::Parser;
-use meshgate_sim::Tally;
+use meshgate_sim::Coverage;
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -38,14 +38,14 @@ fn main() -> ExitCode {
     let args = Args::parse();
     let (first, count) = args.trace.map_or((args.first, args.seeds), |seed| (seed, 1));
     let (taken, clean, failed) = (AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
-    let (tally, began) = (Mutex::new(Tally::default()), Instant::now());
+    let (coverage, began) = (Mutex::new(Coverage::default()), Instant::now());
     let explore = || {
         let indexes = std::iter::repeat_with(|| taken.fetch_add(1, Relaxed));
         for index in indexes.take_while(|&i| i < count && failed.load(Relaxed) < args.failures) {
             let seed = first.wrapping_add(index);
             match meshgate_sim::run(seed, args.trace.is_some()) {
                 Ok(summary) => {
-                    tally.lock().merge(&summary.tally);
+                    coverage.lock().merge(&summary.coverage);
                     clean.fetch_add(1, Relaxed);
                 }
                 Err(violation) => {
@@ -61,7 +61,7 @@ fn main() -> ExitCode {
     });
 
     let (clean, failed) = (clean.into_inner(), failed.into_inner());
-    print!("{}", tally.into_inner());
+    print!("{}", coverage.into_inner());
     println!("{clean} seeds clean and {failed} failed, from {first}, in {:.0?}", began.elapsed());
     if failed > 0 && args.trace.is_none() {
         println!("To see one happen: make explore ARGS='--trace SEED'");

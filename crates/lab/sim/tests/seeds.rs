@@ -1,7 +1,7 @@
 //! The seeds that every commit must pass. `make explore` runs many more.
 #![allow(clippy::panic, reason = "tests")]
 
-use meshgate_sim::{Summary, Tally};
+use meshgate_sim::{Coverage, Summary};
 
 const SEEDS: u64 = 300;
 
@@ -13,8 +13,8 @@ fn run(seed: u64) -> Summary {
 
 #[test]
 fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
-    let mut tally = Tally::default();
-    (0..SEEDS).for_each(|seed| tally.merge(&run(seed).tally));
+    let mut coverage = Coverage::default();
+    (0..SEEDS).for_each(|seed| coverage.merge(&run(seed).coverage));
     for case in [
         "public address passed to another tenant",
         "NAT range granted again",
@@ -31,7 +31,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "migration: stray frame on the new host",
         "migration: guest back on the old host",
     ] {
-        assert!(tally.get(case) >= 10, "too few runs reach `{case}`:\n{tally}");
+        assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
 }
 

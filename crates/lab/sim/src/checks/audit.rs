@@ -9,7 +9,7 @@ use super::{
     require,
 };
 use crate::{
-    Tally,
+    Coverage,
     nodes::Io,
     workload::{Connection, Guests, History, Protocol, Side, Step},
 };
@@ -47,7 +47,7 @@ impl Audit {
         let mut audit = Self { old, ..Self::default() };
         audit.speak(Side::Server, guests, history, io);
         for vm in guests.vms() {
-            for (client, to) in guests.lawful_calls(vm, history) {
+            for (client, to) in guests.permitted_calls(vm, history) {
                 let is_outward = client.is_some() && !to.ip().is_private();
                 if is_outward && may_lack_ranges(guests, vm) {
                     continue;
@@ -69,18 +69,18 @@ impl Audit {
         self.marks.extend(marks);
     }
 
-    pub fn end(self, guests: &Guests, tally: &mut Tally) -> Verdict {
+    pub fn end(self, guests: &Guests, coverage: &mut Coverage) -> Verdict {
         for sent in self.marks.iter().map(|&mark| guests.sent[mark]) {
             let connection = &guests.connections[sent.connection];
             require!(sent.has_arrived, "broken", "{sent:?} never arrived in {connection:?}");
-            tally.count("audit: packets of old connections");
+            coverage.count("audit: packets of old connections");
             if guests.is_lost(connection) {
-                tally.count("audit: packets of recovered connections");
+                coverage.count("audit: packets of recovered connections");
             }
         }
         for connection in self.new.iter().map(|&index| &guests.connections[index]) {
             require!(connection.is_established, "unreachable", "{connection:?} did not open");
-            tally.count("audit: new connections");
+            coverage.count("audit: new connections");
         }
         Ok(())
     }

@@ -19,9 +19,9 @@ pub struct Connections {
     by_public_tuple: BTreeMap<(Protocol, SocketAddrV4, SocketAddrV4), usize>,
 }
 
-/// What a lawful packet is to the party that got it.
+/// How a permitted packet relates to the VM or server that got it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Relation {
     Expected,
     /// Its connection is over, and the address or NAT port has a new user.
     Leftover,
@@ -34,7 +34,7 @@ impl Connections {
         all: &[Connection],
         history: &History,
         now: Now,
-    ) -> Result<Standing, super::Violation> {
+    ) -> Result<Relation, super::Violation> {
         let Arrival { party, packet, sent, connection, .. } = *arrival;
         let here = Callee { party, from: packet.from, to: packet.to };
         let expected = match (sent.side, connection.callee) {
@@ -49,22 +49,24 @@ impl Connections {
         };
         if here == expected {
             check_verdict(arrival, history)?;
-            return Ok(Standing::Expected);
+            return Ok(Relation::Expected);
         }
         let is_over = !connection.is_live(now) || !stands(connection, history);
         let may_open = sent.side == Side::Client && connection.protocol != Protocol::Tcp;
-        let is_lawful = match sent.side {
-            // Whatever became of the config, a sender that keeps talking gets no second translation.
+        let is_permitted = match sent.side {
+            // Whatever became of the config, a sender that keeps talking gets no second
+            // translation.
             _ if here.from != expected.from => !connection.is_live(now),
-            // A datagram opens a new connection to whoever has the address, as far as its host knows.
+            // A datagram opens a new connection to whoever has the address, as far as its host
+            // knows.
             Side::Client => may_open && party != expected.party && is_addressee(arrival, history),
             Side::Server => is_over && !connection.is_private(),
         };
-        require!(is_lawful, "mistranslated", "{sent:?} came as {here:?} in {connection:?}");
+        require!(is_permitted, "mistranslated", "{sent:?} came as {here:?} in {connection:?}");
         if may_open {
             check_verdict(arrival, history)?;
         }
-        Ok(Standing::Leftover)
+        Ok(Relation::Leftover)
     }
 
     /// The first packet decides what the rest must look like.

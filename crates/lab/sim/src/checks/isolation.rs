@@ -14,14 +14,15 @@ use meshgate_sync::timing::Now;
 
 use super::{Arrival, Verdict, order::Order, require};
 use crate::{
-    Tally,
+    Coverage,
     nodes::HOLD_DOWN,
     scenario::Fleet,
     workload::{History, Side, State, is_public},
 };
 
-/// A tenant's time with an address. It ends when another is granted that address.
-struct Tenure {
+/// The time for which a tenant owns an address. It ends when another tenant is granted that
+/// address.
+struct Ownership {
     tenant: TenantId,
     ended: Option<Now>,
 }
@@ -36,7 +37,7 @@ struct Claim {
 
 #[derive(Default)]
 pub struct Isolation {
-    tenures: BTreeMap<IpAddr, Vec<Tenure>>,
+    ownerships: BTreeMap<IpAddr, Vec<Ownership>>,
     /// What each tenant holds now, and what any has ever held.
     claims: BTreeMap<TenantId, Vec<Claim>>,
     former: Vec<Claim>,
@@ -50,20 +51,21 @@ pub struct Isolation {
 }
 
 impl Isolation {
-    /// The rule behind the promise: nothing is granted that a gateway in service still gives to another, or
-    /// that another has had within the hold-down. A tenant may take back a whole address at once.
+    /// The rule behind the promise: nothing is granted that a gateway in service still gives to
+    /// another, or that another has had within the hold-down. A tenant may take back a whole
+    /// address at once.
     pub fn saved(
         &mut self,
         commit: &Commit,
         (fleet, history, order): (Fleet, &History, &Order),
         now: Now,
-        tally: &mut Tally,
+        coverage: &mut Coverage,
     ) -> Verdict {
         for address in commit.globals.iter().filter_map(|(key, _)| address_in(key)) {
             self.revived.remove(&address);
         }
         for tenant in commit.changes.iter().map(|change| change.tenant) {
-            for claim in self.take_in(tenant, history, now, tally) {
+            for claim in self.take_in(tenant, history, now, coverage) {
                 let is_rival = |other, old: &Claim| self.are_rivals((tenant, &claim), (other, old));
                 let mut recent = self.released.iter().filter(|(.., at)| now < *at + HOLD_DOWN);
                 let rival = recent.find(|(other, old, _)| is_rival(*other, old));
@@ -130,7 +132,7 @@ impl Isolation {
         self.epoch = snapshot.revision.epoch();
         self.revived = snapshot.globals.iter().filter_map(|(key, _)| address_in(key)).collect();
         for change in &snapshot.tenants {
-            self.take_in(change.tenant, history, now, &mut Tally::default());
+            self.take_in(change.tenant, history, now, &mut Coverage::default());
         }
     }
 
@@ -140,12 +142,16 @@ impl Isolation {
             (Side::Server, Some(callee)) => (callee.party, *callee.from.ip()),
             _ => (connection.client, *connection.to.ip()),
         };
-        let is_lawful = match party {
+        let is_permitted = match party {
             Some(vm) if is_public(called) => self.has_had(called, vm.tenant, sent.at),
             Some(vm) => called.is_private() && sender.is_some_and(|from| from.tenant == vm.tenant),
             None => !called.is_private(),
         };
-        require!(is_lawful, "leak", "{sender:?} called {called} and reached {party:?}: {packet:?}");
+        require!(
+            is_permitted,
+            "leak",
+            "{sender:?} called {called} and reached {party:?}: {packet:?}"
+        );
         let source = *packet.from.ip();
         let is_forged = sender.is_none() && (source.is_private() || is_public(source));
         require!(!is_forged, "spoof", "the outside posed as {source} to {party:?}: {packet:?}");
@@ -156,8 +162,10 @@ impl Isolation {
     }
 
     fn has_had(&self, address: Ipv4Addr, tenant: TenantId, since: Now) -> bool {
-        let mut tenures = self.tenures.get(&address.into()).into_iter().flatten();
-        tenures.any(|tenure| tenure.tenant == tenant && tenure.ended.is_none_or(|end| since <= end))
+        let mut ownerships = self.ownerships.get(&address.into()).into_iter().flatten();
+        ownerships.any(|ownership| {
+            ownership.tenant == tenant && ownership.ended.is_none_or(|end| since <= end)
+        })
     }
 
     /// Notes a tenant's latest version, and returns the claims that are new in it.
@@ -166,7 +174,7 @@ impl Isolation {
         tenant: TenantId,
         history: &History,
         now: Now,
-        tally: &mut Tally,
+        coverage: &mut Coverage,
     ) -> Vec<Claim> {
         let mut claims = history.latest(tenant).map(claims_of).unwrap_or_default();
         let before = self.claims.insert(tenant, claims.clone()).unwrap_or_default();
@@ -174,19 +182,23 @@ impl Isolation {
         self.released.extend(released.map(|claim| (tenant, claim.clone(), now)));
         claims.retain(|claim| !before.contains(claim));
         for claim in &claims {
-            let tenures = self.tenures.entry(claim.address).or_default();
+            let ownerships = self.ownerships.entry(claim.address).or_default();
             let is_grant = !self.revived.contains(&claim.address);
-            for other in
-                tenures.iter_mut().filter(|t| is_grant && t.tenant != tenant && t.ended.is_none())
+            for other in ownerships
+                .iter_mut()
+                .filter(|t| is_grant && t.tenant != tenant && t.ended.is_none())
             {
                 other.ended = Some(now);
-                tally.count("public address passed to another tenant");
+                coverage.count("public address passed to another tenant");
             }
-            if !tenures.iter().any(|tenure| tenure.tenant == tenant && tenure.ended.is_none()) {
-                tenures.push(Tenure { tenant, ended: None });
+            if !ownerships
+                .iter()
+                .any(|ownership| ownership.tenant == tenant && ownership.ended.is_none())
+            {
+                ownerships.push(Ownership { tenant, ended: None });
             }
             if claim.range.is_some() && self.former.iter().any(|old| old.overlaps(claim)) {
-                tally.count("NAT range granted again");
+                coverage.count("NAT range granted again");
             }
             self.former.push(claim.clone());
         }

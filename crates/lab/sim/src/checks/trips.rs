@@ -4,14 +4,14 @@
 use meshgate_wire::{packet::ETHERNET_BYTES, tunnel::HEADER_BYTES};
 
 use super::{Verdict, require};
-use crate::{Tally, scenario::Fleet, workload::Packet};
+use crate::{Coverage, scenario::Fleet, workload::Packet};
 
 /// Where a tunnel packet says what it carries, and the value for a tenant's frame.
 const KIND_AT: usize = 13;
 const DATA: u8 = 0;
 
 #[derive(Clone, Copy, Default)]
-struct Journey {
+struct Hops {
     origin: usize,
     tunnels: u8,
     has_passed_gateway: bool,
@@ -20,7 +20,7 @@ struct Journey {
 
 /// By mark.
 #[derive(Default)]
-pub struct Trips(Vec<Journey>);
+pub struct Trips(Vec<Hops>);
 
 impl Trips {
     pub fn tunnelled(
@@ -28,36 +28,36 @@ impl Trips {
         (from, to): (usize, usize),
         datagram: &[u8],
         fleet: Fleet,
-        tally: &mut Tally,
+        coverage: &mut Coverage,
     ) -> Verdict {
         let inner =
             datagram.get(HEADER_BYTES + ETHERNET_BYTES..).filter(|_| datagram[KIND_AT] == DATA);
         let Some(packet) = inner.and_then(|inner| Packet::parse(inner).ok()?) else {
             return Ok(());
         };
-        let journey = self.journey(packet.mark);
+        let trip = self.trip(packet.mark);
         if fleet.is_gateway(from) {
-            require!(!journey.has_passed_gateway, "loop", "{packet:?} met gateways twice");
-            (journey.has_passed_gateway, journey.tunnels) = (true, 0);
+            require!(!trip.has_passed_gateway, "loop", "{packet:?} met gateways twice");
+            (trip.has_passed_gateway, trip.tunnels) = (true, 0);
         }
-        match journey.tunnels {
-            0 => journey.origin = from,
-            _ => tally.count("packet passed on by an old host"),
+        match trip.tunnels {
+            0 => trip.origin = from,
+            _ => coverage.count("packet passed on by an old host"),
         }
-        journey.tunnels += 1;
-        require!(journey.tunnels <= 2, "loop", "agent {from} passed on {packet:?} a second time");
-        require!(to != journey.origin, "loop", "agent {from} sent {packet:?} back to agent {to}");
+        trip.tunnels += 1;
+        require!(trip.tunnels <= 2, "loop", "agent {from} passed on {packet:?} a second time");
+        require!(to != trip.origin, "loop", "agent {from} sent {packet:?} back to agent {to}");
         Ok(())
     }
 
     pub fn arrived(&mut self, packet: Packet) -> Verdict {
-        let is_again = std::mem::replace(&mut self.journey(packet.mark).has_arrived, true);
+        let is_again = std::mem::replace(&mut self.trip(packet.mark).has_arrived, true);
         require!(!is_again, "duplicate", "{packet:?} arrived twice");
         Ok(())
     }
 
-    fn journey(&mut self, mark: usize) -> &mut Journey {
-        self.0.resize(self.0.len().max(mark + 1), Journey::default());
+    fn trip(&mut self, mark: usize) -> &mut Hops {
+        self.0.resize(self.0.len().max(mark + 1), Hops::default());
         &mut self.0[mark]
     }
 }

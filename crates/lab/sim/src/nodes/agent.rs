@@ -256,7 +256,8 @@ impl Process for Agent {
     }
 }
 
-/// Applies the log if it was in use and its rollback guard vouches for it. Starts a new one if it is old.
+/// Applies the log if it was in use and its rollback guard shows it to be current. Starts a new one
+/// if it is old.
 fn open_log(
     disk: &mut Disk,
     agent: usize,

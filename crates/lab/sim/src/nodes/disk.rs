@@ -1,4 +1,5 @@
-//! What outlives an agent's process: its data folder, which faults replace, and its rollback guards.
+//! What outlives an agent's process: its data folder, which faults replace, and its rollback
+//! guards.
 
 use std::{
     mem,
@@ -66,7 +67,10 @@ impl Disk {
     }
 
     pub fn peers(&self, floor: u64) -> Peers {
-        Peers::new(Loan { bytes: self.peers.lock().clone(), home: self.peers.clone() }, floor)
+        Peers::new(
+            PeersMapping { bytes: self.peers.lock().clone(), home: self.peers.clone() },
+            floor,
+        )
     }
 
     pub fn copy(&self) -> Files {
@@ -85,7 +89,8 @@ impl Disk {
         self.synced_bytes = self.log.len();
     }
 
-    /// The files as a power loss leaves them: the flows are gone, and so may the log's unsynced end be.
+    /// The files as a power loss leaves them: the flows are gone, and so may the log's unsynced end
+    /// be.
     pub fn after_power_loss(&self, random: &mut SmallRng) -> Files {
         let length = random.random_range(self.synced_bytes.min(self.log.len())..=self.log.len());
         Files { log: self.log[..length].to_vec(), table: Vec::new() }
@@ -114,12 +119,12 @@ impl Files {
 }
 
 /// Stands in for a shared mapping: the bytes go back to the disk when their process ends.
-struct Loan {
+struct PeersMapping {
     bytes: Vec<u8>,
     home: Arc<Mutex<Vec<u8>>>,
 }
 
-impl Deref for Loan {
+impl Deref for PeersMapping {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
@@ -127,13 +132,13 @@ impl Deref for Loan {
     }
 }
 
-impl DerefMut for Loan {
+impl DerefMut for PeersMapping {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
     }
 }
 
-impl Drop for Loan {
+impl Drop for PeersMapping {
     fn drop(&mut self) {
         *self.home.lock() = mem::take(&mut self.bytes);
     }

@@ -16,7 +16,7 @@ use meshgate_sync::timing::Now;
 use rand::Rng;
 
 use super::{Io, Message, Observation, Process};
-use crate::scenario::{Dice, Fault, Node, ms};
+use crate::scenario::{Fault, Node, RandomExt, ms};
 
 const FRESH_PERIOD: Duration = ms(200);
 

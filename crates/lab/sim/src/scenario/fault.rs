@@ -5,7 +5,7 @@ use std::ops::Range;
 use meshgate_sync::timing::Now;
 use rand::{Rng, rngs::SmallRng};
 
-use super::{AUDIT_TIME, Dice, Fleet, Node, ms};
+use super::{AUDIT_TIME, Fleet, Node, RandomExt, ms};
 
 /// What a killed agent finds when it starts again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +20,8 @@ pub enum Damage {
     Foreign,
     /// No rollback guard, and an old data folder. A host's VMs run on, or else boot afresh.
     NoGuard,
-    /// No rollback guard and no flows, and a log that may lack what was not synced. A host's VMs run on.
+    /// No rollback guard and no flows, and a log that may lack what was not synced. A host's VMs
+    /// run on.
     PowerLoss,
 }
 
@@ -49,7 +50,8 @@ pub enum Fault {
     Compaction(Node),
     /// A backup is taken when it begins, and restored when it ends.
     Restore,
-    /// What this gateway sends to the outside is lost, and its machine shows it. Packets still come in.
+    /// What this gateway sends to the outside is lost, and its machine shows it. Packets still come
+    /// in.
     NoUplink(usize),
 }
 

@@ -1,4 +1,4 @@
-//! Who there is.
+//! The processes of a run.
 
 use std::{net::SocketAddr, ops::Range};
 

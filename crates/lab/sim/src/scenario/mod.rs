@@ -26,8 +26,8 @@ pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// Chance, in the shapes that the simulator needs.
-pub trait Dice: Rng {
+/// Kinds of random draw that the simulator needs.
+pub trait RandomExt: Rng {
     fn millis(&mut self, range: Range<u64>) -> Duration {
         Duration::from_micros(self.random_range(range.start * 1000..range.end * 1000))
     }
@@ -47,7 +47,7 @@ pub trait Dice: Rng {
     }
 }
 
-impl Dice for SmallRng {}
+impl RandomExt for SmallRng {}
 
 #[derive(Debug)]
 pub struct Scenario {

@@ -9,17 +9,17 @@ use serde_json::{Value, json};
 
 use super::{
     History, MigrationStep, TOGGLED_PORT,
-    founding::{Project, id_in, request},
+    bootstrap::{Project, id_in, request},
     migration,
 };
 use crate::{
     nodes::{Io, Message},
-    scenario::{Dice, Fleet, Node, ms},
+    scenario::{Fleet, Node, RandomExt, ms},
 };
 
 /// What a client does next.
 #[derive(Clone, Copy, Debug)]
-pub enum Errand {
+pub enum ClientAction {
     Boot,
     Delete,
     /// By `binding:host_id` alone.
@@ -50,16 +50,20 @@ pub enum Errand {
     Retry(usize),
 }
 
-const KINDS: &[&[Errand]] = &[
-    &[Errand::Boot, Errand::Boot, Errand::Delete],
-    &[Errand::Move],
-    &[Errand::Prepare(None)],
-    &[Errand::Bounce(None, 4)],
-    &[Errand::Excursion],
-    &[Errand::ToggleRule, Errand::ToggleFriendship],
-    &[Errand::ClaimFloatingIp, Errand::ClaimFloatingIp, Errand::ReleaseFloatingIp],
-    &[Errand::ClaimFloatingIp, Errand::MoveFloatingIp],
-    &[Errand::ToggleGateway],
+const KINDS: &[&[ClientAction]] = &[
+    &[ClientAction::Boot, ClientAction::Boot, ClientAction::Delete],
+    &[ClientAction::Move],
+    &[ClientAction::Prepare(None)],
+    &[ClientAction::Bounce(None, 4)],
+    &[ClientAction::Excursion],
+    &[ClientAction::ToggleRule, ClientAction::ToggleFriendship],
+    &[
+        ClientAction::ClaimFloatingIp,
+        ClientAction::ClaimFloatingIp,
+        ClientAction::ReleaseFloatingIp,
+    ],
+    &[ClientAction::ClaimFloatingIp, ClientAction::MoveFloatingIp],
+    &[ClientAction::ToggleGateway],
 ];
 
 /// A request, and what its client knows of it.
@@ -77,18 +81,18 @@ pub struct Call {
 pub struct Clients {
     fleet: Fleet,
     projects: Vec<Project>,
-    mix: Vec<Errand>,
+    mix: Vec<ClientAction>,
     /// With their projects.
     floating_ips: Vec<(usize, String)>,
     pub calls: Vec<Call>,
-    /// Errands to run later, each after its delay.
-    pub follow_ups: Vec<(Duration, Errand)>,
+    /// Actions to take later, each after its delay.
+    pub follow_ups: Vec<(Duration, ClientAction)>,
 }
 
 impl Clients {
     pub fn new(fleet: Fleet, projects: Vec<Project>, random: &mut SmallRng) -> Self {
         let mut mix = random.mix(KINDS).concat();
-        mix.push(Errand::Boot);
+        mix.push(ClientAction::Boot);
         let (floating_ips, calls, follow_ups) = Default::default();
         Self { fleet, projects, mix, floating_ips, calls, follow_ups }
     }
@@ -98,29 +102,29 @@ impl Clients {
         format!("<call {number:05}>")
     }
 
-    pub fn any_errand(&self, random: &mut SmallRng) -> Errand {
+    pub fn any_action(&self, random: &mut SmallRng) -> ClientAction {
         self.mix[random.random_range(0..self.mix.len())]
     }
 
     /// Returns `None` if the cloud offers nothing to do it to.
-    pub fn run(&mut self, errand: Errand, history: &mut History, io: &mut Io) -> Option<()> {
-        if let Errand::Retry(number) = errand {
+    pub fn run(&mut self, action: ClientAction, history: &mut History, io: &mut Io) -> Option<()> {
+        if let ClientAction::Retry(number) = action {
             return (!self.calls[number].is_settled).then(|| self.attempt(number, io));
         }
-        let project = match errand {
-            Errand::Prepare(Some(vm))
-            | Errand::Activate(vm)
-            | Errand::RollBack(vm)
-            | Errand::Rebind(vm) => {
+        let project = match action {
+            ClientAction::Prepare(Some(vm))
+            | ClientAction::Activate(vm)
+            | ClientAction::RollBack(vm)
+            | ClientAction::Rebind(vm) => {
                 self.projects.iter().position(|it| TenantId::of_project(&it.name) == vm.tenant)?
             }
             _ => io.random.random_range(0..self.projects.len()),
         };
-        let (method, path, mut body) = self.compose(errand, project, history, &mut io.random)?;
+        let (method, path, mut body) = self.compose(action, project, history, &mut io.random)?;
         let tenant = TenantId::of_project(&self.projects[project].name);
-        match errand {
-            Errand::RollBack(vm) => _ = history.binding_deletions.insert(vm),
-            Errand::ToggleGateway if history.latest(tenant)?.is_external() => {
+        match action {
+            ClientAction::RollBack(vm) => _ = history.binding_deletions.insert(vm),
+            ClientAction::ToggleGateway if history.latest(tenant)?.is_external() => {
                 history.gateway_removals.insert(tenant);
             }
             _ => {}
@@ -163,13 +167,13 @@ impl Clients {
         io.send(api, Message::Request(number, call.write.clone().into()));
         if io.random.random_ratio(2, 3) {
             let patience = io.random.among([1, 300, 3_000]);
-            self.follow_ups.push((io.random.millis(0..patience), Errand::Retry(number)));
+            self.follow_ups.push((io.random.millis(0..patience), ClientAction::Retry(number)));
         }
     }
 
     fn compose(
         &mut self,
-        errand: Errand,
+        action: ClientAction,
         index: usize,
         history: &History,
         random: &mut SmallRng,
@@ -184,37 +188,41 @@ impl Clients {
         let own_floating_ip =
             (0..self.floating_ips.len()).filter(|&at| self.floating_ips[at].0 == index);
         let own_floating_ip = random.pick(own_floating_ip);
-        Some(match errand {
-            Errand::Boot => {
+        Some(match action {
+            ClientAction::Boot => {
                 let place = (random.random_range(0..2), random.random_range(10..13));
                 ("POST", "ports".into(), json!({"port": project.port(place, &host)}))
             }
-            Errand::Delete => ("DELETE", port_path(vm?), Value::Null),
-            Errand::Move => edit(vm?, json!({"binding:host_id": host})),
-            Errand::Rebind(vm) => edit(vm, json!({"binding:host_id": host})),
-            Errand::Prepare(chosen) => {
+            ClientAction::Delete => ("DELETE", port_path(vm?), Value::Null),
+            ClientAction::Move => edit(vm?, json!({"binding:host_id": host})),
+            ClientAction::Rebind(vm) => edit(vm, json!({"binding:host_id": host})),
+            ClientAction::Prepare(chosen) => {
                 let vm = chosen.or(vm)?;
                 self.follow_ups.extend(migration::script(vm, random));
                 ("POST", port_path(vm) + "/bindings", json!({"binding": {"host": host}}))
             }
-            Errand::Activate(vm) => ("PUT", prepared_path(vm, history)? + "/activate", Value::Null),
-            Errand::RollBack(vm) => ("DELETE", prepared_path(vm, history)?, Value::Null),
-            Errand::Bounce(chosen, left) => {
+            ClientAction::Activate(vm) => {
+                ("PUT", prepared_path(vm, history)? + "/activate", Value::Null)
+            }
+            ClientAction::RollBack(vm) => ("DELETE", prepared_path(vm, history)?, Value::Null),
+            ClientAction::Bounce(chosen, left) => {
                 let (vm, longest) = (chosen.or(vm)?, random.among([2, 60, 700]));
-                let next = left.checked_sub(1).map(|left| Errand::Bounce(Some(vm), left));
+                let next = left.checked_sub(1).map(|left| ClientAction::Bounce(Some(vm), left));
                 self.follow_ups.extend(next.map(|next| (random.millis(0..longest), next)));
                 edit(vm, json!({"binding:host_id": host}))
             }
-            Errand::Excursion => {
+            ClientAction::Excursion => {
                 let home = Fleet::agent_at(history.port(vm?)?.binding?.host.tunnel);
                 let (guest, away) = (vm?, random.millis(600..1_500));
                 let times = [Duration::ZERO, away / 2, away - ms(50), away + ms(100), away * 2];
-                self.follow_ups.extend(times.map(|time| (time, Errand::Speak(guest))));
-                self.follow_ups.push((away, Errand::Return(guest, home)));
+                self.follow_ups.extend(times.map(|time| (time, ClientAction::Speak(guest))));
+                self.follow_ups.push((away, ClientAction::Return(guest, home)));
                 edit(vm?, json!({"binding:host_id": host}))
             }
-            Errand::Return(vm, home) => edit(vm, json!({"binding:host_id": Fleet::name(home)})),
-            Errand::ToggleRule => {
+            ClientAction::Return(vm, home) => {
+                edit(vm, json!({"binding:host_id": Fleet::name(home)}))
+            }
+            ClientAction::ToggleRule => {
                 let is_it =
                     |o: &Object| matches!(o, Object::Rule(r) if r.port_min == Some(TOGGLED_PORT));
                 let path = "security-group-rules".to_owned();
@@ -230,29 +238,31 @@ impl Clients {
                     }
                 }
             }
-            Errand::ToggleFriendship => {
+            ClientAction::ToggleFriendship => {
                 let count = if history.port(vm?)?.groups.len() > 1 { 1 } else { 2 };
                 let groups = &[&project.group, &project.friends][..count];
                 edit(vm?, json!({"security_groups": groups}))
             }
-            Errand::ClaimFloatingIp => {
+            ClientAction::ClaimFloatingIp => {
                 let fields = json!({"floating_network_id": project.public, "port_id": vm?.uuid()});
                 ("POST", "floatingips".into(), json!({"floatingip": fields}))
             }
-            Errand::MoveFloatingIp => {
+            ClientAction::MoveFloatingIp => {
                 let path = format!("floatingips/{}", self.floating_ips[own_floating_ip?].1);
                 ("PUT", path, json!({"floatingip": {"port_id": vm?.uuid()}}))
             }
-            Errand::ReleaseFloatingIp => {
+            ClientAction::ReleaseFloatingIp => {
                 let (_, id) = self.floating_ips.swap_remove(own_floating_ip?);
                 ("DELETE", format!("floatingips/{id}"), Value::Null)
             }
-            Errand::ToggleGateway => {
+            ClientAction::ToggleGateway => {
                 let gateway = (!state.is_external()).then(|| json!({"network_id": project.public}));
                 let body = json!({"router": {"external_gateway_info": gateway}});
                 ("PUT", format!("routers/{}", project.router), body)
             }
-            Errand::Retry(_) | Errand::Hypervisor(..) | Errand::Speak(_) => return None,
+            ClientAction::Retry(_) | ClientAction::Hypervisor(..) | ClientAction::Speak(_) => {
+                return None;
+            }
         })
     }
 }

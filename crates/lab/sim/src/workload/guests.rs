@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     nodes::{Io, Message},
-    scenario::{Dice, Fleet, Node, ms},
+    scenario::{Fleet, Node, RandomExt, ms},
 };
 
 const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
@@ -111,7 +111,8 @@ struct Vm {
     migrated_to: Option<Binding>,
     /// The host that it left in that migration, while that still has its paused copy.
     paused_on: Option<usize>,
-    /// It runs on a moment after the store has moved it, so its old host meets stragglers.
+    /// It keeps running for a moment after the store has moved it, so its old host gets late
+    /// packets.
     lingers: Option<(usize, Now)>,
     hosts_ever: BTreeSet<usize>,
     /// The hosts that a move was ever prepared to, whether or not it went there.
@@ -125,12 +126,13 @@ struct Vm {
     moved_at: Version,
     /// Its tenant's version when one of its hosts last lost a disk.
     harmed_at: Version,
-    /// A host lost its rollback guard while a move to it was prepared, and the VM's own host may be unable
-    /// to show that the VM never left. Its flows are then dropped at the next move.
+    /// A host lost its rollback guard while a move to it was prepared, and the VM's own host may be
+    /// unable to show that the VM never left. Its flows are then dropped at the next move.
     is_move_in_doubt: bool,
     /// When it last booted afresh with its host, and under which generation.
     booted: Option<(Now, u64)>,
-    /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an answer.
+    /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an
+    /// answer.
     needs_lease: bool,
     taps: Taps,
 }
@@ -147,7 +149,8 @@ impl Vm {
     }
 
     /// Whether it has fallen back in a migration between two of these hosts. If both have rebooted,
-    /// neither can know whether the new one had taken over, so the old one's flows cannot be trusted.
+    /// neither can know whether the new one had taken over, so the old one's flows cannot be
+    /// trusted.
     fn is_between(&self, hosts: &BTreeSet<usize>, now: Now) -> bool {
         let old = self.place(now);
         self.migrated_to.is_some()
@@ -292,14 +295,15 @@ impl Guests {
         self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && is_alone(vm))
     }
 
-    /// A host without its rollback guard cannot know whether a move that was prepared to it took place.
-    /// And as it has rebooted, no guest that migrated away can fall back to it.
+    /// A host without its rollback guard cannot know whether a move that was prepared to it took
+    /// place. And as it has rebooted, no guest that migrated away can fall back to it.
     pub fn suspect_prepared_moves(&mut self, host: usize, history: &History) {
         self.rebooted_hosts.insert(host);
         for (id, vm) in &mut self.vms {
             let port = history.port(*id);
             let to = port.and_then(|port| port.prepared).map(|to| Fleet::agent_at(to.host.tunnel));
-            // Its host cannot vouch if it has rebooted too.
+            // Its host cannot confirm that if it has rebooted too, or may still wait for flows from
+            // there.
             vm.is_move_in_doubt |= to.is_some_and(|to| self.rebooted_hosts.contains(&to))
                 && (to == Some(host) || vm.host == host)
                 && self.rebooted_hosts.contains(&vm.host);
@@ -529,7 +533,7 @@ impl Guests {
     }
 
     /// Calls to and from a VM that the latest config allows.
-    pub fn lawful_calls(&self, vm: ObjectRef, history: &History) -> Vec<(Party, SocketAddrV4)> {
+    pub fn permitted_calls(&self, vm: ObjectRef, history: &History) -> Vec<(Party, SocketAddrV4)> {
         let Some((state, port)) = history.latest(vm.tenant).zip(history.port(vm)) else {
             return Vec::new();
         };

@@ -1,12 +1,13 @@
-//! Live migrations: the hypervisors move the guest, and Nova tells the store before, after or never.
+//! Live migrations: the hypervisors move the guest, and Nova tells the store before, after or
+//! never.
 
 use std::time::Duration;
 
 use meshgate_model::{Mac, ObjectRef};
 use rand::{Rng, rngs::SmallRng};
 
-use super::Errand;
-use crate::scenario::Dice;
+use super::ClientAction;
+use crate::scenario::RandomExt;
 
 /// What happens to a guest whose move is prepared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,8 +34,8 @@ impl MigrationStep {
 }
 
 /// What follows the request that prepares a move, each with its delay.
-pub fn script(vm: ObjectRef, random: &mut SmallRng) -> Vec<(Duration, Errand)> {
-    let step = |step| Errand::Hypervisor(vm, step);
+pub fn script(vm: ObjectRef, random: &mut SmallRng) -> Vec<(Duration, ClientAction)> {
+    let step = |step| ClientAction::Hypervisor(vm, step);
     let mut script = vec![(random.millis(5..300), step(MigrationStep::Noise))];
     let resumes = random.millis(5..1_500);
     if random.random_ratio(3, 4) {
@@ -47,14 +48,14 @@ pub fn script(vm: ObjectRef, random: &mut SmallRng) -> Vec<(Duration, Errand)> {
     let longest = random.among([2, 500, 4_000]);
     let ends = resumes + random.millis(0..longest);
     match random.random_range(0..10) {
-        0..4 => script.push((ends, Errand::Activate(vm))),
-        4 => script.push((ends, Errand::RollBack(vm))),
+        0..4 => script.push((ends, ClientAction::Activate(vm))),
+        4 => script.push((ends, ClientAction::RollBack(vm))),
         5 => {
             script.push((ends, step(MigrationStep::FallBack)));
-            script.push((ends + random.millis(0..2_000), Errand::RollBack(vm)));
+            script.push((ends + random.millis(0..2_000), ClientAction::RollBack(vm)));
         }
-        6 => script.push((ends, Errand::Prepare(Some(vm)))),
-        7 => script.push((ends, Errand::Rebind(vm))),
+        6 => script.push((ends, ClientAction::Prepare(Some(vm)))),
+        7 => script.push((ends, ClientAction::Rebind(vm))),
         _ => {}
     }
     script

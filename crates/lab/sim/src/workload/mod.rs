@@ -1,15 +1,15 @@
 //! The users: API clients, VMs and the outside.
 
+mod bootstrap;
 mod changes;
-mod founding;
 mod guests;
 mod history;
 mod migration;
 mod packet;
 mod taps;
 
-pub use changes::{Clients, Errand};
-pub use founding::found;
+pub use bootstrap::bootstrap;
+pub use changes::{ClientAction, Clients};
 pub use guests::{Callee, Connection, Guests, Party, Sent, Side, is_public};
 pub use history::{History, State};
 pub use migration::MigrationStep;

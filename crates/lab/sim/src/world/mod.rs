@@ -1,6 +1,6 @@
 //! The event loop: one clock, one queue and one source of chance for everything in a run.
 
-mod agenda;
+mod events;
 mod machines;
 mod network;
 mod observer;
@@ -15,13 +15,13 @@ use meshgate_sync::timing::Now;
 use rand::{SeedableRng, rngs::SmallRng};
 
 use self::{
-    agenda::Event,
+    events::Event,
     machines::Machines,
     network::{Envelope, Network},
     observer::Checks,
 };
 use crate::{
-    Summary, Tally, Violation,
+    Coverage, Summary, Violation,
     checks::Verdict,
     nodes::{Io, Message, Output},
     scenario::{Node, Scenario},
@@ -43,7 +43,7 @@ pub struct World {
     guests: Guests,
     history: History,
     checks: Checks,
-    tally: Tally,
+    coverage: Coverage,
     digest: DefaultHasher,
     is_traced: bool,
 }
@@ -54,8 +54,8 @@ impl World {
         let scenario = Scenario::draw(&mut random);
         let (fleet, mut io) = (scenario.fleet, Io { now: Now::ZERO, random, outputs: Vec::new() });
         let mut machines = Machines::new(fleet);
-        let projects = workload::found(&scenario, &mut machines.store, &mut io)
-            .map_err(|error| Violation::new("founding", error))?;
+        let projects = workload::bootstrap(&scenario, &mut machines.store, &mut io)
+            .map_err(|error| Violation::new("bootstrap", error))?;
         Ok(Self {
             queue: BTreeMap::new(),
             planned: 0,
@@ -64,7 +64,7 @@ impl World {
             guests: Guests::new(fleet),
             history: History::default(),
             checks: Checks::new(fleet),
-            tally: Tally::default(),
+            coverage: Coverage::default(),
             digest: DefaultHasher::new(),
             is_traced,
             machines,
@@ -75,13 +75,13 @@ impl World {
 
     pub fn run(mut self) -> Result<Summary, Violation> {
         match self.play() {
-            Ok(()) => Ok(Summary { tally: self.tally, digest: self.digest.finish() }),
+            Ok(()) => Ok(Summary { coverage: self.coverage, digest: self.digest.finish() }),
             Err(violation) => Err(Violation { at: self.io.now, ..violation }),
         }
     }
 
     fn play(&mut self) -> Verdict {
-        self.open_agenda()?;
+        self.schedule_events()?;
         for _ in 0..MAX_STEPS {
             let (node, timer) = self.machines.next_timer();
             match self.queue.first_entry().filter(|entry| entry.key().0 <= timer.max(self.io.now)) {
@@ -127,7 +127,12 @@ impl World {
         (self.io.now, from, to).hash(&mut self.digest);
         if let (Node::Agent(from), Node::Agent(to), Message::Tunnel(bytes)) = (from, to, &message) {
             bytes.hash(&mut self.digest);
-            self.checks.trips.tunnelled((from, to), bytes, self.scenario.fleet, &mut self.tally)?;
+            self.checks.trips.tunnelled(
+                (from, to),
+                bytes,
+                self.scenario.fleet,
+                &mut self.coverage,
+            )?;
         }
         let envelope = Envelope { from, to, life: self.machines.life(to), message };
         for (at, envelope) in self.network.route(envelope, &mut self.io).into_iter().flatten() {

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::{
     nodes::{Io, Message},
-    scenario::{Dice, Fault, Node},
+    scenario::{Fault, Node, RandomExt},
 };
 
 const LEAST_DELAY: Duration = Duration::from_micros(50);

@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use meshgate_model::{Change, Commit, Revision, Snapshot, Trust, Version};
 
-use super::{World, agenda::Event};
+use super::{World, events::Event};
 use crate::{
     Violation,
     checks::{
         Arrival, Verdict,
         audit::Audit,
-        connections::{Connections, Standing},
+        connections::{Connections, Relation},
         deadline,
         isolation::Isolation,
         order::Order,
@@ -38,7 +38,8 @@ pub struct Checks {
     pub active: Vec<ActivePorts>,
     /// For the agent that is starting.
     pub is_disk_intact: bool,
-    /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until then lose their state.
+    /// Hosts whose new rollback guard has yet to see confirmed config. VMs placed on them until
+    /// then lose their state.
     pub amnesiacs: BTreeSet<usize>,
 }
 
@@ -71,7 +72,7 @@ impl World {
                 let creates = self.clients.calls[call].creates;
                 checks.writes.answered(call, &answer, creates, &self.history)?;
                 self.clients.hear(call, &answer);
-                self.tally.count(match answer.response.status {
+                self.coverage.count(match answer.response.status {
                     _ if answer.replayed => "write: answer replayed",
                     ..400 => "write: saved",
                     504 => "write: unknown",
@@ -110,7 +111,7 @@ impl World {
                     self.guests.forget(agent, &self.history);
                 }
                 if until.is_some() && trust != Trust::Confirmed {
-                    self.tally.count("gateway's lease granted or renewed");
+                    self.coverage.count("gateway's lease granted or renewed");
                 }
                 let cloud = (&self.history, &checks.order);
                 checks.isolation.serves(agent, until, cloud, self.io.now)?;
@@ -140,7 +141,7 @@ impl World {
         let Checks { writes, isolation, order, .. } = &mut self.checks;
         writes.saved(commit)?;
         let cloud = (self.scenario.fleet, &self.history, &*order);
-        isolation.saved(commit, cloud, self.io.now, &mut self.tally)
+        isolation.saved(commit, cloud, self.io.now, &mut self.coverage)
     }
 
     fn restored(&mut self, snapshot: &Snapshot, backup: Revision) {
@@ -154,7 +155,7 @@ impl World {
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
-            self.tally.count("guest booted afresh");
+            self.coverage.count("guest booted afresh");
             let held = self.checks.order.held(agent, vm.tenant);
             let port = held.and_then(|held| self.history.at(vm.tenant, held)?.port(vm.id));
             self.guests.take_lease(vm, port.and_then(|port| port.binding));
@@ -171,10 +172,10 @@ impl World {
         let (version, all) = (version.unwrap_or(Version::ZERO), &self.guests.connections);
         let arrival = Arrival { party, packet, version, sent, connection: &all[sent.connection] };
         checks.isolation.arrived(&arrival)?;
-        let standing = checks.connections.arrived(&arrival, all, &self.history, now)?;
-        self.tally.count("packet delivered");
+        let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
+        self.coverage.count("packet delivered");
         let is_there = party.is_none_or(|vm| self.guests.host_of(vm, now) == Some(agent));
-        if standing == Standing::Expected && is_there {
+        if relation == Relation::Expected && is_there {
             self.guests.receive((party, packet), version, &self.history, &mut self.io);
         }
         Ok(())

@@ -76,18 +76,23 @@ pub fn id_in(body: &[u8]) -> Option<String> {
 }
 
 /// Enrols the fleet, and gives each tenant two networks behind a router.
-pub fn found(scenario: &Scenario, store: &mut Store, io: &mut Io) -> Result<Vec<Project>, String> {
+pub fn bootstrap(
+    scenario: &Scenario,
+    store: &mut Store,
+    io: &mut Io,
+) -> Result<Vec<Project>, String> {
     let (settings, random) = (settings(0), crate::nodes::seeded_random(io.random.random()));
-    let mut founder = Founder { cache: StoreCache::new(&settings), settings, random, store, io };
+    let mut bootstrapper =
+        Bootstrapper { cache: StoreCache::new(&settings), settings, random, store, io };
     let hosts = scenario.fleet.agents().map(|agent| scenario.fleet.enrolment(agent)).collect();
-    founder.write(Write { work: Work::Enrol(hosts), key: None, limited: false })?;
-    let public = founder.create("admin", "network", json!({"router:external": true}))?;
-    founder.subnet("admin", &public, PUBLIC_SUBNET)?;
+    bootstrapper.write(Write { work: Work::Enrol(hosts), key: None, limited: false })?;
+    let public = bootstrapper.create("admin", "network", json!({"router:external": true}))?;
+    bootstrapper.subnet("admin", &public, PUBLIC_SUBNET)?;
     let names = (0..scenario.tenants).map(|index| format!("tenant-{index}"));
-    names.map(|name| founder.project(name, &public)).collect()
+    names.map(|name| bootstrapper.project(name, &public)).collect()
 }
 
-struct Founder<'a> {
+struct Bootstrapper<'a> {
     cache: StoreCache,
     settings: Settings,
     random: Box<dyn Fn() -> u128>,
@@ -95,7 +100,7 @@ struct Founder<'a> {
     io: &'a mut Io,
 }
 
-impl Founder<'_> {
+impl Bootstrapper<'_> {
     fn project(&mut self, name: String, public: &str) -> Result<Project, String> {
         let router = json!({"external_gateway_info": {"network_id": public}});
         let router = self.create(&name, "router", router)?;

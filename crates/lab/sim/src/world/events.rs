@@ -6,8 +6,8 @@ use meshgate_sync::timing::Now;
 use super::{World, network::Envelope};
 use crate::{
     checks::{Verdict, audit::Audit, deadline, require, status},
-    scenario::{AUDIT_TIME, Damage, Dice, Fault, Node, STORM_BEGINS},
-    workload::{Errand, Guests, MigrationStep, Side},
+    scenario::{AUDIT_TIME, Damage, Fault, Node, RandomExt, STORM_BEGINS},
+    workload::{ClientAction, Guests, MigrationStep, Side},
 };
 
 /// The longest gap between two acts of guests, in the storm and while it heals.
@@ -23,7 +23,7 @@ pub enum Event {
     CopyDisk(usize),
     /// The storm's next change.
     Change,
-    Errand(Errand),
+    ClientAction(ClientAction),
     Traffic,
     /// Guests that rebooted in the outage ask for their addresses.
     Dhcp,
@@ -37,7 +37,7 @@ pub enum Event {
 }
 
 impl World {
-    pub(super) fn open_agenda(&mut self) -> Verdict {
+    pub(super) fn schedule_events(&mut self) -> Verdict {
         self.trace_scenario();
         self.collect(Node::Store)?;
         for node in self.scenario.fleet.processes() {
@@ -56,7 +56,7 @@ impl World {
             }
         }
         for _ in 0..FIRST_BOOTS_PER_TENANT * self.scenario.tenants {
-            self.plan(STORM_BEGINS / 2, Event::Errand(Errand::Boot));
+            self.plan(STORM_BEGINS / 2, Event::ClientAction(ClientAction::Boot));
         }
         self.plan(STORM_BEGINS, Event::Change);
         self.plan(STORM_BEGINS, Event::Traffic);
@@ -68,7 +68,10 @@ impl World {
         }
         self.plan(self.scenario.outage_audit - AUDIT_TIME / 6, Event::Dhcp);
         // It must be refused or left unknown, never acknowledged.
-        self.plan(self.scenario.outage_begins + AUDIT_TIME, Event::Errand(Errand::Boot));
+        self.plan(
+            self.scenario.outage_begins + AUDIT_TIME,
+            Event::ClientAction(ClientAction::Boot),
+        );
         self.plan(self.scenario.outage_audit + AUDIT_TIME, Event::End);
         Ok(())
     }
@@ -81,7 +84,7 @@ impl World {
             Event::FaultEnds(index) => self.end(self.scenario.faults[index].fault.clone())?,
             Event::CopyDisk(agent) => self.machines.copy_disk(agent),
             Event::Change => self.change(),
-            Event::Errand(errand) => self.errand(errand),
+            Event::ClientAction(action) => self.action(action),
             Event::Dhcp => self.guests.seek_leases(&self.history, &mut self.io),
             Event::Traffic => self.traffic(),
             Event::Deadline(tenant, version) => {
@@ -92,7 +95,7 @@ impl World {
                 self.checks.settled = self.checks.revision;
                 // A guest whose new host was down when it came is not noticed until it speaks.
                 for vm in self.guests.vms() {
-                    self.errand(Errand::Hypervisor(vm, MigrationStep::Announce));
+                    self.action(ClientAction::Hypervisor(vm, MigrationStep::Announce));
                 }
                 self.guests.show_devices(&mut self.io);
             }
@@ -107,7 +110,7 @@ impl World {
             }
             Event::AuditEnds if self.scenario.fleet.is_cramped => {}
             Event::AuditEnds => {
-                std::mem::take(&mut self.checks.audit).end(&self.guests, &mut self.tally)?;
+                std::mem::take(&mut self.checks.audit).end(&self.guests, &mut self.coverage)?;
             }
             Event::End => {}
         }
@@ -116,7 +119,7 @@ impl World {
 
     fn begin(&mut self, fault: Fault) -> Verdict {
         self.trace(|| format!("BEGIN {fault:?}"));
-        self.tally.count(fault.name());
+        self.coverage.count(fault.name());
         self.network.begin(&fault);
         self.machines.store.begin(&fault);
         match fault {
@@ -173,31 +176,31 @@ impl World {
     }
 
     fn change(&mut self) {
-        let errand = self.clients.any_errand(&mut self.io.random);
-        self.errand(errand);
+        let action = self.clients.any_action(&mut self.io.random);
+        self.action(action);
         let next = self.io.now + self.io.random.millis(0..self.scenario.change_gap_ms);
         if next < self.scenario.storm_ends {
             self.plan(next, Event::Change);
         }
     }
 
-    fn errand(&mut self, errand: Errand) {
-        if let Errand::Hypervisor(vm, step) = errand {
+    fn action(&mut self, action: ClientAction) {
+        if let ClientAction::Hypervisor(vm, step) = action {
             let is_taken = self.guests.migrate(vm, step, &self.history, &mut self.io).is_some();
             if is_taken {
                 self.trace(|| format!("MIGRATION {}/{} {step:?}", vm.tenant, vm.id.0));
-                self.tally.count(step.name());
+                self.coverage.count(step.name());
             }
             return;
         }
-        if let Errand::Speak(vm) = errand {
+        if let ClientAction::Speak(vm) = action {
             let held = self.held_by_vms();
             return self.guests.speak(vm, &self.history, held, &mut self.io);
         }
-        self.clients.run(errand, &mut self.history, &mut self.io);
-        for (delay, errand) in std::mem::take(&mut self.clients.follow_ups) {
+        self.clients.run(action, &mut self.history, &mut self.io);
+        for (delay, action) in std::mem::take(&mut self.clients.follow_ups) {
             if self.io.now + delay < self.scenario.storm_ends {
-                self.plan(self.io.now + delay, Event::Errand(errand));
+                self.plan(self.io.now + delay, Event::ClientAction(action));
             }
         }
     }
@@ -237,7 +240,7 @@ impl World {
             }
         }
         (0..self.guests.unrecorded_moves())
-            .for_each(|_| self.tally.count("audit: unrecorded move"));
+            .for_each(|_| self.coverage.count("audit: unrecorded move"));
         let (held, now) = (self.held_by_vms(), self.io.now);
         let faults = || self.scenario.faults.iter().filter(move |it| it.during.start <= now);
         // A gateway's record outlasts a restart, unless it reboots or has missed a restore.
@@ -248,8 +251,8 @@ impl World {
             }
             _ => false,
         });
-        // UDP to the outside may be dropped for its idle time only if a host and a gateway have both
-        // lost state, and the guest has not booted since.
+        // UDP to the outside may be dropped for its idle time only if a host and a gateway have
+        // both lost state, and the guest has not booted since.
         let may_bar_datagrams = |guests: &Guests, vm| {
             // An agent that restarts before it has acted on the signs of a boot forgets them.
             let host = guests.host_of(vm, now).map(Node::Agent);
@@ -269,8 +272,9 @@ impl World {
                     ref fault => *fault == Fault::Restore,
                 })
         };
-        // Without the store, a host that lost its state may have no NAT range that it knows is unused.
-        // The gateways can tell it that its spare is, unless one has restarted or the store was restored.
+        // Without the store, a host that lost its state may have no NAT range that it knows is
+        // unused. The gateways can tell it that its spare is, unless one has restarted or the store
+        // was restored.
         let is_spare_known = is_record_whole && faults().all(|it| it.fault != Fault::Restore);
         let outage = self.scenario.outage_begins..self.io.now;
         let may_lack_ranges = |guests: &Guests, vm| {

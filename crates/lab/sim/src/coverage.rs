@@ -1,12 +1,13 @@
-//! Counts of what runs did. A simulator that never reaches a hard case passes for no reason.
+//! Counts how often runs reached each case. A simulator that never reaches a hard case proves
+//! nothing by passing.
 
 use std::{collections::BTreeMap, fmt};
 
 /// A count for each name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally(BTreeMap<&'static str, u64>);
+pub struct Coverage(BTreeMap<&'static str, u64>);
 
-impl Tally {
+impl Coverage {
     pub(crate) fn count(&mut self, name: &'static str) {
         *self.0.entry(name).or_default() += 1;
     }
@@ -22,7 +23,7 @@ impl Tally {
     }
 }
 
-impl fmt::Display for Tally {
+impl fmt::Display for Coverage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(name, count)| writeln!(f, "{count:>12}  {name}"))
     }
