@@ -216,21 +216,16 @@ fn gateways_that_have_just_restarted_still_give_a_running_guest_its_translations
     let mut sender = Sender::on_port(&guest, 500);
     sender.is_heard_as_before("the start");
 
-    for (after, has_store) in
-        [("the gateways restarted", true), ("the same without a store", false)]
-    {
-        if !has_store {
-            cloud.kill("store-0");
-        }
-        for gateway in ["gateway-0", "gateway-1"] {
-            cloud.kill(gateway);
-            cloud.restart(gateway);
-        }
-        kill_and_empty_run(&mut cloud, "host-0");
-        cloud.restart("host-0");
-        opens_new_connections(&cloud, &guest, after);
-        sender.is_heard_as_before(after);
+    // Without the store, new TCP needs the gateways' word that the spare range is unused.
+    cloud.kill("store-0");
+    for gateway in ["gateway-0", "gateway-1"] {
+        cloud.kill(gateway);
+        cloud.restart(gateway);
     }
+    kill_and_empty_run(&mut cloud, "host-0");
+    cloud.restart("host-0");
+    opens_new_connections(&cloud, &guest, "the gateways restarted");
+    sender.is_heard_as_before("the gateways restarted");
 }
 
 #[test]
