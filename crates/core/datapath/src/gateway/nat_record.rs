@@ -193,6 +193,7 @@ impl NatRecord {
     }
 
     pub fn record(&mut self, port: ObjectRef, flow: &Translation, now: Millis) {
+        let flow = &flow.with_plausible_kind();
         let (key, entry) = (flow.key, Entry::new(flow, now));
         // A floating IP gives a flow the same translation again, so the record can do without it.
         let is_needed = flow.kind != NatKind::Floating;

@@ -145,6 +145,9 @@ impl LossRecovery {
         // A restore of the store touches every port at once and seldom loses a flow. So in that case
         // a port queries the gateways only when one of its packets needs the answer.
         let is_urgent = before.state_loss.rotation != Rotation::Done || has_blocks || !was_active;
+        // The guest has made a recovery start over, which the outside's packets may be waiting for.
+        let is_unverified = self.attachment.unverified_since().is_some();
+        let is_urgent = is_urgent || is_unverified && before.state_loss.tuples_unknown;
         if is_urgent && cx.config.is_some_and(Port::is_public) {
             recovery.begin(now);
         }

@@ -96,6 +96,19 @@ impl Translation {
         ))
     }
 
+    /// A stale gateway may take an address for the floating IP that it once was. But a floating IP
+    /// changes no port, and a flow that is resumed with the wrong kind would be cut.
+    #[must_use]
+    pub fn with_plausible_kind(self) -> Self {
+        let kind = match self.kind {
+            NatKind::Floating if self.public.port() == self.key.private.port() => NatKind::Floating,
+            NatKind::Floating if self.is_inbound => NatKind::Forward,
+            NatKind::Floating => NatKind::Source,
+            kind => kind,
+        };
+        Self { kind, ..self }
+    }
+
     /// Until it is this old, its host cannot have let it expire and given the tuple another.
     pub fn idle_limit(&self) -> Millis {
         Millis::from(self.idle_s) * 1000

@@ -268,6 +268,35 @@ fn a_gateway_that_restarts_remembers_that_a_spare_was_used() {
 }
 
 #[test]
+fn a_recovery_that_starts_over_for_a_reappearing_guest_does_not_wait_for_it_to_send() {
+    let (mut world, vm, stream) = lose(Loss::Reboot, |world, vm| {
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.ignore_queries();
+        stream
+    });
+    world.wait(500);
+    world.plug(vm, 1, false);
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(1_500);
+    assert!(world.server_speaks(&stream));
+}
+
+#[test]
+fn a_stale_gateway_does_not_report_source_nat_as_a_floating_ip() {
+    let (mut world, _, stream) = lose(Loss::Reboot, |world, vm| {
+        let ranges = std::mem::take(&mut world.cloud.detail(vm).ranges);
+        world.edit(|cloud| cloud.float(vm, &ranges[0].address.to_string()));
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+        world.edit(|cloud| {
+            let detail = cloud.detail(vm);
+            (detail.floating, detail.ranges) = (Vec::new(), ranges);
+        });
+        world.connect(vm, SERVER, UDP).unwrap()
+    });
+    assert!(world.works(&stream));
+}
+
+#[test]
 fn the_gateways_that_answer_still_give_back_their_flows() {
     let (mut world, vm, stream) = lose(Loss::Reboot, |world, vm| {
         let stream = stream_by_second_gateway(world, vm);
