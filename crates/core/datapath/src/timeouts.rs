@@ -30,5 +30,9 @@ pub const TCP_TRANSITORY: u64 = 30_000;
 /// Long enough to see a last FIN repeated, and short enough to free a NAT port within 2 s.
 pub const TCP_CLOSED: u64 = 1_500;
 
-/// The same after a close without loss, if the VM has no free NAT port and gets no more from the store.
+/// For this long a closed connection comes back if its peer repeats the FIN, unless its slot or its
+/// NAT port has been needed. Linux repeats a FIN six times in 12.6 s.
+pub const TCP_LAST_ACK: u64 = 15_000;
+
+/// [`TCP_CLOSED`] is this after a close without loss, if the VM has no free NAT port and gets no more from the store.
 pub const TCP_CLOSED_SHORTEST: u64 = 250;

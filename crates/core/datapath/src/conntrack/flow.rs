@@ -177,6 +177,11 @@ impl Flow {
         now > self.expiry()
     }
 
+    /// Whether it has closed so lately that the peer may yet repeat its FIN. It may have expired.
+    pub fn may_lack_last_ack(&self, now: Millis) -> bool {
+        self.proto.may_lack_last_ack(self.changed, now)
+    }
+
     /// Its protocol state after one more packet.
     pub fn proto_after(&self, side: Side, transport: Transport, now: Millis) -> ProtoState {
         let mut proto = self.proto;

@@ -121,6 +121,11 @@ impl ProtoState {
         changed + limit + limit / 16
     }
 
+    /// Whether the peer of a flow that last `changed` then may still be waiting for the last ACK.
+    pub(super) fn may_lack_last_ack(self, changed: Millis, now: Millis) -> bool {
+        self.has_closed_cleanly() && now <= changed + timeouts::TCP_LAST_ACK
+    }
+
     /// Whether the config refused its latest packet.
     pub fn is_cut(self) -> bool {
         self.has(flag::CUT)

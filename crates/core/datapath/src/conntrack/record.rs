@@ -101,6 +101,12 @@ impl Packed {
     pub(super) fn expiry(&self) -> Millis {
         proto_state(&self.first).expiry((self.first[0] >> 8) as u8, changed(&self.first))
     }
+
+    /// The same as [`Flow::may_lack_last_ack`].
+    #[inline]
+    pub(super) fn may_lack_last_ack(&self, now: Millis) -> bool {
+        proto_state(&self.first).may_lack_last_ack(changed(&self.first), now)
+    }
 }
 
 /// A local port and one tuple, in the form that the table's indexes hash and compare.

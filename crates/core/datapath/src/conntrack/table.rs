@@ -2,7 +2,7 @@
 //!
 //! No timer expires flows. A lookup ignores one that has expired, and new flows sweep a few each.
 
-use meshgate_wire::packet::{FlowKey, protocol};
+use meshgate_wire::packet::{FlowKey, TcpFlags, Transport, protocol};
 
 use super::{
     Flow, Millis, Ownership, Packed, PortIndex, Side, State,
@@ -42,6 +42,10 @@ const INSERTS_PER_SWEEP: usize = 8;
 
 /// The least time between two sweeps of the whole table, which a quota or a shortage of ports causes.
 const FULL_SWEEP_GAP: Millis = 1_000;
+
+/// Closed flows are kept for a repeated FIN only while the table is at most this part full. That is
+/// far below any VM's quota, so they never cost a new connection its place.
+const CLOSED_SHARE: usize = 16;
 
 /// A flow and where it is.
 #[derive(Clone, Copy, Debug)]
@@ -142,6 +146,24 @@ impl FlowTable {
         now: Millis,
     ) -> Option<Found> {
         self.if_alive(self.slot_of(Side::Peer, Key::new(port_index, key))?, now)
+    }
+
+    /// The expired flow whose FIN a peer's segment repeats, because the last ACK was lost. `key` is
+    /// what `side` sends: the VM as for [`find`](Self::find), or the peer of a translated flow.
+    pub fn find_closed(
+        &self,
+        port_index: PortIndex,
+        (side, key): (Side, &FlowKey),
+        segment: Transport,
+        now: Millis,
+    ) -> Option<Found> {
+        let tcp = match segment {
+            Transport::Tcp(tcp) if tcp.flags.has(TcpFlags::FIN) => tcp,
+            _ => return None,
+        };
+        let found = self.at(self.slot_of(side, Key::new(port_index, key))?);
+        (found.flow.may_lack_last_ack(now) && found.flow.proto.is_repeated_fin(tcp))
+            .then_some(found)
     }
 
     /// The flows in slots from `first` on, expired ones too.
@@ -303,15 +325,23 @@ impl FlowTable {
     pub fn sweep_all(&mut self, now: Millis) {
         if now >= self.swept + FULL_SWEEP_GAP {
             self.swept = now;
-            self.remove_where(|flow| flow.is_expired(now));
+            let keeps_closed = self.has_room_for_closed();
+            let is_kept = |flow: &Flow| keeps_closed && flow.may_lack_last_ack(now);
+            self.remove_where(|flow| flow.is_expired(now) && !is_kept(flow));
         }
     }
 
+    fn has_room_for_closed(&self) -> bool {
+        self.slots.len() <= self.slots.capacity() / CLOSED_SHARE
+    }
+
     fn sweep(&mut self, count: usize, now: Millis) {
+        let keeps_closed = self.has_room_for_closed();
         for _ in 0..count {
             let Some(slot) = self.next_round(self.hand) else { return };
             self.hand = slot + 1;
-            if now > self.slots.read(slot).expiry() {
+            let flow = self.slots.read(slot);
+            if now > flow.expiry() && !(keeps_closed && flow.may_lack_last_ack(now)) {
                 self.remove(self.at(slot));
             }
         }

@@ -172,6 +172,15 @@ impl ProtoState {
         self.has(VM_FIN_ACKED | PEER_FIN_ACKED) && !self.has(LOSSY)
     }
 
+    /// Whether a segment from the peer is exactly the FIN that it has sent before.
+    pub(super) fn is_repeated_fin(self, tcp: Tcp) -> bool {
+        let flags = tcp.flags;
+        flags.has(TcpFlags::FIN)
+            && flags.has(TcpFlags::ACK)
+            && !flags.has(TcpFlags::SYN | TcpFlags::RST)
+            && end_of(tcp) == self.expected
+    }
+
     /// Whether the peer has asked for a new connection in place of this one.
     pub fn peer_has_reopened(self) -> bool {
         self.has(PEER_ANSWERED | PEER_SYN)

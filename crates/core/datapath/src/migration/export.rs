@@ -4,7 +4,7 @@ use std::{mem, ops::Range};
 
 use super::{BindingStatus, Chunk, Cursor, Message, Pull, Record, message::Run};
 use crate::{
-    conntrack::{FlowTable, Found, Millis, PortIndex},
+    conntrack::{Flow, FlowTable, Found, Millis, PortIndex},
     slab::Slot,
 };
 
@@ -37,7 +37,8 @@ pub fn answer(
     'burst: for wanted in pull.slots.iter().take(BURST_CHUNKS) {
         let (mut chunk, mut bytes) = (start(wanted.clone()), 0);
         let within = flows.iter_from(wanted.start).take_while(|found| found.slot < wanted.end);
-        let live = within.filter(|it| it.flow.port_index == port_index && !it.flow.is_expired(now));
+        let is_needed = |flow: &Flow| !flow.is_expired(now) || flow.may_lack_last_ack(now);
+        let live = within.filter(|it| it.flow.port_index == port_index && is_needed(&it.flow));
         for Found { slot, flow } in live {
             let changed_bytes = CHANGED_BYTES * flow.slots() as usize;
             if bytes + changed_bytes > RUNS_BYTES {

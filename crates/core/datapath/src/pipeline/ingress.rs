@@ -40,7 +40,10 @@ fn admit_from_port(view: &View, source: Id, meta: &PacketMeta) -> Result<CtState
     // A port that this host has yet to hear of is in no group.
     let groups = view.tenant.ports.get(source).map_or(&[][..], PortEntry::groups);
     let (packet, peer) = (Packet::new(Side::Peer, meta)?, Peer { id: source, groups });
-    if let Some(found) = &view.flows.find(view.port_index, &packet.key.reversed(), view.now)
+    let key = &packet.key.reversed();
+    let closed =
+        || view.flows.find_closed(view.port_index, (Side::Vm, key), packet.transport, view.now);
+    if let Some(found) = &view.flows.find(view.port_index, key, view.now).or_else(closed)
         && !conntrack::replaces(view, &packet, source, &found.flow)
     {
         return established::revalidate(view, &packet, peer, found);
@@ -66,7 +69,11 @@ fn from_outside<'a>(view: &View<'a>, meta: &PacketMeta) -> Result<Plan<'a>, Reje
 }
 
 fn admit_from_outside(view: &View, packet: &Packet) -> Result<CtState, Rejection> {
-    if let Some(found) = &view.flows.find_translated(view.port_index, &packet.key, view.now) {
+    let key = &packet.key;
+    let closed =
+        || view.flows.find_closed(view.port_index, (Side::Peer, key), packet.transport, view.now);
+    if let Some(found) = &view.flows.find_translated(view.port_index, key, view.now).or_else(closed)
+    {
         // The public address and port may have been given another use since that flow was opened.
         let is_stale = packet.can_open() && nat::router_of(view, &found.flow).is_none();
         if !packet.reopens(&found.flow) && !is_stale {

@@ -148,6 +148,34 @@ fn without_the_store_a_closed_port_may_be_taken_early_but_no_open_one() {
 }
 
 #[test]
+fn a_repeated_fin_gets_its_last_ack_long_after_the_close_and_nothing_else_gets_in() {
+    for (to, has_moved) in [(SERVER, false), ("10.0.0.6:80", false), (SERVER, true)] {
+        let mut world = World::new();
+        let (vm, other) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.7"));
+        // It has no flows of its own, so its host lets every segment out.
+        let server = world.vm(3, "10.0.0.6");
+        world.edit(|cloud| cloud.port(server).port_security = false);
+        let [late, too_late] = [(); 2].map(|()| world.connect(vm, to, TCP).unwrap());
+        world.close(&too_late);
+        world.wait(4_000);
+        world.close(&late);
+        world.wait(timeouts::TCP_LAST_ACK - 2_000);
+        // These sweep the table.
+        (0..20).for_each(|_| _ = world.connect(other, SERVER, TCP).unwrap());
+        if has_moved {
+            world.edit(|cloud| cloud.bind(vm, 1));
+        }
+        let mut reaches_vm = |it: &Connection, flags, sequence| {
+            let segment = bare(&it.response, flags, sequence, 111);
+            world.send(it.server, &segment).is_some()
+        };
+        assert!(!reaches_vm(&too_late, "AF", 510) && !reaches_vm(&late, "A", 511));
+        assert!(!reaches_vm(&late, "AF", 509) && reaches_vm(&late, "AF", 510), "{to}");
+        assert!(world.send(vm, &bare(&late.request, "A", 111, 511)).is_some());
+    }
+}
+
+#[test]
 fn no_data_reaches_a_translated_flow_until_its_peer_has_sent_a_syn() {
     for has_floating_ip in [false, true] {
         let (mut world, vm) = exposed();
