@@ -46,13 +46,15 @@ mod tests {
                 expected::UDP_STREAM,
                 expected::UDP_SHORT,
                 expected::TCP_TRANSITORY,
-                expected::TCP_CLOSED
+                expected::TCP_CLOSED,
+                expected::TCP_LAST_ACK
             ],
             [
                 enforced::UDP_STREAM,
                 enforced::UDP_SHORT,
                 enforced::TCP_TRANSITORY,
-                enforced::TCP_CLOSED
+                enforced::TCP_CLOSED,
+                enforced::TCP_LAST_ACK
             ]
             .map(|ms| ms as i64 * 1000),
         );

@@ -13,3 +13,5 @@ pub const UDP_SHORT: i64 = 30 * SECOND;
 pub const TCP_TRANSITORY: i64 = 30 * SECOND;
 /// A TCP connection whose last ACK has passed.
 pub const TCP_CLOSED: i64 = 3 * SECOND / 2;
+/// The same for a repeated FIN, unless its NAT port is needed.
+pub const TCP_LAST_ACK: i64 = 15 * SECOND;

@@ -98,6 +98,9 @@ impl Oracle {
             None => self.facts.excuse(call, span),
             Some(turn) => self.facts.failure_excuse(call, span, attempt.tries).or_else(|| {
                 let closing = attempt.replied.filter(|_| turn == Turn::Fin)?;
+                // A host still knows a repeated FIN, unless it is very late or its NAT port was taken.
+                let is_late = attempt.tries.last_at > closing + timeouts::TCP_LAST_ACK;
+                let closing = Some(closing).filter(|_| is_late || call.is_outbound())?;
                 let life = Span::new(closing, attempt.tries.first_at + timeouts::TCP_CLOSED);
                 self.facts.lost_last_ack(call, life)
             }),

@@ -142,14 +142,17 @@ fn slight_loss_does_not_explain_a_long_silence() {
 }
 
 #[test]
-fn loss_excuses_a_missing_last_ack_only_if_it_was_on_at_the_close() {
+fn loss_excuses_a_missing_last_ack_only_through_nat_and_if_it_was_on_at_the_close() {
     let plan = plan("[[event]]\nat_s = 4\nkind = 'lose'\nshare = 0.2\nfor_s = 1", &CALM);
-    let forget_closes = |from: Time| {
+    let forget_closes = |from: Time, is_outbound: bool| {
         let is_hit = |trip: &Trip| {
-            trip.segment.mark.turn == Turn::LastAck && (from..from + SECOND).contains(&trip.now)
+            trip.to.vm().is_none() == is_outbound
+                && trip.segment.mark.turn == Turn::LastAck
+                && (from..from + SECOND).contains(&trip.now)
         };
         found(&hold_up(&plan, is_hit, Some(Purpose::Short)))
     };
-    assert_eq!(forget_closes(plan.faults[0].at as Time), []);
-    assert_eq!(forget_closes(SECOND), [WronglyDropped]);
+    assert_eq!(forget_closes(plan.faults[0].at as Time, true), []);
+    assert_eq!(forget_closes(plan.faults[0].at as Time, false), [WronglyDropped]);
+    assert_eq!(forget_closes(SECOND, true), [WronglyDropped]);
 }
