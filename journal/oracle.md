@@ -165,7 +165,8 @@ a silence only while bad luck could cause it. At 0.1% that is one round of six t
 The first run of `migrations.toml` with that rule failed 26 connections, and those listed all died
 at the FIN. At 20% loss the last ACK and three repeats of the FIN are lost about once in 300 closes,
 and by the fourth repeat the host has forgotten the connection. That timeout is documented and no
-data is lost, so the oracle allows just that case. [promises.md](../docs/promises.md#known-gaps) lists it.
+data is lost, so the oracle allowed just that case. Hosts have since [learned to wait 15 s](tcp-tracking.md#the-last-ack),
+and the excuse is left only for a later FIN, or a NAT port that may have been taken. [promises.md](../docs/promises.md#known-gaps) lists it.
 
 ### False accusations
 

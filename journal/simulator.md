@@ -113,6 +113,15 @@ Three excuses were then narrowed: a gateway's restart, an old host that is waiti
 and a reboot during an unrecorded move. That showed one more bug (3000045): a rebooted host took the
 handover of an earlier stay for that of a prepared move, and so started the move without the guest.
 
+Later sweeps found these, while the rules for reappearing guests came in.
+
+| seeds | cause | what changed |
+|---|---|---|
+| 3010638 | A recovery started over, and then waited for the guest to send. The outside's packets were dropped until it did. | It asks at once. |
+| 3016666 | A stale gateway still had a router's address as the VM's floating IP, and reported source NAT flows as that. The host cut them. | A flow whose port changes is never recorded as a floating IP's. |
+| 3011290, 3012000 | A guest that had just booted announced its earlier migration, which no real one does. | The model no longer does. |
+| 3023976 | A gateway missed a change before all relays died, and rebooted. It [must stay out of service](../docs/agent.md#after-a-reboot). | Such a gateway only restarts. |
+
 ## Checks that had been loosened
 
 A review rejected these, and ea61921 undid them. That brought out bug 22, in one seed of 330.

@@ -55,3 +55,19 @@ The table tests and the simulator passed at once. Real Linux, with 3% loss and t
 
 **Still missed:** a reset that is out of order while data is in flight both ways, and one that comes before
 the VM has spoken on a new host. Each leaves one flow for its idle time, as a guest that crashes does.
+
+## The last ACK
+
+A closed flow expires after 1.5 s, so that its NAT port is soon free. At 20% loss the benchmark then found
+about one close in 300 whose last ACK and first three repeats of the FIN were lost, and the peer stayed in
+`LAST_ACK`. We built only the last of these.
+
+| option | against |
+|---|---|
+| A longer timeout | 512 ports would allow 34 connections a second in a store outage, and closed flows would count against quotas. |
+| Answer an unknown FIN with a reset | A host that is stale or has lost its state would reset live connections. |
+| **Let it expire, but sweep it later** | It keeps its 64 bytes for 15 s and not 1.5 s. |
+
+An expired flow is invisible to everything but the peer's exact FIN, which brings it back. The lookup for that
+runs only for a FIN that has no flow. The sweep keeps such flows only while the table is at most a sixteenth
+full, which bounds the cost at about 4.5 MiB per host.
