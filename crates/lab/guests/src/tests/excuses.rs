@@ -146,7 +146,7 @@ fn loss_excuses_a_missing_last_ack_only_through_nat_and_if_it_was_on_at_the_clos
     let plan = plan("[[event]]\nat_s = 4\nkind = 'lose'\nshare = 0.2\nfor_s = 1", &CALM);
     let forget_closes = |from: Time, is_outbound: bool| {
         let is_hit = |trip: &Trip| {
-            trip.to.vm().is_none() == is_outbound
+            trip.segment.mark.callee.vm().is_none() == is_outbound
                 && trip.segment.mark.turn == Turn::LastAck
                 && (from..from + SECOND).contains(&trip.now)
         };
