@@ -185,7 +185,10 @@ impl Config {
     pub fn has_replaced(&self, port: ObjectRef, header: &Header, now: Millis) -> bool {
         let Some(tenant) = self.tenants.get(&port.tenant) else { return false };
         tenant.ports.get(&port.id).is_some_and(|port| {
-            port.stay.excludes(header.source.generation, now)
+            // An old host that has rebooted may have forgotten a move that the store has yet to record.
+            let moved_to = port.pending.filter(|_| port.binding == port.pending);
+            (port.stay.excludes(header.source.generation, now)
+                || moved_to.is_some_and(|to| header.source.generation < to.generation))
                 // A restore that this gateway has yet to hear of can bring a binding back.
                 && header.version.epoch() <= tenant.version.epoch()
         })

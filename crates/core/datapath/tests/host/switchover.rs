@@ -338,3 +338,14 @@ fn an_old_host_that_forgets_that_it_stopped_is_stopped_again() {
     world.wait(1_000);
     assert_eq!(deliverers(&mut world, &all), [1; 4]);
 }
+
+#[test]
+fn an_old_host_that_has_forgotten_the_move_opens_no_translation_through_gateways_that_know_of_it() {
+    let (mut world, vm, _) = prepared();
+    resume(&mut world, vm, 1);
+    part_hosts(&mut world);
+    world.restart(0, Disk::Blank);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.cloud.runs_on.insert(vm, 0);
+    assert!(!world.client_speaks(&stream));
+}
