@@ -56,5 +56,9 @@ fn may_answer_pull(host: &HostView, id: ObjectRef, header: &Header) -> bool {
     let is_deleted = host.config.tenant(id.tenant).is_some_and(|tenant| {
         !tenant.left && tenant.version > header.version && tenant.ports.get(id.id).is_none()
     });
-    !may_have_forgotten && !is_deleted
+    // A restore may have brought such a port back, without its flows. Only an asker that knows of the
+    // restore allows for that.
+    let is_restored =
+        host.config.tenant(id.tenant).is_some_and(|it| it.version.epoch() > header.version.epoch());
+    !may_have_forgotten && !is_deleted && !is_restored
 }

@@ -660,6 +660,27 @@ fn a_host_that_has_deleted_a_port_does_not_tell_a_stale_one_that_it_never_ran() 
 }
 
 #[test]
+fn nor_does_it_once_a_restore_has_brought_the_port_back() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(600);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 2));
+    world.cut(2, true);
+    let backup = world.cloud.tenants[&vm.tenant].1.clone();
+    world.edit(|cloud| cloud.delete(vm.id));
+    world.cut(0, true);
+    world.edit(|cloud| _ = cloud.tenants.insert(vm.tenant, (Version::new(Epoch(8), 0), backup)));
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_000);
+    // It may be dropped. If it arrives, it must look as before.
+    world.client_speaks(&stream);
+    assert_eq!(world.count("migrations_completed"), 0);
+}
+
+#[test]
 fn a_host_keeps_off_the_ports_that_a_silent_earlier_one_may_give_out() {
     for has_booted in [false, true] {
         let (mut world, vm, ()) = lose(Loss::SilentHost, |world, _| {
