@@ -32,5 +32,5 @@ pub use transaction::{
     Commit, GlobalGuard, GlobalWrite, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS, Outcome,
     Refusal, Snapshot, Transaction,
 };
-pub use trust::Trust;
+pub use trust::{MIN_HOLD_DOWN, Trust};
 pub use version::{Epoch, Revision, Version};

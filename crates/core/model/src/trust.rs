@@ -18,3 +18,7 @@ pub enum Trust {
     /// The store's leader, or all the relays together, have confirmed it since the reboot.
     Confirmed,
 }
+
+/// The least time that a public address or NAT range rests before it gets a new owner. A gateway whose
+/// config is not confirmed forwards on a lease, which is safe only because it is shorter than this.
+pub const MIN_HOLD_DOWN: std::time::Duration = std::time::Duration::from_millis(500);

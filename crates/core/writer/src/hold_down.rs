@@ -8,6 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use imbl::Vector;
+use meshgate_model::MIN_HOLD_DOWN;
 
 use crate::view::Watermark;
 
@@ -34,8 +35,10 @@ pub(crate) struct HoldDowns {
 }
 
 impl HoldDowns {
-    /// `time` is the wait between tenants. Neither of the others is longer.
+    /// `time` is the wait between tenants. Neither of the others is longer, and none is shorter than
+    /// [`MIN_HOLD_DOWN`].
     pub fn new(time: Duration) -> Self {
+        let time = time.max(MIN_HOLD_DOWN);
         let at_most = |limit: Duration| HoldDown { time: time.min(limit), ..HoldDown::default() };
         Self {
             in_flight: at_most(IN_FLIGHT_TIME),
@@ -96,6 +99,12 @@ mod tests {
     use meshgate_model::Revision;
 
     use super::*;
+
+    #[test]
+    fn no_setting_makes_a_hold_down_shorter_than_a_gateways_lease() {
+        let HoldDowns { in_flight, ranges, addresses } = HoldDowns::new(Duration::ZERO);
+        assert_eq!([in_flight, ranges, addresses].map(|it| it.time), [MIN_HOLD_DOWN; 3]);
+    }
 
     #[test]
     fn under_constant_writes_each_revision_passes_on_time_and_memory_is_bounded() {

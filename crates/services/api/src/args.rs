@@ -76,8 +76,8 @@ pub struct Limits {
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().most)]
     pub nat_max_ports: u32,
     /// How long a released public address rests between tenants, once every gateway has confirmed
-    /// that. With less than the default, late replies to its old owner can reach the new one. Below
-    /// 500, a gateway that has just rebooted could also deliver to the old owner
+    /// that. With less than the default, late replies to its old owner can reach the new one. Less
+    /// than 500 counts as 500, to outlast the lease of a gateway that has just rebooted
     #[arg(long, value_name = "MS", default_value_t = Settings::default().hold_down.as_millis() as u32)]
     pub hold_down_ms: u32,
     /// How long an Idempotency-Key is remembered, not counting outages of the store

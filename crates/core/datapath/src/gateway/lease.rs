@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Epoch, HostId, Trust, Version};
+use meshgate_model::{Epoch, HostId, MIN_HOLD_DOWN, Trust, Version};
 use serde::{Deserialize, Serialize};
 
 /// The mark of a probe that carries a [`Request`], and of its reply.
@@ -20,6 +20,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Counted from the request. It outlasts three lost ones, and must be shorter than any hold-down.
 const LEASE_TIME: Duration = Duration::from_millis(450);
+const _: () = assert!(LEASE_TIME.as_millis() < MIN_HOLD_DOWN.as_millis());
 
 /// Orders gateways' configs. Each holds every tenant, so every change raises the sum by one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
