@@ -53,9 +53,15 @@ impl Connections {
         }
         let is_over = !connection.is_live(now) || !stands(connection, history);
         let may_open = sent.side == Side::Client && connection.protocol != Protocol::Tcp;
+        // A server has one socket for a tuple. If the address that was called is gone, and a later
+        // call to the server's new one has the same tuple there, it can only be answering that call.
+        let is_answer_to = |later: &Connection| {
+            (later.protocol, later.callee) == (connection.protocol, connection.callee)
+                && here == Callee { party: later.client, from: later.to, to: later.from }
+        };
         let is_permitted = match sent.side {
-            // Whatever became of the config, a sender that keeps talking gets no second
-            // translation.
+            Side::Server if is_over && all[sent.connection + 1..].iter().any(is_answer_to) => true,
+            // Whatever became of the config, a sender that keeps talking gets no second translation.
             _ if here.from != expected.from => !connection.is_live(now),
             // A datagram opens a new connection to whoever has the address, as far as its host
             // knows.
