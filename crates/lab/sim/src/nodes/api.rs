@@ -22,7 +22,7 @@ const UPKEEP_PERIOD: Duration = ms(1_000);
 const STORE_PATIENCE: Duration = ms(4_000);
 
 /// Short enough for addresses to change hands several times in a run.
-pub const HOLD_DOWN: Duration = ms(1_000);
+pub const HOLD_DOWN: Duration = meshgate_model::MIN_HOLD_DOWN;
 
 /// With ranges so small that a burst of connections outgrows one.
 pub fn settings(server: u64) -> Settings {
