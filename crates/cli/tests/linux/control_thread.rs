@@ -1,8 +1,10 @@
 //! A real host forwards whatever its control side is busy with.
 
 use std::{
+    collections::BTreeSet,
     fs::OpenOptions,
     io::{Read, Write},
+    net::UdpSocket,
     os::unix::fs::OpenOptionsExt,
 };
 
@@ -44,4 +46,34 @@ fn packets_pass_while_a_write_to_disk_hangs() {
 
     while pipe.read(&mut [0; 4096]).is_ok() {}
     cloud.settle();
+}
+
+#[test]
+fn a_listing_of_several_pages_has_each_flow_once() {
+    const FLOWS: u16 = 5_000;
+    let Some(cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
+    tenant.port(&cloud, "10.2.0.10", "host-1");
+    let socket = guest.inside(|| UdpSocket::bind((guest.address(), 0)).unwrap());
+    let list = |limit| {
+        let query = json!({"query": "flows", "port": guest.port["id"], "limit": limit});
+        cloud.ask("host-0", query).unwrap()
+    };
+    // In small rounds, because a long burst would overflow the device's queue.
+    let mut ports = (1..=FLOWS).cycle();
+    eventually("every flow is open", || {
+        for port in ports.by_ref().take(300) {
+            drop(socket.send_to(b"", ("10.2.0.10", port)));
+        }
+        list(0)["total"] == FLOWS
+    });
+
+    for (limit, expected) in [(10_000, usize::from(FLOWS)), (3_000, 3_000)] {
+        let listing = list(limit);
+        let flows = listing["flows"].as_array().unwrap();
+        let distinct: BTreeSet<_> = flows.iter().map(|flow| flow["remote"].to_string()).collect();
+        assert_eq!((flows.len(), distinct.len()), (expected, expected));
+        assert_eq!(listing["total"], FLOWS);
+    }
 }

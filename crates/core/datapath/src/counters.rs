@@ -5,59 +5,39 @@ use meshgate_wire::admin;
 use crate::DropCounts;
 
 macro_rules! counters {
-    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+    ($($variant:ident = $name:literal: $help:literal,)*) => {
         /// An event that is counted.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Counter {
-            $($(#[$doc])* $variant,)*
+            $(#[doc = $help] $variant,)*
         }
 
-        /// The name of each in metrics.
-        const NAMES: &[&str] = &[$($name),*];
+        /// The name and the help text of each in metrics.
+        const METRICS: &[(&str, &str)] = &[$(($name, $help)),*];
     };
 }
 
 counters! {
-    /// A frame came from a VM.
-    VmReceived = "vm_received",
-    /// A frame was given to a VM.
-    VmSent = "vm_sent",
-    /// A datagram came from another agent.
-    TunnelReceived = "tunnel_received",
-    /// A VM's frame was sent to another agent.
-    TunnelSent = "tunnel_sent",
-    /// A packet for a VM that has left was sent on to its new host.
-    Redirected = "redirected",
-    /// The relay was asked for config that a packet waits for.
-    WantsSent = "wants_sent",
-    /// Another host was told that its config is behind.
-    BehindHintsSent = "behind_hints_sent",
-    /// A gateway was told that the outside is keeping a flow alive.
-    RecordRenewalsSent = "record_renewals_sent",
-    /// A gateway was probed.
-    GatewayProbesSent = "gateway_probes_sent",
-    /// A port asked to grow, rotate or release its SNAT ranges.
-    RangeRequestsSent = "range_asks_sent",
-    /// A message about a migration or a recovery was sent.
-    StateMessagesSent = "state_messages_sent",
-    /// A migration to this host has stopped waiting for flows.
-    MigrationsCompleted = "migrations_completed",
-    /// A port became active although an earlier host of its VM was silent.
-    MigrationsOverdue = "migrations_overdue",
-    /// A guest completed a prepared move by sending a frame on this host.
-    MovesStartedByGuests = "moves_started_by_guests",
-    /// A lost translation was resumed from a gateway's record.
-    FlowsRecovered = "flows_recovered",
-    /// A packet was put in a pending queue.
-    Held = "held",
-    /// A gateway passed a packet from the outside to a host.
-    Inbound = "inbound",
-    /// A gateway passed a VM's packet to the outside.
-    Outbound = "outbound",
-    /// A gateway sent a VM's packet back in, because it was for a public address of this cloud.
-    Hairpinned = "hairpinned",
-    /// A gateway answered a host's probe.
-    ProbesAnswered = "probes_answered",
+    VmReceived = "vm_received": "Frames from VMs",
+    VmSent = "vm_sent": "Frames given to VMs",
+    TunnelReceived = "tunnel_received": "Datagrams from other agents",
+    TunnelSent = "tunnel_sent": "Tenants' packets sent to other agents",
+    Redirected = "redirected": "Packets passed on to a VM's new host",
+    WantsSent = "wants_sent": "Requests to the relay for config that a packet waits for",
+    BehindHintsSent = "behind_hints_sent": "Times that another host was told that its config is old",
+    RecordRenewalsSent = "record_renewals_sent": "Times that a gateway was told that the outside is keeping a flow alive",
+    GatewayProbesSent = "gateway_probes_sent": "Probes sent for want of proof that a gateway can be reached",
+    RangeRequestsSent = "range_asks_sent": "Requests to grow, rotate or release NAT ranges",
+    StateMessagesSent = "state_messages_sent": "Messages about the flows of moving VMs",
+    MigrationsCompleted = "migrations_completed": "Moves to this host that have stopped waiting for flows",
+    MigrationsOverdue = "migrations_overdue": "Moves to this host that went on without word from the old one",
+    MovesStartedByGuests = "moves_started_by_guests": "Moves to this host that began when the guest spoke here, before any activation",
+    FlowsRecovered = "flows_recovered": "Lost flows that a gateway's record gave back",
+    Held = "held": "Packets that waited for config, a move or a first fragment",
+    Inbound = "inbound": "Packets sent on from the outside to a host",
+    Outbound = "outbound": "Packets sent on from a host to the outside",
+    Hairpinned = "hairpinned": "Packets from a VM to a public address of this cloud",
+    ProbesAnswered = "probes_answered": "Probes from hosts that were answered",
 }
 
 /// Counts since the start.
@@ -65,7 +45,7 @@ counters! {
 pub struct Stats {
     /// Dropped packets, by reason.
     pub drops: DropCounts,
-    events: [u64; NAMES.len()],
+    events: [u64; METRICS.len()],
 }
 
 impl Stats {
@@ -78,19 +58,15 @@ impl Stats {
         self.events[counter as usize] += 1;
     }
 
-    /// The drops and the role's own `counters`, with further `totals` and `gauges` that it keeps.
-    pub(crate) fn report(
-        &self,
-        counters: &[Counter],
-        totals: &[(&str, u64)],
-        gauges: &[(&str, usize)],
-    ) -> admin::Counters {
-        let counters = counters.iter().map(|&it| (NAMES[it as usize], self.get(it)));
-        let counters = counters.chain(totals.iter().copied());
-        admin::Counters {
-            counters: counters.map(|(name, count)| (name.into(), count)).collect(),
-            gauges: gauges.iter().map(|&(name, level)| (name.into(), level as u64)).collect(),
-            drops: self.drops.iter().map(|(reason, count)| (reason.name().into(), count)).collect(),
+    /// The drops, and those of the `counters` that the role has.
+    pub(crate) fn report(&self, counters: &[Counter]) -> admin::Counters {
+        let drops =
+            self.drops.iter().map(|(reason, count)| (reason.name().into(), count)).collect();
+        let mut report = admin::Counters { drops, ..admin::Counters::default() };
+        for &counter in counters {
+            let (name, help) = METRICS[counter as usize];
+            report.counter(name, help, self.get(counter));
         }
+        report
     }
 }

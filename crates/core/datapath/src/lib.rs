@@ -21,6 +21,6 @@ pub mod timeouts;
 
 pub use counters::{Counter, Stats};
 pub use drops::{DropCounts, DropReason};
-pub use host::{ApplyError, Host, Settings};
+pub use host::{ApplyError, FlowCursor, FlowPage, Host, Settings};
 pub use io::{FlowMemory, PersistentMemory, Sink};
 pub use recovery::Device;

@@ -78,6 +78,24 @@ pub struct Counters {
     pub gauges: BTreeMap<String, u64>,
     /// Dropped packets by reason.
     pub drops: BTreeMap<String, u64>,
+    /// What each counter and gauge means, for `/metrics`. It is not part of the JSON.
+    #[serde(skip)]
+    pub help: BTreeMap<&'static str, &'static str>,
+}
+
+/// Each metric is declared by one call of these, where its value is read.
+impl Counters {
+    /// Adds a total that only rises. Prometheus gets its name with `_total` appended.
+    pub fn counter(&mut self, name: &'static str, help: &'static str, total: u64) {
+        self.counters.insert(name.into(), total);
+        self.help.insert(name, help);
+    }
+
+    /// Adds a level. If its name ends in `_ms`, Prometheus gets it in seconds.
+    pub fn gauge(&mut self, name: &'static str, help: &'static str, level: u64) {
+        self.gauges.insert(name.into(), level);
+        self.help.insert(name, help);
+    }
 }
 
 /// What an agent holds.

@@ -329,25 +329,36 @@ impl Gateway {
     /// Counters and sizes.
     pub fn counters(&self) -> Counters {
         let Stats { ref drops, inbound, outbound, hairpinned, probes_answered, held } = self.stats;
-        let totals = [
-            ("inbound", inbound),
-            ("outbound", outbound),
-            ("hairpinned", hairpinned),
-            ("probes_answered", probes_answered),
-            ("held", held),
-            ("nat_record_overflows", self.record.overflows),
-        ];
-        let levels = [
-            ("known_ports", self.config.port_count()),
-            ("nat_record_flows", self.record.len()),
-            ("public_claims", self.config.claims.len()),
-            ("tenants", self.versions().count()),
-        ];
-        Counters {
-            counters: totals.map(|(name, count)| (name.into(), count)).into(),
-            gauges: levels.map(|(name, level)| (name.into(), level as u64)).into(),
-            drops: drops.iter().map(|(reason, count)| (reason.name().into(), count)).collect(),
-        }
+        let drops = drops.iter().map(|(reason, count)| (reason.name().into(), count)).collect();
+        let mut report = Counters { drops, ..Counters::default() };
+        report.counter("inbound", "Packets sent on from the outside to a host", inbound);
+        report.counter("outbound", "Packets sent on from a host to the outside", outbound);
+        report.counter(
+            "hairpinned",
+            "Packets from a VM to a public address of this cloud",
+            hairpinned,
+        );
+        report.counter("probes_answered", "Probes from hosts that were answered", probes_answered);
+        report.counter("held", "Packets that waited for config, a move or a first fragment", held);
+        report.counter(
+            "nat_record_overflows",
+            "Flows that the record had no room for",
+            self.record.overflows,
+        );
+        let mut gauge = |name, help, level: usize| report.gauge(name, help, level as u64);
+        gauge("known_ports", "Ports in this agent's config", self.config.port_count());
+        gauge(
+            "nat_record_flows",
+            "Translated flows in the record that hosts may ask for",
+            self.record.len(),
+        );
+        gauge(
+            "public_claims",
+            "Floating IPs, port forwardings and NAT ranges known",
+            self.config.claims.len(),
+        );
+        gauge("tenants", "Tenants held", self.versions().count());
+        report
     }
 
     fn serving_as(&self) -> Result<HostId, DropReason> {

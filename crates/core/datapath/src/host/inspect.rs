@@ -8,9 +8,10 @@ use meshgate_wire::admin;
 use super::Host;
 use crate::{
     Counter, Stats,
-    conntrack::{Flow, Millis, Side, State},
+    conntrack::{Flow, Found, Millis, Side, State},
     pipeline::SnatPool,
     ports::Phase,
+    slab::Slot,
 };
 
 const COUNTERS: &[Counter] = &[
@@ -32,6 +33,22 @@ const COUNTERS: &[Counter] = &[
     Counter::FlowsRecovered,
 ];
 
+/// How many records of the table one page of a listing reads, whichever ports they belong to.
+const FLOWS_PER_PAGE: usize = 2_048;
+
+/// Where a listing of flows goes on. The default is the start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FlowCursor(Slot);
+
+/// A port's flows in one part of the table.
+#[derive(Debug)]
+pub struct FlowPage {
+    /// Its `total` counts this page only.
+    pub found: admin::Flows,
+    /// `None` on the last page.
+    pub next: Option<FlowCursor>,
+}
+
 impl Host {
     /// Counters since the start.
     pub fn stats(&self) -> &Stats {
@@ -43,44 +60,77 @@ impl Host {
         let (mut stats, now, flows) =
             (self.stats().clone(), self.clock_at(now), &self.worker.flows);
         self.worker.queues.overdue(now).for_each(|reason| stats.drops.count(reason));
-        let totals = [("flows_opened", flows.opened), ("flow_tables_refused", flows.losses)];
-        stats.report(COUNTERS, &totals, &self.levels(now))
+        let mut report = stats.report(COUNTERS);
+        report.counter("flows_opened", "Flows opened", flows.opened);
+        report.counter(
+            "flow_tables_refused",
+            "Times that the flow table was found old, empty or damaged",
+            flows.losses,
+        );
+        self.report_gauges(&mut report, now);
+        report
     }
 
-    /// A port's connections, up to `limit` of them.
+    /// A port's connections, up to `limit` of them. It reads the whole table, so an agent that is
+    /// forwarding uses [`flow_page`](Self::flow_page) instead.
     pub fn flows(&self, port: ObjectRef, limit: usize, now: Duration) -> admin::Flows {
-        let now = self.clock_at(now);
-        let Some(index) = self.worker.ports.index_of(port) else {
-            return admin::Flows { total: 0, flows: Vec::new() };
-        };
-        let all = || self.worker.flows.of(index, now);
-        admin::Flows {
-            total: all().count(),
-            flows: all().take(limit).map(|flow| describe(&flow, now)).collect(),
-        }
+        self.list_flows(port, self.worker.flows.iter_from(0), limit, now)
     }
 
-    fn levels(&self, now: Millis) -> [(&'static str, usize); 8] {
-        let live = self.worker.flows.live(now);
+    /// The same for one page of the table. Packets may be forwarded between pages: a flow never
+    /// changes its slot, so one that lasts for the whole listing is on exactly one page.
+    pub fn flow_page(
+        &self,
+        port: ObjectRef,
+        cursor: FlowCursor,
+        limit: usize,
+        now: Duration,
+    ) -> FlowPage {
+        let mut rest = self.worker.flows.iter_from(cursor.0);
+        let found = self.list_flows(port, rest.by_ref().take(FLOWS_PER_PAGE), limit, now);
+        let has_port = self.worker.ports.index_of(port).is_some();
+        FlowPage { found, next: rest.next().filter(|_| has_port).map(|next| FlowCursor(next.slot)) }
+    }
+
+    fn list_flows(
+        &self,
+        port: ObjectRef,
+        records: impl Iterator<Item = Found>,
+        limit: usize,
+        now: Duration,
+    ) -> admin::Flows {
+        let (mut listing, now) = (admin::Flows::default(), self.clock_at(now));
+        let Some(index) = self.worker.ports.index_of(port) else { return listing };
+        for Found { flow, .. } in records {
+            if flow.port_index == index && !flow.is_expired(now) {
+                listing.total += 1;
+                if listing.flows.len() < limit {
+                    listing.flows.push(describe(&flow, now));
+                }
+            }
+        }
+        listing
+    }
+
+    fn report_gauges(&self, report: &mut admin::Counters, now: Millis) {
+        let (flows, queues) = (&self.worker.flows, &self.worker.queues);
+        let live = flows.live(now);
         let active = || self.worker.ports.iter().filter(|p| p.phase() == Phase::Active);
         let ranges =
             active().flat_map(|port| port.config.iter().flat_map(|c| port.snat_pool().ranges(c)));
-        [
-            ("flows", live.flows as usize),
-            ("flow_capacity", self.worker.flows.capacity()),
-            ("nat_flows", live.snat_flows as usize),
-            ("nat_ports", ranges.map(|range| SnatPool::size(range) as usize).sum()),
-            ("local_ports", active().count()),
-            (
-                "known_ports",
-                self.worker.config.tenants.values().map(|tenant| tenant.ports.len()).sum(),
-            ),
-            ("tenants", self.worker.config.tenants.values().filter(|tenant| !tenant.left).count()),
-            (
-                "held_packets",
-                self.worker.queues.pending_len() - self.worker.queues.overdue(now).count(),
-            ),
-        ]
+        let nat_ports = ranges.map(|range| SnatPool::size(range) as usize).sum();
+        let tenants = || self.worker.config.tenants.values();
+        let known_ports = tenants().map(|tenant| tenant.ports.len()).sum();
+        let held = queues.pending_len() - queues.overdue(now).count();
+        let mut gauge = |name, help, level: usize| report.gauge(name, help, level as u64);
+        gauge("flows", "Live flows", live.flows as usize);
+        gauge("flow_capacity", "The most flows that the table can hold", flows.capacity());
+        gauge("nat_flows", "Live flows that use source NAT", live.snat_flows as usize);
+        gauge("nat_ports", "Source NAT ports that this host's VMs may use", nat_ports);
+        gauge("local_ports", "Ports that are active on this host", active().count());
+        gauge("known_ports", "Ports in this agent's config", known_ports);
+        gauge("tenants", "Tenants held", tenants().filter(|tenant| !tenant.left).count());
+        gauge("held_packets", "Packets that are waiting now", held);
     }
 }
 

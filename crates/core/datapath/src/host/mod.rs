@@ -36,6 +36,7 @@ mod worker;
 use std::{net::SocketAddr, time::Duration};
 
 pub use config::ApplyError;
+pub use inspect::{FlowCursor, FlowPage};
 use meshgate_model::{HostId, ObjectRef, TenantId, Version};
 use meshgate_wire::{stream::Update, tunnel::Peers};
 

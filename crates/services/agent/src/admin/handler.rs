@@ -2,6 +2,7 @@
 //!
 //! Parsing and formatting happen here, on the control side. A worker is asked only for the values.
 
+use meshgate_datapath::{FlowCursor, FlowPage};
 use meshgate_model::{HostRole, ObjectRef, Trust};
 use meshgate_wire::admin::{Answer, Counters, Flows, Query, Versions};
 use uuid::Uuid;
@@ -40,7 +41,7 @@ pub enum Progress {
 pub struct FlowListing {
     port: ObjectRef,
     limit: usize,
-    cursor: u32,
+    cursor: FlowCursor,
     found: Flows,
 }
 
@@ -87,8 +88,13 @@ impl Handler {
             }
             Query::Flows { port, limit } => {
                 let (port, limit) = (port_of(port)?, limit.min(MAX_FLOWS_LISTED));
-                return FlowListing { port, limit, cursor: 0, found: Flows::default() }
-                    .step(workers);
+                return FlowListing {
+                    port,
+                    limit,
+                    cursor: FlowCursor::default(),
+                    found: Flows::default(),
+                }
+                .step(workers);
             }
             Query::Capture { port, from } => {
                 let port = port_of(port)?;
@@ -121,9 +127,9 @@ impl FlowListing {
     fn step(mut self, workers: &mut impl Workers) -> Result<Progress, String> {
         let (port, cursor, room) = (self.port, self.cursor, self.limit - self.found.flows.len());
         let page = workers.inspect(move |role, _| role.flows(port, cursor, room, now()));
-        let (page, next) = page.ok_or(NO_VMS)?;
-        self.found.total += page.total;
-        self.found.flows.extend(page.flows);
+        let FlowPage { found, next } = page.ok_or(NO_VMS)?;
+        self.found.total += found.total;
+        self.found.flows.extend(found.flows);
         Ok(match next {
             Some(cursor) => Progress::Unfinished(Request::Flows(Self { cursor, ..self })),
             None => Progress::Done(to_json(&Answer::Flows(self.found))),
@@ -136,7 +142,7 @@ fn serve_http(head: &str, status: RelayStatus, workers: &mut impl Workers) -> St
     let mut words = head.split([' ', '?']);
     let (status, body) = match (words.next(), words.next()) {
         (Some("GET"), Some("/metrics")) => {
-            ("200 OK", metrics::render(&collect_metrics(status, workers)))
+            ("200 OK", metrics::render(collect_metrics(status, workers)))
         }
         (Some("GET"), Some("/healthz")) => {
             match workers.inspect(|role, _| role.why_unhealthy(now())) {
@@ -159,17 +165,30 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         tunnel.report(&mut counters);
         (counters, role.why_unhealthy(now()).is_none())
     });
-    let totals =
-        [("control_received_bytes", status.received_bytes), ("control_rejected", status.rejected)];
-    let levels = [
-        ("healthy", is_healthy.into()),
-        ("connected", status.is_connected.into()),
-        ("config_confirmed", (status.trust == Trust::Confirmed).into()),
-        ("revision", status.revision.number()),
-        ("relay_stale_ms", status.stale_ms.into()),
-    ];
-    counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
-    counters.gauges.extend(levels.map(|(name, level)| (name.into(), level)));
+    let RelayStatus { revision, is_connected, stale_ms, trust, received_bytes, rejected } = status;
+    counters.counter(
+        "control_received_bytes",
+        "Bytes of config and heartbeats from relays",
+        received_bytes,
+    );
+    counters.counter(
+        "control_rejected",
+        "Messages from relays that were malformed or out of order",
+        rejected,
+    );
+    counters.gauge("healthy", "1 while /healthz answers 200", is_healthy.into());
+    counters.gauge("connected", "1 while a relay serves this agent", is_connected.into());
+    counters.gauge(
+        "config_confirmed",
+        "1 if the config is known to be no older than before the last reboot",
+        (trust == Trust::Confirmed).into(),
+    );
+    counters.gauge("revision", "The store revision held, within its epoch", revision.number());
+    counters.gauge(
+        "relay_stale_ms",
+        "How old the relay last said that its copy is",
+        stale_ms.into(),
+    );
     counters
 }
 

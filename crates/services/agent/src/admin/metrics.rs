@@ -1,81 +1,83 @@
-//! `/metrics` in Prometheus's text format.
+//! `/metrics`, in Prometheus's text format.
+//!
+//! No registry is kept between scrapes, so an agent that is never scraped pays no memory for one.
+//! The datapath counts in plain integers, and each scrape encodes a copy of those.
 
-use std::fmt::Display;
+use std::fmt;
 
 use meshgate_wire::admin::Counters;
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, prometheus_text},
+    metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge},
+    registry::Registry,
+};
 
-pub fn render(all: &Counters) -> String {
-    let single = |key: &str, name: &str, kind, value: &dyn Display| {
-        heading(key, name, kind) + &format!("meshgate_agent_{name} {value}\n")
-    };
-    let totals =
-        all.counters.iter().map(|(key, n)| single(key, &format!("{key}_total"), "counter", n));
-    let levels = all.gauges.iter().map(|(key, level)| match key.strip_suffix("_ms") {
-        Some(name) => single(key, &format!("{name}_seconds"), "gauge", &(*level as f64 / 1000.0)),
-        None => single(key, key, "gauge", level),
-    });
-    let drops = (all.drops.iter()).map(|(reason, count)| {
-        format!("meshgate_agent_drops_total{{reason=\"{reason}\"}} {count}\n")
-    });
-    totals.chain(levels).chain([heading("drops", "drops_total", "counter")]).chain(drops).collect()
+pub fn render(counters: Counters) -> String {
+    let mut registry = Registry::with_prefix("meshgate_agent");
+    registry.register_collector(Box::new(Scrape(counters)));
+    let mut text = String::new();
+    // Writing to a string cannot fail.
+    let _ = prometheus_text::encode(&mut text, &registry);
+    text
 }
 
-fn heading(key: &str, name: &str, kind: &str) -> String {
-    format!("# HELP meshgate_agent_{name} {}\n# TYPE meshgate_agent_{name} {kind}\n", help(key))
+#[derive(Debug)]
+struct Scrape(Counters);
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Counters { counters, gauges, drops, help } = &self.0;
+        let mut put = |key: &str, name: &str, metric: &dyn EncodeMetric| {
+            let help = help.get(key).copied().unwrap_or_default();
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        for (name, &total) in counters {
+            put(name, name, &ConstCounter::new(total))?;
+        }
+        for (name, &level) in gauges {
+            match name.strip_suffix("_ms") {
+                Some(stem) => {
+                    put(name, &format!("{stem}_seconds"), &ConstGauge::new(level as f64 / 1000.0))?
+                }
+                None => put(name, name, &ConstGauge::new(level))?,
+            }
+        }
+        let help = "Packets dropped, by reason";
+        let mut family = encoder.encode_descriptor("drops", help, None, MetricType::Counter)?;
+        for (reason, &total) in drops {
+            ConstCounter::new(total)
+                .encode(family.encode_family(&[("reason", reason.as_str())])?)?;
+        }
+        Ok(())
+    }
 }
 
-/// A test has `promtool` check that no metric is left without one.
-fn help(key: &str) -> &'static str {
-    match key {
-        "behind_hints_sent" => "Times that another host was told that its config is old",
-        "record_renewals_sent" => {
-            "Times that a gateway was told that the outside is keeping a flow alive"
-        }
-        "config_confirmed" => "1 if the config is known to be no older than before the last reboot",
-        "connected" => "1 while a relay serves this agent",
-        "control_received_bytes" => "Bytes of config and heartbeats from relays",
-        "control_rejected" => "Messages from relays that were malformed or out of order",
-        "devices_attached" => "Ports here that have their TAP device",
-        "devices_missing" => "Ports here whose TAP device has not been found",
-        "drops" => "Packets dropped, by reason",
-        "flow_capacity" => "The most flows that the table can hold",
-        "flow_tables_refused" => "Times that the flow table was found old, empty or damaged",
-        "flows" => "Live flows",
-        "flows_opened" => "Flows opened",
-        "flows_recovered" => "Lost flows that a gateway's record gave back",
-        "gateway_probes_sent" => "Probes sent for want of proof that a gateway can be reached",
-        "migrations_completed" => "Moves to this host that have stopped waiting for flows",
-        "moves_started_by_guests" => {
-            "Moves to this host that began when the guest spoke here, before any activation"
-        }
-        "migrations_overdue" => "Moves to this host that went on without word from the old one",
-        "healthy" => "1 while /healthz answers 200",
-        "held" => "Packets that waited for config, a move or a first fragment",
-        "held_packets" => "Packets that are waiting now",
-        "inbound" => "Packets sent on from the outside to a host",
-        "known_ports" => "Ports in this agent's config",
-        "local_ports" => "Ports that are active on this host",
-        "nat_flows" => "Live flows that use source NAT",
-        "nat_ports" => "Source NAT ports that this host's VMs may use",
-        "nat_record_flows" => "Translated flows in the record that hosts may ask for",
-        "nat_record_overflows" => "Flows that the record had no room for",
-        "outbound" => "Packets sent on from a host to the outside",
-        "redirected" => "Packets passed on to a VM's new host",
-        "probes_answered" => "Probes from hosts that were answered",
-        "public_claims" => "Floating IPs, port forwardings and NAT ranges known",
-        "range_asks_sent" => "Requests to grow, rotate or release NAT ranges",
-        "relay_stale_ms" => "How old the relay last said that its copy is",
-        "revision" => "The store revision held, within its epoch",
-        "state_messages_sent" => "Messages about the flows of moving VMs",
-        "tenants" => "Tenants held",
-        "tunnel_received" => "Datagrams from other agents",
-        "tunnel_sent" => "Tenants' packets sent to other agents",
-        "hairpinned" => "Packets from a VM to a public address of this cloud",
-        "underlay_sent" => "Datagrams of every kind sent to other agents",
-        "underlay_sent_bytes" => "Bytes of those datagrams",
-        "vm_received" => "Frames from VMs",
-        "vm_sent" => "Frames given to VMs",
-        "wants_sent" => "Requests to the relay for config that a packet waits for",
-        _ => "",
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_get_the_suffixes_and_units_that_prometheus_expects() {
+        let mut counters = Counters::default();
+        counters.counter("sent", "Frames sent", 7);
+        counters.gauge("age_ms", "Its age", 1500);
+        counters.gauge("ports", "Ports here", 2);
+        counters.drops.insert("forged".into(), 3);
+        let expected = [
+            "# HELP meshgate_agent_sent_total Frames sent",
+            "# TYPE meshgate_agent_sent_total counter",
+            "meshgate_agent_sent_total 7",
+            "# HELP meshgate_agent_age_seconds Its age",
+            "# TYPE meshgate_agent_age_seconds gauge",
+            "meshgate_agent_age_seconds 1.5",
+            "# HELP meshgate_agent_ports Ports here",
+            "# TYPE meshgate_agent_ports gauge",
+            "meshgate_agent_ports 2",
+            "# HELP meshgate_agent_drops_total Packets dropped, by reason",
+            "# TYPE meshgate_agent_drops_total counter",
+            "meshgate_agent_drops_total{reason=\"forged\"} 3",
+        ];
+        assert_eq!(render(counters).lines().collect::<Vec<_>>(), expected);
     }
 }

@@ -53,8 +53,12 @@ impl Tunnel {
     }
 
     pub fn report(&self, counters: &mut Counters) {
-        let totals = [("underlay_sent", self.sent), ("underlay_sent_bytes", self.sent_bytes)];
-        counters.counters.extend(totals.map(|(name, count)| (name.into(), count)));
+        counters.counter(
+            "underlay_sent",
+            "Datagrams of every kind sent to other agents",
+            self.sent,
+        );
+        counters.counter("underlay_sent_bytes", "Bytes sent to other agents", self.sent_bytes);
         self.loss.report(counters);
         self.socket.losses.report(counters);
     }

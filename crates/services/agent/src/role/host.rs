@@ -2,11 +2,11 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_datapath::{Host, Settings, Sink};
+use meshgate_datapath::{FlowCursor, FlowPage, Host, Settings, Sink};
 use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
-    admin::{Capture, Counters, Flows, Trace, TraceQuery},
+    admin::{Capture, Counters, Trace, TraceQuery},
     offload::Framing,
     stream::{Devices, FromAgent, Update, Want},
     vm::TAG_BYTES,
@@ -170,8 +170,16 @@ impl Inspect for HostShell {
         let (not_attached, malformed) = (self.vms.not_attached, self.reader.malformed);
         Losses { not_attached, malformed, send_failed: 0 }.report(&mut counters);
         let (attached, missing) = self.vms.census();
-        counters.gauges.insert("devices_attached".into(), attached as u64);
-        counters.gauges.insert("devices_missing".into(), missing as u64);
+        counters.gauge(
+            "devices_attached",
+            "Ports here that have their TAP device",
+            attached as u64,
+        );
+        counters.gauge(
+            "devices_missing",
+            "Ports here whose TAP device has not been found",
+            missing as u64,
+        );
         if let Some(socket) = &self.vms.socket {
             socket.losses().report(&mut counters);
         }
@@ -188,11 +196,11 @@ impl Inspect for HostShell {
     fn flows(
         &mut self,
         port: ObjectRef,
-        _: u32,
+        cursor: FlowCursor,
         limit: usize,
         now: Duration,
-    ) -> Option<(Flows, Option<u32>)> {
-        Some((self.host.flows(port, limit, now), None))
+    ) -> Option<FlowPage> {
+        Some(self.host.flow_page(port, cursor, limit, now))
     }
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {

@@ -8,10 +8,11 @@ use std::{net::SocketAddr, time::Duration};
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
+use meshgate_datapath::{FlowCursor, FlowPage};
 use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
 use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
-    admin::{Capture, Counters, Flows, Trace, TraceQuery},
+    admin::{Capture, Counters, Trace, TraceQuery},
     stream::{Devices, FromAgent, Update},
 };
 
@@ -93,15 +94,14 @@ pub trait Inspect {
 
     fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace;
 
-    /// One page of a port's flows, and the cursor of the next page if there is one. The first cursor
-    /// is zero. `None` on a gateway, which has no VMs.
+    /// One page of a port's flows. `None` on a gateway, which has no VMs.
     fn flows(
         &mut self,
         _port: ObjectRef,
-        _cursor: u32,
+        _cursor: FlowCursor,
         _limit: usize,
         _now: Duration,
-    ) -> Option<(Flows, Option<u32>)> {
+    ) -> Option<FlowPage> {
         None
     }
 
