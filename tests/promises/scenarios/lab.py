@@ -10,9 +10,9 @@ from types import SimpleNamespace
 
 from live import writers
 from live.client import Client
-from live.faults import Nemesis, together
+from live.faults import HEALING_LIMIT, Nemesis, together
 from live.run import in_threads
-from record import Barred, Due, Event, Reading
+from record import Barred, Due, Event, Exchange, Reading
 
 from .cloud import POOL, SERVERS
 from .probes import Probes
@@ -135,10 +135,13 @@ class Lab:
     # Faults.
 
     def heal(self):
-        well = self._nemesis.wait_until_well()
-        if not well:
+        start, outcome = time.time(), "ok"
+        if not self._nemesis.wait_until_well():
             self.note(self.cloud.meshgate("status").stdout)
-        self.read("the cloud heals by itself", time.time(), well, True)
+            # It has failed by now. Looking again only tells late from dead.
+            outcome = "ok" if self._nemesis.wait_until_well() else "Timeout"
+        claim = "the cloud heals by itself"
+        self.recorder.add(Exchange(claim, "status", start, time.time(), HEALING_LIMIT, outcome))
 
     @contextmanager
     def _noted(self, text):
