@@ -24,6 +24,7 @@ from . import writes
 from .check import CHECKS, Check, Slow, adding, check, replacing, without
 from .history import History, group
 
+UDP_IDLE = 180
 ALWAYS = []
 SAVED_WRITES = (
     writes.acknowledged_writes_last_and_refused_ones_never_happen,
@@ -91,10 +92,19 @@ def a_socket_reads_only_whole_messages_that_are_for_it(h):
         yield not right and (probe, arrival)
 
 
+def _until_expired(probe, arrivals):
+    """A UDP flow that has passed nothing for its idle time is over, and the next is a new one."""
+    yield from arrivals[:1]
+    for earlier, later in pairwise(arrivals):
+        if probe.protocol == "udp" and later.time - earlier.time > UDP_IDLE:
+            return
+        yield later
+
+
 def _translated(h):
     """Yields each message that was sent after its probe's first echo, with that one's source."""
     for probe in h[Probe]:
-        arrivals = h.arrivals[probe.id]
+        arrivals = list(_until_expired(probe, h.arrivals[probe.id]))
         echo = next((arrival for arrival in arrivals if arrival.reply), None)
         if probe.server == OUTSIDE and echo:
             calls = [arrival for arrival in arrivals if not arrival.reply]

@@ -1,10 +1,11 @@
 """What a scenario works with: a cloud under load, faults, probes, and the claims to be judged."""
 
+import itertools
 import signal
 import threading
 import time
 from collections import namedtuple
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from random import Random
 from types import SimpleNamespace
 
@@ -73,9 +74,14 @@ class Lab:
         tenant.api.create("subnet", network_id=spare, cidr="10.1.0.0/16", ip_version=4)
         places = [SimpleNamespace(host=host.name) for host in self.hosts]
         self._churned = SimpleNamespace(name=tenant.name, spare_network=spare, vms=places)
-        arguments = self, self.client(tenant.name), Random(0), self._churned, 0
-        self._writer = threading.Thread(target=writers.churn_ports, args=arguments, daemon=True)
+        client = self.client(tenant.name)
+        self._writer = threading.Thread(target=self._churn, args=(client,), daemon=True)
         self._writer.start()
+
+    def _churn(self, client):
+        for writer in itertools.count():
+            with suppress(TimeoutError):  # An outage may outlast a writer's patience.
+                return writers.churn_ports(self, client, Random(writer), self._churned, writer)
 
     def finish(self):
         self.heal()
