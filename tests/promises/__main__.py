@@ -31,7 +31,7 @@ def main():
     args = parser.parse_args()
     names = args.scenario.split(",") if args.scenario else []
     if names == ["all"]:
-        names = [name for name, scenario in scenarios.SCENARIOS.items() if not scenario.known_gap]
+        names = list(scenarios.SCENARIOS)
     if unknown := set(names) - scenarios.SCENARIOS.keys():
         parser.error(f"there is no scenario {unknown.pop()}; see --help")
 

@@ -51,7 +51,7 @@ def host_loses_state(lab):
         lab.expect(claim, [*streams, lab.call_out(survivor, port=DNS_PORT)], 1)
 
 
-@scenario(30, known_gap=True)
+@scenario(30)
 def saved_guest(lab):
     """A guest is saved over its host's reboot, as libvirt-guests does. One gateway is slow.
 
@@ -97,7 +97,7 @@ def restore(lab):
         time.sleep(1)
 
 
-@scenario(20, known_gap=True, api_flags="--hold-down-ms 1000")
+@scenario(20, api_flags="--hold-down-ms 1000")
 def restore_returns_address(lab):
     """An address has changed tenants since the backup, and servers still answer the later one."""
     earlier, later = lab.tenant("a").boot(lab.hosts[0]), lab.tenant("b").boot(lab.hosts[1])

@@ -23,14 +23,14 @@ DNS_PORT = 53
 WATCH = 3  # How long after a limit we go on looking, to tell late from dead.
 TCP_RETRY = 1
 SCENARIOS = {}
-Scenario = namedtuple("Scenario", "play seconds known_gap cloud")
+Scenario = namedtuple("Scenario", "play seconds cloud")
 
 
-def scenario(seconds, known_gap=False, **cloud):
-    """`seconds` is about how long it takes. One that shows a known gap fails, and runs only by name."""
+def scenario(seconds, **cloud):
+    """`seconds` is about how long it takes. The rest goes to `Cloud`."""
 
     def register(play):
-        SCENARIOS[play.__name__] = Scenario(play, seconds, known_gap, cloud)
+        SCENARIOS[play.__name__] = Scenario(play, seconds, cloud)
         return play
 
     return register
@@ -90,7 +90,10 @@ class Lab:
         if not self._restored:
             writers.list_ports(self.client(self._churned.name), self.recorder, self._churned)
         for node in self.cloud.nodes:
-            self.read("no program exits by itself", node.name, node.has_exited(), False)
+            self._note_exit(node)
+
+    def _note_exit(self, machine):
+        self.read("no program exits by itself", machine.name, machine.exit_code(), None)
 
     # Probes.
 
@@ -144,6 +147,8 @@ class Lab:
         start, outcome = time.time(), "ok"
         if not self._nemesis.wait_until_well():
             self.note(self.cloud.meshgate("status").stdout)
+            for agent in self.cloud.of("host", "gateway"):
+                self.note(f"{agent.name}: {agent.threads()}")
             # It has failed by now. Looking again only tells late from dead.
             outcome = "ok" if self._nemesis.wait_until_well() else "Timeout"
         claim = "the cloud heals by itself"
@@ -159,6 +164,7 @@ class Lab:
     def killed(self, *machines):
         with self._noted(f"{_names(machines)} killed"):
             for machine in machines:
+                self._note_exit(machine)
                 machine.kill()
             yield
             for machine in machines:

@@ -9,6 +9,7 @@ import subprocess
 import time
 import uuid
 from contextlib import contextmanager
+from pathlib import Path
 
 from live.cluster import end, family
 from live.guests import CLONE_NEWNET
@@ -86,15 +87,21 @@ class Machine(Namespace):
             )
 
     def kill(self):
-        end(family(self._process.pid), signal.SIGKILL)
+        if self.exit_code() is None:
+            end(family(self._process.pid), signal.SIGKILL)
         self._process.wait()
 
     def signal(self, number):
         for pid in family(self._process.pid):
             os.kill(pid, number)
 
-    def has_exited(self):
-        return self._process.poll() is not None
+    def exit_code(self):
+        return self._process.poll()
+
+    def threads(self):
+        """Each thread's state, CPU time and place in the kernel, to explain a hang."""
+        tasks = Path(f"/proc/{self._process.pid}/task").glob("*")
+        return [(task / file).read_text() for task in tasks for file in ("stat", "wchan")]
 
     def empty_run(self):
         shutil.rmtree(self.run, ignore_errors=True)
