@@ -78,6 +78,8 @@ class Machine:
             flags += _flags(store_credentials=args.run / name / "store-credentials")
             if role == "api":
                 flags += [*relays, *_flags(users=self._users), "--no-tls"]
+                # Floating IPs change tenants many times in a run.
+                flags += _flags(hold_down_ms=1000)
             return [args.bin / "meshgate", role, *flags]
         flags += state + relays + _flags(role=role, tunnel=at["tunnel"])
         flags += _flags(apply_log=self._apply_log(process), capture_sample=CAPTURE_SAMPLE)
