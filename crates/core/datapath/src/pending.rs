@@ -92,6 +92,7 @@ impl<K: Copy + Ord, C> Pending<K, C> {
     }
 
     /// Drops the packets whose time is up.
+    #[inline]
     pub fn expire(&mut self, now: Millis, drops: &mut DropCounts) {
         if self.next_deadline.is_some_and(|deadline| now >= deadline) {
             for packet in self.take(|packet| now >= packet.deadline) {

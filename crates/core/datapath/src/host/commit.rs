@@ -34,6 +34,7 @@ impl FlowUpdate {
     }
 
     /// Stores it. Returns the flow if that is new, has changed state, or has had its timer restarted.
+    #[inline]
     pub fn commit(
         &self,
         packet: &Ipv4<&[u8]>,

@@ -19,7 +19,7 @@ use crate::{
     DropReason,
     conntrack::{Flow, Found, Millis, Side},
     migration::IN_FLIGHT_TIME,
-    pipeline::{CtState, FollowUp, Plan, Rejection, View},
+    pipeline::{CtState, FollowUp, Plan, Rejection},
     ports::{Event, LocalPort, Phase},
     recovery::{Sign, private_source},
     services::dhcp,
@@ -37,6 +37,7 @@ struct Sender<'a> {
 
 /// What a frame from a port's own device shows about its guest. The port's state machine must hear
 /// that before the frame is [decided](decide). The frame first `came` at that time.
+#[inline]
 pub fn observe(
     host: &HostView,
     local: &LocalPort,
@@ -118,98 +119,98 @@ fn decide_ipv4(
     effects: &mut Vec<SideEffect>,
 ) -> Verdict {
     let id = sender.local.id();
-    let view = host.of_port(sender.local);
-    if let Some(request) = dhcp::Request::parse(&packet) {
-        let verdict = view.and_then(|view| services::dhcp(&view, id, link, &request));
-        return verdict.unwrap_or_else(Verdict::Drop);
-    }
-    let decision = match &view {
-        Ok(view) => {
-            view.egress(link, &packet.meta()).and_then(|it| action(host, view, sender, it, &packet))
-        }
-        Err(reason) => Err(Rejection::from(*reason)),
+    let view = match host.of_port(sender.local) {
+        Ok(view) => view,
+        Err(reason) => return Verdict::Drop(reason),
     };
-    if let Some(successor) = sender.successor
-        && needs_successor(&decision, host.now)
-    {
-        let target = Target::Successor(successor.host, id);
-        return Verdict::Forward(Action { flow: None, target });
+    if let Some(request) = dhcp::Request::parse(&packet) {
+        return services::dhcp(&view, id, link, &request).unwrap_or_else(Verdict::Drop);
     }
-    match decision {
-        Ok(Some(action)) => {
-            if action.flow.as_ref().is_some_and(|(update, _)| update.is_new()) {
-                effects.push(SideEffect::PolicyUsed(id.tenant));
-            }
-            let must_check_gateway = matches!(action.target, Target::Gateway(..))
-                && sender.successor.is_none()
-                && host.gateways.needs_check(host.now)
-                && host.queues.has_room(Wait::Gateway, id);
-            if must_check_gateway {
-                effects.push(SideEffect::CheckGateway);
-                return Verdict::Defer(Wait::Gateway, id, DropReason::NoGateway);
-            }
-            Verdict::Forward(action)
+    let decision = view.egress(link, &packet.meta());
+    let rejection = match &decision {
+        // The guest may have been on another host, which gave the same tuple another translation.
+        Ok(plan) if sender.local.is_guest_unverified() && is_outbound_datagram(&plan.ct_state) => {
+            Rejection { reason: DropReason::Unconfirmed, follow_up: FollowUp::Recover }
         }
-        Ok(None) => services::router(id, link, packet),
-        Err(rejection) => {
-            effects.push(SideEffect::PolicyUsed(id.tenant));
-            reject(host, sender, link, packet, rejection, effects)
+        Ok(plan) => {
+            return forward(host, sender, (plan, view.tenant.version), link, packet, effects);
         }
-    }
+        Err(rejection) => *rejection,
+    };
+    reject(host, sender, link, packet, rejection, effects)
 }
 
-/// Turns the pipeline's plan into an action, which borrows no table. `None` if a router answers.
-fn action(
+/// Turns the pipeline's plan into a verdict, which borrows no table.
+fn forward(
     host: &HostView,
-    view: &View,
-    Sender { local, successor, .. }: Sender,
-    plan: Plan,
-    packet: &Ipv4<&[u8]>,
-) -> Result<Option<Action>, Rejection> {
-    let me = host.config.id().ok_or(DropReason::NotHere)?;
-    // The guest may have been on another host, which gave the same tuple another translation.
-    let is_outbound_datagram =
-        |flow: &Flow| flow.is_translated_datagram() && flow.opener == Side::Vm;
-    if local.is_guest_unverified() && plan.ct_state.flow().is_some_and(is_outbound_datagram) {
-        return Err(Rejection { reason: DropReason::Unconfirmed, follow_up: FollowUp::Recover });
-    }
-    let (port, ct_state, mut version) = (local.id(), plan.ct_state, view.tenant.version);
-    let header = Header {
+    sender: Sender,
+    (plan, validated): (&Plan, Version),
+    link: Ethernet,
+    packet: Ipv4<&[u8]>,
+    effects: &mut Vec<SideEffect>,
+) -> Verdict {
+    let (Sender { local, successor, .. }, ct_state) = (sender, &plan.ct_state);
+    let Some(me) = host.config.id() else { return DropReason::NotHere.into() };
+    let (port, mut version) = (local.id(), validated);
+    let header = |destination| Header {
         tenant: port.tenant,
         source: local.end(),
+        destination,
         sender: me,
-        version,
+        version: validated,
         ..Header::default()
     };
     let (target, peer) = match plan.path.destination {
-        Destination::Router => return Ok(None),
+        Destination::Router => return services::router(port, link, packet),
         Destination::Outside { .. } => {
+            if successor.is_none()
+                && host.gateways.needs_check(host.now)
+                && host.queues.has_room(Wait::Gateway, port)
+            {
+                effects.push(SideEffect::CheckGateway);
+                return Verdict::Defer(Wait::Gateway, port, DropReason::NoGateway);
+            }
             // Of two translations of one flow, a merge keeps the one that the newer version validated.
             // That must be the new host's, so a frozen host does not raise a flow's version.
             if successor.is_some() {
                 version = Version::ZERO;
             }
-            let destination = outside_end(ct_state, packet, host.now);
-            let expectation = expectation(ct_state, packet);
-            (Target::Gateway(Header { destination, ..header }, expectation), destination.port)
+            let destination = outside_end(ct_state, &packet, host.now);
+            (Target::Gateway(header(destination), expectation(ct_state, &packet)), destination.port)
         }
         Destination::Port(peer) => {
-            let to = peer.binding(&host.config.hosts).ok_or(DropReason::NoSuchAddress)?;
-            let destination = End { port: peer.id(), generation: to.generation };
-            (Target::Host(to.host, Header { destination, ..header }), peer.id())
+            let Some(to) = peer.binding(&host.config.hosts) else {
+                return reject(
+                    host,
+                    sender,
+                    link,
+                    packet,
+                    DropReason::NoSuchAddress.into(),
+                    effects,
+                );
+            };
+            (
+                Target::Host(to.host, header(End { port: peer.id(), generation: to.generation })),
+                peer.id(),
+            )
         }
     };
+    if let Some(successor) = successor
+        && needs_successor(ct_state, host.now)
+    {
+        return hand_over(port, successor);
+    }
     let update = FlowUpdate {
         port,
         port_index: local.index(),
         side: Side::Vm,
         peer,
-        ct_state,
+        ct_state: *ct_state,
         version,
         copy_to: successor.map(|binding| binding.host),
         is_from_gateway: false,
     };
-    Ok(Some(Action { flow: Some((update, plan.rewrite())), target }))
+    Verdict::Forward(Action { flow: Some((update, plan.rewrite())), target })
 }
 
 fn reject(
@@ -221,6 +222,10 @@ fn reject(
     effects: &mut Vec<SideEffect>,
 ) -> Verdict {
     let (id, index) = (local.id(), local.index());
+    if let (Some(successor), FollowUp::Grow | FollowUp::Recover) = (successor, follow_up) {
+        return hand_over(id, successor);
+    }
+    effects.push(SideEffect::PolicyUsed(id.tenant));
     match follow_up {
         FollowUp::None => {}
         FollowUp::Find(address) => {
@@ -259,34 +264,38 @@ fn reject(
 
 /// Whether a frozen host must hand a packet to the new host. Only that one may make a translation, or
 /// renew a datagram flow: if word of the renewal were lost, the flow would expire there while in use.
-fn needs_successor(decision: &Result<Option<Action>, Rejection>, now: Millis) -> bool {
-    match decision {
-        Ok(Some(Action { flow: Some((update, _)), .. })) => match update.ct_state {
-            CtState::Established(Found { flow, .. }) => {
-                flow.protocol() != protocol::TCP && flow.is_due(flow.proto, now)
-            }
-            CtState::New(flow) => flow.nat.is_some(),
-            CtState::Untracked | CtState::Related(_) | CtState::Fragment(_) => false,
-        },
-        Ok(_) => false,
-        Err(rejection) => matches!(rejection.follow_up, FollowUp::Grow | FollowUp::Recover),
+fn needs_successor(ct_state: &CtState, now: Millis) -> bool {
+    match ct_state {
+        CtState::Established(Found { flow, .. }) => {
+            flow.protocol() != protocol::TCP && flow.is_due(flow.proto, now)
+        }
+        CtState::New(flow) => flow.nat.is_some(),
+        CtState::Untracked | CtState::Related(_) | CtState::Fragment(_) => false,
     }
 }
 
+fn hand_over(port: ObjectRef, successor: Binding) -> Verdict {
+    Verdict::Forward(Action { flow: None, target: Target::Successor(successor.host, port) })
+}
+
+fn is_outbound_datagram(ct_state: &CtState) -> bool {
+    ct_state.flow().is_some_and(|flow| flow.is_translated_datagram() && flow.opener == Side::Vm)
+}
+
 /// The destination of a packet for a gateway, with what that needs for its record of the flow.
-fn outside_end(ct_state: CtState, packet: &Ipv4<&[u8]>, now: Millis) -> End {
+fn outside_end(ct_state: &CtState, packet: &Ipv4<&[u8]>, now: Millis) -> End {
     let source = match ct_state {
-        CtState::New(flow) => private_source(&flow),
+        CtState::New(flow) => private_source(flow),
         CtState::Established(Found { flow, .. }) if flow.protocol() != protocol::TCP => {
             let proto = flow.proto_after(Side::Vm, packet.transport(), now);
-            private_source(&Flow { proto, ..flow })
+            private_source(&Flow { proto, ..*flow })
         }
         _ => None,
     };
     source.map_or(End::OUTSIDE, End::outside_from)
 }
 
-fn expectation(ct_state: CtState, packet: &Ipv4<&[u8]>) -> Expectation {
+fn expectation(ct_state: &CtState, packet: &Ipv4<&[u8]>) -> Expectation {
     let is_bare = match packet.transport() {
         Transport::Tcp(tcp) => {
             tcp.payload_len == 0 && !tcp.flags.has(TcpFlags::SYN | TcpFlags::FIN)

@@ -69,9 +69,12 @@ fn deliver(
         // The VM's answer will need that port, whatever becomes of this packet.
         effects.push(SideEffect::Want(port.tenant, Wanted::Version(header.version)));
     }
-    let view = host.of_port(local).map_err(Rejection::from);
-    match view.and_then(|view| Ok((view.ingress(peer, &packet.meta())?, view.tenant.version))) {
-        Ok((plan, version)) => {
+    let view = match host.of_port(local) {
+        Ok(view) => view,
+        Err(reason) => return reject(host, local, header, packet, reason.into(), effects),
+    };
+    match &view.ingress(peer, &packet.meta()) {
+        Ok(plan) => {
             if renewal::request(host, header, &plan.ct_state, || packet.transport(), effects) {
                 return Verdict::Defer(Wait::Renewal, port, DropReason::Unconfirmed);
             }
@@ -81,22 +84,17 @@ fn deliver(
                 side: Side::Peer,
                 peer,
                 ct_state: plan.ct_state,
-                version,
+                version: view.tenant.version,
                 copy_to: None,
                 is_from_gateway: is_from_outside && !header.forwarded,
             };
-            if update.is_new() {
-                effects.push(SideEffect::PolicyUsed(port.tenant));
-            }
+
             Verdict::Forward(Action {
                 flow: Some((update, plan.rewrite())),
                 target: Target::Vm(port),
             })
         }
-        Err(rejection) => {
-            effects.push(SideEffect::PolicyUsed(port.tenant));
-            reject(host, local, header, packet, rejection, effects)
-        }
+        Err(rejection) => reject(host, local, header, packet, *rejection, effects),
     }
 }
 
@@ -108,6 +106,7 @@ fn reject(
     Rejection { reason, follow_up }: Rejection,
     effects: &mut Vec<SideEffect>,
 ) -> Verdict {
+    effects.push(SideEffect::PolicyUsed(local.id().tenant));
     match follow_up {
         FollowUp::Report(from, error) => {
             let report = services::icmp_error_for_outside(from, error, packet);

@@ -46,7 +46,7 @@ impl Output {
         &mut self,
         config: &Config,
         to: HostRef,
-        header: Header,
+        header: &Header,
         frame: &[u8],
         sink: &mut dyn Sink,
     ) {
@@ -73,7 +73,7 @@ impl Output {
             version: tenant.version,
             ..Header::default()
         };
-        let Ok(()) = self.send(config, to, header, &message.encode(), sink) else { return };
+        let Ok(()) = self.send(config, to, &header, &message.encode(), sink) else { return };
         self.stats.count(match message {
             Message::Behind => Counter::BehindHintsSent,
             Message::Renew(..) => Counter::RecordRenewalsSent,
@@ -85,7 +85,7 @@ impl Output {
         let Some(sender) = config.id() else { return };
         let header =
             Header { kind: Kind::Probe, tenant: TenantId::FLEET, sender, ..Header::default() };
-        let Ok(()) = self.send(config, gateway, header, &[], sink) else { return };
+        let Ok(()) = self.send(config, gateway, &header, &[], sink) else { return };
         self.stats.count(Counter::GatewayProbesSent);
     }
 
@@ -117,12 +117,12 @@ impl Output {
         &mut self,
         config: &Config,
         to: HostRef,
-        header: Header,
+        header: &Header,
         payload: &[u8],
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
         let secret = config.secret(header.tenant).ok_or(DropReason::UnknownTenant)?;
-        let header = Header { sequence: self.peers.next_sequence(to.id), ..header };
+        let header = Header { sequence: self.peers.next_sequence(to.id), ..*header };
         sink.tunnel(to.tunnel, &header.seal(secret, to.id, payload), payload);
         Ok(())
     }

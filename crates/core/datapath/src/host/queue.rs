@@ -100,6 +100,7 @@ impl Queues {
         self.pending.push(Waiting { key, context, bytes, deadline, reason });
     }
 
+    #[inline]
     pub fn expire(&mut self, now: Millis, drops: &mut DropCounts) {
         self.pending.expire(now, drops);
     }
@@ -154,6 +155,11 @@ impl Queues {
         self.work_bytes += work.bytes.len();
         self.fresh.push(work);
         Ok(())
+    }
+
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        !self.fresh.is_empty() || !self.backlog.is_empty()
     }
 
     /// The next packet to process. What one packet has queued goes before the packets behind it, so

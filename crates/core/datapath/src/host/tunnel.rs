@@ -19,6 +19,7 @@ use super::{
 };
 use crate::{DropReason, Sink, conntrack::Millis};
 
+#[inline]
 pub fn authenticate(
     config: &Config,
     peers: &mut Peers,

@@ -27,6 +27,7 @@ pub struct HostView<'a> {
 
 impl<'a> HostView<'a> {
     /// What the pipeline reads of a port that is up.
+    #[inline]
     pub fn of_port(&self, local: &'a LocalPort) -> Result<View<'a>, DropReason> {
         let ObjectRef { tenant, id } = local.id();
         let tenant = self.config.tenant(tenant).ok_or(DropReason::UnknownTenant)?;
@@ -68,6 +69,7 @@ pub struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    #[inline]
     pub fn parse(bytes: &'a mut [u8]) -> Self {
         let Ok(link) = Ethernet::parse(bytes) else { return Self::default() };
         let payload = &mut bytes[ETHERNET_BYTES..];

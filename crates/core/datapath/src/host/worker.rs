@@ -2,7 +2,7 @@
 //!
 //! This file decides nothing. Each method calls only methods that come after it.
 
-use std::mem;
+use std::{mem, net::SocketAddr, ops::Range};
 
 use meshgate_model::{ObjectRef, TenantId, Version};
 use meshgate_wire::{
@@ -56,8 +56,12 @@ pub struct Worker {
     side_effects: Vec<SideEffect>,
 }
 
-/// Where a packet goes in again, and which of its bytes.
-type Again = Option<(Entry, std::ops::Range<usize>)>;
+/// What becomes of a packet after one pass.
+enum Next {
+    Done,
+    /// These of its bytes go in again.
+    Again(Range<usize>),
+}
 
 impl Worker {
     pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Millis) -> Self {
@@ -77,6 +81,7 @@ impl Worker {
         }
     }
 
+    #[inline]
     pub fn set_time(&mut self, now: Millis) {
         self.now = self.now.max(now);
         self.queues.expire(self.now, &mut self.output.stats.drops);
@@ -101,8 +106,8 @@ impl Worker {
         self.ports_due = Millis::MAX;
         for index in self.ports.iter().map(LocalPort::index).collect::<Vec<_>>() {
             self.port_event(index, Event::Reconcile, sink);
-            self.drain(sink);
         }
+        self.drain(sink);
     }
 
     /// Retries the packets that have waited for a check of the gateway, if that is over.
@@ -115,9 +120,12 @@ impl Worker {
     }
 
     /// Processes a packet that has just come, and then all the work that it causes.
+    #[inline]
     pub fn run(&mut self, entry: Entry, bytes: &mut [u8], sink: &mut dyn Sink) {
         self.process(entry, bytes, self.now, sink);
-        self.drain(sink);
+        if self.queues.has_work() {
+            self.drain(sink);
+        }
     }
 
     /// Empties the work queue.
@@ -135,33 +143,33 @@ impl Worker {
         sink: &mut dyn Sink,
     ) {
         for _ in 0..MAX_PASSES {
-            match self.pass(entry, bytes, came, sink) {
-                Ok(Some((next, range))) => {
-                    if let (Entry::Vm { .. }, Entry::Port { .. }) = (entry, next) {
-                        // Its wait at the receiving port starts now, as it would on another host.
-                        came = self.now;
-                    }
-                    (entry, bytes) = (next, &mut bytes[range]);
-                }
-                Ok(None) => return,
+            let was_from_vm = matches!(entry, Entry::Vm { .. });
+            match self.pass(&mut entry, bytes, came, sink) {
+                Ok(Next::Again(range)) => bytes = &mut bytes[range],
+                Ok(Next::Done) => return,
                 Err(reason) => return self.output.stats.drops.count(reason),
+            }
+            if was_from_vm && matches!(entry, Entry::Port { .. }) {
+                // Its wait at the receiving port starts now, as it would on another host.
+                came = self.now;
             }
         }
         debug_assert!(false, "a packet is recirculated without end, at {entry:?}");
         self.output.stats.drops.count(DropReason::TtlExpired);
     }
 
-    /// One stage, and its verdict.
+    /// One stage, and its verdict. If the packet goes in again, `entry` then says where.
+    #[inline]
     fn pass(
         &mut self,
-        entry: Entry,
+        entry: &mut Entry,
         bytes: &mut [u8],
         came: Millis,
         sink: &mut dyn Sink,
-    ) -> Result<Again, DropReason> {
-        let (mut effects, mut length) = (mem::take(&mut self.side_effects), bytes.len());
+    ) -> Result<Next, DropReason> {
+        let (mut effects, length) = (mem::take(&mut self.side_effects), bytes.len());
         let mut frame = Frame::default();
-        let verdict = match entry {
+        let mut verdict = match *entry {
             Entry::Vm { port, relayed } => {
                 frame = Frame::parse(bytes);
                 let index = self.ports.index_of(port);
@@ -172,9 +180,9 @@ impl Worker {
                 let local = index.and_then(|index| self.ports.get(index));
                 egress::decide(&self.view(), port, local, relayed, &frame, &mut effects)
             }
-            Entry::Port { header, from } => {
+            Entry::Port { ref header, from } => {
                 frame = Frame::parse(bytes);
-                ingress::decide(&self.view(), &header, from, &frame, &mut effects)
+                ingress::decide(&self.view(), header, from, &frame, &mut effects)
             }
             Entry::Tunnel { from } => self.decapsulate(from, bytes, &mut effects, sink),
         };
@@ -182,43 +190,60 @@ impl Worker {
         self.side_effects = effects;
 
         match verdict {
-            Verdict::Forward(Action { ref flow, target }) => {
-                let target = self.choose_gateway(target)?;
+            Verdict::Forward(Action { ref flow, ref mut target }) => {
+                self.choose_gateway(target)?;
                 let Some((update, rewrite)) = flow else {
-                    return Ok(self.emit(target, bytes, sink));
+                    self.emit(target, bytes, sink);
+                    return Ok(Next::Done);
                 };
-                let mut packet = frame.ipv4.ok_or(DropReason::Malformed)?;
+                let packet = frame.ipv4.as_mut().ok_or(DropReason::Malformed)?;
                 self.commit(update, &packet.view(), sink)?;
-                rewrite.translate(&mut packet, update.side);
-                length = ETHERNET_BYTES + packet.bytes().len();
-                let mut again = None;
-                rewrite.emit(&mut bytes[..length], |piece| match self.emit(target, piece, sink) {
-                    Some((entry, _)) if piece.len() < length => self.enqueue(entry, piece.to_vec()),
-                    whole => again = whole,
+                rewrite.translate(packet, update.side);
+                let length = ETHERNET_BYTES + packet.bytes().len();
+                let mut next = Next::Done;
+                rewrite.emit(&mut bytes[..length], |piece| match *target {
+                    // A frame for a port on this host has yet to pass that port's ingress.
+                    Target::Host(to, header) if Some(to.id) == self.config.id() => {
+                        *entry = Entry::Port { header, from: to.tunnel };
+                        if piece.len() == length {
+                            next = Next::Again(0..length);
+                        } else {
+                            self.enqueue(*entry, piece.to_vec());
+                        }
+                    }
+                    _ => self.emit(target, piece, sink),
                 });
-                Ok(again)
+                return Ok(next);
             }
             Verdict::Local(Some(Reply { port, ref frame })) => {
-                self.output.deliver(port, frame, sink);
-                Ok(None)
+                self.output.deliver(port, frame, sink)
             }
-            Verdict::Local(None) => Ok(None),
+            Verdict::Local(None) => {}
             Verdict::Defer(wait, port, reason) if self.queues.has_room(wait, port) => {
                 if came == self.now && !matches!(wait, Wait::Gateway | Wait::Renewal) {
                     self.output.stats.count(Counter::Held);
                 }
-                self.queues.defer(Work { entry, bytes: bytes.to_vec(), came }, wait, port, reason);
-                Ok(None)
+                self.queues.defer(
+                    Work { entry: *entry, bytes: bytes.to_vec(), came },
+                    wait,
+                    port,
+                    reason,
+                );
             }
-            Verdict::Defer(Wait::Migration, ..) => Err(DropReason::HoldFull),
-            Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => Err(reason),
-            Verdict::Recirculate { entry, skip } => Ok(Some((entry, skip..length))),
+            Verdict::Defer(Wait::Migration, ..) => return Err(DropReason::HoldFull),
+            Verdict::Defer(_, _, reason) | Verdict::Drop(reason) => return Err(reason),
+            Verdict::Recirculate { entry: next, skip } => {
+                *entry = next;
+                return Ok(Next::Again(skip..length));
+            }
         }
+        Ok(Next::Done)
     }
 
+    #[inline]
     fn decapsulate(
         &mut self,
-        from: std::net::SocketAddr,
+        from: SocketAddr,
         datagram: &[u8],
         effects: &mut Vec<SideEffect>,
         sink: &mut dyn Sink,
@@ -275,19 +300,13 @@ impl Worker {
                 renewal::note_answer(&mut self.flows, index, answer, *now);
                 self.queues.retry_renewals(port);
             }
-            SideEffect::PolicyUsed(id) => {
-                let Some(tenant) = config.tenants.get_mut(&id) else { return };
-                let is_busy = tenant.activity.note_verdict(*now);
-                if is_busy && tenant.ports.len() > SMALL_TENANT_PORTS {
-                    output.want(id, Wanted::Policy, *now, sink);
-                }
-            }
+            SideEffect::PolicyUsed(id) => self.note_policy_use(id, sink),
             SideEffect::CutFlow(slot, side) => cut_flow(&mut self.flows, slot, side, *now),
             SideEffect::RemoveFlow(slot) => self.flows.remove(self.flows.at(slot)),
             SideEffect::ReportToVm(Reply { port, frame }) => output.deliver(port, &frame, sink),
             SideEffect::ReportOutside(header, frame) => {
                 if let Some(gateway) = self.gateways.choose(Expectation::None, *now) {
-                    output.tunnel(config, gateway, header, &frame, sink);
+                    output.tunnel(config, gateway, &header, &frame, sink);
                 }
             }
             SideEffect::CheckGateway => {
@@ -321,6 +340,7 @@ impl Worker {
     }
 
     /// Stores a packet's flow, and tells those who must know of a change to it.
+    #[inline]
     fn commit(
         &mut self,
         update: &FlowUpdate,
@@ -328,6 +348,9 @@ impl Worker {
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
         let (port, index, now) = (update.port, update.port_index, self.now);
+        if update.is_new() {
+            self.note_policy_use(port.tenant, sink);
+        }
         let changed = update.commit(packet, &mut self.flows, &mut self.ports, now)?;
         if is_first_fragment(packet) {
             update.remember_fragment(packet, &mut self.fragments, now);
@@ -391,27 +414,38 @@ impl Worker {
         }
     }
 
-    fn choose_gateway(&mut self, target: Target) -> Result<Target, DropReason> {
-        let Target::Gateway(header, expectation) = target else { return Ok(target) };
-        let gateway = self.gateways.choose(expectation, self.now).ok_or(DropReason::NoGateway)?;
-        Ok(Target::Host(gateway, header))
+    #[inline]
+    fn choose_gateway(&mut self, target: &mut Target) -> Result<(), DropReason> {
+        if let Target::Gateway(header, expectation) = *target {
+            let gateway = self.gateways.choose(expectation, self.now);
+            *target = Target::Host(gateway.ok_or(DropReason::NoGateway)?, header);
+        }
+        Ok(())
     }
 
-    /// Sends a finished frame. One for a port on this host has yet to pass that port's ingress.
-    fn emit(&mut self, target: Target, frame: &[u8], sink: &mut dyn Sink) -> Again {
-        match target {
+    /// Sends a finished frame out of the datapath.
+    #[inline]
+    fn emit(&mut self, target: &Target, frame: &[u8], sink: &mut dyn Sink) {
+        match *target {
             Target::Vm(port) => self.output.deliver(port, frame, sink),
-            Target::Host(to, header) if Some(to.id) == self.config.id() => {
-                return Some((Entry::Port { header, from: to.tunnel }, 0..frame.len()));
+            Target::Host(to, ref header) => {
+                self.output.tunnel(&self.config, to, header, frame, sink)
             }
-            Target::Host(to, header) => self.output.tunnel(&self.config, to, header, frame, sink),
             Target::Successor(to, port) => {
                 let message = Message::InFlightPacket(frame.to_vec());
                 self.output.state_message(&self.config, to, port, &message, sink);
             }
             Target::Gateway(..) => debug_assert!(false, "no gateway has been chosen"),
         }
-        None
+    }
+
+    /// A host that decides on many connections asks the relay to send it the tenant's edits first.
+    fn note_policy_use(&mut self, id: TenantId, sink: &mut dyn Sink) {
+        let Some(tenant) = self.config.tenants.get_mut(&id) else { return };
+        let is_busy = tenant.activity.note_verdict(self.now);
+        if is_busy && tenant.ports.len() > SMALL_TENANT_PORTS {
+            self.output.want(id, Wanted::Policy, self.now, sink);
+        }
     }
 
     fn enqueue(&mut self, entry: Entry, bytes: Vec<u8>) {
