@@ -6,6 +6,7 @@ mod conntrack;
 mod counters;
 mod drops;
 mod effects;
+mod fragments;
 pub mod gateway;
 mod host;
 mod io;

@@ -101,6 +101,11 @@ impl<K: Copy + Ord, C> Pending<K, C> {
         }
     }
 
+    /// When [`expire`](Self::expire) next has something to drop.
+    pub fn deadline(&self) -> Option<Millis> {
+        self.next_deadline
+    }
+
     /// What [`expire`](Self::expire) would count.
     pub fn overdue(&self, now: Millis) -> impl Iterator<Item = DropReason> {
         self.packets.iter().filter(move |packet| now >= packet.deadline).map(|it| it.reason)

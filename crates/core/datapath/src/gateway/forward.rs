@@ -1,6 +1,6 @@
 //! A packet's way through a gateway.
 
-use std::{net::SocketAddr, time::Duration};
+use std::time::Duration;
 
 use meshgate_model::{Binding, HostRef, Mac, ObjectRef, TenantId};
 use meshgate_wire::{
@@ -12,17 +12,11 @@ use meshgate_wire::{
 use super::{
     Gateway, GatewaySink,
     claims::{Claim, ClaimKind, Claims, Endpoint},
-    fragments::Datagram,
     identification::{self, Share},
+    queues::{Outbound, defer},
+    recovery::millis,
 };
-use crate::DropReason;
-
-/// Where a packet from a host came from.
-#[derive(Clone, Copy)]
-pub(super) struct Outbound {
-    pub header: Header,
-    pub from: SocketAddr,
-}
+use crate::{Counter, DropReason, fragments::Datagram, pending::Waiting};
 
 impl Gateway {
     pub(super) fn data(
@@ -58,10 +52,12 @@ impl Gateway {
             if self.config.secret(tenant)?.1 >= version {
                 return Err(reason);
             }
-            if self.early.push(tenant, origin, packet.bytes(), now)? {
+            let queue = &mut self.queues.outbound;
+            defer(queue, (tenant, origin), packet.bytes(), DropReason::NotOwner, now)?;
+            if queue.count(tenant) == 1 {
                 sink.want(Want { tenant, what: Wanted::Version(version) });
             }
-            self.stats.held += 1;
+            self.stats.count(Counter::Held);
             return Ok(());
         }
         self.track(&origin.header, claim?, packet, now)?;
@@ -96,13 +92,13 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         if self.config.is_public(packet.destination()) {
-            self.stats.hairpinned += 1;
+            self.stats.count(Counter::Hairpinned);
             return self.deliver(packet, now, sink);
         }
         if self.config.is_protected(packet.destination()) {
             return Err(DropReason::Protected);
         }
-        self.stats.outbound += 1;
+        self.stats.count(Counter::Outbound);
         sink.outside(packet);
         Ok(())
     }
@@ -144,7 +140,7 @@ impl Gateway {
             self.config.check_outside_source(packet.source())?;
         }
         self.deliver(packet, now, sink)?;
-        self.stats.inbound += 1;
+        self.stats.count(Counter::Inbound);
         Ok(())
     }
 
@@ -168,10 +164,10 @@ impl Gateway {
         self.config.hold_down.check(claim.address)?;
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.kind != ClaimKind::Floating {
-            let datagram = Datagram::of(packet);
-            self.fragments.remember(datagram, owner, now);
-            for ((), later) in self.fragments.early.take(datagram, |()| true) {
-                let result = self.send(owner, &later, sink);
+            let datagram = Datagram::of(&packet.meta());
+            self.fragments.insert(datagram, owner, millis(now));
+            for later in self.queues.fragments.take(|it| it.key == datagram) {
+                let result = self.send(owner, &later.bytes, sink);
                 self.count(result);
             }
         }
@@ -194,8 +190,10 @@ impl Gateway {
         let shared = self.config.claims.first_on(end.address);
         let shared = shared.filter(|(claim, _)| is_reply && claim.kind == ClaimKind::Range);
         let (_, neighbour) = shared.ok_or(DropReason::NoSuchAddress)?;
-        let held = self.early_replies.push(neighbour.tenant, end, packet.bytes(), now);
-        held.map(|_| self.stats.held += 1).map_err(|_| DropReason::NoSuchAddress)
+        let (queue, reason) = (&mut self.queues.replies, DropReason::NoSuchAddress);
+        defer(queue, (neighbour.tenant, end), packet.bytes(), reason, now).map_err(|_| reason)?;
+        self.stats.count(Counter::Held);
+        Ok(())
     }
 
     /// Delivers the replies that were waiting for the ranges which `tenant` now has.
@@ -204,8 +202,9 @@ impl Gateway {
             let is_range = |claim: &Claim| claim.kind == ClaimKind::Range;
             claims.owner(end).filter(|(claim, owner)| is_range(claim) && owner.tenant == tenant)
         };
-        let has_owner = |&end: &Endpoint| owner_of(&self.config.claims, end).is_some();
-        for (end, packet) in self.early_replies.take(tenant, has_owner) {
+        let has_owner = |end| owner_of(&self.config.claims, end).is_some();
+        let ready = self.queues.replies.take(|it| it.key == tenant && has_owner(it.context));
+        for Waiting { context: end, bytes: packet, .. } in ready {
             let owner = owner_of(&self.config.claims, end).ok_or(DropReason::NoSuchAddress);
             let result = owner.and_then(|(_, owner)| self.send(owner, &packet, sink));
             self.count(result);
@@ -218,15 +217,16 @@ impl Gateway {
         now: Duration,
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
-        let (address, datagram) = (packet.destination(), Datagram::of(packet));
+        let (address, datagram) = (packet.destination(), Datagram::of(&packet.meta()));
         let (claim, owner) =
             self.config.claims.first_on(address).ok_or(DropReason::NoSuchAddress)?;
         if claim.kind == ClaimKind::Floating {
             return self.send(owner, packet.bytes(), sink);
         }
-        let Some(owner) = self.fragments.owner(datagram, now) else {
-            self.fragments.early.push(datagram, (), packet.bytes(), now)?;
-            self.stats.held += 1;
+        let Some(owner) = self.fragments.get(datagram, millis(now)) else {
+            let queue = &mut self.queues.fragments;
+            defer(queue, (datagram, ()), packet.bytes(), DropReason::OrphanFragment, now)?;
+            self.stats.count(Counter::Held);
             return Ok(());
         };
         // The address may have changed hands since the first fragment.

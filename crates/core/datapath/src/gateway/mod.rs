@@ -9,14 +9,14 @@ mod config;
 mod coverage;
 mod fences;
 mod forward;
-mod fragments;
+
 mod health;
-mod hold;
 mod hold_down;
 mod identification;
 mod lease;
 mod nat_record;
 mod pools;
+mod queues;
 mod recovery;
 mod saved_record;
 mod stay;
@@ -31,7 +31,7 @@ use std::{
 
 pub use fences::FENCE_BYTES;
 use ipnet::IpNet;
-use meshgate_model::{HostId, TenantId, Trust, Version};
+use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
@@ -43,10 +43,18 @@ pub use saved_record::RECORD_BYTES;
 pub use self::health::{UplinkState, Withdrawal};
 use self::lease::{LEASE_MARK, Lease, Position};
 use self::{
-    claims::Endpoint, config::Config, coverage::Coverage, forward::Outbound, fragments::Fragments,
-    health::Health, hold::Hold, hold_down::HoldDown, nat_record::NatRecord,
+    config::Config,
+    coverage::Coverage,
+    health::Health,
+    hold_down::HoldDown,
+    nat_record::NatRecord,
+    queues::{Outbound, Queues},
 };
-use crate::{DropCounts, DropReason, PersistentMemory};
+use crate::{
+    Counter, DropReason, PersistentMemory, Stats,
+    fragments::{Datagram, FragmentTable},
+    pending::Waiting,
+};
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
@@ -65,7 +73,7 @@ pub trait GatewaySink {
 pub struct GatewaySettings {
     /// Its name in the fleet.
     pub name: String,
-    /// Random. It keeps outsiders from choosing where their fragments are filed.
+    /// Random, and different at each start.
     pub seed: u64,
     /// The underlay and the control plane, which tenants must not reach. The tunnel addresses in
     /// the gateway's config are protected even if they are not listed.
@@ -76,16 +84,16 @@ pub struct GatewaySettings {
     pub hold_down: Duration,
 }
 
-/// Counts since the start.
-#[derive(Default)]
-struct Stats {
-    drops: DropCounts,
-    inbound: u64,
-    outbound: u64,
-    hairpinned: u64,
-    probes_answered: u64,
-    held: u64,
-}
+const COUNTERS: &[Counter] = &[
+    Counter::Inbound,
+    Counter::Outbound,
+    Counter::Hairpinned,
+    Counter::ProbesAnswered,
+    Counter::Held,
+];
+
+/// The most fragmented datagrams that it remembers.
+const MAX_DATAGRAMS: usize = 8_192;
 
 /// One gateway's datapath. Every `now` is the time since some fixed moment.
 pub struct Gateway {
@@ -95,11 +103,10 @@ pub struct Gateway {
     /// For the packets that it sends to hosts.
     marks: u8,
     peers: Peers,
-    /// Packets from hosts that had a grant before this gateway did.
-    early: Hold<TenantId, Outbound>,
-    /// Replies to packets that left by a gateway which had their NAT range before this one did.
-    early_replies: Hold<TenantId, Endpoint>,
-    fragments: Fragments,
+    queues: Queues,
+    /// On a shared address only a datagram's first fragment says which VM it is for. All its fragments
+    /// must reach one gateway, which routers that hash on addresses ensure.
+    fragments: FragmentTable<Datagram, ObjectRef, MAX_DATAGRAMS>,
     record: NatRecord,
     /// When it was given its first frame. No earlier process was running by then.
     started_at: Option<u64>,
@@ -126,9 +133,8 @@ impl Gateway {
             health: Health::default(),
             marks: 0,
             peers,
-            early: Hold::default(),
-            early_replies: Hold::default(),
-            fragments: Fragments::new(settings.seed),
+            queues: Queues::default(),
+            fragments: FragmentTable::default(),
             record: NatRecord::new(settings.seed),
             started_at: None,
             downtime: settings.downtime,
@@ -155,16 +161,19 @@ impl Gateway {
     }
 
     /// Applies one tenant's step, which must build on the version held.
-    pub fn apply(&mut self, frame: &Update<'_>, now: Duration, sink: &mut impl GatewaySink) {
-        self.configure(frame, now);
+    pub fn apply(&mut self, update: &Update<'_>, now: Duration, sink: &mut impl GatewaySink) {
+        self.configure(update, now);
         self.expire(now);
-        let caught_up = |origin: &Outbound| origin.header.version <= frame.version;
-        for (origin, packet) in self.early.take(frame.tenant, caught_up) {
-            let packet = Ipv4::parse(&packet[..]).map_err(|_| DropReason::Malformed);
+        let caught_up = self
+            .queues
+            .outbound
+            .take(|it| it.key == update.tenant && it.context.header.version <= update.version);
+        for Waiting { context: origin, bytes, .. } in caught_up {
+            let packet = Ipv4::parse(&bytes[..]).map_err(|_| DropReason::Malformed);
             let result = packet.and_then(|packet| self.outbound(origin, packet, now, sink));
             self.count(result);
         }
-        self.release_replies(frame.tenant, sink);
+        self.release_replies(update.tenant, sink);
     }
 
     /// Says whether the config is proven to hold every release that this gateway has confirmed.
@@ -296,24 +305,14 @@ impl Gateway {
 
     fn expire(&mut self, now: Duration) {
         self.lease.expire(now);
-        for _ in 0..self.early.expire(now) {
-            self.stats.drops.count(DropReason::NotOwner);
-        }
-        for _ in 0..self.early_replies.expire(now) {
-            self.stats.drops.count(DropReason::NoSuchAddress);
-        }
-        for _ in 0..self.fragments.early.expire(now) {
-            self.stats.drops.count(DropReason::OrphanFragment);
-        }
+        self.queues.expire(now, &mut self.stats.drops);
     }
 
     /// When to call [`on_timer`](Self::on_timer). `None` while nothing waits.
     pub fn next_deadline(&self) -> Option<Duration> {
         [
             self.lease.deadline(),
-            self.early.deadline(),
-            self.early_replies.deadline(),
-            self.fragments.early.deadline(),
+            self.queues.deadline(),
             (self.config.gateways.len() > 1).then(|| self.health.next_probe()),
         ]
         .into_iter()
@@ -328,18 +327,7 @@ impl Gateway {
 
     /// Counters and sizes.
     pub fn counters(&self) -> Counters {
-        let Stats { ref drops, inbound, outbound, hairpinned, probes_answered, held } = self.stats;
-        let drops = drops.iter().map(|(reason, count)| (reason.name().into(), count)).collect();
-        let mut report = Counters { drops, ..Counters::default() };
-        report.counter("inbound", "Packets sent on from the outside to a host", inbound);
-        report.counter("outbound", "Packets sent on from a host to the outside", outbound);
-        report.counter(
-            "hairpinned",
-            "Packets from a VM to a public address of this cloud",
-            hairpinned,
-        );
-        report.counter("probes_answered", "Probes from hosts that were answered", probes_answered);
-        report.counter("held", "Packets that waited for config, a move or a first fragment", held);
+        let mut report = self.stats.report(COUNTERS);
         report.counter(
             "nat_record_overflows",
             "Flows that the record had no room for",
@@ -402,7 +390,7 @@ impl Gateway {
             ..Header::default()
         };
         sink.tunnel(from, &reply.seal(&secret, probe.sender, payload), payload);
-        self.stats.probes_answered += 1;
+        self.stats.count(Counter::ProbesAnswered);
         Ok(())
     }
 

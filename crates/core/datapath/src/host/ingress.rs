@@ -75,8 +75,10 @@ fn deliver(
     };
     match &view.ingress(peer, &packet.meta()) {
         Ok(plan) => {
-            if renewal::request(host, header, &plan.ct_state, || packet.transport(), effects) {
-                return Verdict::Defer(Wait::Renewal, port, DropReason::Unconfirmed);
+            let wait =
+                renewal::request(host, header, &plan.ct_state, || packet.transport(), effects);
+            if let Some(verdict) = wait {
+                return verdict;
             }
             let update = FlowUpdate {
                 port,

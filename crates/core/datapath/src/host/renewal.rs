@@ -3,31 +3,38 @@
 use meshgate_model::{HostRef, ObjectRef};
 use meshgate_wire::{packet::Transport, tunnel::Header};
 
-use super::{verdict::SideEffect, view::HostView};
+use super::{
+    queue::Wait,
+    verdict::{SideEffect, Verdict},
+    view::HostView,
+};
 use crate::{
+    DropReason,
     conntrack::{Flow, FlowTable, Found, Millis, NatKind, PortIndex, Renewal, Side},
     migration::Message,
     pipeline::CtState,
     recovery::Translation,
 };
 
-/// Asks for a renewal if this inbound packet makes one due. Returns whether the packet must wait for
-/// the answer.
+/// Asks for a renewal if this inbound packet makes one due. Returns a verdict if the packet must wait
+/// for the answer.
+#[inline]
 pub fn request(
     host: &HostView,
     header: &Header,
     ct_state: &CtState,
     transport: impl FnOnce() -> Transport,
     effects: &mut Vec<SideEffect>,
-) -> bool {
+) -> Option<Verdict> {
     let (flow, renewal) = match *ct_state {
         CtState::New(flow) if flow.nat == Some(NatKind::Forward) => (flow, Renewal::Due),
         CtState::Established(Found { flow, .. }) if flow.is_translated_datagram() => {
             let proto = flow.proto_after(Side::Peer, transport(), host.now);
             (Flow { proto, ..flow }, flow.renewal(proto, host.awake_since, host.now))
         }
-        _ => return false,
+        _ => return None,
     };
+    let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
     if renewal != Renewal::NotDue
         && let Some(translation) = Translation::of(&flow)
     {
@@ -35,12 +42,13 @@ pub fn request(
         let sender = host.config.fleet.gateways.get(&header.sender);
         let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
         let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
-        let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
+
         let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
         effects.extend(sender.into_iter().chain(usual).map(send));
     }
     // A floating IP gives a forgotten flow the same translation again.
-    renewal == Renewal::Overdue && flow.nat != Some(NatKind::Floating)
+    let must_wait = renewal == Renewal::Overdue && flow.nat != Some(NatKind::Floating);
+    must_wait.then_some(Verdict::Defer(Wait::Renewal, port, DropReason::Unconfirmed))
 }
 
 /// A gateway has acknowledged a renewal that was sent at that time.

@@ -1,22 +1,20 @@
-//! Later fragments have no ports, so they follow the verdict on their first. Nothing is reassembled.
+//! Later fragments have no ports, so they follow the verdict on their first.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    net::IpAddr,
-};
+use std::net::IpAddr;
 
 use meshgate_model::Id;
 use meshgate_wire::packet::PacketMeta;
 
-use crate::conntrack::{Millis, PortIndex, Side};
+use crate::{
+    conntrack::{Millis, PortIndex, Side},
+    fragments::{Datagram, FragmentTable},
+};
 
-/// The most datagrams remembered. One more replaces the oldest.
+/// The most datagrams that a host remembers.
 const MAX_DATAGRAMS: usize = 1_024;
 
-/// How long after its first fragment a datagram's others may come.
-const FRAGMENT_LIFE: Millis = 2_000;
-
-type Key = (PortIndex, bool, IpAddr, IpAddr, u8, u32);
+/// A local port, whether its VM sent the datagram, and the datagram.
+type Key = (PortIndex, bool, Datagram);
 
 /// What was decided for a first fragment.
 #[derive(Clone, Copy, Debug)]
@@ -24,14 +22,10 @@ pub struct First {
     pub peer: Id,
     /// The VM's address, after any translation.
     pub address: IpAddr,
-    at: Millis,
 }
 
 #[derive(Debug, Default)]
-pub struct Fragments {
-    firsts: BTreeMap<Key, First>,
-    order: VecDeque<Key>,
-}
+pub struct Fragments(FragmentTable<Key, First, MAX_DATAGRAMS>);
 
 impl Fragments {
     /// `packet` is not yet translated, and `address` is what the VM's address will become.
@@ -42,15 +36,7 @@ impl Fragments {
         (peer, address): (Id, IpAddr),
         now: Millis,
     ) {
-        let key = key(port_index, side, packet);
-        if self.firsts.insert(key, First { peer, address, at: now }).is_none() {
-            self.order.push_back(key);
-        }
-        if self.order.len() > MAX_DATAGRAMS
-            && let Some(oldest) = self.order.pop_front()
-        {
-            self.firsts.remove(&oldest);
-        }
+        self.0.insert(key(port_index, side, packet), First { peer, address }, now);
     }
 
     pub fn find(
@@ -60,18 +46,15 @@ impl Fragments {
         packet: &PacketMeta,
         now: Millis,
     ) -> Option<First> {
-        let first = self.firsts.get(&key(port_index, side, packet));
-        first.filter(|first| now <= first.at + FRAGMENT_LIFE).copied()
+        self.0.get(key(port_index, side, packet), now)
     }
 
-    /// Before an owner's number goes to another port.
+    /// Call it before a port's index goes to another port.
     pub fn forget(&mut self, port_index: PortIndex) {
-        self.firsts.retain(|key, _| key.0 != port_index);
-        self.order.retain(|key| key.0 != port_index);
+        self.0.retain(|key| key.0 != port_index);
     }
 }
 
 fn key(port_index: PortIndex, side: Side, packet: &PacketMeta) -> Key {
-    let PacketMeta { key, identification, .. } = *packet;
-    (port_index, side == Side::Vm, key.source, key.destination, key.protocol, identification)
+    (port_index, side == Side::Vm, Datagram::of(packet))
 }

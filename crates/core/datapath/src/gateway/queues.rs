@@ -1,0 +1,67 @@
+//! The packets that wait in a gateway, briefly, for something that is known to be on its way.
+
+use std::{net::SocketAddr, time::Duration};
+
+use meshgate_model::TenantId;
+use meshgate_wire::tunnel::Header;
+
+use super::{claims::Endpoint, recovery::millis};
+use crate::{
+    DropCounts, DropReason,
+    conntrack::Millis,
+    fragments::Datagram,
+    pending::{Limits, Pending, Waiting},
+};
+
+/// Under TCP's shortest retransmission timeout, after which a packet is of no more use.
+const MAX_WAIT: Millis = 180;
+
+/// For each of the queues.
+const LIMITS: Limits = Limits { bytes: 2 << 20, packets: 1_024, packets_per_key: 128 };
+
+/// Where a packet from a host came from.
+#[derive(Clone, Copy)]
+pub(super) struct Outbound {
+    pub header: Header,
+    pub from: SocketAddr,
+}
+
+#[derive(Default)]
+pub(super) struct Queues {
+    /// Packets from a host that was granted a SNAT range before this gateway heard of it.
+    pub outbound: Pending<TenantId, Outbound>,
+    /// Replies to packets that left by another gateway, which had heard of their SNAT range.
+    pub replies: Pending<TenantId, Endpoint>,
+    /// Fragments that overtook their first.
+    pub fragments: Pending<Datagram, ()>,
+}
+
+impl Queues {
+    pub fn expire(&mut self, now: Duration, drops: &mut DropCounts) {
+        self.outbound.expire(millis(now), drops);
+        self.replies.expire(millis(now), drops);
+        self.fragments.expire(millis(now), drops);
+    }
+
+    pub fn deadline(&self) -> Option<Duration> {
+        let deadlines =
+            [self.outbound.deadline(), self.replies.deadline(), self.fragments.deadline()];
+        deadlines.into_iter().flatten().min().map(Duration::from_millis)
+    }
+}
+
+/// Copies a packet into one of the queues. If its time runs out, it is dropped for `reason`.
+pub(super) fn defer<K: Copy + Ord, C>(
+    queue: &mut Pending<K, C>,
+    (key, context): (K, C),
+    packet: &[u8],
+    reason: DropReason,
+    now: Duration,
+) -> Result<(), DropReason> {
+    if !queue.has_room(key, LIMITS) {
+        return Err(DropReason::HoldFull);
+    }
+    let (bytes, deadline) = (packet.to_vec(), millis(now) + MAX_WAIT);
+    queue.push(Waiting { key, context, bytes, deadline, reason });
+    Ok(())
+}
