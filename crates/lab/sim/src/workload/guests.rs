@@ -393,7 +393,7 @@ impl Guests {
     }
 
     /// `known` is the binding in the answering host's config. If that is from before the VM's last
-    /// move, the host cannot tell later whether the VM booted before that move or after it.
+    /// move or a restore, the host cannot tell later whether the VM booted before that move or after it.
     pub fn take_lease(&mut self, vm: ObjectRef, known: Option<Binding>) {
         self.vms.entry(vm).and_modify(|vm| {
             let is_behind =

@@ -157,6 +157,8 @@ impl World {
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
             self.coverage.count("guest booted afresh");
             let held = self.checks.order.held(agent, vm.tenant);
+            let epoch = self.history.latest(vm.tenant).map(|state| state.version.epoch());
+            let held = held.filter(|held| Some(held.epoch()) == epoch);
             let port = held.and_then(|held| self.history.at(vm.tenant, held)?.port(vm.id));
             self.guests.take_lease(vm, port.and_then(|port| port.binding));
             return Ok(());
