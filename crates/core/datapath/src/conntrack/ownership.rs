@@ -38,7 +38,7 @@ pub struct Ownership {
     pub retiring: Option<Id>,
     /// The device that the guest has stayed on since these were known to be all its flows.
     pub device: Option<NonZeroU32>,
-    /// The successor has asked for the flows with a freeze, and so may have run the VM on them.
+    /// Since it stopped, some host has asked for the flows with a freeze, and so may have run the VM on them.
     pub is_frozen_by_pull: bool,
 }
 
@@ -53,7 +53,7 @@ impl Ownership {
         if self.holds != 0 && self.successor.is_some_and(is_erased) {
             self.state_loss.lose_state(true);
         }
-        self.is_frozen_by_pull &= self.successor == Some(later);
+        self.is_frozen_by_pull &= self.frozen_for().is_some();
         self.successor = Some(later);
     }
 

@@ -10,7 +10,9 @@ use super::{
     BindingStatus, Chunk, Pull, Switchover,
     source::{Answer, SLOW_RETRY, Source},
 };
-use crate::conntrack::{Flow, FlowTable, LossExtent, Millis, PortIndex, StateLoss, Superseded};
+use crate::conntrack::{
+    Flow, FlowTable, LossExtent, Millis, PortIndex, Rotation, StateLoss, Superseded,
+};
 
 /// When no chunk has come for this long, the port becomes active with what has been copied.
 const IMPORT_TIMEOUT: Millis = 500;
@@ -34,6 +36,8 @@ pub struct Import {
     generation: Option<u64>,
     /// One for each earlier binding, newest first.
     sources: Vec<Source>,
+    /// The generations of those that were prepared and never activated.
+    abandoned: Vec<u64>,
     began: Millis,
     last_chunk_at: Millis,
     next_round: u64,
@@ -86,6 +90,10 @@ impl Import {
             latest.resume(copy);
         }
         let mut import = Self::new(binding.host, Some(binding.generation), sources, nonce, now);
+        // A restore may have erased an activation.
+        let is_certain = |&it: &u64| Version(it).epoch() >= switchover.version.epoch();
+        let abandoned = switchover.port.detail.iter().flat_map(|detail| &detail.abandoned);
+        import.abandoned = abandoned.copied().filter(is_certain).collect();
         let mut bindings = switchover.previous().chain([binding]);
         if bindings.any(|it| it.generation == own.holds) {
             import.skip_superseded(BindingStatus::of(own));
@@ -110,6 +118,7 @@ impl Import {
             me,
             generation,
             sources,
+            abandoned: Vec::new(),
             began: now,
             last_chunk_at: now,
             next_round: nonce,
@@ -168,7 +177,7 @@ impl Import {
         let timeout = self.last_chunk_at + IMPORT_TIMEOUT;
         let is_urgent = self.generation.is_some() && now < timeout;
         let (mut pulls, mut due) = (Vec::new(), if is_urgent { timeout } else { now + SLOW_RETRY });
-        let relevant = self.relevant().len();
+        let relevant = self.relevant().len() + usize::from(self.awaits_old_host());
         for source in self.sources[..relevant].iter_mut().filter(|it| !it.has_answered()) {
             if now >= source.pull_at {
                 source.back_off(if is_urgent { URGENT_RETRY } else { SLOW_RETRY }, now);
@@ -213,12 +222,20 @@ impl Import {
             if let Some(status) = status {
                 self.skip_superseded(status);
             }
+            // An abandoned binding could only have run with the consent of the host before it.
+            while let Some((at, old)) = self.doubtful_loss()
+                && let Some(status) = old.status().filter(|status| status.never_stopped)
+                // Another rebooted host also answers for its earlier stays, but this one has not.
+                && (status.settled || self.sources[at].binding.host != self.me)
+            {
+                self.sources[at].answer = Answer::Nothing;
+            }
         }
     }
 
     pub fn outcome(&self, now: Millis) -> Outcome {
         let relevant = self.relevant();
-        let is_answered = relevant.iter().all(Source::has_answered);
+        let is_answered = relevant.iter().all(Source::has_answered) && !self.awaits_old_host();
         match relevant.last().and_then(Source::settled) {
             _ if self.generation.is_none() || self.lacks_consent() => Outcome::Waiting,
             Some(status) if is_answered => Outcome::Complete(status),
@@ -273,6 +290,20 @@ impl Import {
             let status = BindingStatus { settled: true, state_loss, ..BindingStatus::default() };
             source.answer = Answer::Flows(status);
         }
+    }
+
+    /// The last relevant source, if it is an abandoned binding whose host has lost its state, and the
+    /// source before it. A host that reboots reports such a loss even if the VM never came to it.
+    fn doubtful_loss(&self) -> Option<(usize, &Source)> {
+        let at = self.relevant().len().checked_sub(1)?;
+        let (source, old) = (&self.sources[at], self.sources.get(at + 1)?);
+        let StateLoss { tuples_unknown, rotation, .. } = source.settled()?.state_loss;
+        let is_abandoned = self.abandoned.contains(&source.binding.generation);
+        (is_abandoned && tuples_unknown && rotation == Rotation::NeedsSpare).then_some((at, old))
+    }
+
+    fn awaits_old_host(&self) -> bool {
+        self.doubtful_loss().is_some_and(|(_, old)| !old.has_answered())
     }
 
     /// The sources down to the first that is settled. Any older one has nothing to add.

@@ -237,12 +237,12 @@ impl Migration {
 
 /// The old host's side.
 impl Migration {
-    /// Stops the port on this host for good, in favour of the binding that has pulled in that round.
-    pub fn freeze(&mut self, successor: Binding, round: u64, cx: &mut Context) {
+    /// Stops the port on this host for good, in favour of the binding that has sent this pull.
+    pub fn freeze(&mut self, successor: Binding, pull: &Pull, cx: &mut Context) {
         cx.update_ownership(|ownership| {
             ownership.yield_to(successor);
-            if !ownership.is_frozen_by_pull {
-                (ownership.is_frozen_by_pull, self.frozen_in_round) = (true, Some(round));
+            if !ownership.is_frozen_by_pull && pull.generation == ownership.holds {
+                (ownership.is_frozen_by_pull, self.frozen_in_round) = (true, Some(pull.round));
             }
         });
     }

@@ -130,7 +130,7 @@ impl Lifecycle {
                 return;
             }
             self.note_epoch(version, cx);
-            self.migration.freeze(successor, pull.round, cx);
+            self.migration.freeze(successor, pull, cx);
             self.reconcile(cx);
         }
         self.migration.answer_pull(pull, cx);

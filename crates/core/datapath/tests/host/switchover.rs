@@ -331,6 +331,21 @@ fn a_rebooted_host_that_has_just_handed_a_vm_over_does_not_start_its_move_back()
 }
 
 #[test]
+fn a_third_host_takes_the_old_hosts_flows_only_if_the_rebooted_one_never_ran_the_vm() {
+    for has_run in [false, true] {
+        let (mut world, vm, all) = prepared();
+        if has_run {
+            resume(&mut world, vm, 1);
+        }
+        part_hosts(&mut world);
+        world.restart(1, Disk::Blank);
+        world.edit(|cloud| cloud.bind(vm, 2));
+        world.wait(100);
+        assert_eq!(world.works(&all[0]), !has_run);
+    }
+}
+
+#[test]
 fn an_old_host_that_forgets_that_it_stopped_is_stopped_again() {
     let (mut world, vm, all) = prepared();
     resume(&mut world, vm, 1);
