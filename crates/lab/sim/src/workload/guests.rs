@@ -259,8 +259,12 @@ impl Guests {
         let (vm, to) = (self.vms.get_mut(&id).filter(|vm| vm.is_running)?, pending(port, version)?);
         let host = Fleet::agent_at(to.host.tunnel);
         match (step, vm.migrated_to) {
-            // A guest that is booting has not just migrated.
-            (MigrationStep::Announce, _) if vm.needs_lease && vm.booted.is_some() => return None,
+            // A guest that has booted here has not just migrated.
+            (MigrationStep::Announce, _)
+                if vm.booted.is_some_and(|(_, it)| it == vm.generation) =>
+            {
+                return None;
+            }
             (MigrationStep::Noise, None) | (MigrationStep::Announce, Some(_)) => {
                 let device = vm.migrated_to.and_then(|_| vm.taps.send(host, true));
                 let frame = migration::frame(step, port.mac);
