@@ -119,9 +119,11 @@ Later sweeps found these, while the rules for reappearing guests came in.
 |---|---|---|
 | 3010638 | A recovery started over, and then waited for the guest to send. The outside's packets were dropped until it did. | It asks at once. |
 | 3016666 | A stale gateway still had a router's address as the VM's floating IP, and reported source NAT flows as that. The host cut them. | A flow whose port changes is never recorded as a floating IP's. |
-| 3025245, 3028072 | A move to a rebooted host was dropped for one to a third, which believed the rebooted host's loss. | It also asks the old host whether that move ever began. |
+| 3025245, 3028072, 3038859 | A move to a rebooted host was dropped for one to a third, which believed the rebooted host's loss. | It also asks the old host whether that move ever began. |
+| 2441800, 2446488, 2483283 | A router's gateway was removed and set again, and an old flow came back to life on the new spare range. After a reboot in an outage, no range was known to be free. | No flow may use a spare that no host has turned to. |
+| 2455613 | A host used the spare while an earlier one was silent. Two moves later that was forgotten, so the spare was never replaced. | The flows that have come are checked for it. |
 | 3014227 | A guest booted on a host whose config was from before a restore. | Excused: the restore may have erased a later move. |
-| 3011290, 3012000 | A guest that had just booted announced its earlier migration, which no real one does. | The model no longer does. |
+| 3011290, 3012000, 2485767 | A guest that had just booted announced its earlier migration, which no real one does. | The model no longer does. |
 | 3023976 | A gateway missed a change before all relays died, and rebooted. It [must stay out of service](../docs/agent.md#after-a-reboot). | Such a gateway only restarts. |
 
 ## Checks that had been loosened

@@ -1,6 +1,6 @@
 //! The end of an import: the flows go into the table, and the ownership record says what is missing.
 
-use meshgate_model::Binding;
+use meshgate_model::{Binding, Id};
 
 use super::{
     BindingStatus, Switchover,
@@ -9,6 +9,7 @@ use super::{
 use crate::{
     conntrack::{Flow, Ownership, Rotation, Side, Superseded},
     effects::{Context, Effect},
+    pipeline::SnatPool,
 };
 
 /// Runs once when the port becomes active (`is_first`). If an earlier host was silent then, it runs
@@ -52,7 +53,22 @@ pub fn install(import: &Import, outcome: Outcome, is_first: bool, cx: &mut Conte
     if lost > 0 {
         new.lose_imports();
     }
+    // An earlier host may have turned to the spare, and a later one have declared another loss.
+    let loss = &mut new.state_loss;
+    if loss.rotation == Rotation::Done
+        && cx.spare_range() == Some(loss.spare)
+        && has_flows_on(loss.spare, cx)
+    {
+        loss.rotation = Rotation::UsingSpare;
+    }
     cx.update_ownership(|old| *old = new);
+}
+
+fn has_flows_on(range: Id, cx: &Context) -> bool {
+    let mut ranges = cx.config.iter().flat_map(|port| &port.detail).flat_map(|it| &it.ranges);
+    let Some(range) = ranges.find(|it| it.id == range) else { return false };
+    let mut publics = cx.host.flows.of(cx.index, cx.host.now).filter_map(|flow| flow.public());
+    publics.any(|public| SnatPool::holds(range, public))
 }
 
 /// Ends the import of a move that was already prepared when this host rebooted.
@@ -132,8 +148,6 @@ fn merge_statuses(
 
 #[cfg(test)]
 mod tests {
-    use meshgate_model::Id;
-
     use super::*;
     use crate::{
         conntrack::{Rotation::*, StateLoss},

@@ -5,7 +5,7 @@
 
 use std::net::{IpAddr, SocketAddrV4};
 
-use meshgate_model::{Floating, Forward, Id, NatRange, Port, RangeState};
+use meshgate_model::{Floating, Forward, Id, NatRange, Port, RangeState, Version};
 use meshgate_wire::packet::{FlowKey, Transport, icmp, protocol};
 
 use super::{FollowUp, Rejection, View, conntrack::Packet};
@@ -155,7 +155,10 @@ pub fn router_of(view: &View, flow: &Flow) -> Option<Id> {
     let (kind, public, private) = (flow.nat?, flow.public()?, flow.sent_by(Side::Vm));
     let maps = |via: &Floating| via.public == *public.ip() && via.private == private.source;
     let router = match kind {
-        NatKind::Source => ranges(view).find(|range| SnatPool::holds(range, public))?.router,
+        NatKind::Source => {
+            let range = ranges(view).find(|range| SnatPool::holds(range, public))?;
+            Some(range.router).filter(|_| !is_unused_spare(view, range))?
+        }
         NatKind::Floating => floating_ips(view).find(|via| maps(via))?.router,
         NatKind::Forward => {
             let port = |forward| forwarded_port(forward, flow.sent_by(Side::Peer));
@@ -168,6 +171,15 @@ pub fn router_of(view: &View, flow: &Flow) -> Option<Id> {
     };
     let has_snat = view.tenant.outside_of(router)?;
     (has_snat || kind != NatKind::Source).then_some(router)
+}
+
+/// Whether a range is a spare that no host has turned to. A flow on one of its ports is left over
+/// from an earlier range, and must not come back to life there. But a restore can make a range that
+/// was in use a spare again.
+fn is_unused_spare(view: &View, range: &NatRange) -> bool {
+    range.state == RangeState::Spare
+        && range.id > view.pool.state_loss.spare
+        && Version(range.id.0).epoch() >= view.tenant.version.epoch()
 }
 
 /// The router of a public address that leads to this port.

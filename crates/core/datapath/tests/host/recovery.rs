@@ -491,6 +491,37 @@ fn a_spare_that_may_carry_connections_is_not_used_again() {
 }
 
 #[test]
+fn a_flow_of_a_range_that_is_gone_does_not_come_back_on_a_spare_with_the_same_ports() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| {
+        let ranges = &mut cloud.detail(vm).ranges;
+        (ranges[0].state, ranges[1].state) = (ranges[1].state, ranges[0].state);
+    });
+    assert!(world.is_dead(&connection));
+}
+
+#[test]
+fn a_spare_that_an_earlier_host_has_used_is_replaced_though_the_loss_was_not_real() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let spare = world.cloud.ranges(vm)[1].id;
+    world.store_down = true;
+    world.hosts[0].kill();
+    for host in [1, 2, 1] {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.wait(600);
+        world.connect(vm, SERVER, TCP);
+    }
+    world.restart(0, Disk::Kept);
+    world.wait(2_000);
+    world.store_down = false;
+    world.wait(3_000);
+    assert!(world.cloud.ranges(vm).iter().any(|range| range.id > spare));
+}
+
+#[test]
 fn a_port_made_after_the_gateways_started_is_wholly_on_their_record() {
     let mut world = World::new();
     let old = world.vm(0, "10.0.0.5");
