@@ -46,6 +46,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 
 **The lab**
 
+- [lab-split](lab-split.md): taking the lab out of the product; one test kit; which libraries.
 - [launcher](launcher.md): running 4,000 processes from one command.
 - [benchmark](benchmark.md): one plan and one coordinator, on many machines.
 - [time-to-effect](time-to-effect.md): making the headline harder to flatter, and calling a run invalid.
