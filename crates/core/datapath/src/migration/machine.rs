@@ -261,7 +261,7 @@ impl Migration {
             // A host that pre-copies after its own freeze has rebooted, and forgotten that the VM came.
             cx.emit(Effect::Send(host, Message::Moved { generation }));
         }
-        let chunks = if answers_for(pull.generation, cx) {
+        let chunks = if answers_for(pull, cx) {
             let cursor = Cursor { sync_epoch: self.sync_epoch, time: cx.host.now };
             let mut status = BindingStatus::of(cx.ownership());
             // The freeze that this very round has asked for does not count.
@@ -289,13 +289,15 @@ impl Migration {
 
 /// Whether the flows on this host are those of the binding with that generation.
 ///
-/// A host that has rebooted assumes that it held its newest binding. If that one was rolled back, no
-/// host may ever ask for it, and the loss would go unreported. So it answers for earlier ones too.
-fn answers_for(generation: u64, cx: &Context) -> bool {
+/// A host that has rebooted assumes that it held its newest binding. An asker may never ask for that
+/// one, because it was rolled back, or because this host answered before the reboot that it had not
+/// run. The loss would then go unreported. So a settled binding answers for earlier ones too.
+fn answers_for(pull: &Pull, cx: &Context) -> bool {
     let Ownership { holds, settled, .. } = *cx.ownership();
     let detail = cx.config.and_then(|port| port.detail.as_ref());
     let was_rolled_back = detail.is_some_and(|it| it.abandoned.contains(&holds));
-    holds == generation || holds > generation && settled && was_rolled_back
+    let is_skipped = was_rolled_back || pull.freeze.is_some();
+    holds == pull.generation || holds > pull.generation && settled && is_skipped
 }
 
 /// Whether one of the port's earlier bindings may have been on this host.

@@ -745,3 +745,24 @@ fn a_rebooted_host_does_not_deny_a_binding_because_a_later_one_was_rolled_back()
     world.wait(2_000);
     assert!(!world.client_speaks(&stream));
 }
+
+#[test]
+fn nor_because_it_had_said_before_the_reboot_that_a_later_one_never_ran() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    // The VM goes to host 1, back, and on to host 2. Neither of the first two hears of that in time.
+    for host in 0..3 {
+        world.cut(host, true);
+    }
+    for host in [1, 0, 2] {
+        world.edit(|cloud| cloud.bind(vm, host));
+    }
+    world.network = Box::new(|it| (usize::from(it.to != 1), false));
+    world.cut(2, false);
+    world.hosts[0].is_cut = false;
+    world.restart(0, Disk::Blank);
+    world.network = Box::new(|_| (1, false));
+    world.wait(1_000);
+    assert!(world.client_speaks(&stream));
+}
