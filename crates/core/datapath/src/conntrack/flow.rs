@@ -132,6 +132,11 @@ impl Flow {
         self.protocol() != protocol::TCP && self.is_translated()
     }
 
+    /// Whether the VM has opened such a flow, and nothing shows that the outside has seen it.
+    pub fn is_unanswered_datagram(&self) -> bool {
+        self.is_translated_datagram() && self.opener == Side::Vm && self.state() == State::HalfOpen
+    }
+
     pub fn state(&self) -> State {
         self.proto.state()
     }

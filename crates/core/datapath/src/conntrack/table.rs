@@ -243,6 +243,17 @@ impl FlowTable {
         self.insert(flow, &packed)
     }
 
+    /// Puts another host's block in place of an unanswered flow on its tuple. That flow may be from a
+    /// stale host, and the translation that was lost the only one that the outside has seen.
+    pub fn block_unanswered(&mut self, block: &Flow, now: Millis) {
+        let held = self.find(block.port_index, block.sent_by(Side::Vm), now);
+        if let Some(held) = held.filter(|held| held.flow.is_unanswered_datagram()) {
+            self.remove(held);
+            let has_room = self.import(block).is_ok();
+            debug_assert!(has_room, "the flow has just freed a slot");
+        }
+    }
+
     /// Undoes an import, unless a later connection has taken the tuple since.
     pub fn withdraw(&mut self, flow: &Flow) {
         let found = self.slot_of(Side::Vm, flow.pack().key(Side::Vm)).map(|slot| self.at(slot));

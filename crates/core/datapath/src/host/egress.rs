@@ -127,9 +127,9 @@ fn decide_ipv4(
         return services::dhcp(&view, id, link, &request).unwrap_or_else(Verdict::Drop);
     }
     let decision = view.egress(link, &packet.meta());
+    let may_be_superseded = |flow: &Flow| sender.local.may_be_superseded(flow, host.now);
     let rejection = match &decision {
-        // The guest may have been on another host, which gave the same tuple another translation.
-        Ok(plan) if sender.local.is_guest_unverified() && is_outbound_datagram(&plan.ct_state) => {
+        Ok(plan) if plan.ct_state.flow().is_some_and(may_be_superseded) => {
             Rejection { reason: DropReason::Unconfirmed, follow_up: FollowUp::Recover }
         }
         Ok(plan) => {
@@ -276,10 +276,6 @@ fn needs_successor(ct_state: &CtState, now: Millis) -> bool {
 
 fn hand_over(port: ObjectRef, successor: Binding) -> Verdict {
     Verdict::Forward(Action { flow: None, target: Target::Successor(successor.host, port) })
-}
-
-fn is_outbound_datagram(ct_state: &CtState) -> bool {
-    ct_state.flow().is_some_and(|flow| flow.is_translated_datagram() && flow.opener == Side::Vm)
 }
 
 /// The destination of a packet for a gateway, with what that needs for its record of the flow.

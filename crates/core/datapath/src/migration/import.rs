@@ -266,6 +266,11 @@ impl Import {
         apart.flat_map(Source::flows).chain(&self.post_freeze_updates)
     }
 
+    /// The tuples whose translations an earlier host has lost.
+    pub fn blocks(&self) -> impl Iterator<Item = &Flow> {
+        self.relevant().iter().flat_map(Source::flows).filter(|flow| flow.is_block())
+    }
+
     pub fn has_translated_flows(&self) -> bool {
         let flows = self.relevant().iter().flat_map(Source::flows);
         flows.chain(&self.post_freeze_updates).any(|flow| flow.nat.is_some())

@@ -61,6 +61,12 @@ pub fn install(import: &Import, outcome: Outcome, is_first: bool, cx: &mut Conte
     {
         loss.rotation = Rotation::UsingSpare;
     }
+    // While that is so, the table has no datagram flow that this host has opened since it took over.
+    if is_first || cx.ownership().state_loss.quarantines_datagrams(cx.host.now) {
+        for block in import.blocks() {
+            cx.host.flows.block_unanswered(block, cx.host.now);
+        }
+    }
     cx.update_ownership(|old| *old = new);
 }
 

@@ -23,7 +23,7 @@ use meshgate_wire::tunnel::End;
 pub use reboot::assume_lost;
 
 use crate::{
-    conntrack::{FlowTable, Millis, Ownership, PortIndex},
+    conntrack::{Flow, FlowTable, Millis, Ownership, PortIndex, Side},
     effects::{Context, Effect, HostParts},
     pipeline::{PortOrder, SnatPool},
 };
@@ -85,9 +85,16 @@ impl LocalPort {
         self.machine.recovery.awaits_guest()
     }
 
-    /// Whether its guest has appeared without a migration, and may have flows on another host.
-    pub fn is_guest_unverified(&self) -> bool {
-        self.machine.recovery.is_guest_unverified()
+    /// Whether another host may have given this flow's tuple another translation.
+    pub fn may_be_superseded(&self, flow: &Flow, now: Millis) -> bool {
+        // An unanswered flow may never have got past its host. Then a later host, whose flows are
+        // missing, was free to make another.
+        let is_unproven = || {
+            self.ownership().state_loss.quarantines_datagrams(now) && flow.is_unanswered_datagram()
+        };
+        flow.is_translated_datagram()
+            && flow.opener == Side::Vm
+            && (self.machine.recovery.is_guest_unverified() || is_unproven())
     }
 
     /// Whether a datagram that may belong to a lost flow should wait for the gateways' reports.

@@ -766,3 +766,32 @@ fn nor_because_it_had_said_before_the_reboot_that_a_later_one_never_ran() {
     world.wait(1_000);
     assert!(world.client_speaks(&stream));
 }
+
+#[test]
+fn a_translation_that_never_left_its_host_is_not_used_in_place_of_one_that_a_later_host_has_lost() {
+    for later_host in [None, Some(Disk::Empty)] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        world.network = Box::new(|it| (usize::from(it.from != 0), false));
+        world.send(vm, &request);
+        world.wait(500);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.wait(600);
+        let seen = world.send(vm, &request).unwrap().1;
+        world.send(Party::Outside, &seen.reply(Kind::Udp)).unwrap();
+        // The second host falls silent, or loses its table while it has yet to hear from the first.
+        world.ignore_queries();
+        match later_host {
+            Some(disk) => world.restart(1, disk),
+            None => world.hosts[1].kill(),
+        }
+        world.network = Box::new(|_| (1, false));
+        world.edit(|cloud| cloud.bind(vm, 2));
+        world.wait(600);
+        assert_eq!(world.send(vm, &request), None);
+        world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+        world.wait(2_000);
+        assert_eq!(world.send(vm, &request).unwrap().1, seen);
+    }
+}
