@@ -7,6 +7,7 @@ pub mod links;
 mod mapped;
 mod options;
 mod process;
+pub mod rarp;
 pub mod tun;
 pub mod udp;
 

@@ -33,8 +33,10 @@ pub struct Link {
 /// How many frames a device has carried since it was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FrameCounts {
-    /// With those that it dropped, as a TAP does while it is down.
+    /// What the kernel has taken from it.
     pub received: u64,
+    /// What it would have received, had a TAP been up or the kernel known the protocol.
+    pub dropped: u64,
     /// A TAP counts a frame once a program has read it.
     pub sent: u64,
 }
@@ -49,8 +51,10 @@ impl FrameCounts {
     fn parse(line: &str) -> Option<(String, Self)> {
         let (name, columns) = line.split_once(':')?;
         let column = |at| columns.split_whitespace().nth(at)?.parse::<u64>().ok();
-        let received = column(1)?.saturating_add(column(3)?);
-        Some((name.trim().to_owned(), Self { received, sent: column(9)? }))
+        Some((
+            name.trim().to_owned(),
+            Self { received: column(1)?, dropped: column(3)?, sent: column(9)? },
+        ))
     }
 }
 

@@ -6,8 +6,8 @@
 //! migration that brought its flows, is *unverified*. None of its datagrams is translated until a
 //! relay that is in touch with the store, or every gateway, has been heard from.
 //!
-//! A guest has just booted only if the agent has read every frame that its device ever carried, and
-//! the first was not that RARP.
+//! A guest has just booted only if the agent has watched its device since before the first frame, and
+//! that was not a RARP.
 
 use std::num::NonZeroU32;
 
@@ -22,7 +22,7 @@ const ANNOUNCEMENT_TIME: Millis = 1_500;
 pub struct Device {
     /// Differs from that of the port's earlier devices on this machine, as an interface index does.
     pub id: NonZeroU32,
-    /// The guest had sent nothing on it yet.
+    /// It has carried no RARP, and no agent has read a frame from it.
     pub is_unused: bool,
 }
 

@@ -4,6 +4,7 @@
 //! and lets go when the port leaves. A device is known by its open file from then on, so a name
 //! that is used again can never lead to the earlier port.
 
+mod history;
 mod search;
 mod writer;
 

@@ -18,11 +18,14 @@ use meshgate_sys::{
 };
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
+use super::history::History;
 use crate::args::TapSide;
 
 pub(super) struct Search {
     side: TapSide,
     namespaces: Option<PathBuf>,
+    /// Of the devices in the agent's own namespace.
+    history: History,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
@@ -32,13 +35,13 @@ type Found = Vec<(ObjectRef, File, Device)>;
 
 impl Search {
     pub fn new(side: TapSide, namespaces: Option<PathBuf>) -> Self {
-        Self { side, namespaces, last_problem: None }
+        Self { side, namespaces, history: History::start(), last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
     pub fn run(&mut self, wanted: &mut Wanted) -> Found {
         let mut found = Vec::new();
-        self.here(wanted, &mut found);
+        self.here(true, wanted, &mut found);
         if let Some(folder) = self.namespaces.clone().filter(|_| !wanted.is_empty()) {
             // A thread of its own, so that the agent's can never be left in a guest's namespace.
             thread::scope(|scope| {
@@ -56,12 +59,12 @@ impl Search {
         };
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
             if !wanted.is_empty() && enter(entry.path()).is_ok() {
-                self.here(wanted, found);
+                self.here(false, wanted, found);
             }
         }
     }
 
-    fn here(&mut self, wanted: &mut Wanted, found: &mut Found) {
+    fn here(&mut self, is_own_namespace: bool, wanted: &mut Wanted, found: &mut Found) {
         let mut attached = Vec::new();
         wanted.retain(|name, port| match self.attach(name) {
             Ok(file) => file.map(|file| attached.push((*port, file))).is_none(),
@@ -77,11 +80,14 @@ impl Search {
         let counts = FrameCounts::of_all_devices();
         for (port, (file, side)) in attached {
             let name = port.tap_name();
-            let is_unused = counts.get(&name).is_some_and(|counts| match side {
-                TapSide::Link => counts.received == 0,
+            let id = tun::index(&name).and_then(NonZeroU32::new).unwrap_or(NonZeroU32::MAX);
+            let is_unused = counts.get(&name).is_some_and(|&counts| match side {
+                TapSide::Link => {
+                    is_own_namespace && self.history.take_unused(id.get(), counts)
+                        || (counts.received, counts.dropped) == (0, 0)
+                }
                 TapSide::File => counts.sent == 0,
             });
-            let id = tun::index(&name).and_then(NonZeroU32::new).unwrap_or(NonZeroU32::MAX);
             found.push((port, file, Device { id, is_unused }));
         }
     }
