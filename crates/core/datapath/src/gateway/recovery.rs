@@ -135,6 +135,13 @@ impl Gateway {
                 let host = HostRef { id: header.sender, tunnel: from };
                 let binding = Binding { host, generation: query.generation };
                 self.config.learn(port, binding, header.version);
+                // A datagram that is waiting for its grant would open a flow that the answer lacks.
+                let is_datagram = |Outbound { header, .. }: &Outbound| {
+                    header.source.port == port.id && header.destination.private_source().is_some()
+                };
+                for _ in self.early.take(port.tenant, is_datagram) {
+                    self.stats.drops.count(DropReason::StaleBinding);
+                }
                 let known = self.config.port(port);
                 if known.is_none() && !self.record.has_room_for(port) {
                     return Err(DropReason::TableFull);

@@ -795,3 +795,18 @@ fn a_translation_that_never_left_its_host_is_not_used_in_place_of_one_that_a_lat
         assert_eq!(world.send(vm, &request).unwrap().1, seen);
     }
 }
+
+#[test]
+fn a_datagram_that_waits_at_a_gateway_does_not_outlive_its_hosts_query() {
+    let mut world = World::new();
+    world.vm(0, "10.0.0.6");
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    let vm = world.vm(0, "10.0.0.5");
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    assert_eq!(world.send(vm, &request), None);
+    // The host's new process numbers its packets far ahead, so the fence does not cover that one.
+    world.restart(0, Disk::Empty);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.publish();
+    assert_eq!(world.arrival(), None);
+}
