@@ -280,6 +280,9 @@ impl Lifecycle {
     fn deactivate(&mut self, cx: &mut Context) {
         let nonce = cx.host.nonces.draw();
         self.recovery.stop();
+        if cx.ownership().holds != 0 && cx.ownership().frozen_for().is_some() {
+            self.recovery.note_freeze();
+        }
         if !matches!(self.phase, Phase::Away(1..)) {
             self.phase = Phase::Away(cx.host.now);
         }

@@ -94,6 +94,11 @@ impl LossRecovery {
         self.attachment.migrated(now);
     }
 
+    /// See [`Attachment::may_have_left`].
+    pub fn note_freeze(&mut self) {
+        self.attachment.may_have_left();
+    }
+
     /// See [`Attachment::verify`].
     pub fn verify_guest(&mut self, up_to: Millis) -> bool {
         self.attachment.verify(up_to)

@@ -96,6 +96,13 @@ impl Attachment {
         is_news
     }
 
+    /// The guest may be running on another host. If it falls back to this device, no RARP says so.
+    pub fn may_have_left(&mut self) {
+        if matches!(self.guest, Guest::Silent | Guest::Booted) {
+            self.guest = Guest::Verified;
+        }
+    }
+
     pub fn unverified_since(&self) -> Option<Millis> {
         if let Guest::Unverified { since } = self.guest { Some(since) } else { None }
     }

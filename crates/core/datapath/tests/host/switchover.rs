@@ -364,3 +364,21 @@ fn an_old_host_that_has_forgotten_the_move_opens_no_translation_through_gateways
     world.cloud.runs_on.insert(vm, 0);
     assert!(!world.client_speaks(&stream));
 }
+
+#[test]
+fn a_guest_that_falls_back_has_not_just_booted_though_it_never_spoke_on_its_old_host() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.plug(vm, 1, true);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.wait(10);
+    resume(&mut world, vm, 1);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.hosts[1].kill();
+    roll_back(&mut world, vm);
+    world.wait(1_000);
+    for _ in 0..3 {
+        assert!(!world.client_speaks(&stream));
+        world.wait(200);
+    }
+}
