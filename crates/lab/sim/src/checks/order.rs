@@ -62,9 +62,12 @@ impl Order {
                 && !self.fleet.is_gateway(agent)
                 && history.at(tenant, version).is_some_and(|state| !state.is_placed_on(agent))
         };
-        let covers =
-            |all: &[_], other: &[_]| all.iter().all(|one| other.contains(one) || lingers(one));
-        let is_current = after.is_empty() || covers(before, &after) && covers(&after, before);
+        // A copy from before a power loss may be ahead of the log that the power loss left.
+        let keeps =
+            |old: &(TenantId, Version), new: &(TenantId, Version)| old.0 == new.0 && old.1 <= new.1;
+        let is_current = after.is_empty()
+            || before.iter().all(|old| lingers(old) || after.iter().any(|new| keeps(old, new)))
+                && after.iter().all(|new| lingers(new) || before.iter().any(|old| keeps(old, new)));
         let is_sound = *before == after || !is_disk_intact && is_current;
         require!(is_sound, "restart", "agent {agent} held {before:?} and came back with {after:?}");
         Ok(())
