@@ -13,6 +13,7 @@ use super::{
     Gateway, GatewaySink,
     claims::{Claim, ClaimKind, Endpoint},
     coverage::{Coverage, Origin},
+    forward::Outbound,
 };
 use crate::{
     DropReason,
