@@ -13,7 +13,6 @@ use super::{
     Gateway, GatewaySink,
     claims::{Claim, ClaimKind, Endpoint},
     coverage::{Coverage, Origin},
-    forward::Outbound,
 };
 use crate::{
     DropReason,
@@ -137,10 +136,11 @@ impl Gateway {
                 let binding = Binding { host, generation: query.generation };
                 self.config.learn(port, binding, header.version);
                 // A datagram that is waiting for its grant would open a flow that the answer lacks.
-                let is_datagram = |Outbound { header, .. }: &Outbound| {
-                    header.source.port == port.id && header.destination.private_source().is_some()
-                };
-                for _ in self.early.take(port.tenant, is_datagram) {
+                for _ in self.queues.outbound.take(|waiting| {
+                    let Header { tenant, source, destination, .. } = waiting.context.header;
+                    ObjectRef { tenant, id: source.port } == port
+                        && destination.private_source().is_some()
+                }) {
                     self.stats.drops.count(DropReason::StaleBinding);
                 }
                 let known = self.config.port(port);
