@@ -24,7 +24,17 @@ const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// Four times Corvale's fleet, so that hosts seldom share a slot.
 const PEER_SLOTS: usize = 16_384;
 
+/// When an agent last started on these folders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LastStart {
+    ThisBoot,
+    EarlierBoot,
+    /// They are new, or have been emptied, which can happen while the VMs run on.
+    Unknown,
+}
+
 pub struct Folders {
+    pub last_start: LastStart,
     data: PathBuf,
     guard: PathBuf,
     downtime: Duration,
@@ -42,10 +52,11 @@ impl Folders {
         let _locks = [lock(&data, "--dir")?, lock(&guard, "--runtime-dir")?];
         let config = make(config, "--config-dir")?;
         let last_start = fs::metadata(config.join("last.boot")).and_then(|note| note.modified());
-        let has_rebooted = note_boot(&config, &guard)?;
+        let boot = note_boot(&config, &guard)?;
+        let has_rebooted = boot == LastStart::EarlierBoot;
         let since_last_start = last_start.ok().and_then(|at| at.elapsed().ok());
         let downtime = downtime(has_rebooted, since_last_start, crate::clock::now());
-        Ok(Self { data, guard, downtime, _locks })
+        Ok(Self { last_start: boot, data, guard, downtime, _locks })
     }
 
     /// For how long no agent can have used these folders. Zero if that is not known.
@@ -119,15 +130,21 @@ pub fn boot_id() -> anyhow::Result<Vec<u8>> {
     fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))
 }
 
-/// Writes this boot's id in both folders. Returns whether they show an earlier boot and not this one.
-fn note_boot(config: &Path, guard: &Path) -> anyhow::Result<bool> {
+/// Writes this boot's id in both folders. Returns what they showed before.
+fn note_boot(config: &Path, guard: &Path) -> anyhow::Result<LastStart> {
     let (boot, notes) = (boot_id()?, [config, guard].map(|folder| folder.join("last.boot")));
     let noted = || notes.iter().filter_map(|note| fs::read(note).ok());
-    let has_rebooted = noted().any(|id| id.len() == boot.len()) && noted().all(|id| id != boot);
+    let last_start = if noted().any(|id| id == boot) {
+        LastStart::ThisBoot
+    } else if noted().any(|id| id.len() == boot.len()) {
+        LastStart::EarlierBoot
+    } else {
+        LastStart::Unknown
+    };
     for note in &notes {
         fs::write(note, &boot).with_context(|| cannot_write(note))?;
     }
-    Ok(has_rebooted)
+    Ok(last_start)
 }
 
 fn make(folder: &Path, flag: &str) -> anyhow::Result<PathBuf> {

@@ -1,6 +1,7 @@
 //! Which devices of this namespace have received a RARP, as QEMU sends for a guest that it resumes.
 
 use std::{
+    fs,
     io::{self, ErrorKind},
     mem::{self, MaybeUninit},
     os::fd::AsRawFd,
@@ -19,6 +20,21 @@ impl RarpWatch {
     pub fn open() -> io::Result<Self> {
         let protocol = Protocol::from(i32::from((libc::ETH_P_RARP as u16).to_be()));
         Socket::new(Domain::PACKET, Type::DGRAM.nonblocking(), Some(protocol)).map(Self)
+    }
+
+    /// The device of each socket that would get a RARP now, such as a capture's. `None` means all.
+    pub fn listeners() -> Vec<Option<String>> {
+        let Ok(table) = fs::read_to_string("/proc/thread-self/net/ptype") else {
+            return vec![None];
+        };
+        let parse = |line: &str| match Vec::from_iter(line.split_whitespace())[..] {
+            ["ALL" | "8035", device, function, ..] if !function.starts_with('[') => {
+                Some(Some(device.to_owned()))
+            }
+            ["ALL" | "8035", ..] => Some(None),
+            _ => None,
+        };
+        table.lines().filter_map(parse).collect()
     }
 
     /// The interface index of each RARP since the last call. `None` if some were lost, or there were

@@ -26,7 +26,10 @@ impl Vms {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let socket = VmSocket::open(args, folders, registry)?;
         Ok(Self {
-            taps: args.taps.map(|side| Taps::open(args, side, registry)).transpose()?,
+            taps: args
+                .taps
+                .map(|side| Taps::open(args, side, folders.last_start, registry))
+                .transpose()?,
             socket,
             captures: Captures::default(),
             not_attached: 0,

@@ -24,7 +24,7 @@ use mio::Registry;
 
 use self::{search::Search, writer::Writer};
 use super::{Losses, Source};
-use crate::{Args, args::TapSide, clock};
+use crate::{Args, args::TapSide, clock, folders::LastStart};
 
 /// The kernel tells of no device in another namespace, nor of a file that comes free. So while a
 /// port lacks its device the search is repeated, after a share of the time that it has lasted.
@@ -54,11 +54,16 @@ pub struct Taps {
 }
 
 impl Taps {
-    pub fn open(args: &Args, side: TapSide, registry: &Registry) -> anyhow::Result<Self> {
+    pub fn open(
+        args: &Args,
+        side: TapSide,
+        last_start: LastStart,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
         Ok(Self {
-            search: Search::new(side, args.tap_namespaces.clone()),
+            search: Search::new(side, args.tap_namespaces.clone(), last_start),
             registry: registry.try_clone()?,
             links,
             devices: BTreeMap::new(),

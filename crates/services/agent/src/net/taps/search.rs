@@ -19,7 +19,7 @@ use meshgate_sys::{
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::history::History;
-use crate::args::TapSide;
+use crate::{args::TapSide, folders::LastStart};
 
 pub(super) struct Search {
     side: TapSide,
@@ -34,8 +34,8 @@ type Wanted = BTreeMap<String, ObjectRef>;
 type Found = Vec<(ObjectRef, File, Device)>;
 
 impl Search {
-    pub fn new(side: TapSide, namespaces: Option<PathBuf>) -> Self {
-        Self { side, namespaces, history: History::start(), last_problem: None }
+    pub fn new(side: TapSide, namespaces: Option<PathBuf>, last_start: LastStart) -> Self {
+        Self { side, namespaces, history: History::start(last_start), last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
