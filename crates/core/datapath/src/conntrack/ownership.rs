@@ -100,7 +100,7 @@ pub struct Superseded {
     pub loss_extent: LossExtent,
 }
 
-/// How much of the covering host's doubt would remain if the covered binding could be asked.
+/// How much of this host's state loss came from the superseded binding, and so outlasts the import.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LossExtent {
     Nothing,

@@ -222,8 +222,9 @@ impl Import {
             if let Some(status) = status {
                 self.skip_superseded(status);
             }
-            // An abandoned binding could only have run with the consent of the host before it.
-            while let Some((at, old)) = self.doubtful_loss()
+            // The VM can have run under an abandoned binding only if the host before it was frozen.
+            // If that host never was, the loss that the abandoned binding reports is not real.
+            while let Some((at, old)) = self.unproven_loss()
                 && let Some(status) = old.status().filter(|status| status.never_stopped)
                 // Another rebooted host also answers for its earlier stays, but this one has not.
                 && (status.settled || self.sources[at].binding.host != self.me)
@@ -299,7 +300,7 @@ impl Import {
 
     /// The last relevant source, if it is an abandoned binding whose host has lost its state, and the
     /// source before it. A host that reboots reports such a loss even if the VM never came to it.
-    fn doubtful_loss(&self) -> Option<(usize, &Source)> {
+    fn unproven_loss(&self) -> Option<(usize, &Source)> {
         let at = self.relevant().len().checked_sub(1)?;
         let (source, old) = (&self.sources[at], self.sources.get(at + 1)?);
         let StateLoss { tuples_unknown, rotation, .. } = source.settled()?.state_loss;
@@ -308,7 +309,7 @@ impl Import {
     }
 
     fn awaits_old_host(&self) -> bool {
-        self.doubtful_loss().is_some_and(|(_, old)| !old.has_answered())
+        self.unproven_loss().is_some_and(|(_, old)| !old.has_answered())
     }
 
     /// The sources down to the first that is settled. Any older one has nothing to add.

@@ -12,7 +12,7 @@ use crate::{
     pipeline::SnatPool,
 };
 
-/// Runs once when the port becomes active (`is_first`). If an earlier host was silent then, it runs
+/// Runs once when the waiting port becomes active (`is_first`). If an earlier host was silent then, it runs
 /// again when that host has answered or is given up.
 ///
 /// The new record is written last. After a kill before that, the host pulls everything again.

@@ -52,7 +52,7 @@ pub struct Migration {
     frozen_in_round: Option<u64>,
 }
 
-/// What the port's life cycle may ask.
+/// What the port's life cycle (`ports/lifecycle.rs`) may ask.
 impl Migration {
     pub fn new(sync_epoch: u64) -> Self {
         Self {
@@ -175,8 +175,11 @@ impl Migration {
         // The VM may have run here before a reboot. Then the earlier hosts' flows are out of date.
         let has_rebooted = import.generation() == Some(cx.ownership().unknown_move);
         let step = match (outcome, import.is_first_to_freeze()) {
+            // The old host is silent. The port goes active without its flows, and the pulls go on.
             (Outcome::Overdue, None) if has_rebooted => ImportStep::StateLost,
+            // Its flows may yet prove usable, so they are worth waiting for.
             (Outcome::Waiting, None | Some(true)) if has_rebooted => ImportStep::Nothing,
+            // Its answer has settled whether they are.
             _ if has_rebooted => {
                 self.sync_epoch = cx.host.nonces.draw();
                 install_after_reboot(import, cx);

@@ -1,7 +1,7 @@
 //! State messages: the payload of a [`Kind::State`](meshgate_wire::tunnel::Kind::State) packet.
 //!
 //! The tunnel header authenticates one and names its port. Hosts share no clock, so times travel
-//! as ages.
+//! as ages. `Behind` and the messages from `Query` on are no part of a migration.
 
 use std::ops::Range;
 
@@ -51,7 +51,7 @@ pub struct Pull {
     pub asker: HostRef,
     /// Of the binding whose flows it wants.
     pub generation: u64,
-    /// The asker's own generation, once it is active. The port is frozen before the answer.
+    /// In a final copy, the asker's own generation. The port is frozen before the answer.
     pub freeze: Option<u64>,
     pub round: u64,
     /// When the round that the asker last completed began.
@@ -62,7 +62,8 @@ pub struct Pull {
 /// A reading of the old host's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    /// Changes whenever that host restarts or takes in flows, after which it must send them all.
+    /// A random number, unrelated to the store's epoch. It changes whenever that host restarts or
+    /// takes in flows, after which it must send them all.
     pub sync_epoch: u64,
     pub time: Millis,
 }
@@ -95,8 +96,8 @@ pub struct BindingStatus {
     pub superseded: Option<Superseded>,
     pub translated: bool,
     pub state_loss: StateLoss,
-    /// The host is sure that it has not been frozen for any later binding. In the answer to a pull
-    /// with a freeze: that no earlier round has asked for the flows with one.
+    /// The host is sure that nobody had frozen it before this round, so no other host can have run
+    /// the VM on its flows. An asker that has rebooted learns from this that it has lost nothing.
     pub never_stopped: bool,
 }
 

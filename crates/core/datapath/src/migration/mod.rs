@@ -8,9 +8,24 @@
 //!
 //! - A **binding** places a port on one host. Its **generation** rises with every move. The config
 //!   has the current binding, the earlier ones, and a *prepared* one while a live migration runs.
-//! - To **freeze** a port is to record on its old host that a later binding exists. That record
-//!   ([`Ownership`](crate::conntrack::Ownership)) survives restarts, and stops the port for good.
+//! - Nova **activates** the prepared binding in the store, after the guest has resumed. A port is
+//!   **active** on the host that forwards its packets, which is usually earlier. In between, the move
+//!   is **unrecorded** ([`switchover`]).
+//! - To **freeze** a port is to record on its old host that a later binding exists. That host learns
+//!   it from a final pull or from its config, whichever is first. It never serves that binding again.
 //! - A host is **settled** once no earlier host has flows to add to its own.
+//!
+//! Each host keeps one [`Ownership`](crate::conntrack::Ownership) record per port, which survives a
+//! restart. The old host has no state machine, only that record. These parts of it decide a move:
+//!
+//! | part | meaning |
+//! |---|---|
+//! | `holds` | the generation whose flows are in this host's table, or zero |
+//! | `successor` | the later binding on another host: this is the freeze |
+//! | `floor` | on the new host, the prepared generation, once the guest has sent a frame here |
+//! | `fence()` | the highest of those three. No binding below it may be active here |
+//! | `unknown_move` | the generation of a move that was prepared when this host rebooted |
+//! | `state_loss` | whether flows may be missing, and so which SNAT ranges are safe |
 //!
 //! # An ordinary move
 //!
@@ -27,27 +42,67 @@
 //!    |<------------- Done --------------------|
 //!    |-------------- InFlightPacket --------->|  for 1 s: frames that the VM sent before it
 //!    |-------------- PostFreezeUpdate ------->|  left, and flows that such frames changed
+//!    |<------------- Moved -------------------|  every second while the move is unrecorded,
+//!    |                                        |  to the gateways too
 //!  flows released                             |
 //! ```
 //!
-//! The new host pulls and the old one only answers. So the old one keeps no state about a transfer,
+//! The new host pulls and the old one only answers. So the old one does not track what it has sent,
 //! and any message may be lost, repeated or overtaken. Flows are named by their *slots* in the old
 //! host's table. A *round* covers every slot once, and sends in full only what has changed since the
 //! round before.
 //!
+//! The old host releases the flows once it has `Done`, the store has recorded the move, and that
+//! second is over. Without `Done` it keeps them for 10 minutes (`ports/retention.rs`).
+//!
 //! # The new host's states ([`Stage`])
 //!
 //! ```text
-//!          move prepared            port bound here
-//!   Idle ---------------> PreCopy ------------------> FinalCopy --.  Overdue: no answer for 500 ms.
-//!   ^ |                                                ^  |  ^    |  The port goes active on what has
-//!   | '------- port bound here, with no warning -------'  |  '----'  come, and the pulls go on.
-//!   '---- Complete, or Lost: no more flows will come -----'
+//!          move prepared             activation, or the guest's frame
+//!   Idle ---------------> PreCopy ------------------------------------> FinalCopy
+//!   ^ |                                                                  ^  |
+//!   | '-------------- bound here, with no move prepared -----------------'  |
+//!   '------------- Complete, or Lost: no more flows will come --------------'
 //! ```
 //!
 //! Any state returns to Idle if the port is bound elsewhere, or the store is restored from a backup.
-//! A port that goes active with flows missing records a [`StateLoss`](crate::conntrack::StateLoss),
-//! so that it never gives a forgotten connection a second translation.
+//! `ports/lifecycle.rs` makes all these calls, and decides whether the port is active:
+//!
+//! | the old host | the store has activated the binding | the move is unrecorded |
+//! |---|---|---|
+//! | has answered | active | active |
+//! | is silent | active after 500 ms (*overdue*), on what has come; the pulls go on for 5 minutes | the port waits, with no time limit |
+//!
+//! # Why only one host allocates SNAT ports
+//!
+//! The ranges belong to the port, so both hosts have the same ones in their config.
+//!
+//! - The old host records the freeze before it answers, and allocates nothing once frozen. A frame
+//!   that needs a new translation goes to the new host as an `InFlightPacket`.
+//! - A silent old host may be alive and still allocating. So a port that goes active with flows
+//!   missing records a [`StateLoss`](crate::conntrack::StateLoss), and keeps off its active ranges. It
+//!   takes the spare range if the gateways are sure that it is unused, and otherwise waits for the
+//!   store to grant a new spare. It translates no unknown datagram until it has asked the gateways for
+//!   the old translations ([`recovery`](crate::recovery)).
+//!
+//! # Rollback
+//!
+//! If the prepared binding is deleted, the store lists it as *abandoned*, and binds the port to the
+//! old host again under a still higher generation. So a rollback is one more move, and undoes no freeze.
+//!
+//! - If the old host was never frozen, the VM cannot have run elsewhere, and it goes on at once.
+//! - If it was, it now does a final copy from the other host, for the connections opened there.
+//!
+//! # Restarts and reboots
+//!
+//! | what happens in the middle of a move | result |
+//! |---|---|
+//! | The old host's agent restarts. | The flows and the freeze are kept. The next round sends every flow again. |
+//! | The new host's agent restarts. | Its progress was only in memory, so it pulls everything again. |
+//! | The old host reboots. | It answers that it has lost state, and the new host inherits that loss. |
+//! | The new host reboots. | It assumes that the VM had come and its flows are lost, unless the old host answers that it was never frozen. |
+//!
+//! `docs/datapath.md` lists the rarer cases, under "Live migration".
 //!
 //! # Invariants
 //!
@@ -56,16 +111,16 @@
 //! 1. The old host records the freeze before it answers a final pull ([`Migration::answer_pull`]).
 //! 2. A frozen port is never active, and only a host that the port is bound to sends final pulls
 //!    (`ports/lifecycle.rs`).
-//! 3. A pre-copy is never installed. Without the store's activation, a final copy is installed only
-//!    after the old host has answered it ([`install`]).
+//! 3. A pre-copy may fill the flow table, but never makes the port active. Without the store's
+//!    activation, a final copy does so only after the old host has answered it ([`install`]).
 //! 4. A chunk fits in one datagram ([`export`]).
 //!
 //! # The files, in reading order
 //!
 //! | file | what it has |
 //! |---|---|
-//! | [`message`] | the messages above |
-//! | [`machine`] | the state machine, for both sides |
+//! | [`message`] | the messages above, and the others that agents send each other |
+//! | [`machine`] | the new host's state machine, and the old host's freeze |
 //! | [`export`] | the old host's answer to a pull |
 //! | [`import`] | whom the new host asks, and when it has heard enough |
 //! | [`source`] | its copy of one earlier host's flows |

@@ -32,6 +32,7 @@ pub enum Answer {
     Flows(BindingStatus),
 }
 
+/// One earlier binding, as the new host sees it. The old host's own side is in `export.rs`.
 #[derive(Debug)]
 pub struct Source {
     pub binding: Binding,
