@@ -42,3 +42,31 @@ for rate in 20000 50000; do for round in 1 2 3; do
     benchmarks/figures /tmp/$rate-$round/report.json
 done; done
 ```
+
+On a 32-vCPU EPYC that ran nothing else, alternately with 7449871, which has the fixes for real software and
+the protobuf encoding. 4,000 hosts; each commit's three rounds are in order.
+
+| connections/s | commit | verdict | effect p50 / p99, ms | by probes alone, p99 | first try | set-up p99, ms | CPU per connection, µs |
+|---|---|---|---|---|---|---|---|
+| 20,000 | 8887bd3 | invalid | 321 / 4,512 | 4,294 | 98.57% | 3,867 | 1,017 |
+| | | passed | 4.9 / 148 | 113 | 99.999% | 23 | 971 |
+| | | passed | 5.0 / 123 | 98 | 100% | 24 | 967 |
+| | 7449871 | invalid | 55 / 1,226 | 1,171 | 99.51% | 1,212 | 1,058 |
+| | | passed | 5.5 / 194 | 162 | 99.997% | 74 | 1,017 |
+| | | passed | 4.5 / 115 | 89 | 99.999% | 15 | 948 |
+| 50,000 | 8887bd3 | invalid | 717 / 2,889 | 2,789 | 81.6% | 2,032 | 479 |
+| | | failed | 372 / 4,351 | 3,887 | 92.6% | 1,638 | 497 |
+| | | failed | 243 / 1,347 | 1,251 | 95.9% | 623 | 492 |
+| | 7449871 | invalid | 747 / 3,903 | 4,142 | 76.6% | 2,425 | 480 |
+| | | failed | 333 / 1,801 | 1,733 | 93.3% | 786 | 502 |
+| | | failed | 267 / 1,994 | 1,841 | 95.6% | 705 | 499 |
+
+- In the first round the hypervisor withheld two to three cores on average, and the generator ran 0.8 to 3.8 s
+  late. The benchmark called all four of those runs invalid, as it should.
+- **This machine cannot carry 50,000 connections per second.** Every valid run at that rate had broken connections
+  (1 to 1,098) and failed. None had a leak, a wrong verdict or a mistranslation.
+- At 20,000 per second the tail is rules and routes (p99 of rules 176 to 232 ms), which wait for the last quiet
+  host, and boots in the storm (138 to 204 ms). A move's median is 4 ms.
+- CPU per connection halves from the lower rate to the higher, so about 19 cores are busy even at 20,000 per second.
+
+On 64 machines at 250,000 per second, one run of three passed, with a p99 of 104 ms: see [many-machines](many-machines.md).

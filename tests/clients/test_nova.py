@@ -173,6 +173,7 @@ def test_boot_live_migration_and_delete(cluster, demo, nova):
     unbind = {"device_id": "", "device_owner": "", "binding:host_id": None, "binding:profile": {}}
     shown = service("PUT", path, {"port": unbind})["port"]
     assert (shown["status"], shown["binding:vif_type"]) == ("DOWN", "unbound")
+    assert nova.discarded == []
 
     # A user deletes a port that a VM has.
     service("PUT", path, {"port": binding})
