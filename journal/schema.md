@@ -16,7 +16,7 @@ Only the last was built; the others were weighed by reading what they need.
 | Keep postcard, with a frozen copy of each type for every release | The copies never go away, and an old reader still cannot read a new record. |
 | `.proto` files and prost's generated types | The model uses ids, addresses and small vectors as types. Each would need a generated twin and two conversions, in two more files per resource. prost also drops the fields that it does not know. |
 | CBOR or JSON with field names | Several times the size, for objects that go to 4,000 hosts. |
-| **Derive the protobuf wire format on our own types** | About 900 lines to own, tests aside. |
+| **Derive the protobuf wire format on our own types** | About 1,000 lines to own, tests aside. |
 
 The bytes are ordinary protobuf. One test compares them with prost's, and another has `protoc` read a record by
 [the published schema](../docs/schema.proto), which is generated from the Rust types.
