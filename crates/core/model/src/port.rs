@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
-use serde::{Deserialize, Serialize};
+
 use smallvec::SmallVec;
 
 use crate::{HostId, Id, Mac, ObjectRef, Version};
@@ -91,9 +91,7 @@ pub struct AddressPair {
 }
 
 /// A host with its address. Bindings carry both, so that no host needs a list of all hosts.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
 pub struct HostRef {
     /// Never reused, although the address may be.
     pub id: HostId,
@@ -102,7 +100,7 @@ pub struct HostRef {
 }
 
 /// One placement of a port.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Binding {
     /// Where.
     pub host: HostRef,

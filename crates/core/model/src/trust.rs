@@ -1,12 +1,12 @@
 //! How far an agent can rely on its config after a reboot.
 
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 
 /// Whether an agent's config is known to be no older than any that it has held before.
 ///
 /// A reboot loses the proof of that. Until it is back, the config may be from a relay that is
 /// behind, or from a disk that was rolled back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
 pub enum Trust {
     /// It has no config.
     #[default]

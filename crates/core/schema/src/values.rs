@@ -1,6 +1,11 @@
 //! Numbers, text, bytes, addresses and tuples as the values of fields.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4},
+    num::NonZeroU32,
+    ops::Range,
+    time::Duration,
+};
 
 use ipnet::{IpNet, Ipv4Net};
 use uuid::Uuid;
@@ -110,6 +115,41 @@ fixed!(Ipv4Net, "IP, length", |net| [&net.addr().octets()[..], &[net.prefix_len(
 fixed!(SocketAddr, "IP, port", |at| [&octets(at.ip())[..], &at.port().to_be_bytes()], |bytes| {
     let (bytes, &port) = bytes.split_last_chunk()?;
     Some(Self::new(address(bytes)?, u16::from_be_bytes(port)))
+});
+
+fixed!(SocketAddrV4, "IP, port", |at| [&at.ip().octets()[..], &at.port().to_be_bytes()], |bytes| {
+    let (bytes, &port) = bytes.split_last_chunk()?;
+    Some(Self::new(<[u8; 4]>::try_from(bytes).ok()?.into(), u16::from_be_bytes(port)))
+});
+fixed!(u128, "16, big-endian", |number| [&number.to_be_bytes()[..]], |bytes| {
+    bytes.try_into().ok().map(Self::from_be_bytes)
+});
+
+/// A required value that is written as one of another type.
+macro_rules! written_as {
+    ($type:ty, $other:ty, $to:expr, $from:expr) => {
+        impl Value<'_> for $type {
+            fn put(&self, number: u32, out: &mut Vec<u8>) {
+                <$other>::put(&$to(self), number, out);
+            }
+
+            fn take(raw: Raw<'_>) -> Result<Self, Error> {
+                $from(<$other>::take(raw)?).ok_or(Error::Damaged)
+            }
+
+            fn describe(proto: &mut Proto) -> String {
+                <$other>::describe(proto)
+            }
+        }
+    };
+}
+written_as!(NonZeroU32, u32, |it: &Self| it.get(), Self::new);
+written_as!(Range<u32>, (u32, u32), |it: &Self| (it.start, it.end), |(start, end)| Some(
+    start..end
+));
+// Seconds and nanoseconds, as in protobuf's own type.
+written_as!(Duration, (u64, u32), |it: &Self| (it.as_secs(), it.subsec_nanos()), |(s, ns)| {
+    (ns < 1_000_000_000).then(|| Self::new(s, ns))
 });
 
 fn put_parts(number: u32, parts: &[&[u8]], out: &mut Vec<u8>) {

@@ -3,8 +3,8 @@
 use std::{cmp::Ordering, net::SocketAddrV4};
 
 use meshgate_model::{Direction, Id, Version};
+use meshgate_schema::Schema;
 use meshgate_wire::packet::{FlowKey, Tcp, TcpFlags, Transport, protocol};
-use serde::{Deserialize, Serialize};
 
 use super::{Millis, PortIndex, ProtoState, Side, State, proto_state::flag, record::TIME_BITS};
 use crate::{tables::Service, timeouts};
@@ -39,7 +39,7 @@ pub struct Flow {
 }
 
 /// The piece of config that a translation relies on. It ends when that is taken away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum NatKind {
     /// SNAT to a port from one of the VM's ranges.
     Source = 1,

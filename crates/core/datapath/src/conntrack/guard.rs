@@ -11,6 +11,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use meshgate_model::ObjectRef;
+use meshgate_schema::Message;
 
 use super::{Millis, Ownership};
 use crate::{PersistentMemory, slab::Slot};
@@ -33,12 +34,13 @@ const REMOVED_PORTS_AT: usize = 8;
 const REMOVED_PORTS: usize = 60;
 const HEADER_WORDS: usize = REMOVED_PORTS_AT + 2 * REMOVED_PORTS;
 
-/// Each port takes a block: a selector, and two copies to write in turn.
-const BLOCK_WORDS: usize = 40;
-const COPY_WORDS: usize = 19;
+/// Each port takes a block: a selector, and two copies of its [`Ownership`] to write in turn. A copy
+/// is one byte of length and then the encoded record, which has room to grow.
+const BLOCK_WORDS: usize = 64;
+const COPY_WORDS: usize = 31;
 
 /// The header and the ports take this part of the file, and tombstones the rest.
-const HEAD_SHARE: usize = 17;
+const HEAD_SHARE: usize = 9;
 
 /// A flow's owner and tuple. The second word is never zero.
 pub(super) type Tombstone = [u64; 2];
@@ -173,8 +175,12 @@ impl RollbackGuard {
 
     pub fn write(&self, port_index: PortIndex, ownership: &Ownership) {
         let mut bytes = [0; COPY_WORDS * 8];
-        // The largest ownership record fits; a test says so.
-        let _ = postcard::to_slice(ownership, &mut bytes);
+        let encoded = ownership.encode();
+        debug_assert!(encoded.len() < bytes.len(), "the record has outgrown its block");
+        for (byte, value) in bytes.iter_mut().zip([encoded.len() as u8].into_iter().chain(encoded))
+        {
+            *byte = value;
+        }
         let copy = if self.get(block(port_index)) == 1 { 2 } else { 1 };
         for (at, word) in (copy_at(port_index, copy)..).zip(bytes.as_chunks().0) {
             self.set(at, u64::from_le_bytes(*word));
@@ -203,7 +209,8 @@ impl RollbackGuard {
         let copy = Some(self.get(block(port_index))).filter(|copy| matches!(copy, 1 | 2))?;
         let words: [_; COPY_WORDS] =
             std::array::from_fn(|index| self.get(copy_at(port_index, copy) + index).to_le_bytes());
-        postcard::from_bytes(words.as_flattened()).ok()
+        let (&length, rest) = words.as_flattened().split_first()?;
+        Ownership::decode(rest.get(..length.into())?).ok()
     }
 
     fn tombstone_at(&self, slot: Slot) -> usize {
@@ -307,6 +314,6 @@ mod tests {
         guard.set_digest(16);
         let digest =
             words.iter().fold(0u64, |sum, word| sum.wrapping_mul(257).wrapping_add(load(word)));
-        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "3521f567b02871b4"));
+        assert_eq!((FORMAT as u8, format!("{digest:x}").as_str()), (2, "ade5aeb9f0341ce8"));
     }
 }

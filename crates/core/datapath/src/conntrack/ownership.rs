@@ -3,19 +3,18 @@
 use std::num::NonZeroU32;
 
 use meshgate_model::{Binding, Id, ObjectRef, Version};
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 
 use super::{DATAGRAM_IDLE, Millis};
 
 /// Whose turn it is to hold a port's connections, as far as this host knows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Ownership {
     pub port: ObjectRef,
     /// The port existed at this version, so a later one without it means that it was deleted.
     /// Its epoch is the latest restore that the rest allows for.
     pub known_at: Version,
     /// The generation of the binding whose flows are in the table, or zero.
-    #[serde(with = "postcard::fixint::le")]
     pub holds: u64,
     /// No earlier host has anything to add to them.
     pub settled: bool,
@@ -27,11 +26,9 @@ pub struct Ownership {
     pub successor: Option<Binding>,
     /// The fence that it had when this host last forgot it, or the generation of a prepared binding
     /// on this host under which the guest has spoken.
-    #[serde(with = "postcard::fixint::le")]
     pub floor: u64,
     /// The generation of a move that was already prepared when this record began, after a reboot.
     /// This host cannot know whether it had stopped the port for that move, or taken it over.
-    #[serde(with = "postcard::fixint::le")]
     pub unknown_move: u64,
     pub state_loss: StateLoss,
     /// A range that is being given back, and must not be used again.
@@ -94,14 +91,14 @@ impl Ownership {
 
 /// A host that the VM comes back to has nothing left under the old generation. A later asker would
 /// take that for a binding that never ran, and trust a still older copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Superseded {
     pub generation: u64,
     pub loss_extent: LossExtent,
 }
 
 /// How much of this host's state loss came from the superseded binding, and so outlasts the import.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum LossExtent {
     Nothing,
     Everything,
@@ -110,7 +107,7 @@ pub enum LossExtent {
 }
 
 /// What follows from lost state.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct StateLoss {
     /// When packets first came again after the loss, or [`StateLoss::NOT_YET`].
     pub since: Option<Millis>,
@@ -122,7 +119,7 @@ pub struct StateLoss {
 }
 
 /// The step from ranges that may carry forgotten connections to one that cannot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub enum Rotation {
     /// The active ranges are safe.
     #[default]

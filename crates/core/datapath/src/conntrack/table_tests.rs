@@ -75,7 +75,7 @@ proptest! {
     fn a_kill_at_any_store_keeps_every_flow_that_the_step_did_not_touch(
         steps in vec((0..3, 0u16..12, 0u16..12, 0..UDP_SHORT / 4), 1..40),
     ) {
-        let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(17 * 1400)];
+        let files = [FlowMemory::heap_words(16 * 64), FlowMemory::heap_words(18 * 1400)];
         let mut table = open(files.clone());
         let port_index = table.guard.add(&Ownership::default()).unwrap();
         let (mut model, mut now) = (BTreeMap::<u16, (u16, Millis)>::new(), 1 << 20);
@@ -239,7 +239,7 @@ fn contents(table: &FlowTable, now: Millis) -> BTreeMap<u16, Flow> {
 }
 
 fn files(slots: usize) -> Files {
-    [FlowMemory::heap_words(slots * 64), FlowMemory::heap_words(17 * 1400)]
+    [FlowMemory::heap_words(slots * 64), FlowMemory::heap_words(18 * 1400)]
 }
 
 proptest! {

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use meshgate_model::HostId;
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -37,7 +37,7 @@ const NOTICE_INTERVAL: Duration = ms(100);
 const NOTICE_SLOTS: usize = 8_192;
 
 /// What the gateway's machine shows of its way to the outside.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub enum UplinkState {
     /// Nothing is checked.
     #[default]
@@ -64,8 +64,8 @@ pub enum Withdrawal {
 }
 
 /// What a gateway says of itself in reply to a probe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Report {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+pub(super) struct HealthReport {
     uplink: UplinkState,
     /// Rises with every change that it applies.
     progress: u128,
@@ -75,7 +75,7 @@ pub(super) struct Report {
     age: Duration,
 }
 
-impl Report {
+impl HealthReport {
     /// Why a gateway in this state should leave its traffic to `other`, if it should. Two gateways
     /// never both give way to each other.
     fn gives_way_to(&self, other: &Self) -> Option<Withdrawal> {
@@ -115,9 +115,9 @@ impl Health {
         self.current_at = self.current_at.max(now.checked_sub(stale));
     }
 
-    pub fn report(&self, progress: u128, now: Duration) -> Report {
+    pub fn report(&self, progress: u128, now: Duration) -> HealthReport {
         let since = |at: Option<Duration>| at.map_or(Duration::MAX, |at| now.saturating_sub(at));
-        Report {
+        HealthReport {
             uplink: self.uplink,
             progress,
             silence: since(self.heard_at),
@@ -126,7 +126,13 @@ impl Health {
     }
 
     /// Takes another gateway's reply.
-    pub fn compare(&mut self, own: &Report, other: HostId, report: &Report, now: Duration) {
+    pub fn compare(
+        &mut self,
+        own: &HealthReport,
+        other: HostId,
+        report: &HealthReport,
+        now: Duration,
+    ) {
         match own.gives_way_to(report) {
             Some(why) => self.better = Some((other, why, now + REPLY_LIFE)),
             None => self.better = self.better.filter(|&(better, ..)| better != other),
@@ -178,7 +184,7 @@ mod tests {
 
     #[test]
     fn a_gateway_gives_way_only_to_one_that_is_better_off() {
-        let state = |uplink, progress, silence, age| Report {
+        let state = |uplink, progress, silence, age| HealthReport {
             uplink,
             progress,
             silence: ms(silence),

@@ -11,9 +11,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::{Epoch, HostId, MIN_HOLD_DOWN, Trust, Version};
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
 
-/// The mark of a probe that carries a [`Request`], and of its reply.
+/// The mark of a probe that carries a [`LeaseRequest`], and of its reply.
 pub(super) const LEASE_MARK: u8 = 1 << 4;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,7 +23,7 @@ const LEASE_TIME: Duration = Duration::from_millis(450);
 const _: () = assert!(LEASE_TIME.as_millis() < MIN_HOLD_DOWN.as_millis());
 
 /// Orders gateways' configs. Each holds every tenant, so every change raises the sum by one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
 pub(super) struct Position {
     epoch: Epoch,
     changes: u64,
@@ -38,16 +38,16 @@ impl Position {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Request {
+#[derive(Clone, Copy, Debug, Schema)]
+pub(super) struct LeaseRequest {
     /// Tells this process's requests from those of an earlier one, which had another clock.
     nonce: u64,
     sent: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Reply {
-    request: Request,
+#[derive(Clone, Copy, Debug, Schema)]
+pub(super) struct LeaseReply {
+    request: LeaseRequest,
     trust: Trust,
     position: Position,
 }
@@ -58,7 +58,7 @@ pub(super) struct Lease {
     nonce: u64,
     next_request: Duration,
     /// Each other gateway's latest.
-    replies: BTreeMap<HostId, Reply>,
+    replies: BTreeMap<HostId, LeaseReply>,
     /// `None` once it has run out.
     until: Option<Duration>,
 }
@@ -88,25 +88,25 @@ impl Lease {
     }
 
     /// The request for every other gateway, if one is due.
-    pub fn poll(&mut self, now: Duration) -> Option<Request> {
+    pub fn poll(&mut self, now: Duration) -> Option<LeaseRequest> {
         self.deadline().filter(|due| *due <= now)?;
         self.next_request = now + REQUEST_INTERVAL;
-        Some(Request { nonce: self.nonce, sent: now })
+        Some(LeaseRequest { nonce: self.nonce, sent: now })
     }
 
-    pub fn reply_to(&self, request: Request, position: Position) -> Reply {
-        Reply { request, trust: self.trust, position }
+    pub fn reply_to(&self, request: LeaseRequest, position: Position) -> LeaseReply {
+        LeaseReply { request, trust: self.trust, position }
     }
 
     /// Takes a reply, for a gateway that is at `own` and is one of `gateways`.
     pub fn receive(
         &mut self,
-        (from, reply): (HostId, Reply),
+        (from, reply): (HostId, LeaseReply),
         own: Position,
         gateways: usize,
         now: Duration,
     ) {
-        let is_later = |last: &Reply| last.request.sent < reply.request.sent;
+        let is_later = |last: &LeaseReply| last.request.sent < reply.request.sent;
         let is_ours = reply.request.nonce == self.nonce && reply.request.sent <= now;
         if !is_ours || !self.replies.get(&from).is_none_or(is_later) {
             return;
@@ -149,7 +149,7 @@ mod tests {
         let mut lease = Lease { trust, ..Lease::new(1) };
         let request = lease.poll(Duration::ZERO).unwrap();
         for (id, &(trust, changes)) in (0..).zip(others) {
-            let reply = Reply { request, trust, position: at(changes) };
+            let reply = LeaseReply { request, trust, position: at(changes) };
             lease.receive((HostId(id), reply), at(5), gateways, Duration::from_millis(400));
         }
         lease
@@ -180,8 +180,8 @@ mod tests {
         let mut lease = after(Saved, 2, &[(Confirmed, 5)]);
         assert_eq!(lease.until(), Some(LEASE_TIME));
         lease.expire(LEASE_TIME);
-        let request = Request { nonce: 2, sent: LEASE_TIME };
-        let reply = Reply { request, trust: Confirmed, position: at(5) };
+        let request = LeaseRequest { nonce: 2, sent: LEASE_TIME };
+        let reply = LeaseReply { request, trust: Confirmed, position: at(5) };
         lease.receive((HostId(0), reply), at(5), 2, LEASE_TIME);
         assert_eq!(lease.until(), None);
     }

@@ -32,6 +32,7 @@ use std::{
 pub use fences::FENCE_BYTES;
 use ipnet::IpNet;
 use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
+use meshgate_schema::{Message, Proto};
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
@@ -55,6 +56,11 @@ use crate::{
     fragments::{Datagram, FragmentTable},
     pending::Waiting,
 };
+
+/// Adds what gateways tell each other in their probes to a `.proto` file.
+pub(crate) fn describe_formats(proto: &mut Proto) {
+    proto.add::<health::HealthReport>().add::<lease::LeaseRequest>().add::<lease::LeaseReply>();
+}
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
@@ -288,7 +294,7 @@ impl Gateway {
             self.probe_others(Header::HEALTH, &[], sink);
         }
         if let Some(request) = self.lease.poll(now) {
-            self.probe_others(LEASE_MARK, &postcard::to_stdvec(&request).unwrap_or_default(), sink);
+            self.probe_others(LEASE_MARK, &request.encode(), sink);
         }
     }
 
@@ -409,11 +415,10 @@ impl Gateway {
         let progress = self.versions().map(|(_, version)| u128::from(version.0)).sum();
         let own = self.health.report(progress, now);
         if header.kind == Kind::Probe {
-            // Writing this type to a vector has no way to fail.
-            let report = postcard::to_stdvec(&own).unwrap_or_default();
+            let report = own.encode();
             self.signal(header.sender, from, (Kind::ProbeReply, Header::HEALTH), &report, sink);
         } else {
-            let report = postcard::from_bytes(payload).map_err(|_| DropReason::MalformedTunnel)?;
+            let report = Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)?;
             self.health.compare(&own, header.sender, &report, now);
         }
         Ok(())
@@ -435,11 +440,11 @@ impl Gateway {
         let own = Position::of(self.versions().map(|(_, version)| version));
         let malformed = |_| DropReason::MalformedTunnel;
         if header.kind == Kind::Probe {
-            let reply = self.lease.reply_to(postcard::from_bytes(payload).map_err(malformed)?, own);
-            let reply = postcard::to_stdvec(&reply).unwrap_or_default();
+            let reply = self.lease.reply_to(Message::decode(payload).map_err(malformed)?, own);
+            let reply = reply.encode();
             self.signal(header.sender, from, (Kind::ProbeReply, LEASE_MARK), &reply, sink);
         } else {
-            let reply = postcard::from_bytes(payload).map_err(malformed)?;
+            let reply = Message::decode(payload).map_err(malformed)?;
             self.lease.receive((header.sender, reply), own, gateways.len(), now);
         }
         Ok(())

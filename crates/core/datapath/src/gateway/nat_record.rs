@@ -30,8 +30,8 @@ const MAX_FLOWS: usize = 2 << 20;
 const MAX_FLOWS_PER_PORT: usize = 65_536;
 
 /// Keeps a report, with its headers, within a 1,500-byte underlay.
-const FLOWS_PER_PAGE: usize = 28;
-const PAGES_PER_QUERY: usize = 16;
+const FLOWS_PER_PAGE: usize = 21;
+const PAGES_PER_QUERY: usize = 21;
 
 /// Every port is swept once in this time, a few at each step, while flows are being recorded.
 const SWEEP_ROUND: Millis = 8_000;
@@ -345,9 +345,36 @@ mod tests {
     use meshgate_wire::tunnel::End;
 
     use super::*;
+    use crate::migration::Message;
 
     fn port(tenant: u64) -> ObjectRef {
         ObjectRef { tenant: TenantId(tenant), id: Id(1) }
+    }
+
+    #[test]
+    fn the_largest_report_fits_in_a_datagram() {
+        let (max, address) = (u64::MAX, SocketAddrV4::new([255; 4].into(), u16::MAX));
+        let key = FlowKey { private: address, remote: address, protocol: u8::MAX };
+        let flow = Translation {
+            key,
+            public: address,
+            kind: NatKind::Source,
+            is_inbound: true,
+            version: meshgate_model::Version(max),
+            idle_s: u16::MAX,
+            age: max,
+        };
+        let report = Report {
+            round: max,
+            after: Some(key),
+            translations: vec![flow; FLOWS_PER_PAGE],
+            is_last: true,
+            pause: true,
+            incomplete_for: max,
+            unused_spare: Some(Id(max)),
+            gateways: max,
+        };
+        assert!(Message::Report(report).encode().len() <= Message::MAX_BYTES);
     }
 
     fn record_of(capacity: usize) -> NatRecord {

@@ -155,6 +155,7 @@ impl Gateway {
                     self.reply((header, from), &Message::Report(report), sink)?;
                 }
             }
+            Message::Unknown => {}
             _ => return Err(DropReason::Unsupported),
         }
         Ok(())

@@ -38,7 +38,7 @@ pub fn decide(
             Some(SideEffect::Want(id.tenant, Wanted::Version(header.version)))
         }
         Message::Renewed(flow, sent_at) => Some(SideEffect::Renewed(id, (flow, sent_at))),
-        Message::Behind | Message::Query(_) | Message::Renew(..) => None,
+        Message::Behind | Message::Query(_) | Message::Renew(..) | Message::Unknown => None,
     };
     if let Some(effect) = effect {
         effects.push(effect);

@@ -11,15 +11,12 @@ use crate::{
 /// The most chunks for one pull. They fit in the asker's socket buffer.
 const BURST_CHUNKS: usize = 48;
 
-/// What a 1,500-byte underlay has room for, after IPv6, UDP and the tunnel's own header.
-const MAX_MESSAGE_BYTES: usize = 1_500 - 48 - meshgate_wire::tunnel::HEADER_BYTES;
-
 /// The most that the runs of one chunk take.
-const RUNS_BYTES: usize = 1_260;
+const RUNS_BYTES: usize = 1_250;
 
 /// The most that a changed flow takes for each of its slots, and that an unchanged run takes.
-const CHANGED_BYTES: usize = 69;
-const UNCHANGED_BYTES: usize = 8;
+const CHANGED_BYTES: usize = 78;
+const UNCHANGED_BYTES: usize = 16;
 
 /// The answer of a host that has the flows that `pull` asks for, under `port_index`.
 pub fn answer(
@@ -88,7 +85,39 @@ fn end_burst(mut chunks: Vec<Chunk>) -> Vec<Chunk> {
     if let Some(last) = chunks.last_mut() {
         last.pause = true;
     }
-    let fits = |chunk: &Chunk| Message::Chunk(chunk.clone()).encode().len() <= MAX_MESSAGE_BYTES;
+    let fits = |chunk: &Chunk| Message::Chunk(chunk.clone()).encode().len() <= Message::MAX_BYTES;
     debug_assert!(chunks.iter().all(fits), "a chunk would be fragmented on the underlay");
     chunks
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::Id;
+
+    use super::*;
+    use crate::conntrack::{Flow, LossExtent, Packed, Rotation, StateLoss, Superseded};
+
+    #[test]
+    fn the_largest_chunks_fit_in_a_datagram() {
+        let max = u64::MAX;
+        let (since, rotation) = (Some(max), Rotation::NeedsSpare);
+        let status = Some(BindingStatus {
+            settled: true,
+            superseded: Some(Superseded { generation: max, loss_extent: LossExtent::Ranges }),
+            translated: true,
+            state_loss: StateLoss { since, tuples_unknown: true, rotation, spare: Id(max) },
+            never_stopped: true,
+        });
+        let changed = |second| {
+            let flow = Flow::unpack(&Packed { first: [0; 8], second });
+            (Run::Changed(Record::new(&flow, 0)), CHANGED_BYTES * flow.slots() as usize)
+        };
+        let unchanged = (Run::Unchanged(u32::MAX), UNCHANGED_BYTES);
+        for (run, bytes) in [changed(None), changed(Some([1; 8])), unchanged] {
+            let (cursor, slots) = (Cursor { sync_epoch: max, time: max }, Slot::MAX..Slot::MAX);
+            let runs = vec![(Slot::MAX, run); RUNS_BYTES / bytes];
+            let chunk = Chunk { round: max, cursor, status, slots, runs, pause: true };
+            assert!(Message::Chunk(chunk).encode().len() <= Message::MAX_BYTES, "{run:?}");
+        }
+    }
 }

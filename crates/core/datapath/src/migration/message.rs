@@ -2,11 +2,13 @@
 //!
 //! The tunnel header authenticates one and names its port. Hosts share no clock, so times travel
 //! as ages. `Behind` and the messages from `Query` on are no part of a migration.
+//! `docs/schema.proto` has the encoding.
 
 use std::ops::Range;
 
 use meshgate_model::{Binding, HostRef};
-use serde::{Deserialize, Serialize};
+use meshgate_schema::Schema;
+use meshgate_wire::tunnel::HEADER_BYTES;
 
 use crate::{
     conntrack::{Flow, Millis, Ownership, Packed, PortIndex, StateLoss, Superseded},
@@ -14,83 +16,87 @@ use crate::{
     slab::Slot,
 };
 
-/// The first byte of every message. Raise it when one changes, or a flow's layout does.
-const STATE_FORMAT: u8 = 2;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub enum Message {
+    /// From the new host to an earlier one: send me the port's flows.
     Pull(Pull),
+    /// The answer. A pull may get many.
     Chunk(Chunk),
-    /// The flows of this generation are safe on a later host.
-    Done {
-        generation: u64,
-    },
-    /// A flow that changed after the freeze, by a packet that the VM had sent before it left.
+    /// From the new host to an earlier one: I have the flows of your binding, so you may drop them.
+    Done { generation: u64 },
+    /// From a frozen host to the new one: a frame that was in flight at the freeze has changed this flow.
     PostFreezeUpdate(Record),
-    /// Such a packet, which needs a translation that only the new host may make.
+    /// From a frozen host to the new one: such a frame, if only the new host may decide on it.
     InFlightPacket(Vec<u8>),
-    /// A packet named a port that is gone at the version in this message's header.
+    /// To the sender of a packet: its port is no longer here, as of the version in this message's header.
     Behind,
-    /// The guest has completed the prepared move of this generation, which the store has yet to record.
-    Moved {
-        generation: u64,
-    },
-    /// From a host that has lost state, to a gateway.
+    /// To anyone: the guest has completed the prepared move of this generation, although the store has
+    /// yet to record that. A receiver takes the new host from its own config, never from the message.
+    Moved { generation: u64 },
+
+    /// From a host that has lost state, to a gateway. This and the rest belong to [`crate::recovery`].
     Query(Query),
+    /// The answer.
     Report(Report),
-    /// To a gateway: packets from the outside alone are keeping this flow alive.
+    /// To a gateway: only packets from the outside are keeping this flow alive, so keep it on record.
     /// The time is the host's, and comes back in the answer.
     Renew(Translation, Millis),
-    /// The gateway has recorded that.
+    /// The answer.
     Renewed(Translation, Millis),
+
+    /// One that a newer release has added. It is ignored.
+    #[schema(unknown)]
+    Unknown,
 }
 
-/// Asks a host for the flows of one of a port's bindings.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct Pull {
     pub asker: HostRef,
-    /// Of the binding whose flows it wants.
+    /// Of the earlier binding whose flows it wants.
     pub generation: u64,
     /// In a final copy, the asker's own generation. The port is frozen before the answer.
     pub freeze: Option<u64>,
+    /// Repeated in the chunks, so that late ones of an earlier round are ignored.
     pub round: u64,
-    /// When the round that the asker last completed began.
+    /// The start of the last round that the asker completed. It needs only what has changed since.
     pub since: Option<Cursor>,
+    /// The parts of the flow table that the round has yet to cover.
     pub slots: Vec<Range<Slot>>,
 }
 
-/// A reading of the old host's clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A point in the history of the old host's flow table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Cursor {
     /// A random number, unrelated to the store's epoch. It changes whenever that host restarts or
     /// takes in flows, after which it must send them all.
     pub sync_epoch: u64,
+    /// By that host's clock.
     pub time: Millis,
 }
 
 /// All the port's flows in a range of slots.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct Chunk {
     pub round: u64,
     pub cursor: Cursor,
-    /// `None` if the host has nothing of that binding.
+    /// `None` if the host has nothing of the binding that was asked for.
     pub status: Option<BindingStatus>,
     pub slots: Range<Slot>,
-    /// In order, each with its first slot.
+    /// In order, each with its first slot. A slot that is in no run has no flow of this port.
     pub runs: Vec<(Slot, Run)>,
-    /// No more follow without another pull.
+    /// It is the last of its burst, and no more follow without another pull.
     pub pause: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub enum Run {
     /// This many slots are as the asker has them.
     Unchanged(u32),
     Changed(Record),
 }
 
-/// What goes with a binding's flows: the same fields of its [`Ownership`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a host says of its flows as a whole. The first four are those fields of its [`Ownership`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct BindingStatus {
     pub settled: bool,
     pub superseded: Option<Superseded>,
@@ -108,7 +114,7 @@ impl BindingStatus {
         Self { settled, superseded, translated, state_loss, never_stopped }
     }
 
-    /// Turns its time into an age, or back.
+    /// Turns its time into an age before it is sent, or that age back into a time on receipt.
     #[must_use]
     pub fn flipped(mut self, now: Millis) -> Self {
         self.state_loss.since = self.state_loss.since.map(|since| now.saturating_sub(since));
@@ -116,24 +122,34 @@ impl BindingStatus {
     }
 }
 
-/// A flow on the wire: the lines that it has in the table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record([[u8; 8]; 8], Option<[[u8; 8]; 8]>);
+/// A flow on the wire: the 64-byte lines that it has in the table. An IPv6 flow has two. If their
+/// layout changes, the new one needs new fields here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+pub struct Record {
+    first: [u8; 64],
+    second: Option<[u8; 64]>,
+}
 
 impl Record {
     pub fn new(flow: &Flow, now: Millis) -> Self {
         let Packed { first, second } = flipped(flow, PortIndex::default(), now).pack();
-        Self(first.map(u64::to_le_bytes), second.map(|line| line.map(u64::to_le_bytes)))
+        Self { first: to_bytes(first), second: second.map(to_bytes) }
     }
 
     pub fn flow(&self, port_index: PortIndex, now: Millis) -> Flow {
-        let words = |line: [[u8; 8]; 8]| line.map(u64::from_le_bytes);
-        flipped(
-            &Flow::unpack(&Packed { first: words(self.0), second: self.1.map(words) }),
-            port_index,
-            now,
-        )
+        let packed = Packed { first: to_words(self.first), second: self.second.map(to_words) };
+        flipped(&Flow::unpack(&packed), port_index, now)
     }
+}
+
+fn to_bytes(line: [u64; 8]) -> [u8; 64] {
+    let mut bytes = [0; 64];
+    bytes.copy_from_slice(line.map(u64::to_le_bytes).as_flattened());
+    bytes
+}
+
+fn to_words(line: [u8; 64]) -> [u64; 8] {
+    std::array::from_fn(|index| u64::from_le_bytes(line.as_chunks().0[index]))
 }
 
 /// Turns a flow's time into an age, or back.
@@ -150,13 +166,15 @@ impl Pull {
 }
 
 impl Message {
+    /// What a 1,500-byte underlay has room for, after IPv6, UDP and the tunnel's own header.
+    pub const MAX_BYTES: usize = 1_500 - 48 - HEADER_BYTES;
+
     pub fn encode(&self) -> Vec<u8> {
-        // Writing these types to a vector has no way to fail.
-        postcard::to_extend(self, vec![STATE_FORMAT]).unwrap_or_default()
+        meshgate_schema::Message::encode(self)
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[STATE_FORMAT])?).ok()
+        meshgate_schema::Message::decode(bytes).ok()
     }
 }
 
@@ -169,9 +187,8 @@ mod tests {
     use super::*;
     use crate::conntrack::{LossExtent, NatKind, Rotation, Side};
 
-    /// A flow's words are the same in the mapped table, so raise that format too if they change.
     #[test]
-    fn the_bytes_change_only_with_the_format() {
+    fn every_message_comes_back_and_a_flow_keeps_its_layout() {
         let (source, destination) = ([1; 4].into(), [2; 4].into());
         let flow_of = |protocol| {
             let key = Tuple { protocol, source, source_port: 3, destination, destination_port: 4 };
@@ -241,9 +258,32 @@ mod tests {
             Message::Renew(translation, 4),
             Message::Renewed(translation, 5),
         ];
-        let bytes = messages.map(|message| message.encode()).concat();
+        for message in messages {
+            assert_eq!(Message::decode(&message.encode()), Some(message));
+        }
+        let lines = [record.first, Record::new(&ipv6, 100).second.unwrap()].concat();
         let digest =
-            bytes.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
-        assert_eq!((STATE_FORMAT, format!("{digest:x}").as_str()), (2, "30e4203f1cc4a94e"));
+            lines.iter().fold(0u64, |sum, &byte| sum.wrapping_mul(257).wrapping_add(byte.into()));
+        assert_eq!(
+            format!("{digest:x}"),
+            "99e5a54e7f96e58b",
+            "an older release would misread this flow"
+        );
+    }
+
+    #[test]
+    fn a_newer_release_may_add_messages_and_fields() {
+        let field = |number| {
+            let mut bytes = Vec::new();
+            meshgate_schema::put_varint(number, 1, &mut bytes);
+            bytes
+        };
+        let mut longer = Vec::new();
+        meshgate_schema::put_delimited(3, &mut longer, |out| {
+            out.extend([field(1), field(99)].concat())
+        });
+        assert_eq!(Message::decode(&longer), Some(Message::Done { generation: 1 }));
+        assert_eq!(Message::decode(&field(99)), Some(Message::Unknown));
+        assert_eq!(Message::decode(&field(meshgate_schema::MUST_UNDERSTAND + 1)), None);
     }
 }

@@ -3,18 +3,18 @@
 use std::net::SocketAddrV4;
 
 use meshgate_model::{HostId, Id, Version};
+use meshgate_schema::Schema;
 use meshgate_wire::{
     packet::{Tuple, icmp, protocol},
     tunnel::{End, PrivateSource},
 };
-use serde::{Deserialize, Serialize};
 
 use crate::conntrack::{Flow, Millis, NatKind, PortIndex, Side};
 use crate::timeouts;
 
 /// Asks a gateway for its record of a port. From then on the gateway lets no earlier binding of
 /// that port open a connection, so the answer stays true.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Query {
     /// Of the asker's binding.
     pub generation: u64,
@@ -25,7 +25,7 @@ pub struct Query {
 }
 
 /// One page of a gateway's record of a port.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct Report {
     pub round: u64,
     /// The flow before the first on this page.
@@ -45,7 +45,7 @@ pub struct Report {
 }
 
 /// A flow as its VM sends it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema)]
 pub struct FlowKey {
     pub private: SocketAddrV4,
     pub remote: SocketAddrV4,
@@ -53,7 +53,7 @@ pub struct FlowKey {
 }
 
 /// A translated flow that is not TCP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Translation {
     pub key: FlowKey,
     pub public: SocketAddrV4,

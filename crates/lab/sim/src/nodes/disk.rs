@@ -17,7 +17,7 @@ use rand::{Rng, rngs::SmallRng};
 const TABLE_BYTES: usize = 256 << 10;
 const CRAMPED_TABLE_BYTES: usize = 4 << 10;
 /// Room for about 100 ports.
-const GUARD_BYTES: usize = 17 * (32 << 10);
+const GUARD_BYTES: usize = 18 * (32 << 10);
 /// Room for 1,024 ports.
 const FENCE_BYTES: usize = 32 << 10;
 /// Room for 2,047 flows.

@@ -60,7 +60,8 @@ fn describe_message(message: &Message) -> Option<String> {
             let header = sealed.claimed();
             let inner = match header.kind {
                 Kind::Data => describe_packet(sealed.payload().get(ETHERNET_BYTES..)?),
-                kind => format!("{kind:?} {:?}", sealed.payload().first()),
+                // For a state message, this is its number in docs/schema.proto.
+                kind => format!("{kind:?} {:?}", sealed.payload().first().map(|key| key >> 3)),
             };
             format!("{}/{} {inner}", header.tenant, header.destination.port.0)
         }

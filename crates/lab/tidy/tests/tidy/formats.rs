@@ -31,6 +31,7 @@ fn generated() -> String {
     proto.add::<Snapshot>().add::<Resource>().add::<EntryList>();
     proto.add::<FromAgent>().add::<ToAgent>().add::<FromApi>().add::<ToApi>();
     meshgate_writer::describe_global_keys(&mut proto);
+    meshgate_datapath::describe_formats(&mut proto);
     format!("{HEADING}{proto}")
 }
 

@@ -18,7 +18,6 @@ const PURE_LIBRARIES: &[&str] = &[
     "ipnet",
     "jiff",
     "percent-encoding",
-    "postcard",
     "proc-macro2",
     "quote",
     "serde",

@@ -96,7 +96,7 @@ impl Node {
             index,
             lives: 0,
             log: Log::default(),
-            files: HostFiles::new(table_bytes, (table_bytes / 64).max(4 << 10) * 17),
+            files: HostFiles::new(table_bytes, (table_bytes / 64).max(4 << 10) * 18),
         };
         node.restart(Disk::Kept, Duration::ZERO);
         node
@@ -203,8 +203,8 @@ impl Node {
     }
 }
 
-/// The byte after the format in a state message that asks a gateway for its record.
-const QUERY: u8 = 7;
+/// The first byte of a state message that asks a gateway for its record: field 8, with a length.
+const QUERY: u8 = 8 << 3 | 2;
 
 pub struct GatewayNode {
     pub is_dead: bool,
@@ -256,7 +256,7 @@ impl GatewayNode {
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {
         let is_query = Sealed::parse(bytes)
-            .is_ok_and(|it| it.claimed().kind == Kind::State && it.payload()[1] == QUERY);
+            .is_ok_and(|it| it.claimed().kind == Kind::State && it.payload()[0] == QUERY);
         if !(self.is_dead || self.ignores_queries && is_query) {
             self.gateway.from_tunnel(from, bytes, now, &mut self.outputs);
         }
