@@ -122,9 +122,18 @@ Later sweeps found these, while the rules for reappearing guests came in.
 | 3025245, 3028072, 3038859 | A move to a rebooted host was dropped for one to a third, which believed the rebooted host's loss. | It also asks the old host whether that move ever began. |
 | 2441800, 2446488, 2483283 | A router's gateway was removed and set again, and an old flow came back to life on the new spare range. After a reboot in an outage, no range was known to be free. | No flow may use a spare that no host has turned to. |
 | 2455613 | A host used the spare while an earlier one was silent. Two moves later that was forgotten, so the spare was never replaced. | The flows that have come are checked for it. |
+| 2610945 | A gateway learned a VM's place from a last packet of a host that it had left, and kept that over the next change to its config. | What it learned counts only while it is the later binding. |
 | 3014227 | A guest booted on a host whose config was from before a restore. | Excused: the restore may have erased a later move. |
 | 3011290, 3012000, 2485767 | A guest that had just booted announced its earlier migration, which no real one does. | The model no longer does. |
 | 3023976 | A gateway missed a change before all relays died, and rebooted. It [must stay out of service](../docs/agent.md#after-a-reboot). | Such a gateway only restarts. |
+
+These still dropped packets at 615c52f, and were not fixed. None gave a wrong answer.
+
+| seeds | what is known |
+|---|---|
+| 2645669, 2649245 | A host reboots twice, the second time in a store outage, and has no NAT range for new TCP. The spare was not replaced after the first. |
+| 2610503, 2683551, 2797644, 3075272 | A connection is lost after a host of a prepared move has rebooted, and the VM has moved on. |
+| 2646475 | A TCP connection is lost over several quick moves, one from a silent host. No host lost its state. The cause is not known. |
 
 ## Checks that had been loosened
 

@@ -113,9 +113,12 @@ impl Config {
                 let has_moved = |old: &PublicPort| {
                     old.binding.zip(new.pending).is_some_and(|(a, b)| a.generation == b.generation)
                 };
-                if let Some(old) =
-                    old.filter(|old| old.learned_at > tenant.version || has_moved(old))
-                {
+                // A host can have newer config and yet speak for a binding that this one replaces.
+                let generation = |port: &PublicPort| port.binding.map(|it| it.generation);
+                let is_ahead = |old: &PublicPort| {
+                    old.learned_at > tenant.version && generation(old) > generation(&new)
+                };
+                if let Some(old) = old.filter(|old| is_ahead(old) || has_moved(old)) {
                     (new.binding, new.learned_at) = (old.binding, old.learned_at);
                 }
                 tenant.ports.insert(at.id, new);

@@ -378,6 +378,12 @@ fn replies_follow_a_moved_vm_before_the_config_does_and_never_go_back() {
     assert_eq!(bench.inbound(&reply), reaches(LOW, 3));
     bench.write(LOW, 6, port(4, range(1000)));
     assert_eq!(bench.inbound(&reply), reaches(LOW, 4));
+
+    // A host that the VM has left again sends a last packet, under config that is newer still.
+    (bench.host, bench.version) = (5, Version(9));
+    bench.outbound(LOW, &request).unwrap();
+    bench.write(LOW, 8, port(6, range(1000)));
+    assert_eq!(bench.inbound(&reply), reaches(LOW, 6));
 }
 
 #[test]

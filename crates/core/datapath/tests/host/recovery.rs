@@ -509,7 +509,7 @@ fn a_spare_that_an_earlier_host_has_used_is_replaced_though_the_loss_was_not_rea
     let spare = world.cloud.ranges(vm)[1].id;
     world.store_down = true;
     world.hosts[0].kill();
-    for host in [1, 2, 1] {
+    for host in [1, 2, 1, 3] {
         world.edit(|cloud| cloud.bind(vm, host));
         world.wait(600);
         world.connect(vm, SERVER, TCP);
