@@ -27,6 +27,8 @@ pub use ownership::{LossExtent, Ownership, Rotation, StateLoss, Superseded};
 pub use proto_state::{DATAGRAM_IDLE, ESTABLISHED_IDLE, ProtoState, Side, State};
 pub use record::Packed;
 pub use record_age::Renewal;
+#[cfg(test)]
+pub use table::tests::{NUMBERS, numbered};
 pub use table::{FlowTable, Found};
 
 /// A time or a span, in milliseconds. The clock stands still while the agent is down or

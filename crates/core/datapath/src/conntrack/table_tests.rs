@@ -150,7 +150,7 @@ enum Step {
 
 /// Flow `number`. Those of one family differ only in one part of one address, so that every word of
 /// a record has to take part in a lookup. The second half of each family has both ends translated.
-fn numbered(number: u16, now: Millis) -> Flow {
+pub fn numbered(number: u16, now: Millis) -> Flow {
     let (is_ipv6, variant) = (number % 2 == 1, u32::from(number / 2));
     let address = |base: u32, is_varied: bool| match u128::from(is_varied) {
         varied if is_ipv6 => IpAddr::V6(
@@ -169,7 +169,8 @@ fn numbered(number: u16, now: Millis) -> Flow {
     if variant < 8 { flow } else { flow.with_nat(NatKind::Source, key(3, 4, 8)) }
 }
 
-const NUMBERS: u16 = 32;
+/// How many flows [`numbered`] has.
+pub const NUMBERS: u16 = 32;
 
 fn steps(longest_wait: u32) -> impl Strategy<Value = Vec<Step>> {
     let step = prop_oneof![

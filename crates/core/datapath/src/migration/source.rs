@@ -217,3 +217,61 @@ impl Source {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        FlowMemory, PersistentMemory,
+        conntrack::{NUMBERS, numbered},
+        migration::{Message, export::answer},
+    };
+
+    #[test]
+    fn flows_of_both_families_migrate_and_are_not_sent_again_unless_they_change() {
+        let empty_table = || {
+            let memory = |bytes| PersistentMemory::Heap(FlowMemory::heap_words(bytes));
+            FlowTable::open(FlowMemory { table: memory(8 << 10), guard: memory(64 << 10) }, 0)
+        };
+        let flows_of = |table: &FlowTable| {
+            BTreeMap::from_iter(table.of(PortIndex(0), 0).map(|flow| (flow.original, flow)))
+        };
+        let (mut old, mut new) = (empty_table(), empty_table());
+        let (asker, mut now) = (HostRef { id: HostId(1), tunnel: ([1; 4], 1).into() }, 1 << 20);
+        let mut source = Source::new(Binding { host: asker, generation: 1 }, true);
+        let mut copy = |old: &FlowTable, now| {
+            let (pull, cursor) =
+                (source.pull(asker, None, now), Cursor { sync_epoch: 1, time: now });
+
+            let mut sizes = Vec::new();
+            for chunk in answer(&pull, PortIndex(0), BindingStatus::default(), old, cursor) {
+                let bytes = Message::Chunk(chunk).encode();
+                let Some(Message::Chunk(chunk)) = Message::decode(&bytes) else {
+                    panic!("{bytes:?}")
+                };
+                _ = source.receive(&chunk, PortIndex(0), &mut new, now);
+                sizes.push(bytes.len());
+            }
+            assert_eq!(flows_of(&new), flows_of(old));
+            sizes
+        };
+        for number in 0..NUMBERS {
+            old.open_flow(&numbered(number, now), now).unwrap();
+        }
+        now += 1_000;
+        let sizes = copy(&old, now);
+        assert!(sizes.len() == 3 && sizes.iter().all(|&bytes| bytes < 1_300), "{sizes:?}");
+        now += 1_000;
+        assert!(matches!(copy(&old, now)[..], [..40]), "they are one unchanged run");
+
+        // Two IPv4 flows take the slots of an IPv6 one, and the other way round.
+        now += 1_000;
+        old.remove_where(|flow| {
+            [0, 2, 1].map(|number| numbered(number, 0).original).contains(&flow.original)
+        });
+        for number in [1, 0, 2] {
+            old.open_flow(&numbered(number, now), now).unwrap();
+        }
+        copy(&old, now);
+    }
+}
