@@ -7,7 +7,7 @@
 
 use std::{
     hint::black_box,
-    net::{Ipv4Addr, SocketAddr, SocketAddrV4},
+    net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4},
     time::{Duration, Instant},
 };
 
@@ -304,6 +304,76 @@ fn restart_and_move(vms: u32, flows: u32) {
     );
 }
 
+/// The shapes of tenant that once made a lookup scan it: `size` other ports with 32 address pairs
+/// each, `size` groups of one rule, and two routers that send eight prefixes around VM 1's address to each other.
+fn hostile_tenant(size: u32) {
+    let (mut entries, shared_mac) = (tenant(10, 10), Mac([2, 1, 0, 0, 0, 0]));
+    for index in 0..size {
+        let cidr = |pair| IpAddr::from(Ipv4Addr::from(11 << 24 | index << 5 | pair)).into();
+        let address_pairs =
+            (0..32).map(|pair| AddressPair { cidr: cidr(pair), mac: shared_mac }).collect();
+        let port = Port { address_pairs, fixed_ips: Default::default(), ..vm_port(2) };
+        put_entry(&mut entries, Id(2_000_000 + u64::from(index)), Some(&Object::Port(port)));
+        let rule = Rule { group: Id(4_000_000 + u64::from(index)), ..Rule::default() };
+        put_entry(&mut entries, Id(3_000_000 + u64::from(index)), Some(&Object::Rule(rule)));
+    }
+    let (address, mac) = station(0, 250);
+    let interface = Port { router: Some(Id(5)), ..port_at(address, mac) };
+    put_entry(&mut entries, Id(6), Some(&Object::Port(interface)));
+    let (mut host, mut wire, mut version) = (start(0, files(), &entries), Wire::default(), 1);
+    let mut apply = |host: &mut Host, edits: Vec<(u64, Option<Object>)>| {
+        let mut entries = Vec::new();
+        edits.iter().for_each(|(id, object)| put_entry(&mut entries, Id(*id), object.as_ref()));
+        let (kind, began) = (UpdateKind::Delta(Version(version)), Instant::now());
+        version += 1;
+        let update =
+            Update { tenant: TenantId(1), kind, version: Version(version), entries: &entries };
+        host.apply(&update, NOW, &mut Wire::default()).unwrap();
+        began.elapsed()
+    };
+    let segment = |to: Mac, port, is_syn| {
+        let ((sender, source, own), server) = (vm(0), SocketAddrV4::new(vm(1).1, 80));
+        let kind = if is_syn { Kind::tcp("S", 0, 0) } else { Kind::tcp("A", 1, 1) };
+        (
+            sender,
+            ethernet_frame(
+                own,
+                to,
+                &Packet::new(SocketAddrV4::new(source, port), server, kind).bytes(),
+            ),
+        )
+    };
+    let (sender, mut syn) = segment(station(0, 1).1, 1, true);
+    host.from_vm(sender, &mut syn, NOW, &mut wire);
+
+    let router = |next_hop| {
+        let destination = |length| Ipv4Net::new(vm(1).1, length).unwrap().trunc().into();
+        let route = |length| Route {
+            destination: destination(length),
+            nexthop: station(0, next_hop).0.into(),
+        };
+        Some(Object::Router(Router {
+            up: true,
+            routes: (25..=32).map(route).collect(),
+            ..Router::default()
+        }))
+    };
+    apply(&mut host, vec![(1, router(250)), (5, router(1))]);
+    print!("{size:>6}");
+    for (to, port, is_syn) in
+        [(station(0, 1).1, 2, true), (station(0, 1).1, 1, false), (shared_mac, 3, true)]
+    {
+        let frames = vec![segment(to, port, is_syn).1; 21];
+        print!(
+            " {:>12}",
+            median(&frames, false, |frame, wire| host.from_vm(sender, frame, NOW, wire))
+        );
+    }
+    let deleted =
+        apply(&mut host, (0..size).map(|index| (3_000_000 + u64::from(index), None)).collect());
+    println!(" {:>12}", deleted.as_nanos() / u128::from(size));
+}
+
 fn main() {
     memory(29_000);
     segments();
@@ -313,4 +383,7 @@ fn main() {
         packets(vms, rules);
     }
     restart_and_move(40_000, 100_000);
+    println!("ns in a hostile tenant");
+    println!("  size   route loop  pinned flow   shared MAC  delete rule");
+    [10, 9_900].into_iter().for_each(hostile_tenant);
 }
