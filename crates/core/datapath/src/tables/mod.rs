@@ -6,6 +6,7 @@
 mod activity;
 mod fleet;
 mod interfaces;
+mod pairs;
 mod ports;
 mod prefixes;
 mod router;

@@ -1,18 +1,21 @@
 //! Every VM port of a tenant, at 32 bytes a row and two indexes.
 //!
-//! What many ports share is interned in a [`Class`]: their groups, their flags, and the high
-//! halves of their ids. What few ports have (more addresses, address pairs) is kept aside.
+//! What many ports have in common is stored once, in a [`Class`]: their groups, their flags, and the
+//! high halves of their ids. What few ports have (more addresses, address pairs) is kept aside.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
-use ipnet::IpNet;
-use meshgate_model::{Binding, Id, Mac, Port};
+use meshgate_model::{AddressPair, Binding, Id, Mac, Port};
 use smallvec::SmallVec;
 
-use super::{Hosts, v4};
+use super::{
+    Hosts,
+    pairs::{Pairs, PortPairs},
+    v4,
+};
 use crate::slab::{Index, Slab, Slot, Table};
 
 const UNBOUND: Slot = Slot::MAX;
@@ -40,10 +43,13 @@ struct Class {
     groups: SmallVec<[Id; 2]>,
 }
 
+/// What few ports have.
 #[derive(Debug)]
 struct Extras {
+    /// Its fixed IPs, except the one in its row.
     addresses: Vec<IpAddr>,
-    macs: Vec<Mac>,
+    /// `None` if it may use only its fixed IPs. A port without port security has an empty list.
+    pairs: Option<Box<[AddressPair]>>,
 }
 
 /// A port, as the other ports of its tenant see it.
@@ -100,9 +106,7 @@ pub struct Ports {
     by_extra_address: BTreeSet<(Id, Ipv4Addr, Slot)>,
     by_ipv6_address: BTreeSet<(Id, Ipv6Addr, Slot)>,
     /// Only ports that may use an address that is not theirs. The rest are found by address.
-    by_mac: BTreeSet<(Id, Mac, Slot)>,
-    /// By network and port.
-    pairs: BTreeMap<(Id, Id), Vec<(IpNet, Mac)>>,
+    pairs: Pairs,
     /// By port, the host and generation of a prepared move that is not known to have happened.
     pending: BTreeMap<Id, (Slot, u64)>,
 }
@@ -117,8 +121,7 @@ impl Ports {
             extras: BTreeMap::new(),
             by_extra_address: BTreeSet::new(),
             by_ipv6_address: BTreeSet::new(),
-            by_mac: BTreeSet::new(),
-            pairs: BTreeMap::new(),
+            pairs: Pairs::default(),
             pending: BTreeMap::new(),
         }
     }
@@ -148,7 +151,8 @@ impl Ports {
     }
 
     /// Who answers ARP for an address, and with which MAC: its port, or else the oldest port with
-    /// an address pair for it. A pair as wide as the subnet lets a port forward, and claims nothing.
+    /// an address pair for it that is bound and up. A pair as wide as the subnet or wider is there to
+    /// let a port forward for others, and is not answered for.
     pub fn resolve(
         &self,
         network: Id,
@@ -158,20 +162,15 @@ impl Ports {
         if let Some(port) = self.with_address(network, address) {
             return Some((port, port.mac()));
         }
-        self.pairs.range((network, Id(0))..=(network, Id(u64::MAX))).find_map(|(key, pairs)| {
-            let claims = |net: &IpNet| net.prefix_len() > subnet_length && net.contains(&address);
-            let &(_, mac) = pairs.iter().find(|(net, _)| claims(net))?;
-            Some((self.get(key.1).filter(|port| port.is_bound() && port.is_up())?, mac))
-        })
+        let (port, mac) = self.pairs.with_address(network, address, subnet_length)?;
+        Some((self.get(port)?, mac))
     }
 
     /// The bound port that takes a frame with these destinations.
     pub fn switch(&self, network: Id, mac: Mac, address: IpAddr) -> Option<PortEntry<'_>> {
-        self.with_address(network, address).filter(|port| port.mac() == mac).or_else(|| {
-            let sharing = self.by_mac.range((network, mac, 0)..=(network, mac, Slot::MAX));
-            let sharing = sharing.map(|&(.., slot)| self.at(slot));
-            sharing.filter(|port| port.is_bound() && port.is_up()).min_by_key(|port| port.id())
-        })
+        self.with_address(network, address)
+            .filter(|port| port.mac() == mac)
+            .or_else(|| self.get(self.pairs.with_mac(network, mac)?))
     }
 
     /// Makes room for a snapshot in one step.
@@ -224,7 +223,7 @@ impl Ports {
         let others: Vec<_> =
             others.filter(|&address| Some(address) != first.map(IpAddr::V4)).collect();
         if !others.is_empty() || !port.port_security || !port.address_pairs.is_empty() {
-            self.put_extras(slot, id, port, others);
+            self.put_extras(slot, port, others);
         }
     }
 
@@ -233,12 +232,13 @@ impl Ports {
         self.slot_of(id).map(|slot| self.remove_at(slot)).is_some()
     }
 
-    /// Notes where a port that has just been put may turn up without further config.
+    /// Notes a port's prepared move, which may complete without any further config.
     pub fn expect_move(&mut self, id: Id, to: Binding, hosts: &mut Hosts) {
         self.pending.insert(id, (hosts.intern(to.host), to.generation));
     }
 
-    /// Takes word that a port runs under this generation, if that is of its prepared move.
+    /// A packet or a message says that a port runs under this generation. If that is the generation
+    /// of its prepared move, the move has happened, and packets go to the new host from now on.
     pub fn follow_move(&mut self, id: Id, generation: u64) {
         if let Some(&(host, _)) = self.pending.get(&id).filter(|to| to.1 == generation) {
             self.pending.remove(&id);
@@ -256,27 +256,39 @@ impl Ports {
         let old = self.rows[slot];
         self.rows[slot] = Row { host, class, generation_low: generation as u32, ..old };
         self.release_class(old.class);
+        if old.host == UNBOUND {
+            self.index_pairs(slot, true);
+        }
     }
 
-    fn put_extras(&mut self, slot: Slot, id: Id, port: &Port, addresses: Vec<IpAddr>) {
-        let pairs: Vec<_> = port.address_pairs.iter().map(|pair| (pair.cidr, pair.mac)).collect();
-        let own_mac = (!port.port_security || !pairs.is_empty()).then_some(port.mac);
-        let macs: Vec<_> = pairs.iter().map(|&(_, mac)| mac).chain(own_mac).collect();
-        self.by_mac.extend(macs.iter().map(|&mac| (port.network, mac, slot)));
+    fn put_extras(&mut self, slot: Slot, port: &Port, addresses: Vec<IpAddr>) {
         for &address in &addresses {
             match address {
                 IpAddr::V4(ip) => self.by_extra_address.insert((port.network, ip, slot)),
                 IpAddr::V6(ip) => self.by_ipv6_address.insert((port.network, ip, slot)),
             };
         }
-        self.extras.insert(slot, Extras { addresses, macs });
-        if !pairs.is_empty() {
-            self.pairs.insert((port.network, id), pairs);
+        let has_pairs = !port.port_security || !port.address_pairs.is_empty();
+        let pairs = has_pairs.then(|| port.address_pairs[..].into());
+        self.extras.insert(slot, Extras { addresses, pairs });
+        self.index_pairs(slot, true);
+    }
+
+    /// Adds a port's pairs to their index, or removes them. Only a port that is bound and up is in it.
+    fn index_pairs(&mut self, slot: Slot, is_present: bool) {
+        let Some(pairs) = self.extras.get(&slot).and_then(|extras| extras.pairs.as_deref()) else {
+            return;
+        };
+        let entry = self.at(slot);
+        if entry.is_bound() && entry.is_up() {
+            let (network, port, mac) = (entry.network(), entry.id(), entry.mac());
+            self.pairs.set(PortPairs { network, port, mac, pairs }, is_present);
         }
     }
 
     fn remove_at(&mut self, slot: Slot) {
         let (row, id, network) = (self.rows[slot], self.at(slot).id(), self.at(slot).network());
+        self.index_pairs(slot, false);
         if let Some(extras) = self.extras.remove(&slot) {
             for address in extras.addresses {
                 match address {
@@ -284,10 +296,6 @@ impl Ports {
                     IpAddr::V6(ip) => self.by_ipv6_address.remove(&(network, ip, slot)),
                 };
             }
-            for mac in extras.macs {
-                self.by_mac.remove(&(network, mac, slot));
-            }
-            self.pairs.remove(&(network, id));
         }
         self.pending.remove(&id);
         self.by_id.remove(slot, row.id_low);
