@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use meshgate_model::{Id, Mac};
 
 use super::prefixes::{Address, Lengths};
-use crate::slab::{Index, Slab};
+use crate::slab::{Index, Slab, Slot};
 
 /// One address of a router's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,19 +38,27 @@ impl<A: Address> Interface<A> {
 }
 
 /// The interfaces of all of a tenant's routers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Interfaces {
     v4: Rows<Ipv4Addr>,
     v6: Option<Box<Rows<Ipv6Addr>>>,
     /// The prefix length of every subnet that was ever attached.
     pub lengths: Lengths,
+    seed: u64,
 }
 
 impl Interfaces {
+    pub fn new(seed: u64) -> Self {
+        Self { v4: Rows::new(seed), v6: None, lengths: Lengths::default(), seed }
+    }
+
     pub fn add(&mut self, interface: Interface) {
         match interface.address {
             IpAddr::V4(ip) => self.v4.add(interface.with_address(ip)),
-            IpAddr::V6(ip) => self.v6.get_or_insert_default().add(interface.with_address(ip)),
+            IpAddr::V6(ip) => self
+                .v6
+                .get_or_insert_with(|| Box::new(Rows::new(self.seed)))
+                .add(interface.with_address(ip)),
         }
         self.lengths.insert(interface.length);
     }
@@ -85,8 +93,7 @@ impl Interfaces {
 
     /// All the IPv4 interfaces on a network.
     pub fn ipv4_on(&self, network: Id) -> impl Iterator<Item = Interface> {
-        let rows = self.v4.by_network.candidates(network).map(|slot| &self.v4.rows[slot]);
-        rows.filter(move |row| row.network == network).map(Interface::of_any_family)
+        self.v4.on_network_from(network, Ipv4Addr::UNSPECIFIED).map(Interface::of_any_family)
     }
 
     /// The router's interface on the subnet of this length that holds `address`.
@@ -107,44 +114,71 @@ impl Interfaces {
 struct Rows<A> {
     rows: Slab<Interface<A>>,
     by_port: Index,
-    by_network: Index,
+    by_mac: Index,
     by_route: Index,
-}
-
-impl<A> Default for Rows<A> {
-    fn default() -> Self {
-        let [by_port, by_network, by_route] = Default::default();
-        Self { rows: Slab::default(), by_port, by_network, by_route }
-    }
+    /// Sorted by network and address, so that it also lists the interfaces on a network.
+    by_address: Vec<Slot>,
 }
 
 impl<A: Address> Rows<A> {
+    fn new(seed: u64) -> Self {
+        let (by_mac, by_route) = (Index::seeded(seed), Index::seeded(seed));
+        Self {
+            rows: Slab::default(),
+            by_port: Index::default(),
+            by_mac,
+            by_route,
+            by_address: Vec::new(),
+        }
+    }
+
     fn add(&mut self, interface: Interface<A>) {
         let slot = self.rows.insert(interface);
+        self.by_address
+            .insert(self.place_of((interface.network, interface.address, interface.port)), slot);
         let rows = &self.rows;
         self.by_port.insert(slot, |slot| rows[slot].port);
-        self.by_network.insert(slot, |slot| rows[slot].network);
+        self.by_mac.insert(slot, |slot| mac_key(rows[slot].network, rows[slot].mac));
         self.by_route.insert(slot, |slot| rows[slot].route());
     }
 
     fn remove(&mut self, port: Id) {
         while let Some(slot) = self.by_port.find(port, |slot| self.rows[slot].port == port) {
             let row = self.rows[slot];
+            let first = self.place_of((row.network, row.address, port));
+            let offset = self.by_address[first..].iter().position(|&other| other == slot);
+            debug_assert!(offset.is_some(), "{row:?} is not indexed by its address");
+            if let Some(offset) = offset {
+                self.by_address.remove(first + offset);
+            }
             self.by_port.remove(slot, port);
-            self.by_network.remove(slot, row.network);
+            self.by_mac.remove(slot, mac_key(row.network, row.mac));
             self.by_route.remove(slot, row.route());
             self.rows.release(slot);
         }
     }
 
+    /// Where a row with this network, address and port is or belongs in `by_address`.
+    fn place_of(&self, key: (Id, A, Id)) -> usize {
+        self.by_address.partition_point(|&slot| {
+            let row = &self.rows[slot];
+            (row.network, row.address, row.port) < key
+        })
+    }
+
+    /// The interfaces on a network, in the order of their addresses, starting at `first`.
+    fn on_network_from(&self, network: Id, first: A) -> impl Iterator<Item = &Interface<A>> {
+        let slots = &self.by_address[self.place_of((network, first, Id(0)))..];
+        slots.iter().map(|&slot| &self.rows[slot]).take_while(move |row| row.network == network)
+    }
+
     fn with_mac(&self, network: Id, mac: Mac) -> Option<&Interface<A>> {
-        let rows = self.by_network.candidates(network).map(|slot| &self.rows[slot]);
+        let rows = self.by_mac.candidates(mac_key(network, mac)).map(|slot| &self.rows[slot]);
         rows.filter(|row| (row.network, row.mac) == (network, mac)).min_by_key(|row| row.address)
     }
 
     fn with_address(&self, network: Id, address: A) -> Option<&Interface<A>> {
-        let mut rows = self.by_network.candidates(network).map(|slot| &self.rows[slot]);
-        rows.find(|row| (row.network, row.address) == (network, address))
+        self.on_network_from(network, address).next().filter(|row| row.address == address)
     }
 
     fn connected(&self, router: Id, address: A, length: u8) -> Option<&Interface<A>> {
@@ -152,4 +186,9 @@ impl<A: Address> Rows<A> {
         let rows = self.by_route.candidates(route).map(|slot| &self.rows[slot]);
         rows.filter(|row| row.route() == route).min_by_key(|row| (!row.up, row.address))
     }
+}
+
+/// Two words hash faster than an array of bytes.
+fn mac_key(network: Id, Mac([a, b, c, d, e, f]): Mac) -> (Id, u64) {
+    (network, u64::from_le_bytes([a, b, c, d, e, f, 0, 0]))
 }

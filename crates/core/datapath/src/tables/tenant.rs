@@ -75,7 +75,7 @@ impl Tenant {
             activity: Activity::default(),
             ports: Ports::new(seed),
             rules: Rules::default(),
-            interfaces: Interfaces::default(),
+            interfaces: Interfaces::new(seed),
             routers: Table::default(),
             networks: Table::default(),
             subnets: Table::default(),
