@@ -6,6 +6,7 @@ use std::{net::IpAddr, ops::Range};
 
 use meshgate_model::{Id, Mac};
 use meshgate_wire::{packet::Ethernet, tunnel::End};
+use smallvec::SmallVec;
 
 use super::{Interface, PortEntry, Tenant, prefixes::any_length, router::Router, unspecified};
 use crate::{DropReason, services::IcmpError};
@@ -125,6 +126,40 @@ struct Route {
     out: Interface,
 }
 
+/// What one router does with a destination. It does not depend on how the packet got there.
+#[derive(Clone, Copy, Debug)]
+struct Decision<'a> {
+    /// The length of the route that matched, and its next hop.
+    route: Option<(u8, IpAddr)>,
+    next: Next<'a>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Next<'a> {
+    /// The destination is one of the router's own addresses.
+    Itself,
+    NoRoute,
+    Fails(RouteError),
+    Outside {
+        snat: bool,
+    },
+    Port {
+        port: PortEntry<'a>,
+        link: Ethernet,
+        mtu: u16,
+    },
+    Router {
+        id: Id,
+        entered_at: IpAddr,
+        mtu: u16,
+    },
+}
+
+/// The decisions of the routers after the first, for one packet. A tenant can make a packet pass
+/// the same router many times: round a loop, and again on each path that `lookup_route_to` tries.
+/// With this, each router decides only once.
+type Decided<'a> = SmallVec<[(Id, Decision<'a>); MAX_HOPS as usize]>;
+
 impl Tenant {
     /// The path by the longest prefix at each router. `seen` is told of each router's choice.
     pub fn lookup_route(
@@ -132,7 +167,7 @@ impl Tenant {
         lookup: RouteLookup,
         seen: &mut impl FnMut(Hop),
     ) -> Result<RoutePath<'_>, RouteError> {
-        self.lookup_route_by(lookup, any_length(lookup.destination), seen)
+        self.lookup_route_by(lookup, any_length(lookup.destination), &mut Decided::new(), seen)
     }
 
     /// The path of an open connection to `peer`. If a more specific route at the first router now
@@ -143,10 +178,12 @@ impl Tenant {
         peer: Id,
     ) -> Result<RoutePath<'_>, RouteError> {
         let (mut lengths, mut best) = (any_length(lookup.destination), None);
+        let mut decided = Decided::new();
         loop {
             let mut first = None;
-            let path =
-                self.lookup_route_by(lookup, lengths, &mut |hop| _ = first.get_or_insert(hop));
+            let path = self.lookup_route_by(lookup, lengths, &mut decided, &mut |hop| {
+                _ = first.get_or_insert(hop)
+            });
             if path.is_ok_and(|path| path.destination.peer() == Some(peer)) {
                 return path;
             }
@@ -172,12 +209,13 @@ impl Tenant {
     }
 
     /// The first router uses only routes whose prefix length is in `lengths`.
-    fn lookup_route_by(
-        &self,
+    fn lookup_route_by<'a>(
+        &'a self,
         RouteLookup { start, destination, ttl }: RouteLookup,
-        mut lengths: Range<u8>,
+        lengths: Range<u8>,
+        decided: &mut Decided<'a>,
         seen: &mut impl FnMut(Hop),
-    ) -> Result<RoutePath<'_>, RouteError> {
+    ) -> Result<RoutePath<'a>, RouteError> {
         let mut path = RoutePath::direct(Destination::Router);
         let (mut id, mut entered_at) = match start {
             Start::Outside(router) => (router, unspecified(destination)),
@@ -191,33 +229,75 @@ impl Tenant {
                 }
             }
         };
+        let mut decision = self.decide(id, destination, lengths)?;
         loop {
-            let router =
-                self.routers.get(&id).filter(|router| router.up).ok_or(RouteError::Down)?;
-            let route = self.route(id, router, destination, lengths);
-            seen(Hop { router: id, route: route.map(|route| (route.length, route.next_hop)) });
-            if route.is_some_and(|route| route.out.address == destination) {
-                return Ok(path);
+            seen(Hop { router: id, route: decision.route });
+            let hops = path.hops + 1;
+            match decision.next {
+                Next::Itself => return Ok(path),
+                _ if ttl <= hops || hops > MAX_HOPS => return Err(RouteError::Expired(entered_at)),
+                Next::NoRoute => return Err(RouteError::NoRoute(entered_at)),
+                Next::Fails(failure) => return Err(failure),
+                Next::Outside { snat } => {
+                    let destination = Destination::Outside { router: id, snat };
+                    return Ok(RoutePath { destination, hops, ..path });
+                }
+                Next::Port { port, link, mtu } => {
+                    let mtu = path.mtu.min(mtu);
+                    return arrive(RoutePath { link: Some(link), hops, mtu, ..path }, port);
+                }
+                Next::Router { id: next, entered_at: address, mtu } => {
+                    (id, entered_at, path.hops, path.mtu) =
+                        (next, address, hops, path.mtu.min(mtu));
+                }
             }
-            path.hops += 1;
-            if ttl <= path.hops || path.hops > MAX_HOPS {
-                return Err(RouteError::Expired(entered_at));
-            }
-            let Some(Route { next_hop, out, .. }) = route else {
-                let destination = Destination::Outside { router: id, snat: router.snat };
-                let way_out = router.external.then_some(RoutePath { destination, ..path });
-                return way_out.ok_or(RouteError::NoRoute(entered_at));
-            };
-            path.mtu =
-                path.mtu.min(self.mtu(out.network).filter(|_| out.up).ok_or(RouteError::Down)?);
-            if let Some((port, mac)) = self.ports.resolve(out.network, next_hop, out.length) {
-                let link = Some(Ethernet::ip(out.mac, mac, destination));
-                return arrive(RoutePath { link, ..path }, port);
-            }
-            let interface = self.interfaces.with_address(out.network, next_hop);
-            (id, entered_at) = enter(interface.ok_or(RouteError::Nobody(next_hop))?)?;
-            lengths = any_length(destination);
+            decision = self.decide_once(id, destination, decided)?;
         }
+    }
+
+    fn decide_once<'a>(
+        &'a self,
+        id: Id,
+        destination: IpAddr,
+        decided: &mut Decided<'a>,
+    ) -> Result<Decision<'a>, RouteError> {
+        if let Some(&(_, decision)) = decided.iter().find(|(router, _)| *router == id) {
+            return Ok(decision);
+        }
+        let decision = self.decide(id, destination, any_length(destination))?;
+        decided.push((id, decision));
+        Ok(decision)
+    }
+
+    /// Fails only if the router itself is down.
+    #[inline]
+    fn decide(
+        &self,
+        id: Id,
+        destination: IpAddr,
+        lengths: Range<u8>,
+    ) -> Result<Decision<'_>, RouteError> {
+        let router = self.routers.get(&id).filter(|router| router.up).ok_or(RouteError::Down)?;
+        let route = self.route(id, router, destination, lengths);
+        let next = match &route {
+            None if router.external => Next::Outside { snat: router.snat },
+            None => Next::NoRoute,
+            Some(route) if route.out.address == destination => Next::Itself,
+            Some(route) => self.next_hop(route).unwrap_or_else(Next::Fails),
+        };
+        Ok(Decision { route: route.map(|route| (route.length, route.next_hop)), next })
+    }
+
+    /// Who has a route's next hop: a port, or else another router.
+    #[inline]
+    fn next_hop(&self, &Route { next_hop, out, .. }: &Route) -> Result<Next<'_>, RouteError> {
+        let mtu = self.mtu(out.network).filter(|_| out.up).ok_or(RouteError::Down)?;
+        if let Some((port, mac)) = self.ports.resolve(out.network, next_hop, out.length) {
+            return Ok(Next::Port { port, link: Ethernet::ip(out.mac, mac, next_hop), mtu });
+        }
+        let interface = self.interfaces.with_address(out.network, next_hop);
+        let (id, entered_at) = enter(interface.ok_or(RouteError::Nobody(next_hop))?)?;
+        Ok(Next::Router { id, entered_at, mtu })
     }
 
     /// The longest match. A connected route beats a static one of the same length, and a static
