@@ -14,8 +14,9 @@ use std::{
 use ipnet::IpNet;
 use meshgate_model::{Direction, Id, Remote, Rule};
 use meshgate_wire::packet::protocol;
+use smallvec::SmallVec;
 
-use crate::slab::Table;
+use crate::slab::{Slot, Table};
 
 /// What a connection asks for: a protocol with a port, or with an ICMP type and code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,25 +51,43 @@ pub struct RemoteEndpoint<'a> {
 #[derive(Debug, Default)]
 pub struct Rules {
     rules: Table<Id, Rule>,
-    /// By group. Each is compiled when a packet first needs it, so a host compiles only its own.
-    compiled: Table<(Id, Direction), OnceCell<Compiled>>,
+    groups: Table<(Id, Direction), Group>,
+}
+
+/// The rules of one security group, for one direction.
+#[derive(Debug, Default)]
+struct Group {
+    /// Their places in the table of all rules, sorted. It is never empty.
+    rules: SmallVec<[Slot; 4]>,
+    /// Made when a packet first needs it, so a host compiles only the groups of its own ports.
+    compiled: OnceCell<Box<Compiled>>,
 }
 
 impl Rules {
     pub fn put(&mut self, id: Id, rule: Rule) {
         self.remove(id);
-        self.compiled.insert((rule.group, rule.direction), OnceCell::new());
-        self.rules.insert(id, rule);
+        let key = (rule.group, rule.direction);
+        let at =
+            self.groups.slot_of(&key).unwrap_or_else(|| self.groups.insert(key, Group::default()));
+        let (group, slot) = (self.groups.value_mut(at), self.rules.insert(id, rule));
+        group.rules.insert(group.rules.partition_point(|&other| other < slot), slot);
+        group.compiled.take();
     }
 
     pub fn remove(&mut self, id: Id) {
-        let Some(key) = self.rules.remove(&id).map(|rule| (rule.group, rule.direction)) else {
-            return;
-        };
-        if self.rules.iter().any(|(_, rule)| (rule.group, rule.direction) == key) {
-            self.compiled.insert(key, OnceCell::new());
-        } else {
-            self.compiled.remove(&key);
+        let Some(slot) = self.rules.slot_of(&id) else { return };
+        let (_, rule) = self.rules.at(slot);
+        let at = self.groups.slot_of(&(rule.group, rule.direction));
+        self.rules.remove_at(slot);
+        debug_assert!(at.is_some(), "rule {id:?} is in no group");
+        let Some(at) = at else { return };
+        let group = self.groups.value_mut(at);
+        if let Ok(position) = group.rules.binary_search(&slot) {
+            group.rules.remove(position);
+        }
+        group.compiled.take();
+        if group.rules.is_empty() {
+            self.groups.remove_at(at);
         }
     }
 
@@ -81,10 +100,9 @@ impl Rules {
         service: Service,
     ) -> bool {
         groups.iter().any(|&group| {
-            self.compiled.get(&(group, way)).is_some_and(|compiled| {
-                let rules = self.rules.iter().map(|(_, rule)| rule);
-                let rules = rules.filter(|rule| (rule.group, rule.direction) == (group, way));
-                compiled.get_or_init(|| Compiled::new(rules)).allow(other, service)
+            self.groups.get(&(group, way)).is_some_and(|Group { rules, compiled }| {
+                let rules = rules.iter().map(|&slot| &self.rules.at(slot).1);
+                compiled.get_or_init(|| Compiled::new(rules).into()).allow(other, service)
             })
         })
     }
@@ -109,7 +127,7 @@ impl Rules {
     }
 }
 
-/// The rules of one security group, for one direction.
+/// The rules of a [`Group`], merged for lookups.
 #[derive(Debug, Default)]
 struct Compiled {
     v4: NestedPrefixes<Ipv4Addr>,
