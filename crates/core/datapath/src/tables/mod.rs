@@ -7,6 +7,8 @@ mod activity;
 mod fleet;
 mod interfaces;
 mod pairs;
+#[cfg(test)]
+mod path_tests;
 mod ports;
 mod prefixes;
 mod router;

@@ -76,7 +76,7 @@ impl Destination<'_> {
 }
 
 /// Why a packet has no path.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RouteError {
     /// Something on the way is down.
     Down,

@@ -20,30 +20,30 @@ const NETWORKS: u8 = 3;
 
 /// Each network has a subnet of each family, and each station an address in both.
 #[derive(Clone, Copy, Debug)]
-struct Family {
+pub struct Family {
     is_ipv4: bool,
 }
 
 impl Family {
     const BOTH: [Self; 2] = [Self { is_ipv4: true }, Self { is_ipv4: false }];
 
-    fn address(self, network: u8, station: u8) -> IpAddr {
+    pub fn address(self, network: u8, station: u8) -> IpAddr {
         let v6 = Ipv6Addr::new(0xfd00, 0, 0, network.into(), 0, 0, 0, station.into());
         if self.is_ipv4 { Ipv4Addr::new(10, 0, network, station).into() } else { v6.into() }
     }
 
-    fn subnet(self, network: u8) -> (Id, IpNet) {
+    pub fn subnet(self, network: u8) -> (Id, IpNet) {
         let (kind, length) = if self.is_ipv4 { (3, 24) } else { (6, 64) };
         (id(kind, network), IpNet::new(self.address(network, 0), length).unwrap())
     }
 }
 
-fn family() -> impl Strategy<Value = Family> {
+pub fn family() -> impl Strategy<Value = Family> {
     any::<bool>().prop_map(|is_ipv4| Family { is_ipv4 })
 }
 
 /// Networks and ports whose ids differ only in the high half, which the rows do not hold.
-fn id(kind: u64, number: u8) -> Id {
+pub fn id(kind: u64, number: u8) -> Id {
     Id(u64::from(number) << 40 | kind)
 }
 
