@@ -41,29 +41,60 @@ struct Bucket {
     live: Live,
 }
 
+/// When a flow expires: in the `number`th span of `1 << shift` milliseconds since time began.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Span {
+    shift: u32,
+    number: u64,
+}
+
+impl Span {
+    /// `None` if its timer has yet to start.
+    #[inline]
+    fn of(flow: &Flow) -> Option<Self> {
+        let shift = (flow.proto.idle_limit(flow.protocol()) / 16).ilog2();
+        (flow.changed != Flow::NOT_YET).then(|| Self { shift, number: flow.expiry() >> shift })
+    }
+}
+
 impl Live {
     fn count(&mut self, flow: &Flow, change: i32) {
-        debug_assert!(self.flows.checked_add_signed(change).is_some(), "it was never counted");
-        self.flows = self.flows.saturating_add_signed(change);
+        add(&mut self.flows, change);
         if flow.nat == Some(NatKind::Source) {
-            self.snat_flows = self.snat_flows.saturating_add_signed(change);
+            add(&mut self.snat_flows, change);
         }
     }
+}
+
+/// Changes a counter of flows.
+pub(super) fn add(counter: &mut u32, change: i32) {
+    debug_assert!(counter.checked_add_signed(change).is_some(), "a flow was never counted");
+    *counter = counter.wrapping_add_signed(change);
 }
 
 impl LiveCounts {
     /// Adds a flow (`change` is 1), or takes one away that was added with the same timer (-1).
     pub fn count(&mut self, flow: &Flow, change: i32) {
-        if flow.changed == Flow::NOT_YET {
-            return self.waiting.count(flow, change);
+        self.count_in(Span::of(flow), flow, change);
+    }
+
+    /// Follows a change of a flow's timer.
+    pub fn update(&mut self, old: &Flow, new: &Flow) {
+        let (from, to) = (Span::of(old), Span::of(new));
+        if from != to {
+            self.count_in(from, old, -1);
+            self.count_in(to, new, 1);
         }
-        let shift = (flow.proto.idle_limit(flow.protocol()) / 16).ilog2();
-        let at = self.wheels.iter().position(|wheel| wheel.shift == shift).unwrap_or_else(|| {
-            self.wheels.reserve_exact(1);
-            self.wheels.push(Wheel { shift, buckets: [Bucket::default(); BUCKETS] });
-            self.wheels.len() - 1
-        });
-        let number = flow.expiry() >> shift;
+    }
+
+    #[inline]
+    fn count_in(&mut self, span: Option<Span>, flow: &Flow, change: i32) {
+        let Some(Span { shift, number }) = span else { return self.waiting.count(flow, change) };
+        let at = self
+            .wheels
+            .iter()
+            .position(|wheel| wheel.shift == shift)
+            .unwrap_or_else(|| self.add_wheel(shift));
         let (bucket, start) =
             (&mut self.wheels[at].buckets[number as usize % BUCKETS], number << shift);
         // Of two spans that share a bucket, the earlier is a whole turn of the wheel in the past.
@@ -74,6 +105,13 @@ impl LiveCounts {
         if bucket.start == start {
             bucket.live.count(flow, change);
         }
+    }
+
+    #[cold]
+    fn add_wheel(&mut self, shift: u32) -> usize {
+        self.wheels.reserve_exact(1);
+        self.wheels.push(Wheel { shift, buckets: [Bucket::default(); BUCKETS] });
+        self.wheels.len() - 1
     }
 
     pub fn at(&self, now: Millis) -> Live {

@@ -7,7 +7,7 @@ use meshgate_wire::packet::{FlowKey, TcpFlags, Transport, protocol};
 use super::{
     Flow, Millis, Ownership, Packed, PortIndex, Side, State,
     guard::RollbackGuard,
-    live::{Live, LiveCounts},
+    live::{Live, LiveCounts, add},
     record::Key,
     slots::Slots,
     snat_usage::SnatUsage,
@@ -230,7 +230,7 @@ impl FlowTable {
             {
                 let mut merged = Flow { changed: held.changed.max(flow.changed), ..held };
                 merged.proto.merge(flow.proto);
-                self.update(found, &merged);
+                self.update(&found, &merged);
                 return Ok(());
             }
             if held.precedence(flow).is_gt() {
@@ -266,12 +266,7 @@ impl FlowTable {
     }
 
     /// Stores a flow's new version, times and protocol state.
-    #[inline]
-    pub fn update(&mut self, old: Found, new: &Flow) {
-        self.update_slot(old.slot, &old.flow, new);
-    }
-
-    fn update_slot(&mut self, slot: Slot, old: &Flow, new: &Flow) {
+    pub fn update(&mut self, &Found { slot, flow: ref old }: &Found, new: &Flow) {
         debug_assert_eq!(self.slots.read(slot).fixed_words(), new.pack().fixed_words());
         // The tombstone goes first. A kill in between then leaves one that blocks for too long,
         // which is safe, and never one that stops blocking too soon.
@@ -284,8 +279,11 @@ impl FlowTable {
         self.slots.update(slot, new, &self.guard);
         if old.changed != new.changed || old.proto.differs_in_state(new.proto) {
             self.note_life(new);
-            self.count(old, -1);
-            self.count(new, 1);
+            self.live.update(old, new);
+            if (old.state() == State::HalfOpen) != (new.state() == State::HalfOpen) {
+                self.count_usage(old, -1);
+                self.count_usage(new, 1);
+            }
         }
     }
 
@@ -293,7 +291,7 @@ impl FlowTable {
     pub fn start_lost(&mut self, port_index: PortIndex, now: Millis) {
         self.visit(|table, found| {
             if (found.flow.port_index, found.flow.changed) == (port_index, Flow::NOT_YET) {
-                table.update(found, &Flow { changed: now, seen: now, ..found.flow });
+                table.update(&found, &Flow { changed: now, seen: now, ..found.flow });
             }
         });
     }
@@ -425,7 +423,8 @@ impl FlowTable {
             self.by_peer.insert(slot, |slot| self.slots.read(slot).key(Side::Peer));
         }
         self.snat.add(flow);
-        self.count(flow, 1);
+        self.live.count(flow, 1);
+        self.count_usage(flow, 1);
     }
 
     pub fn remove(&mut self, Found { slot, flow }: Found) {
@@ -437,7 +436,8 @@ impl FlowTable {
             self.by_peer.remove(slot, packed.key(Side::Peer));
         }
         self.snat.remove(&flow);
-        self.count(&flow, -1);
+        self.live.count(&flow, -1);
+        self.count_usage(&flow, -1);
     }
 
     fn note_life(&mut self, flow: &Flow) {
@@ -446,18 +446,18 @@ impl FlowTable {
         }
     }
 
-    /// Adds a flow to the running counters, or takes it from them.
-    fn count(&mut self, flow: &Flow, change: i32) {
-        self.live.count(flow, change);
+    /// Adds a flow to its port's counters, or takes it from them.
+    fn count_usage(&mut self, flow: &Flow, change: i32) {
         if self.usage.len() <= flow.port_index.as_usize() {
             self.usage.resize(flow.port_index.as_usize() + 1, Usage::default());
         }
         let usage = &mut self.usage[flow.port_index.as_usize()];
-        usage.flows = usage.flows.saturating_add_signed(change);
-        usage.blocks = usage.blocks.saturating_add_signed(change * i32::from(flow.is_block()));
+        add(&mut usage.flows, change);
+        if flow.is_block() {
+            add(&mut usage.blocks, change);
+        }
         if flow.state() == State::HalfOpen {
-            let half_open = &mut usage.half_open[flow.opener as usize];
-            *half_open = half_open.saturating_add_signed(change);
+            add(&mut usage.half_open[flow.opener as usize], change);
         }
     }
 
@@ -480,9 +480,13 @@ impl FlowTable {
         index.find(key, |slot| self.slots.read(slot).key(side) == key)
     }
 
+    #[inline]
     fn if_alive(&self, slot: Slot, now: Millis) -> Option<Found> {
         let packed = self.slots.read(slot);
-        (now <= packed.expiry()).then(|| Found { slot, flow: Flow::unpack(&packed) })
+        if now > packed.expiry() {
+            return None;
+        }
+        Some(Found { slot, flow: Flow::unpack(&packed) })
     }
 
     /// The flow in a slot that a lookup has just given.

@@ -92,7 +92,7 @@ proptest! {
             } else if let Some(found) = table.find(port_index, &flow(private, 0, 0).original, now) {
                 let mut flow = Flow { changed: now, ..found.flow };
                 flow.proto.advance(Side::Peer, Side::Vm, Transport::Udp);
-                table.update(found, &flow);
+                table.update(&found, &flow);
                 model.get_mut(&private).unwrap().1 = now;
             }
             table.guard.write(port_index, &ownerships[1]);
@@ -211,7 +211,7 @@ impl Model {
                 } else {
                     ProtoState::ANSWERED.bits | flag::MATURE
                 };
-                table.update(found, &flow);
+                table.update(&found, &flow);
                 flows.insert(number, flow);
             }
             Step::Remove(number) => {

@@ -42,7 +42,7 @@ impl FlowUpdate {
         ports: &mut LocalPorts,
         now: Millis,
     ) -> Result<Option<Flow>, DropReason> {
-        match self.ct_state {
+        match &self.ct_state {
             CtState::New(flow) => {
                 check_checksum(self.side, packet)?;
                 if flow.nat.is_some()
@@ -50,12 +50,12 @@ impl FlowUpdate {
                 {
                     local.mark_translated(flows);
                 }
-                flows.open_flow(&flow, now)?;
-                Ok(Some(flow))
+                flows.open_flow(flow, now)?;
+                Ok(Some(*flow))
             }
             CtState::Established(found) => {
-                let old = found.flow;
-                let mut flow = Flow { validated: old.validated.max(self.version), ..old };
+                let old = &found.flow;
+                let mut flow = Flow { validated: old.validated.max(self.version), ..*old };
                 let proto = flow.proto_after(self.side, packet.transport(), now);
                 if proto.differs_in_state(old.proto) {
                     check_checksum(self.side, packet)?;
@@ -96,7 +96,7 @@ pub fn cut_flow(flows: &mut FlowTable, slot: Slot, side: Side, now: Millis) {
             flow.see(proto, now);
         }
         flow.proto = proto;
-        flows.update(found, &flow);
+        flows.update(&found, &flow);
     }
 }
 

@@ -63,6 +63,6 @@ pub fn note_answer(
     if let Some(found) = found.filter(|it| it.flow.public() == renewed.public() && sent_at <= now) {
         let mut flow = found.flow;
         flow.note_recorded(sent_at, renewed.proto.is_stream());
-        flows.update(found, &flow);
+        flows.update(&found, &flow);
     }
 }

@@ -82,7 +82,7 @@ impl HostView<'_> {
         let start = Start::Network(view.port.network, link.destination);
         log.routes(&view, RouteLookup { start, destination: query.destination, ttl: TTL });
         let plan = log.verdict(&view, Side::Vm, view.egress(link, &packet.meta()))?;
-        plan.rewrite().translate(&mut packet, Side::Vm);
+        plan.rewrite().translate(&mut packet, Side::Vm, &plan.ct_state);
         let (host, destination) = match plan.path.destination {
             Destination::Router => return Ok(TraceOutcome::Answered),
             Destination::Outside { .. } => {

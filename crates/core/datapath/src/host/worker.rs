@@ -198,7 +198,7 @@ impl Worker {
                 };
                 let packet = frame.ipv4.as_mut().ok_or(DropReason::Malformed)?;
                 self.commit(update, &packet.view(), sink)?;
-                rewrite.translate(packet, update.side);
+                rewrite.translate(packet, update.side, &update.ct_state);
                 let length = ETHERNET_BYTES + packet.bytes().len();
                 let mut next = Next::Done;
                 rewrite.emit(&mut bytes[..length], |piece| match *target {

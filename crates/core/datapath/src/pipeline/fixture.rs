@@ -255,7 +255,7 @@ impl Fixture {
             CtState::Established(found) => {
                 let mut flow = found.flow;
                 flow.see(flow.proto_after(side, meta.transport, 0), 0);
-                self.flows.update(found, &flow);
+                self.flows.update(&found, &flow);
                 "established"
             }
             CtState::Untracked | CtState::Related(_) | CtState::Fragment(_) => "untracked",

@@ -1,61 +1,41 @@
 //! What a plan does to a frame's bytes.
 
-use std::net::IpAddr;
-
-use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, FlowKey, Ipv4, Transport, Tuple};
+use meshgate_wire::packet::{ETHERNET_BYTES, Ethernet, Ipv4, Transport, Tuple};
 
 use super::{CtState, Plan};
 use crate::{conntrack::Side, tables::v4};
 
-/// The changes that routers and NAT make to a packet. It borrows no table.
+/// The changes that routers make to a packet. It borrows no table. What NAT changes is in the
+/// packet's [`CtState`].
 #[derive(Clone, Copy, Debug)]
 pub struct Rewrite {
-    nat: Nat,
     link: Option<Ethernet>,
     hops: u8,
     mtu: u16,
 }
 
-#[derive(Clone, Copy, Debug)]
-enum Nat {
-    None,
-    /// The tuples that each side of its flow sends.
-    Flow {
-        vm: FlowKey,
-        peer: FlowKey,
-    },
-    /// A later fragment has no ports, and the VM's address in it becomes this.
-    Fragment(IpAddr),
-}
-
 impl Plan<'_> {
     pub fn rewrite(&self) -> Rewrite {
-        let nat = match (&self.ct_state, self.ct_state.flow()) {
-            (CtState::Fragment(address), _) => Nat::Fragment(*address),
-            (_, Some(flow)) if flow.is_translated() => {
-                Nat::Flow { vm: *flow.sent_by(Side::Vm), peer: *flow.sent_by(Side::Peer) }
-            }
-            _ => Nat::None,
-        };
-        Rewrite { nat, link: self.path.link, hops: self.path.hops, mtu: self.path.mtu }
+        Rewrite { link: self.path.link, hops: self.path.hops, mtu: self.path.mtu }
     }
 }
 
 impl Rewrite {
     /// Does what the routers and NAT do to a packet that `side` sent.
-    pub fn translate(&self, packet: &mut Ipv4<&mut [u8]>, side: Side) {
+    pub fn translate(&self, packet: &mut Ipv4<&mut [u8]>, side: Side, ct_state: &CtState) {
         if self.hops > 0 {
             packet.set_ttl(packet.ttl().saturating_sub(self.hops));
         }
         // The plan was made for this packet, so its addresses are of the packet's family.
-        match &self.nat {
-            Nat::None => {}
-            Nat::Flow { vm, peer } => {
-                let Some((vm, peer)) = vm.ipv4().zip(peer.ipv4()) else { return };
-                let (own, other) = if side == Side::Vm { (vm, peer) } else { (peer, vm) };
-                translate(packet, side, own, other.reversed());
+        match (ct_state, ct_state.flow()) {
+            (_, Some(flow)) if flow.is_translated() => {
+                if let Some((old, new)) =
+                    flow.sent_by(side).ipv4().zip(flow.translated(side).ipv4())
+                {
+                    translate(packet, side, old, new);
+                }
             }
-            Nat::Fragment(address) => {
+            (CtState::Fragment(address), _) => {
                 let Some(address) = v4(*address) else { return };
                 let own = packet.tuple();
                 packet.set_tuple(match side {
@@ -63,6 +43,7 @@ impl Rewrite {
                     Side::Peer => Tuple { destination: address, ..own },
                 });
             }
+            _ => {}
         }
     }
 
@@ -101,7 +82,10 @@ mod tests {
     use etherparse::{Icmpv4Type, PacketBuilder, icmpv4::DestUnreachableHeader};
 
     use super::*;
-    use crate::pipeline::fixture::packet;
+    use crate::{
+        conntrack::{Flow, NatKind, PortIndex},
+        pipeline::fixture::packet,
+    };
 
     fn tuple(text: &str) -> Tuple {
         packet(text).key.ipv4().unwrap()
@@ -132,8 +116,9 @@ mod tests {
             "U 10.0.0.100:2 10.0.0.5:5353",
         ] {
             let (peer, router) = (tuple(translated).reversed(), [192, 0, 2, 1]);
-            let nat = Nat::Flow { vm: vm.into(), peer: peer.into() };
-            let rewrite = Rewrite { nat, link: None, hops: 0, mtu: u16::MAX };
+            let flow = Flow::new(PortIndex(0), Side::Vm, vm.into(), 0);
+            let ct_state = CtState::New(flow.with_nat(NatKind::Source, peer.reversed().into()));
+            let rewrite = Rewrite { link: None, hops: 0, mtu: u16::MAX };
             let error_from_end = |cause: Tuple| error_about(cause, cause.destination.octets());
             for (side, mut bytes, expected) in [
                 (Side::Vm, datagram(vm), datagram(peer.reversed())),
@@ -142,7 +127,7 @@ mod tests {
                 (Side::Peer, error_from_end(peer.reversed()), error_from_end(vm)),
                 (Side::Peer, error_about(peer.reversed(), router), error_about(vm, router)),
             ] {
-                rewrite.translate(&mut Ipv4::parse(&mut bytes[..]).unwrap(), side);
+                rewrite.translate(&mut Ipv4::parse(&mut bytes[..]).unwrap(), side, &ct_state);
                 assert_eq!(bytes, expected, "{side:?}, {translated}");
             }
         }

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use ipnet::IpNet;
 use meshgate_model::{DhcpOption, Mac, Route, Subnet};
 use meshgate_wire::packet::{
-    Ethernet, Ipv4, Ipv4Header, Transport, UDP_BYTES,
+    Ethernet, Ipv4, Ipv4Header, Transport, Tuple, UDP_BYTES,
     checksum::{Sum, never_zero},
     protocol,
 };
@@ -77,11 +77,11 @@ pub struct Request<'a> {
 impl<'a> Request<'a> {
     /// `None` unless the packet is a whole message from a DHCP client, to whatever address.
     pub fn parse(packet: &'a Ipv4<impl AsRef<[u8]>>) -> Option<Self> {
-        let tuple = packet.tuple();
-        let is_dhcp = packet.transport() == Transport::Udp
-            && (tuple.source_port, tuple.destination_port) == (CLIENT_PORT, SERVER_PORT)
-            && packet.fragment().is_none();
         let (fixed, options) = packet.transport_payload().split_first_chunk::<FIXED_BYTES>()?;
+        let ports = |tuple: Tuple| (tuple.source_port, tuple.destination_port);
+        let is_dhcp = packet.transport() == Transport::Udp
+            && ports(packet.tuple()) == (CLIENT_PORT, SERVER_PORT)
+            && packet.fragment().is_none();
         // A request, from Ethernet, whose addresses have six bytes.
         (is_dhcp && fixed.starts_with(&[1, 1, 6]) && fixed.ends_with(&COOKIE))
             .then_some(Self { fixed, options })
