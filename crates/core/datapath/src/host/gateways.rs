@@ -298,3 +298,19 @@ impl Gateways {
         due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn after_a_long_silence_other_gateways_are_probed_before_the_check_is_over() {
+        for (now, is_in_time) in [(ALLOWANCE_LIFE - 1, false), (ALLOWANCE_LIFE, true)] {
+            let mut gateways = Gateways::new(0);
+            gateways.replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into());
+            gateways.allowance = MAX_ALLOWANCE;
+            gateways.start_check(now);
+            assert_eq!(gateways.probe_at < gateways.release_at, is_in_time);
+        }
+    }
+}

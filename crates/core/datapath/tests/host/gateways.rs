@@ -51,24 +51,11 @@ fn a_withdrawn_gateway_is_left_at_once_whoever_passes_packets_in_and_is_used_aga
 }
 
 #[test]
-fn the_first_packet_after_a_silence_avoids_a_lost_gateway_however_slow_probes_once_were() {
-    for (is_dead, silence) in [(false, 1_000), (true, 3_000)] {
-        let (mut world, connection, used) = connected(false);
-        world.wait(1_000);
-        world.network = Box::new(|_| (0, false));
-        gateway_used(&mut world, &connection);
-        world.wait(150);
-        world.network = Box::new(|_| (1, false));
-        world.wait(200);
-        world.gateways[used].is_dead = is_dead;
-        world.gateways[used].gateway.set_uplink(UplinkState::Down);
-        world.wait(silence);
-        world.arrived.clear();
-        world.inject(connection.client, &connection.request.bytes());
-        world.wait(200);
-        let by = Vec::from_iter(world.arrived.iter().map(|&(_, agent, _)| agent - HOSTS));
-        assert_eq!(by, [1 - used], "{is_dead}");
-    }
+fn the_first_packet_after_a_silence_leaves_a_withdrawn_gateway_without_delay() {
+    let (mut world, connection, used) = connected(false);
+    world.wait(1_000);
+    world.gateways[used].gateway.set_uplink(UplinkState::Down);
+    assert_eq!(gateway_used(&mut world, &connection), Some(1 - used));
 }
 
 #[test]
