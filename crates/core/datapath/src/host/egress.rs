@@ -127,7 +127,7 @@ fn decide_ipv4(
         return services::dhcp(&view, id, link, &request).unwrap_or_else(Verdict::Drop);
     }
     let decision = view.egress(link, &packet.meta());
-    let may_be_superseded = |flow: &Flow| sender.local.may_be_superseded(flow, host.now);
+    let may_be_superseded = |flow: &Flow| sender.local.may_be_superseded(flow);
     let rejection = match &decision {
         Ok(plan) if plan.ct_state.flow().is_some_and(may_be_superseded) => {
             Rejection { reason: DropReason::Unconfirmed, follow_up: FollowUp::Recover }

@@ -86,15 +86,10 @@ impl LocalPort {
     }
 
     /// Whether another host may have given this flow's tuple another translation.
-    pub fn may_be_superseded(&self, flow: &Flow, now: Millis) -> bool {
-        // An unanswered flow may never have got past its host. Then a later host, whose flows are
-        // missing, was free to make another.
-        let is_unproven = || {
-            self.ownership().state_loss.quarantines_datagrams(now) && flow.is_unanswered_datagram()
-        };
-        flow.is_translated_datagram()
+    pub fn may_be_superseded(&self, flow: &Flow) -> bool {
+        self.machine.recovery.is_guest_unverified()
+            && flow.is_translated_datagram()
             && flow.opener == Side::Vm
-            && (self.machine.recovery.is_guest_unverified() || is_unproven())
     }
 
     /// Whether a datagram that may belong to a lost flow should wait for the gateways' reports.

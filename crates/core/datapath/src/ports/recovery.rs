@@ -4,7 +4,7 @@ use meshgate_model::{HostId, Port};
 
 use crate::{
     Counter,
-    conntrack::{Millis, Rotation, StateLoss},
+    conntrack::{Flow, Millis, Rotation, Side, StateLoss},
     effects::{Context, Effect},
     migration::Message,
     recovery::{Attachment, Device, Recovery, Report, Sign},
@@ -164,6 +164,8 @@ impl LossRecovery {
         for flow in &due.flows {
             cx.update_ownership(|ownership| ownership.translated = true);
             match cx.host.flows.import(flow) {
+                // Another flow has its public port by now, so its tuple has to stay blocked.
+                Ok(()) if is_blocked(flow, cx) => recovery.give_up(flow),
                 Ok(()) => cx.emit(Effect::Count(Counter::FlowsRecovered)),
                 Err(_) => recovery.give_up(flow),
             }
@@ -186,4 +188,9 @@ impl LossRecovery {
         let unblocks_packets = has_learned || has_imported_flows || state_loss != before.state_loss;
         Progress { has_imported_flows, unblocks_packets }
     }
+}
+
+fn is_blocked(flow: &Flow, cx: &Context) -> bool {
+    let held = cx.host.flows.find(cx.index, flow.sent_by(Side::Vm), cx.host.now);
+    held.is_some_and(|held| held.flow.is_block())
 }

@@ -810,3 +810,26 @@ fn a_datagram_that_waits_at_a_gateway_does_not_outlive_its_hosts_query() {
     world.publish();
     assert_eq!(world.arrival(), None);
 }
+
+#[test]
+fn a_lost_flow_stays_blocked_if_its_public_port_has_gone_to_another() {
+    let (mut world, vm, stream) = lose(Loss::Table, |world, vm| {
+        let stream = world.connect(vm, SERVER, UDP).unwrap();
+        world.wait(1_000);
+        world.ignore_queries();
+        // After a short hold-down, its range has been taken away and granted again as the spare.
+        world.store_down = true;
+        world.edit(|cloud| {
+            let ranges = &mut cloud.detail(vm).ranges;
+            (ranges[0].address, ranges[1].address) = (ranges[1].address, ranges[0].address);
+            (ranges[0].first, ranges[1].first) = (ranges[1].first, ranges[0].first);
+            (ranges[0].last, ranges[1].last) = (ranges[1].last, ranges[0].last);
+        });
+        stream
+    });
+    let mut others = std::iter::from_fn(|| world.connect(vm, SERVER, UDP));
+    assert!(others.any(|other| other.response.to == stream.response.to));
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(2_000);
+    assert_eq!(world.send(vm, &stream.request), None);
+}
