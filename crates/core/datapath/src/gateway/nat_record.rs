@@ -199,7 +199,7 @@ impl NatRecord {
         let is_needed = flow.kind != NatKind::Floating;
         let save = |copy: &mut SavedRecord, slot| {
             let slot = copy.save(slot, Item::Flow(port, *flow, now));
-            if slot.is_none() && is_needed {
+            if slot.is_none() {
                 copy.note_unsaved(entry.expiry());
             }
             Entry { slot, ..entry }
@@ -253,7 +253,12 @@ impl NatRecord {
         self.saved.save(port, binding);
         let unrecorded_until = unrecorded_until.max(self.unsaved_until);
         let record = self.port(port, now);
-        record.fence = Some(Fence { binding, sequence: header.sequence });
+        // A query may itself have been overtaken by a later one.
+        let later = record.fence.filter(|fence| {
+            fence.binding == binding
+                && fence.sequence.wrapping_sub(header.sequence) <= MAX_OVERTAKEN
+        });
+        record.fence = later.or(Some(Fence { binding, sequence: header.sequence }));
 
         let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);
         let flows = record.flows.range((from, Bound::Unbounded));
@@ -436,6 +441,7 @@ mod tests {
     fn a_query_fences_earlier_bindings_and_the_packets_that_it_overtook() {
         let mut record = record_of(10);
         query(&mut record, 1, 100, 0);
+        query(&mut record, 1, 90, 0);
         for (epoch, generation, sequence, is_fenced) in [
             (0, 4, 200, true),
             (0, 5, 99, true),
