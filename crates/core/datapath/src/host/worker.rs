@@ -406,6 +406,10 @@ impl Worker {
     }
 
     fn remove_port(&mut self, port: ObjectRef, index: PortIndex) {
+        // If the port came back before its next device, these would pass for an emulated VM's frames.
+        if self.ports.get(index).is_some_and(LocalPort::has_device) {
+            self.queues.discard_from_vm(port, &mut self.output.stats.drops);
+        }
         self.fragments.forget(index);
         self.ports.remove(port);
         let has_left = self.config.tenant(port.tenant).is_some_and(|tenant| tenant.left);

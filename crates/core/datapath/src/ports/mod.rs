@@ -85,6 +85,11 @@ impl LocalPort {
         self.machine.recovery.awaits_guest()
     }
 
+    /// Whether the agent has attached a device for it, which an emulated VM never has.
+    pub fn has_device(&self) -> bool {
+        self.machine.recovery.has_device()
+    }
+
     /// Whether another host may have given this flow's tuple another translation.
     pub fn may_be_superseded(&self, flow: &Flow) -> bool {
         self.machine.recovery.is_guest_unverified()

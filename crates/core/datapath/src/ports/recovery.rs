@@ -37,6 +37,10 @@ impl LossRecovery {
         self.running.as_ref().is_some_and(|recovery| recovery.awaits_guest())
     }
 
+    pub fn has_device(&self) -> bool {
+        self.attachment.has_device()
+    }
+
     pub fn is_guest_unverified(&self) -> bool {
         self.attachment.unverified_since().is_some()
     }

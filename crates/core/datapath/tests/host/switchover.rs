@@ -382,3 +382,15 @@ fn a_guest_that_falls_back_has_not_just_booted_though_it_never_spoke_on_its_old_
         world.wait(200);
     }
 }
+
+#[test]
+fn frames_that_were_held_from_a_device_go_when_their_port_does() {
+    let (mut world, vm, _) = prepared();
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug(vm, 1, false);
+    let packet = world.packet(vm, SERVER, Kind::Udp);
+    assert_eq!(world.send(vm, &packet), None);
+    roll_back(&mut world, vm);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert_eq!(world.arrival(), None);
+}
