@@ -85,7 +85,8 @@ impl World {
     fn new() -> Self {
         let mut world = Self {
             agents: Vec::new(),
-            files: [(); 2].map(|()| HostFiles::new(2048, 4096)),
+            // A ninth of the guard holds the ports. With less, a host would have none to fuzz.
+            files: [(); 2].map(|()| HostFiles::new(2048, 9 * 4096)),
             outputs: Outputs::default(),
             in_flight: VecDeque::new(),
             now: Duration::ZERO,

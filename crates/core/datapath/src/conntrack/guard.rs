@@ -19,6 +19,9 @@ use crate::{PersistentMemory, slab::Slot};
 /// "mgflow", and the format of both files. Raise it when either changes.
 const FORMAT: u64 = u64::from_be_bytes(*b"mgflow\0\x02");
 
+/// A flow has 40 bits for its time. No host runs for half of that, so a later clock is damage.
+const MAX_CLOCK: Millis = 1 << 39;
+
 const FORMAT_AT: usize = 0;
 const DIGEST_AT: usize = 1;
 const NEXT_DIGEST_AT: usize = 2;
@@ -74,6 +77,7 @@ impl RollbackGuard {
         let guard = Self(words);
         let format = guard.get(FORMAT_AT);
         let is_readable = format == FORMAT
+            && guard.clock() < MAX_CLOCK
             && guard
                 .port_indexes()
                 .all(|port_index| guard.is_free(port_index) || guard.read(port_index).is_some());
