@@ -64,7 +64,7 @@ fn start(vms: u32) -> Gateway {
         let (address, first, state) = ((*public.ip()).into(), public.port(), RangeState::Active);
         let range = NatRange { id: Id(1), router: Id(1), address, first, last: first + 511, state };
         let detail = Some(PortDetail { ranges: vec![range], ..PortDetail::default() }.into());
-        let binding = Some(Binding { host: host(), generation: 1 });
+        let binding = Some(Binding { host: host(), generation: Generation(1) });
         put(port, Object::Port(Port { up: true, binding, detail, ..Port::default() }));
     }
     gateway.set_trust(meshgate_model::Trust::Confirmed);
@@ -80,7 +80,7 @@ fn datagram((index, flow): (u32, u32), sequence: u64, is_recorded: bool) -> Vec<
     let private = PrivateSource { address, is_inbound: false, idle_s: 30 };
     let header = Header {
         tenant: port.tenant,
-        source: End { port: port.id, generation: 1 },
+        source: End { port: port.id, generation: Generation(1) },
         destination: if is_recorded { End::outside_from(private) } else { End::OUTSIDE },
         sender: host().id,
         version: Version(1),

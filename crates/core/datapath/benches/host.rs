@@ -70,7 +70,7 @@ fn port_at(address: Ipv4Addr, mac: Mac) -> Port {
 }
 
 fn vm_port(index: u32) -> Port {
-    let binding = Some(Binding { host: host_ref(index % HOSTS), generation: 1 });
+    let binding = Some(Binding { host: host_ref(index % HOSTS), generation: Generation(1) });
     let (_, address, mac) = vm(index);
     Port { groups: [GROUP][..].into(), port_security: true, binding, ..port_at(address, mac) }
 }
@@ -287,7 +287,7 @@ fn restart_and_move(vms: u32, flows: u32) {
     let host = start(0, own_files, &entries);
     println!("restart with {vms} ports and {flows} flows: {:.1?}", began.elapsed());
     let mut hosts = [host, start(1, files(), &entries)];
-    let binding = Some(Binding { host: host_ref(1), generation: 2 });
+    let binding = Some(Binding { host: host_ref(1), generation: Generation(2) });
     let copy = rebind(
         &mut hosts,
         Port { prepared: binding, detail: Some(Box::default()), ..vm_port(0) },

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use meshgate_model::{HostId, HostRef, Id, NatRange, Port, RangeRequest, RangeState};
+use meshgate_model::{Generation, HostId, HostRef, Id, NatRange, Port, RangeRequest, RangeState};
 
 use crate::{
     Counter, DropReason,
@@ -26,7 +26,7 @@ pub enum Effect {
     /// Tell the agent whether the port needs a device on this host.
     SetPresent(bool),
     /// Route packets for the port to its prepared binding, which has this generation.
-    FollowMove(u64),
+    FollowMove(Generation),
     /// Put the port's pending packets on the work queue.
     RetryPackets,
     /// Reconcile the port again no later than this.

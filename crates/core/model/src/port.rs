@@ -5,10 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
-
 use smallvec::SmallVec;
 
-use crate::{HostId, Id, Mac, ObjectRef, Version};
+use crate::{Epoch, HostId, Id, Mac, ObjectRef, Version};
 
 /// How many earlier bindings a port remembers, for moves that outrun their handoffs.
 /// A VM that moves every 50 ms keeps its connections through a host that is 12 s late.
@@ -60,7 +59,7 @@ impl Port {
     /// The prepared binding, if the guest may complete that move by speaking there. It may not if
     /// a restore brought the binding back, because the erased history may have used its generation.
     pub fn pending_move(&self, version: Version) -> Option<Binding> {
-        let is_current = |to: &Binding| Version(to.generation).epoch() >= version.epoch();
+        let is_current = |to: &Binding| to.generation.epoch() >= version.epoch();
         self.prepared.filter(|to| self.binding.is_some() && is_current(to))
     }
 
@@ -99,19 +98,33 @@ pub struct HostRef {
     pub tunnel: SocketAddr,
 }
 
+/// Orders a port's bindings. It is drawn from the tenant's id counter, so it never goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
+pub struct Generation(pub u64);
+
+impl Generation {
+    /// Below that of every binding.
+    pub const NONE: Self = Self(0);
+
+    /// The life of the store in which it was drawn. Each restore from a backup starts another.
+    pub const fn epoch(self) -> Epoch {
+        Version(self.0).epoch()
+    }
+}
+
 /// One placement of a port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Binding {
     /// Where.
     pub host: HostRef,
-    /// Orders a port's placements. Drawn from the tenant's id counter, so it never rewinds.
-    pub generation: u64,
+    /// When, among the port's placements.
+    pub generation: Generation,
 }
 
 impl Binding {
     /// For a prepared binding: the generation that the old host gets if the move is rolled back.
-    pub fn rollback_generation(self) -> u64 {
-        self.generation.saturating_add(1)
+    pub fn rollback_generation(self) -> Generation {
+        Generation(self.generation.0.saturating_add(1))
     }
 }
 
@@ -122,7 +135,7 @@ pub struct PortDetail {
     pub previous: Vec<Binding>,
     /// The generations in `previous` that were prepared and never activated. Such a binding has
     /// run only if the host of the one before it agreed to stop.
-    pub abandoned: Vec<u64>,
+    pub abandoned: Vec<Generation>,
     /// Its source NAT ports, which move with it.
     pub ranges: Vec<NatRange>,
     /// Public addresses that are wholly its own.
@@ -170,7 +183,7 @@ pub struct RangeRequest {
     /// The port.
     pub port: ObjectRef,
     /// The asker's binding. A request from any other is ignored.
-    pub generation: u64,
+    pub generation: Generation,
     /// The version that the asker holds.
     pub seen: Version,
     /// What it needs.

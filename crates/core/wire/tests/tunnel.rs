@@ -2,7 +2,7 @@
 
 #![cfg(test)]
 
-use meshgate_model::{HostId, Id, Secret, TenantId, Version};
+use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
 use meshgate_wire::tunnel::{BadTunnel, End, Header, Kind, Sealed, TUNNEL_FORMAT};
 
 const SECRET: Secret = Secret([7; 16]);
@@ -12,8 +12,8 @@ const HEADER: Header = Header {
     forwarded: true,
     marks: 0x55,
     tenant: TenantId(0x0102_0304),
-    source: End { port: Id(2), generation: 3 },
-    destination: End { port: Id(4), generation: 5 },
+    source: End { port: Id(2), generation: Generation(3) },
+    destination: End { port: Id(4), generation: Generation(5) },
     sender: HostId(6),
     version: Version(7),
     sequence: 8,

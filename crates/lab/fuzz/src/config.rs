@@ -6,8 +6,9 @@
 use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{
-    Binding, Direction, FixedIp, Floating, HostId, HostRef, HostRole, Id, Mac, NatRange, Network,
-    Object, Port, PortDetail, RangeState, Remote, Router, Rule, Secret, Subnet, TenantId,
+    Binding, Direction, FixedIp, Floating, Generation, HostId, HostRef, HostRole, Id, Mac,
+    NatRange, Network, Object, Port, PortDetail, RangeState, Remote, Router, Rule, Secret, Subnet,
+    TenantId,
 };
 use meshgate_testkit::{agent_record, entries};
 
@@ -36,7 +37,7 @@ pub fn mac(port: Id) -> Mac {
 
 /// The mover's `generation`th placement. They alternate between the hosts.
 fn placement(generation: u64) -> Binding {
-    Binding { host: agent(2 - (generation % 2) as u8), generation }
+    Binding { host: agent(2 - (generation % 2) as u8), generation: Generation(generation) }
 }
 
 pub fn fleet() -> Vec<u8> {

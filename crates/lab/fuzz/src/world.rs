@@ -8,7 +8,7 @@ use std::{
 };
 
 use meshgate_datapath::{Settings, gateway::GatewaySettings};
-use meshgate_model::{ObjectRef, TenantId, Trust, Version};
+use meshgate_model::{Generation, ObjectRef, TenantId, Trust, Version};
 use meshgate_testkit::{Agent, GatewayFiles, HostFiles, Output, Outputs, Party, snapshot};
 use meshgate_wire::{
     admin::Query,
@@ -194,8 +194,8 @@ impl World {
     /// It comes from a fourth agent, so that it spoils no real one's replay window.
     fn forge(&mut self, kind: Kind, choice: u8, payload: &[u8]) {
         let bit = |n: u8| u64::from(choice >> n & 1);
-        let mover = End { port: MOVER, generation: self.generation + bit(2) - bit(3) };
-        let stayer = End { port: STAYER, generation: 2 };
+        let mover = End { port: MOVER, generation: Generation(self.generation + bit(2) - bit(3)) };
+        let stayer = End { port: STAYER, generation: Generation(2) };
         let (to, source, destination) = match choice & 3 {
             0 => (GATEWAY, mover, End::OUTSIDE),
             1 => (1, [stayer, End::OUTSIDE][bit(4) as usize], mover),

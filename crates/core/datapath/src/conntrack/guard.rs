@@ -10,7 +10,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{Generation, ObjectRef};
 use meshgate_schema::Message;
 
 use super::{Millis, Ownership};
@@ -193,17 +193,17 @@ impl RollbackGuard {
     }
 
     /// The fence that a port had when it was last removed, or zero.
-    pub fn last_fence(&self, port: ObjectRef) -> u64 {
+    pub fn last_fence(&self, port: ObjectRef) -> Generation {
         let ring = (REMOVED_PORTS_AT..HEADER_WORDS).step_by(2);
         let own = ring.filter(|&at| self.get(at) == fingerprint(port));
-        own.map(|at| self.get(at + 1)).max().unwrap_or(0)
+        Generation(own.map(|at| self.get(at + 1)).max().unwrap_or(0))
     }
 
     pub fn remove(&self, port_index: PortIndex, ownership: &Ownership) {
         let next = self.get(NEXT_REMOVED_AT) as usize % REMOVED_PORTS;
         let at = REMOVED_PORTS_AT + 2 * next;
         self.set(at, 0);
-        self.set(at + 1, ownership.fence());
+        self.set(at + 1, ownership.fence().0);
         self.set(at, fingerprint(ownership.port));
         self.set(NEXT_REMOVED_AT, next as u64 + 1);
         self.set(block(port_index), 0);
@@ -274,13 +274,16 @@ mod tests {
         let ownership = Ownership {
             port: ObjectRef { tenant: TenantId(max), id },
             known_at: meshgate_model::Version(max),
-            holds: max,
+            holds: Generation(max),
             settled: true,
-            superseded: Some(Superseded { generation: max, loss_extent: LossExtent::Everything }),
-            floor: max,
-            unknown_move: max,
+            superseded: Some(Superseded {
+                generation: Generation(max),
+                loss_extent: LossExtent::Everything,
+            }),
+            floor: Generation(max),
+            unknown_move: Generation(max),
             translated: true,
-            successor: Some(Binding { host, generation: max }),
+            successor: Some(Binding { host, generation: Generation(max) }),
             state_loss: StateLoss {
                 since: Some(max),
                 tuples_unknown: true,
@@ -304,10 +307,10 @@ mod tests {
         let ownership = Ownership {
             port: ObjectRef { tenant: TenantId(4), id: Id(5) },
             known_at: meshgate_model::Version(6),
-            holds: 7,
+            holds: Generation(7),
             settled: true,
-            successor: Some(Binding { host, generation: 8 }),
-            floor: 9,
+            successor: Some(Binding { host, generation: Generation(8) }),
+            floor: Generation(9),
             retiring: Some(Id(10)),
             ..Ownership::default()
         };

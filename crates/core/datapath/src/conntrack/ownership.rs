@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use meshgate_model::{Binding, Id, ObjectRef, Version};
+use meshgate_model::{Binding, Generation, Id, ObjectRef, Version};
 use meshgate_schema::Schema;
 
 use super::{DATAGRAM_IDLE, Millis};
@@ -15,7 +15,7 @@ pub struct Ownership {
     /// Its epoch is the latest restore that the rest allows for.
     pub known_at: Version,
     /// The generation of the binding whose flows are in the table, or zero.
-    pub holds: u64,
+    pub holds: Generation,
     /// No earlier host has anything to add to them.
     pub settled: bool,
     /// Until then, an earlier binding that was settled, and whose flows are among them.
@@ -26,10 +26,10 @@ pub struct Ownership {
     pub successor: Option<Binding>,
     /// The fence that it had when this host last forgot it, or the generation of a prepared binding
     /// on this host under which the guest has spoken.
-    pub floor: u64,
+    pub floor: Generation,
     /// The generation of a move that was already prepared when this record began, after a reboot.
     /// This host cannot know whether it had stopped the port for that move, or taken it over.
-    pub unknown_move: u64,
+    pub unknown_move: Generation,
     pub state_loss: StateLoss,
     /// A range that is being given back, and must not be used again.
     pub retiring: Option<Id>,
@@ -44,10 +44,9 @@ impl Ownership {
     pub fn yield_to(&mut self, later: Binding) {
         // A restore may have erased the last one, and the VM's newest flows went there.
         let is_erased = |last: Binding| {
-            last.generation > self.holds
-                && Version(last.generation).epoch() < Version(later.generation).epoch()
+            last.generation > self.holds && last.generation.epoch() < later.generation.epoch()
         };
-        if self.holds != 0 && self.successor.is_some_and(is_erased) {
+        if self.holds != Generation::NONE && self.successor.is_some_and(is_erased) {
             self.state_loss.lose_state(true);
         }
         self.is_frozen_by_pull &= self.frozen_for().is_some();
@@ -84,8 +83,10 @@ impl Ownership {
     }
 
     /// The lowest generation that may be active here: the highest that this host has seen.
-    pub fn fence(&self) -> u64 {
-        self.holds.max(self.floor).max(self.successor.map_or(0, |binding| binding.generation))
+    pub fn fence(&self) -> Generation {
+        self.holds
+            .max(self.floor)
+            .max(self.successor.map_or(Generation::NONE, |binding| binding.generation))
     }
 }
 
@@ -93,7 +94,7 @@ impl Ownership {
 /// take that for a binding that never ran, and trust a still older copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Superseded {
-    pub generation: u64,
+    pub generation: Generation,
     pub loss_extent: LossExtent,
 }
 
@@ -171,12 +172,13 @@ mod tests {
 
     #[test]
     fn a_host_that_dropped_imported_flows_does_not_vouch_for_the_binding_that_they_came_from() {
-        let superseded = Some(Superseded { generation: 1, loss_extent: LossExtent::Nothing });
+        let superseded =
+            Some(Superseded { generation: Generation(1), loss_extent: LossExtent::Nothing });
         let mut ownership = Ownership { superseded, ..Ownership::default() };
         ownership.lose_imports();
         assert_eq!(
             ownership.superseded,
-            Some(Superseded { generation: 1, loss_extent: LossExtent::Everything })
+            Some(Superseded { generation: Generation(1), loss_extent: LossExtent::Everything })
         );
     }
 }

@@ -10,7 +10,7 @@ use std::{
     },
 };
 
-use meshgate_model::{Id, Version};
+use meshgate_model::{Generation, Id, Version};
 use meshgate_wire::packet::{Transport, Tuple};
 use proptest::{collection::vec, prelude::*};
 
@@ -83,7 +83,7 @@ proptest! {
             now += delay;
             model.retain(|_, (_, changed)| now - *changed <= UDP_SHORT * 17 / 16);
             let before = translations(&table, now);
-            let ownerships = [table.guard.ownerships().next().unwrap().1, Ownership { holds: now, ..Ownership::default() }];
+            let ownerships = [table.guard.ownerships().next().unwrap().1, Ownership { holds: Generation(now), ..Ownership::default() }];
             WATCH.set(Some((files.clone(), Vec::new())));
             if action > 0 {
                 table.open_flow(&flow(private, public, now), now).unwrap();

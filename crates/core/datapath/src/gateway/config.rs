@@ -7,7 +7,8 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::{
-    Binding, Epoch, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret, TenantId, Version,
+    Binding, Epoch, Generation, Host, HostId, HostRole, Id, Object, ObjectRef, Port, Secret,
+    TenantId, Version,
 };
 use meshgate_wire::{
     stream::{Update, UpdateKind},
@@ -174,7 +175,7 @@ impl Config {
     }
 
     /// Takes word that a port runs under this generation, if that is of its prepared move.
-    pub fn follow_move(&mut self, port: ObjectRef, generation: u64) {
+    pub fn follow_move(&mut self, port: ObjectRef, generation: Generation) {
         let tenant = self.tenants.get_mut(&port.tenant);
         if let Some(port) = tenant.and_then(|tenant| tenant.ports.get_mut(&port.id))
             && port.pending.is_some_and(|to| to.generation == generation)

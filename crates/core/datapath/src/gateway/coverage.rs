@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{Epoch, Id, MAX_PREVIOUS_BINDINGS, Port, RangeState, TenantId, Version};
+use meshgate_model::{
+    Epoch, Generation, Id, MAX_PREVIOUS_BINDINGS, Port, RangeState, TenantId, Version,
+};
 
 use super::nat_record::lifetime;
 use crate::conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
@@ -14,7 +16,7 @@ use crate::conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
 /// The ids that date a port.
 #[derive(Clone, Copy, Default)]
 pub(super) struct PortIds {
-    first_generation: Option<u64>,
+    first_generation: Option<Generation>,
     oldest_range: Option<Id>,
     pub newest_range: Id,
     pub spare: Option<Id>,
@@ -103,7 +105,9 @@ impl Coverage {
         // A binding draws its generation just before its ranges.
         let came_later = self.tenants.get(&tenant).is_none_or(|ranges| {
             let pair = ids.first_generation.zip(ranges.oldest_after);
-            pair.is_some_and(|(generation, range)| generation >= range.0.saturating_sub(1))
+            pair.is_some_and(|(generation, range)| {
+                generation >= Generation(range.0.saturating_sub(1))
+            })
         });
         let has_watched = now > self.began.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
         Covered {
@@ -132,7 +136,12 @@ mod tests {
 
     fn bound_at(generation: u64, range: u64) -> PortIds {
         let (oldest_range, spare) = (Some(Id(range)), Some(Id(range + 1)));
-        PortIds { first_generation: Some(generation), oldest_range, spare, ..PortIds::default() }
+        PortIds {
+            first_generation: Some(Generation(generation)),
+            oldest_range,
+            spare,
+            ..PortIds::default()
+        }
     }
 
     #[test]

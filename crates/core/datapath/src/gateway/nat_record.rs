@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, net::SocketAddrV4, ops::Bound};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Epoch, Generation, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
 use super::{
@@ -125,7 +125,7 @@ pub(super) fn lifetime(idle_limit: Millis) -> Millis {
 #[derive(Clone, Copy)]
 struct Fence {
     /// A restore can take a port back to a lower generation.
-    binding: (Epoch, u64),
+    binding: (Epoch, Generation),
     sequence: u64,
 }
 
@@ -399,10 +399,10 @@ mod tests {
     }
 
     fn query(record: &mut NatRecord, tenant: u64, sequence: u64, now: Millis) -> Vec<Report> {
-        let destination = End { port: Id(1), generation: 0 };
+        let destination = End { port: Id(1), generation: Generation::NONE };
         let header =
             Header { tenant: TenantId(tenant), destination, sequence, ..Header::default() };
-        let query = Query { generation: 5, round: 0, after: None };
+        let query = Query { generation: Generation(5), round: 0, after: None };
         record.answer((&header, &query), Covered::default(), 0, now)
     }
 
@@ -449,8 +449,10 @@ mod tests {
             (0, 6, 99, false),
             (1, 4, 99, false),
         ] {
-            let (source, version) =
-                (End { port: Id(1), generation }, Version::new(Epoch(epoch), 0));
+            let (source, version) = (
+                End { port: Id(1), generation: Generation(generation) },
+                Version::new(Epoch(epoch), 0),
+            );
             let header = Header { source, version, sequence, ..Header::default() };
             assert_eq!(record.is_fenced(port(1), &header), is_fenced, "{header:?}");
         }

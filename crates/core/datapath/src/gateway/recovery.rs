@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::{Binding, HostRef, ObjectRef, TenantId, Trust};
+use meshgate_model::{Binding, Generation, HostRef, ObjectRef, TenantId, Trust};
 use meshgate_wire::{
     packet::{Ipv4, Transport},
     stream::Update,
@@ -171,7 +171,7 @@ impl Gateway {
         let reply = Header {
             kind: Kind::State,
             tenant: request.tenant,
-            destination: End { port: request.destination.port, generation: 0 },
+            destination: End { port: request.destination.port, generation: Generation::NONE },
             sender: self.id().ok_or(DropReason::OutOfService)?,
             version,
             sequence: self.peers.next_sequence(request.sender),

@@ -1,6 +1,6 @@
 //! Which of a port's bindings may still open connections, as far as the config shows.
 
-use meshgate_model::Port;
+use meshgate_model::{Generation, Port};
 
 use crate::conntrack::Millis;
 
@@ -13,11 +13,11 @@ const MOVE_GRACE: Millis = 400;
 pub(super) struct Stay {
     /// The generation that began it. A move that was rolled back does not end a stay, because the
     /// other host could only run the VM with this one's knowledge.
-    first: u64,
+    first: Generation,
     /// The generation that it has now.
-    last: u64,
+    last: Generation,
     /// The generation that began the stay before, and until when it is still accepted.
-    grace: (u64, Millis),
+    grace: (Generation, Millis),
 }
 
 impl Stay {
@@ -39,12 +39,12 @@ impl Stay {
             Some(known) if known.first == first => known.grace,
             // A gateway that has missed moves cannot tell how long ago they were.
             Some(known) if is_next(known) => (known.first, now + MOVE_GRACE),
-            _ => (0, 0),
+            _ => (Generation::NONE, 0),
         };
         Self { first, last: binding.generation, grace }
     }
 
-    pub fn excludes(&self, generation: u64, now: Millis) -> bool {
+    pub fn excludes(&self, generation: Generation, now: Millis) -> bool {
         let (earlier, until) = self.grace;
         generation < if now < until { earlier } else { self.first }
     }

@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use etherparse::PacketBuilder;
 use meshgate_model::{
-    Binding, Floating, Forward, Host, HostRef, HostRole, Id, Mac, NatRange, Object, ObjectRef,
-    Port, PortDetail, RangeState, Secret,
+    Binding, Floating, Forward, Generation, Host, HostRef, HostRole, Id, Mac, NatRange, Object,
+    ObjectRef, Port, PortDetail, RangeState, Secret,
 };
 use meshgate_wire::{
     admin::{TraceEntry, TraceOutcome, TraceQuery},
@@ -65,7 +65,7 @@ fn secret(tenant: TenantId) -> Secret {
 /// Host `n` listens on port `n`, and is a port's `n`th placement.
 fn binding(n: u16) -> Binding {
     let host = HostRef { id: HostId(n.into()), tunnel: ([192, 0, 2, n as u8], n).into() };
-    Binding { host, generation: n.into() }
+    Binding { host, generation: Generation(n.into()) }
 }
 
 fn port(host: u16, detail: PortDetail) -> Option<Object> {

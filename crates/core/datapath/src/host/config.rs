@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{HostId, ObjectRef, Secret, TenantId, Version};
+use meshgate_model::{Generation, HostId, ObjectRef, Secret, TenantId, Version};
 use meshgate_wire::{
     stream::{Update, UpdateKind},
     tunnel::{End, Header},
@@ -89,7 +89,7 @@ impl Config {
     }
 
     /// Routes to a port's prepared binding from now on, if that has this generation.
-    pub fn follow_move(&mut self, port: ObjectRef, generation: u64) {
+    pub fn follow_move(&mut self, port: ObjectRef, generation: Generation) {
         if let Some(tenant) = self.tenants.get_mut(&port.tenant) {
             tenant.ports.follow_move(port.id, generation);
         }

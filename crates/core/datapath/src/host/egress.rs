@@ -1,6 +1,6 @@
 //! The stage for a frame from a VM.
 
-use meshgate_model::{Binding, ObjectRef, Version};
+use meshgate_model::{Binding, Generation, ObjectRef, Version};
 use meshgate_wire::{
     packet::{EtherType, Ethernet, Ipv4, TcpFlags, Transport, protocol},
     stream::Wanted,
@@ -99,7 +99,7 @@ fn sender<'a>(host: &HostView, local: &'a LocalPort, relayed: bool) -> Option<Se
     match local.phase() {
         Phase::Active => Some(Sender { local, relayed, successor: None }),
         Phase::Away(since) if !relayed && host.now < since + IN_FLIGHT_TIME => {
-            let has_state = local.config.is_some() && local.ownership().holds != 0;
+            let has_state = local.config.is_some() && local.ownership().holds != Generation::NONE;
             let successor = local.ownership().frozen_for();
             (has_state && successor.is_some() && !is_expected(host, local)).then_some(Sender {
                 local,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use meshgate_model::{HostId, HostRef, ObjectRef, TenantId};
+use meshgate_model::{Generation, HostId, HostRef, ObjectRef, TenantId};
 use meshgate_wire::{
     stream::{Want, Wanted},
     tunnel::{End, Header, Kind, Peers},
@@ -68,7 +68,7 @@ impl Output {
         let header = Header {
             kind: Kind::State,
             tenant: port.tenant,
-            destination: End { port: port.id, generation: 0 },
+            destination: End { port: port.id, generation: Generation::NONE },
             sender,
             version: tenant.version,
             ..Header::default()

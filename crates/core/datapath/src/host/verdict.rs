@@ -1,6 +1,6 @@
 //! What a stage decides about a packet. All of it is plain data, which the worker carries out.
 
-use meshgate_model::{HostRef, ObjectRef, TenantId, Version};
+use meshgate_model::{Generation, HostRef, ObjectRef, TenantId, Version};
 use meshgate_wire::{stream::Wanted, tunnel::Header};
 use smallvec::SmallVec;
 
@@ -78,7 +78,7 @@ pub enum SideEffect {
     /// Another host that holds this version asks for a port's flows. The port may not be local yet.
     Pull(ObjectRef, Pull, Version),
     /// The prepared move of this generation has happened.
-    FollowMove(ObjectRef, u64),
+    FollowMove(ObjectRef, Generation),
     /// Puts a frame that a port's old host has relayed on the work queue.
     Relayed(ObjectRef, Vec<u8>),
     /// Asks the relay to send this part of a tenant's config first.

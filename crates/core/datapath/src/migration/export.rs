@@ -92,6 +92,7 @@ fn end_burst(mut chunks: Vec<Chunk>) -> Vec<Chunk> {
 
 #[cfg(test)]
 mod tests {
+    use meshgate_model::Generation;
     use meshgate_model::Id;
 
     use super::*;
@@ -103,7 +104,10 @@ mod tests {
         let (since, rotation) = (Some(max), Rotation::NeedsSpare);
         let status = Some(BindingStatus {
             settled: true,
-            superseded: Some(Superseded { generation: max, loss_extent: LossExtent::Ranges }),
+            superseded: Some(Superseded {
+                generation: Generation(max),
+                loss_extent: LossExtent::Ranges,
+            }),
             translated: true,
             state_loss: StateLoss { since, tuples_unknown: true, rotation, spare: Id(max) },
             never_stopped: true,

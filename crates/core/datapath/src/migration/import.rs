@@ -4,7 +4,7 @@
 //! So the new host asks the earlier hosts in turn, newest first, until one says that it is settled:
 //! it had the flows of all the hosts before it. Being asked freezes each of them.
 
-use meshgate_model::{Binding, HostId, HostRef, MAX_PREVIOUS_BINDINGS, Version};
+use meshgate_model::{Binding, Generation, HostId, HostRef, MAX_PREVIOUS_BINDINGS, Version};
 
 use super::{
     BindingStatus, Chunk, Pull, Switchover,
@@ -33,11 +33,11 @@ const MAX_POST_FREEZE_UPDATES: usize = 4_096;
 pub struct Import {
     me: HostRef,
     /// Of this host's own binding. `None` during a pre-copy.
-    generation: Option<u64>,
+    generation: Option<Generation>,
     /// One for each earlier binding, newest first.
     sources: Vec<Source>,
     /// The generations of those that were prepared and never activated.
-    abandoned: Vec<u64>,
+    abandoned: Vec<Generation>,
     began: Millis,
     last_chunk_at: Millis,
     next_round: u64,
@@ -91,7 +91,7 @@ impl Import {
         }
         let mut import = Self::new(binding.host, Some(binding.generation), sources, nonce, now);
         // A restore may have erased an activation.
-        let is_certain = |&it: &u64| Version(it).epoch() >= switchover.version.epoch();
+        let is_certain = |it: &Generation| it.epoch() >= switchover.version.epoch();
         let abandoned = switchover.port.detail.iter().flat_map(|detail| &detail.abandoned);
         import.abandoned = abandoned.copied().filter(is_certain).collect();
         let mut bindings = switchover.previous().chain([binding]);
@@ -109,7 +109,7 @@ impl Import {
 
     fn new(
         me: HostRef,
-        generation: Option<u64>,
+        generation: Option<Generation>,
         sources: Vec<Source>,
         nonce: u64,
         now: Millis,
@@ -127,7 +127,7 @@ impl Import {
         }
     }
 
-    pub fn generation(&self) -> Option<u64> {
+    pub fn generation(&self) -> Option<Generation> {
         self.generation
     }
 
@@ -256,7 +256,7 @@ impl Import {
         let has_given_all = |source: &Source| {
             source.has_answered()
                 && source.settled().is_none()
-                && Version(source.binding.generation).epoch() >= version.epoch()
+                && source.binding.generation.epoch() >= version.epoch()
         };
         self.sources.len() < MAX_PREVIOUS_BINDINGS && self.sources.iter().all(has_given_all)
     }

@@ -1,6 +1,6 @@
 //! The end of an import: the flows go into the table, and the ownership record says what is missing.
 
-use meshgate_model::{Binding, Id};
+use meshgate_model::{Binding, Generation, Id};
 
 use super::{
     BindingStatus, Switchover,
@@ -42,7 +42,7 @@ pub fn install(import: &Import, outcome: Outcome, is_first: bool, cx: &mut Conte
     // unless this host is one of the sources.
     let is_source = statuses.iter().any(|(from, _)| cx.is_me(from.host));
     if is_first && !import.fills_table() && !is_source {
-        cx.update_ownership(|old| old.holds = 0);
+        cx.update_ownership(|old| old.holds = Generation::NONE);
         // If the VM has yet to answer such a flow, no gateway could report it.
         let is_kept = |flow: &Flow| flow.is_translated_datagram() && flow.opener == Side::Peer;
         new.translated |= cx.host.flows.retain(cx.index, is_kept);
@@ -93,7 +93,7 @@ pub fn install_after_reboot(import: &Import, cx: &mut Context) {
             cx.update_ownership(Ownership::lose_imports);
         }
     }
-    cx.update_ownership(|ownership| ownership.unknown_move = 0);
+    cx.update_ownership(|ownership| ownership.unknown_move = Generation::NONE);
     cx.emit(Effect::WakeAt(cx.host.now));
 }
 
@@ -196,6 +196,9 @@ mod tests {
         let whole = BindingStatus { settled: true, ..BindingStatus::default() };
         let earlier = [(on(1, 10), whole)];
         let merged = merge_statuses(Ownership::default(), true, &earlier, Outcome::Overdue);
-        assert_eq!((merged.settled, merged.superseded.map(|it| it.generation)), (false, Some(10)));
+        assert_eq!(
+            (merged.settled, merged.superseded.map(|it| it.generation)),
+            (false, Some(on(1, 10).generation))
+        );
     }
 }

@@ -1,6 +1,6 @@
 //! One port's migration state on one host. The [module's page](super) has the diagram.
 
-use meshgate_model::{Binding, HostId, HostRef, Port, Version};
+use meshgate_model::{Binding, Generation, HostId, HostRef, Port};
 
 use super::{
     BindingStatus, Chunk, Cursor, Message, Pull, Switchover, export,
@@ -73,7 +73,7 @@ impl Migration {
     }
 
     /// The generation of this host's own binding, during the final copy.
-    pub fn importing_for(&self) -> Option<u64> {
+    pub fn importing_for(&self) -> Option<Generation> {
         self.import.as_ref()?.generation()
     }
 
@@ -107,7 +107,7 @@ impl Migration {
             return;
         }
         // If the VM has left this host lately, its flows of that time may still be asked for.
-        let into_table = cx.ownership().holds == 0;
+        let into_table = cx.ownership().holds == Generation::NONE;
         self.import = Some(Box::new(Import::pre_copy(me, from, into_table, nonce, cx.host.now)));
         if into_table {
             cx.host.flows.remove_all(cx.index);
@@ -142,7 +142,7 @@ impl Migration {
         // This host rebooted while the move to it was prepared, so it had to assume that the guest
         // had arrived and that its flows were lost. The old host's answer may prove otherwise.
         let Ownership { port, known_at, holds, unknown_move, .. } = *cx.ownership();
-        let assumes_arrival = unknown_move != 0 && unknown_move == holds;
+        let assumes_arrival = unknown_move != Generation::NONE && unknown_move == holds;
         if assumes_arrival && import.shows_vm_unmoved(from, chunk, may_have_run_here(cx)) {
             self.import = None;
             cx.update_ownership(|it| *it = Ownership { port, known_at, ..Ownership::default() });
@@ -155,7 +155,7 @@ impl Migration {
     pub fn on_post_freeze_update(&mut self, flow: Flow, is_active: bool, cx: &mut Context) {
         match &mut self.import {
             Some(import) if !is_active => import.add_post_freeze_update(flow),
-            _ if cx.ownership().holds != 0 => {
+            _ if cx.ownership().holds != Generation::NONE => {
                 cx.update_ownership(|ownership| ownership.translated |= flow.nat.is_some());
                 let lost = import_flows([&Flow { changed: cx.host.now, ..flow }], cx);
                 if lost > 0 {
@@ -252,7 +252,8 @@ impl Migration {
 
     pub fn answer_pull(&self, pull: &Pull, cx: &mut Context) {
         // A restore of the store erases moves, and with them the freezes that they ask for.
-        let is_erased = |generation| Version(generation).epoch() < cx.ownership().known_at.epoch();
+        let is_erased =
+            |generation: Generation| generation.epoch() < cx.ownership().known_at.epoch();
         debug_assert!(
             pull.freeze.is_none_or(|it| cx.ownership().fence() >= it || is_erased(it)),
             "the port must be frozen before a final pull is answered"
@@ -280,7 +281,7 @@ impl Migration {
         }
     }
 
-    pub fn on_done(&mut self, generation: u64, ownership: &Ownership) {
+    pub fn on_done(&mut self, generation: Generation, ownership: &Ownership) {
         self.is_handed_over |= ownership.holds == generation && ownership.frozen_for().is_some();
     }
 

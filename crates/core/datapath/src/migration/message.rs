@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use meshgate_model::{Binding, HostRef};
+use meshgate_model::{Binding, Generation, HostRef};
 use meshgate_schema::Schema;
 use meshgate_wire::tunnel::HEADER_BYTES;
 
@@ -23,7 +23,7 @@ pub enum Message {
     /// The answer. A pull may get many.
     Chunk(Chunk),
     /// From the new host to an earlier one: I have the flows of your binding, so you may drop them.
-    Done { generation: u64 },
+    Done { generation: Generation },
     /// From a frozen host to the new one: a frame that was in flight at the freeze has changed this flow.
     PostFreezeUpdate(Record),
     /// From a frozen host to the new one: such a frame, if only the new host may decide on it.
@@ -32,7 +32,7 @@ pub enum Message {
     Behind,
     /// To anyone: the guest has completed the prepared move of this generation, although the store has
     /// yet to record that. A receiver takes the new host from its own config, never from the message.
-    Moved { generation: u64 },
+    Moved { generation: Generation },
 
     /// From a host that has lost state, to a gateway. This and the rest belong to [`crate::recovery`].
     Query(Query),
@@ -53,9 +53,9 @@ pub enum Message {
 pub struct Pull {
     pub asker: HostRef,
     /// Of the earlier binding whose flows it wants.
-    pub generation: u64,
+    pub generation: Generation,
     /// In a final copy, the asker's own generation. The port is frozen before the answer.
-    pub freeze: Option<u64>,
+    pub freeze: Option<Generation>,
     /// Repeated in the chunks, so that late ones of an earlier round are ignored.
     pub round: u64,
     /// The start of the last round that the asker completed. It needs only what has changed since.
@@ -214,7 +214,8 @@ mod tests {
             rotation: Rotation::NeedsSpare,
             spare: Id(6),
         };
-        let superseded = Some(Superseded { generation: 7, loss_extent: LossExtent::Nothing });
+        let superseded =
+            Some(Superseded { generation: Generation(7), loss_extent: LossExtent::Nothing });
         let status = Some(BindingStatus {
             settled: true,
             superseded,
@@ -232,19 +233,23 @@ mod tests {
         let messages = [
             Message::Pull(Pull {
                 asker,
-                generation: 1,
-                freeze: Some(2),
+                generation: Generation(1),
+                freeze: Some(Generation(2)),
                 round: 3,
                 since: Some(cursor),
                 slots,
             }),
             Message::Chunk(Chunk { round: 4, cursor, status, slots: 5..6, runs, pause: true }),
-            Message::Done { generation: 7 },
+            Message::Done { generation: Generation(7) },
             Message::PostFreezeUpdate(record),
             Message::InFlightPacket(vec![8]),
             Message::Behind,
-            Message::Moved { generation: 9 },
-            Message::Query(Query { generation: 1, round: 2, after: Some(translation.key) }),
+            Message::Moved { generation: Generation(9) },
+            Message::Query(Query {
+                generation: Generation(1),
+                round: 2,
+                after: Some(translation.key),
+            }),
             Message::Report(Report {
                 round: 3,
                 after: None,
@@ -282,7 +287,7 @@ mod tests {
         meshgate_schema::put_delimited(3, &mut longer, |out| {
             out.extend([field(1), field(99)].concat())
         });
-        assert_eq!(Message::decode(&longer), Some(Message::Done { generation: 1 }));
+        assert_eq!(Message::decode(&longer), Some(Message::Done { generation: Generation(1) }));
         assert_eq!(Message::decode(&field(99)), Some(Message::Unknown));
         assert_eq!(Message::decode(&field(meshgate_schema::MUST_UNDERSTAND + 1)), None);
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use meshgate_model::{Binding, HostId, HostRef};
+use meshgate_model::{Binding, Generation, HostId, HostRef};
 
 use super::{
     BindingStatus, Cursor, Pull,
@@ -100,7 +100,7 @@ impl Source {
     }
 
     /// A pull for the slots that the current round lacks. If there is none, it begins round `id`.
-    pub fn pull(&mut self, asker: HostRef, freeze: Option<u64>, id: u64) -> Pull {
+    pub fn pull(&mut self, asker: HostRef, freeze: Option<Generation>, id: u64) -> Pull {
         let all =
             || Round { id, missing: Vec::from_iter(std::iter::once(0..Slot::MAX)), began: None };
         let round = self.round.get_or_insert_with(all);
@@ -238,7 +238,7 @@ mod tests {
         };
         let (mut old, mut new) = (empty_table(), empty_table());
         let (asker, mut now) = (HostRef { id: HostId(1), tunnel: ([1; 4], 1).into() }, 1 << 20);
-        let mut source = Source::new(Binding { host: asker, generation: 1 }, true);
+        let mut source = Source::new(Binding { host: asker, generation: Generation(1) }, true);
         let mut copy = |old: &FlowTable, now| {
             let (pull, cursor) =
                 (source.pull(asker, None, now), Cursor { sync_epoch: 1, time: now });

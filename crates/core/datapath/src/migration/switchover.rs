@@ -5,7 +5,7 @@
 //! has answered its freeze. So if the move is rolled back, an old host that was never frozen knows
 //! that the VM never left, and need not ask a new host that may be dead.
 
-use meshgate_model::{Binding, HostId, Port, Version};
+use meshgate_model::{Binding, Generation, HostId, Port, Version};
 use meshgate_wire::packet::{EtherType, Ethernet};
 
 use crate::conntrack::{Millis, Ownership};
@@ -68,17 +68,17 @@ impl<'a> Switchover<'a> {
     }
 
     /// Whether this is the generation that a rollback of the prepared move would give this host.
-    pub fn is_rollback(self, generation: u64) -> bool {
+    pub fn is_rollback(self, generation: Generation) -> bool {
         self.port.binding.is_some_and(|binding| binding.generation == self.ownership.holds)
             && self.pending().is_some_and(|to| to.rollback_generation() == generation)
     }
 
     /// The generations of rolled-back moves away from this host, for which it was never frozen. The
     /// VM cannot have run under those.
-    pub fn never_ran(self) -> impl Iterator<Item = u64> + use<'a> {
+    pub fn never_ran(self) -> impl Iterator<Item = Generation> + use<'a> {
         let Ownership { holds, unknown_move, .. } = *self.ownership;
         let frozen_up_to = self.ownership.fence().max(unknown_move);
-        self.port.detail.iter().filter(move |_| holds != 0).flat_map(move |detail| {
+        self.port.detail.iter().filter(move |_| holds != Generation::NONE).flat_map(move |detail| {
             let moves = detail.previous.iter().zip(detail.previous.iter().skip(1));
             let own = moves.filter(move |(_, from)| from.host.id == self.me);
             own.map(|(to, _)| to.generation)
@@ -94,13 +94,13 @@ impl<'a> Switchover<'a> {
 /// Paces a new host's announcements of an unrecorded move.
 #[derive(Debug, Default)]
 pub struct Announcer {
-    generation: u64,
+    generation: Generation,
     next: Millis,
 }
 
 impl Announcer {
     /// Whether to announce now, and when to call again.
-    pub fn poll(&mut self, generation: u64, now: Millis) -> (bool, Millis) {
+    pub fn poll(&mut self, generation: Generation, now: Millis) -> (bool, Millis) {
         let is_due = generation != self.generation || now >= self.next;
         if is_due {
             *self = Self { generation, next: now + ANNOUNCE_GAP };
@@ -120,7 +120,8 @@ mod tests {
     const TAP: Mac = Mac([0xfe, 0, 0, 0, 0, 1]);
 
     fn port(binding: Binding, previous: &[Binding], abandoned: &[u64]) -> Port {
-        let (previous, abandoned) = (previous.into(), abandoned.into());
+        let (previous, abandoned) =
+            (previous.into(), abandoned.iter().copied().map(Generation).collect());
         let detail = PortDetail { previous, abandoned, ..PortDetail::default() };
         Port { mac: GUEST, binding: Some(binding), detail: Some(detail.into()), ..Port::default() }
     }
@@ -149,19 +150,19 @@ mod tests {
 
     #[test]
     fn only_an_old_host_that_remembers_never_stopping_rules_a_move_out() {
-        let running = Ownership { holds: 10, ..Ownership::default() };
+        let running = Ownership { holds: Generation(10), ..Ownership::default() };
         for (me, ownership, abandoned, is_ruled_out) in [
             (1, running, &[20][..], true),
             (1, running, &[], false),
             (1, Ownership { successor: Some(on(2, 20)), ..running }, &[20], false),
-            (1, Ownership { unknown_move: 20, ..running }, &[20], false),
+            (1, Ownership { unknown_move: Generation(20), ..running }, &[20], false),
             (1, Ownership::default(), &[20], false),
             (3, running, &[20], false),
         ] {
             let port = &port(on(me, 21), &[on(2, 20), on(1, 10)], abandoned);
             let switchover =
                 Switchover { me: HostId(me), port, version: Version(1), ownership: &ownership };
-            assert_eq!(switchover.never_ran().eq([20]), is_ruled_out, "{ownership:?}");
+            assert_eq!(switchover.never_ran().eq([Generation(20)]), is_ruled_out, "{ownership:?}");
         }
     }
 }

@@ -104,7 +104,7 @@ impl Fixture {
                 groups: [Id(100 + id.0)][..].into(),
                 up: true,
                 port_security: true,
-                binding: Some(Binding { host, generation: 1 }),
+                binding: Some(Binding { host, generation: Generation(1) }),
                 ..Port::default()
             }
         };

@@ -1,6 +1,6 @@
 //! Everything that can happen to a local port.
 
-use meshgate_model::{HostId, Version};
+use meshgate_model::{Generation, HostId, Version};
 use meshgate_wire::packet::FlowKey;
 
 use crate::{
@@ -19,7 +19,7 @@ pub enum Event {
     Plugged(Device),
 
     /// The guest has sent its first frame on this host, under the prepared binding of this generation.
-    GuestArrived(u64),
+    GuestArrived(Generation),
     /// A frame from the guest shows whether it has just booted, or has been resumed.
     GuestSign(Sign),
     /// The guest has sent a datagram that may belong to a lost flow.
@@ -36,11 +36,11 @@ pub enum Event {
     /// An earlier host of the VM sends some of its flows.
     Chunk(HostId, Chunk),
     /// A later host has all the flows of this generation.
-    Done(u64),
+    Done(Generation),
     /// An earlier host sends a flow that changed after it was frozen.
     PostFreezeUpdate(Flow),
     /// Another host says that the guest has completed the prepared move of this generation.
-    Moved(u64),
+    Moved(Generation),
     /// A gateway sends a page of the translations that it has seen.
     Report(HostId, Report),
 }

@@ -25,7 +25,7 @@
 //! ownership record, and may be called at any time and any number of times. So a restart needs no
 //! code of its own. [`Lifecycle::check_invariants`] says what holds after each call.
 
-use meshgate_model::{Binding, Version};
+use meshgate_model::{Binding, Generation, Version};
 
 use super::{Event, reboot, recovery::LossRecovery, retention::Retention, snat::SnatDemand};
 use crate::{
@@ -125,7 +125,7 @@ impl Lifecycle {
     fn on_pull(&mut self, pull: &Pull, version: Version, cx: &mut Context) {
         if let Some(successor) = pull.successor() {
             // The VM has moved on from the asker as well. An answer would let that host go active.
-            let own = self.migration.importing_for().unwrap_or(0);
+            let own = self.migration.importing_for().unwrap_or(Generation::NONE);
             if successor.generation < cx.ownership().fence().max(own) {
                 return;
             }
@@ -137,7 +137,7 @@ impl Lifecycle {
     }
 
     /// Both hosts of a move know that the guest has completed it, unless one has rebooted since.
-    fn on_moved(&mut self, generation: u64, cx: &mut Context) {
+    fn on_moved(&mut self, generation: Generation, cx: &mut Context) {
         let pending = cx.switchover().and_then(Switchover::pending);
         let Some(to) = pending.filter(|to| to.generation == generation) else { return };
         let Ownership { holds, unknown_move, floor, .. } = *cx.ownership();
@@ -227,10 +227,11 @@ impl Lifecycle {
         let Some(binding) = cx.config.and_then(|port| port.binding) else { return };
         let Some(version) = cx.host.tenant.map(|tenant| tenant.version) else { return };
         let fence = cx.ownership().fence();
-        if binding.generation < fence && Version(fence).epoch() < version.epoch() {
-            let holds = if cx.is_me(binding.host) { binding.generation } else { 0 };
+        if binding.generation < fence && fence.epoch() < version.epoch() {
+            let holds = if cx.is_me(binding.host) { binding.generation } else { Generation::NONE };
             cx.update_ownership(|ownership| {
-                (ownership.holds, ownership.settled, ownership.floor) = (holds, true, 0);
+                (ownership.holds, ownership.settled, ownership.floor) =
+                    (holds, true, Generation::NONE);
                 (ownership.successor, ownership.superseded) = (None, None);
                 ownership.state_loss.lose_state(true);
             });
@@ -251,7 +252,7 @@ impl Lifecycle {
 
         cx.update_ownership(|ownership| {
             ownership.known_at = version;
-            if ownership.holds != 0 {
+            if ownership.holds != Generation::NONE {
                 ownership.suspect_erased_move();
             }
         });
@@ -280,7 +281,7 @@ impl Lifecycle {
     fn deactivate(&mut self, cx: &mut Context) {
         let nonce = cx.host.nonces.draw();
         self.recovery.stop();
-        if cx.ownership().holds != 0 && cx.ownership().frozen_for().is_some() {
+        if cx.ownership().holds != Generation::NONE && cx.ownership().frozen_for().is_some() {
             self.recovery.note_freeze();
         }
         if !matches!(self.phase, Phase::Away(1..)) {
@@ -346,7 +347,7 @@ fn start_without_flows(binding: Binding, cx: &mut Context) {
             Ownership { holds: binding.generation, settled: true, ..ownership.without_flows() };
         if is_revived {
             ownership.state_loss.lose_state(true);
-        } else if Version(binding.generation).epoch() < ownership.known_at.epoch() {
+        } else if binding.generation.epoch() < ownership.known_at.epoch() {
             ownership.suspect_erased_move();
         }
     });

@@ -4,7 +4,7 @@
 //! that it never did would make this host or a later one trust an older copy of the VM's flows.
 //! So it assumes that the VM ran, and that its flows were lost.
 
-use meshgate_model::{HostId, Port, RangeState};
+use meshgate_model::{Generation, HostId, Port, RangeState};
 
 use crate::conntrack::Ownership;
 
@@ -17,7 +17,7 @@ pub fn assume_lost(blank: Ownership, config: &Port, me: HostId) -> Option<Owners
     let holds = bindings.find(|binding| binding.host.id == me)?.generation;
     let mut ownership = Ownership { holds, settled: true, translated: true, ..blank };
     ownership.state_loss.lose_state(true);
-    ownership.unknown_move = pending.map_or(0, |to| to.generation);
+    ownership.unknown_move = pending.map_or(Generation::NONE, |to| to.generation);
     // The lost flows may have used the spare SNAT range as well.
     let ranges = detail.into_iter().flat_map(|detail| &detail.ranges);
     let spares = ranges.filter(|range| range.state == RangeState::Spare);

@@ -5,6 +5,7 @@ use crate::{
     effects::Context,
     migration::{IN_FLIGHT_TIME, Migration},
 };
+use meshgate_model::Generation;
 
 /// How long the flows of a VM that has left are kept for a new host that has yet to ask for them.
 const UNCLAIMED_TIME: Millis = 600_000;
@@ -58,7 +59,7 @@ impl Retention {
         };
         Self {
             config,
-            has_flows: ownership.holds != 0,
+            has_flows: ownership.holds != Generation::NONE,
             is_pre_copy: migration.pre_copy_fills_table(),
             is_frozen: frozen_for.is_some(),
             is_handed_over: migration.is_handed_over(),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use meshgate_model::{HostId, Id, Version};
+use meshgate_model::{Generation, HostId, Id, Version};
 use meshgate_schema::Schema;
 use meshgate_wire::{
     packet::{Tuple, icmp, protocol},
@@ -17,7 +17,7 @@ use crate::timeouts;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Query {
     /// Of the asker's binding.
-    pub generation: u64,
+    pub generation: Generation,
     /// Repeated in the answer, so that the answer to an earlier query is not taken for it.
     pub round: u64,
     /// The last flow that the asker already has.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use meshgate_model::{Epoch, HostId, HostRef, Id};
+use meshgate_model::{Epoch, Generation, HostId, HostRef, Id};
 
 use super::{FlowKey, Query, Report, Sign, Translation, digest_of, guest::Guest};
 use crate::conntrack::{DATAGRAM_IDLE, Flow, Millis, Ownership, PortIndex, Rotation, StateLoss};
@@ -39,7 +39,7 @@ pub struct Recovery {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Loss {
-    generation: u64,
+    generation: Generation,
     epoch: Epoch,
     since: Millis,
 }

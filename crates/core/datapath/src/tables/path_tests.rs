@@ -53,7 +53,10 @@ fn port(family: Family, network: u8, station: u8, up: bool) -> Port {
 }
 
 fn binding() -> Binding {
-    Binding { host: HostRef { id: HostId(1), tunnel: ([127, 0, 0, 1], 1).into() }, generation: 1 }
+    Binding {
+        host: HostRef { id: HostId(1), tunnel: ([127, 0, 0, 1], 1).into() },
+        generation: Generation(1),
+    }
 }
 
 /// A prefix around one of the stations of these networks. The last network does not exist.

@@ -8,7 +8,7 @@ use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
-use meshgate_model::{AddressPair, Binding, Id, Mac, Port};
+use meshgate_model::{AddressPair, Binding, Generation, Id, Mac, Port};
 use smallvec::SmallVec;
 
 use super::{
@@ -77,8 +77,8 @@ impl<'a> PortEntry<'a> {
     }
 
     /// Zero if it is not bound.
-    pub fn generation(self) -> u64 {
-        join(self.class.generation_high, self.row.generation_low)
+    pub fn generation(self) -> Generation {
+        Generation(join(self.class.generation_high, self.row.generation_low))
     }
 
     pub fn binding(self, hosts: &Hosts) -> Option<Binding> {
@@ -108,7 +108,7 @@ pub struct Ports {
     /// Only ports that may use an address that is not theirs. The rest are found by address.
     pairs: Pairs,
     /// By port, the host and generation of a prepared move that is not known to have happened.
-    pending: BTreeMap<Id, (Slot, u64)>,
+    pending: BTreeMap<Id, (Slot, Generation)>,
 }
 
 impl Ports {
@@ -196,11 +196,11 @@ impl Ports {
             placement = placement.map(|given| if known.1 > given.1 { known } else { given });
             self.remove_at(slot);
         }
-        let (host, generation) = placement.unwrap_or((UNBOUND, 0));
+        let (host, generation) = placement.unwrap_or((UNBOUND, Generation::NONE));
         let class = self.intern(Class {
             id_high: high(id.0),
             network_high: high(port.network.0),
-            generation_high: high(generation),
+            generation_high: high(generation.0),
             up: port.up,
             groups: SmallVec::from_slice(&port.groups),
         });
@@ -208,7 +208,7 @@ impl Ports {
         let slot = self.rows.insert(Row {
             id_low: id.0 as u32,
             network_low: port.network.0 as u32,
-            generation_low: generation as u32,
+            generation_low: generation.0 as u32,
             address: first.unwrap_or(Ipv4Addr::UNSPECIFIED),
             host,
             class,
@@ -239,7 +239,7 @@ impl Ports {
 
     /// A packet or a message says that a port runs under this generation. If that is the generation
     /// of its prepared move, the move has happened, and packets go to the new host from now on.
-    pub fn follow_move(&mut self, id: Id, generation: u64) {
+    pub fn follow_move(&mut self, id: Id, generation: Generation) {
         if let Some(&(host, _)) = self.pending.get(&id).filter(|to| to.1 == generation) {
             self.pending.remove(&id);
             if self.get(id).is_some_and(|known| known.generation() < generation) {
@@ -249,12 +249,12 @@ impl Ports {
     }
 
     /// Takes a placement from a packet, ahead of the config that will say the same.
-    pub fn place(&mut self, id: Id, host: Slot, generation: u64) {
+    pub fn place(&mut self, id: Id, host: Slot, generation: Generation) {
         let Some(slot) = self.slot_of(id) else { return };
-        let class = Class { generation_high: high(generation), ..self.at(slot).class.clone() };
+        let class = Class { generation_high: high(generation.0), ..self.at(slot).class.clone() };
         let class = self.intern(class);
         let old = self.rows[slot];
-        self.rows[slot] = Row { host, class, generation_low: generation as u32, ..old };
+        self.rows[slot] = Row { host, class, generation_low: generation.0 as u32, ..old };
         self.release_class(old.class);
         if old.host == UNBOUND {
             self.index_pairs(slot, true);

@@ -7,8 +7,8 @@ use std::{
 
 use ipnet::IpNet;
 use meshgate_model::{
-    Binding, FixedIp, HostId, HostRef, Id, Mac, Network, Object, Port, Route, Router, Subnet,
-    TenantId, Version,
+    Binding, FixedIp, Generation, HostId, HostRef, Id, Mac, Network, Object, Port, Route, Router,
+    Subnet, TenantId, Version,
 };
 use meshgate_wire::stream::{Update, UpdateKind, put_entry};
 use proptest::{collection::vec, option, prelude::*};
@@ -69,7 +69,7 @@ fn edit() -> impl Strategy<Value = (Id, Option<Object>)> {
         let object = fields.map(|(network, addresses, host, group)| {
             let host = host
                 .map(|id| HostRef { id: HostId(id), tunnel: ([127, 0, 0, 1], id as u16).into() });
-            let binding = host.map(|host| Binding { host, generation: 1 << 40 });
+            let binding = host.map(|host| Binding { host, generation: Generation(1 << 40) });
             let port = port(network, &[10 + n, 20 + n][..addresses]);
             Object::Port(Port { binding, groups: [Id(group)][..].into(), ..port })
         });

@@ -6,7 +6,7 @@ use meshgate_datapath::{
     DropReason,
     timeouts::{ICMP, UDP_STREAM},
 };
-use meshgate_model::{Epoch, RangeState, Version};
+use meshgate_model::{Epoch, Generation, RangeState, Version};
 
 use crate::world::*;
 
@@ -207,7 +207,8 @@ fn a_copy_from_before_a_move_that_a_restore_erased_is_not_trusted() {
     world.edit(|cloud| {
         *cloud.port(vm) = backup;
         cloud.bind(vm, 2);
-        cloud.port(vm).binding.as_mut().unwrap().generation = Version::new(Epoch(8), 1).0;
+        cloud.port(vm).binding.as_mut().unwrap().generation =
+            Generation(Version::new(Epoch(8), 1).0);
         cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
     });
     assert!(world.send(vm, &stream.request).is_none());

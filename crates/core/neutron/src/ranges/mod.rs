@@ -89,6 +89,7 @@ fn ports_in(ranges: &[NatRange], router: Id, state: RangeState) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use meshgate_model::Generation;
     use meshgate_model::{Epoch, HostRef, ObjectRef};
 
     use super::*;
@@ -99,7 +100,11 @@ mod tests {
             let host = HostRef { id: HostId(id), tunnel: ([1; 4], 1).into() };
             Some(Binding { host, generation })
         };
-        let port = model::Port { binding: on(1, 10), prepared: on(2, 20), ..Default::default() };
+        let port = model::Port {
+            binding: on(1, Generation(10)),
+            prepared: on(2, Generation(20)),
+            ..Default::default()
+        };
         let (grow, release) = (RangeNeed::Grow { ports: 1 }, RangeNeed::Release { range: Id(1) });
         for (epoch, host, generation, need, is_heard) in [
             (0, 1, 10, grow, true),
@@ -111,7 +116,12 @@ mod tests {
             (1, 1, 10, release, true),
         ] {
             let seen = Version::new(Epoch(epoch), 1);
-            let ask = RangeRequest { port: ObjectRef::default(), generation, seen, need };
+            let ask = RangeRequest {
+                port: ObjectRef::default(),
+                generation: Generation(generation),
+                seen,
+                need,
+            };
             assert_eq!(may_ask(&port, seen, HostId(host), &ask), is_heard, "{ask:?}");
         }
     }

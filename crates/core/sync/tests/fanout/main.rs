@@ -58,7 +58,7 @@ fn any_port() -> impl Strategy<Value = Object> {
             let detail = PortDetail {
                 previous: previous
                     .iter()
-                    .map(|n| Binding { host: host(*n), generation: 0 })
+                    .map(|n| Binding { host: host(*n), generation: Generation::NONE })
                     .collect(),
                 floating: Vec::from_iter(public.then_some(Floating {
                     router: Id(9),
@@ -67,7 +67,8 @@ fn any_port() -> impl Strategy<Value = Object> {
                 })),
                 ..PortDetail::default()
             };
-            let prepared = prepared.map(|n| Binding { host: host(n), generation: 0 });
+            let prepared =
+                prepared.map(|n| Binding { host: host(n), generation: Generation::NONE });
             Object::Port(Port { up, prepared, detail: Some(detail.into()), ..port(1, on) })
         },
     )

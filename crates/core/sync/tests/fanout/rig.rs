@@ -220,5 +220,9 @@ pub fn address(port: u64) -> IpAddr {
 
 pub fn port(id: u64, on: u64) -> Port {
     let fixed_ips = [FixedIp { subnet: Id(0), address: address(id) }].into();
-    Port { fixed_ips, binding: Some(Binding { host: host(on), generation: 1 }), ..Port::default() }
+    Port {
+        fixed_ips,
+        binding: Some(Binding { host: host(on), generation: Generation(1) }),
+        ..Port::default()
+    }
 }

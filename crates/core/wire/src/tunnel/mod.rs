@@ -21,7 +21,7 @@ mod tag;
 
 use std::net::SocketAddrV4;
 
-use meshgate_model::{HostId, Id, Secret, TenantId, Version};
+use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
 pub use peers::Peers;
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
@@ -76,25 +76,25 @@ pub struct End {
     /// The VM's port.
     pub port: Id,
     /// The generation of that port's binding.
-    pub generation: u64,
+    pub generation: Generation,
 }
 
 impl End {
     /// The outside: the destination on the way to a gateway, and the source on the way from one.
     /// No port has this id, because it is the secret's.
-    pub const OUTSIDE: Self = Self { port: Id::SECRET, generation: 0 };
+    pub const OUTSIDE: Self = Self { port: Id::SECRET, generation: Generation::NONE };
 
     /// The outside, as the destination of a packet that had this source before NAT.
     pub fn outside_from(source: PrivateSource) -> Self {
         let PrivateSource { address, is_inbound, idle_s } = source;
         let flags = u16::from(is_inbound) << 15 | idle_s.clamp(1, 0x7fff);
         let address = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
-        Self { generation: address << 16 | u64::from(flags), ..Self::OUTSIDE }
+        Self { generation: Generation(address << 16 | u64::from(flags)), ..Self::OUTSIDE }
     }
 
     /// What [`outside_from`](Self::outside_from) was given, if that made it.
     pub fn private_source(self) -> Option<PrivateSource> {
-        let word = self.generation;
+        let word = self.generation.0;
         (self.port == Self::OUTSIDE.port && word != 0).then(|| PrivateSource {
             address: SocketAddrV4::new(((word >> 32) as u32).into(), (word >> 16) as u16),
             is_inbound: word & 0x8000 != 0,
@@ -169,9 +169,9 @@ impl Header {
         let words = [
             self.tenant.0,
             self.source.port.0,
-            self.source.generation,
+            self.source.generation.0,
             self.destination.port.0,
-            self.destination.generation,
+            self.destination.generation.0,
             self.sender.0,
             self.version.0,
             self.sequence,
@@ -210,8 +210,8 @@ impl<'a> Sealed<'a> {
             forwarded: bytes[14] != 0,
             marks: bytes[15],
             tenant: TenantId(word(0)),
-            source: End { port: Id(word(1)), generation: word(2) },
-            destination: End { port: Id(word(3)), generation: word(4) },
+            source: End { port: Id(word(1)), generation: Generation(word(2)) },
+            destination: End { port: Id(word(3)), generation: Generation(word(4)) },
             sender: HostId(word(5)),
             version: Version(word(6)),
             sequence: word(7),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use meshgate_datapath::timeouts;
-use meshgate_model::{Binding, ObjectRef, Port, TenantId, Version};
+use meshgate_model::{Binding, Generation, ObjectRef, Port, TenantId, Version};
 use meshgate_sync::timing::Now;
 use rand::Rng;
 
@@ -106,7 +106,7 @@ pub struct Sent {
 #[derive(Debug, Default)]
 struct Vm {
     host: usize,
-    generation: u64,
+    generation: Generation,
     /// The prepared binding that it runs under, which the store has yet to activate.
     migrated_to: Option<Binding>,
     /// The host that it left in that migration, while that still has its paused copy.
@@ -130,7 +130,7 @@ struct Vm {
     /// unable to show that the VM never left. Its flows are then dropped at the next move.
     is_move_in_doubt: bool,
     /// When it last booted afresh with its host, and under which generation.
-    booted: Option<(Now, u64)>,
+    booted: Option<(Now, Generation)>,
     /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an
     /// answer.
     needs_lease: bool,
@@ -662,7 +662,7 @@ impl Guests {
 
 /// After a restore a VM runs where the store has it bound, until a new request moves it.
 fn pending(port: &Port, version: Version) -> Option<Binding> {
-    port.prepared.filter(|to| Version(to.generation).epoch() == version.epoch())
+    port.prepared.filter(|to| to.generation.epoch() == version.epoch())
 }
 
 /// What ARP would have told the VM: a neighbour's MAC follows from its address.

@@ -121,7 +121,8 @@ impl Cloud {
     pub fn prepare(&mut self, vm: ObjectRef, host: usize) {
         self.roll_back(vm);
         let [generation, _for_a_rollback] = [self.take_id().0, self.take_id().0];
-        self.port(vm).prepared = Some(Binding { host: host_ref(host), generation });
+        self.port(vm).prepared =
+            Some(Binding { host: host_ref(host), generation: Generation(generation) });
     }
 
     pub fn roll_back(&mut self, vm: ObjectRef) {
@@ -136,7 +137,7 @@ impl Cloud {
     pub fn bind(&mut self, vm: ObjectRef, host: usize) {
         let prepared = self.port(vm).prepared.take_if(|to| to.host == host_ref(host));
         self.roll_back(vm);
-        let fresh = || Binding { host: host_ref(host), generation: self.take_id().0 };
+        let fresh = || Binding { host: host_ref(host), generation: Generation(self.take_id().0) };
         let binding = prepared.unwrap_or_else(fresh);
         self.succeed(vm, binding);
         self.runs_on.insert(vm, host);

@@ -1,6 +1,6 @@
 //! Which host a port's VM runs on.
 
-use meshgate_model::{Binding, HostRef, MAX_PREVIOUS_BINDINGS, PortDetail};
+use meshgate_model::{Binding, Generation, HostRef, MAX_PREVIOUS_BINDINGS, PortDetail};
 use serde_json::{Value, json};
 
 use crate::{
@@ -77,7 +77,7 @@ pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
         Some(prepared) if prepared.host == host => succeed(port, prepared),
         _ => {
             pending.into_iter().for_each(|prepared| abandon(port, prepared));
-            succeed(port, Binding { host, generation: edit.take_id().0 });
+            succeed(port, Binding { host, generation: Generation(edit.take_id().0) });
         }
     }
     port.placed_at = edit.version();
@@ -86,9 +86,9 @@ pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
 /// Prepares a move to `host`, in place of any other.
 pub fn prepare(edit: &mut Edit<'_>, port: &mut Port, host: HostRef) {
     roll_back(edit, port);
-    let prepared = Binding { host, generation: edit.take_id().0 };
+    let prepared = Binding { host, generation: Generation(edit.take_id().0) };
     let reserved = edit.take_id();
-    debug_assert_eq!(reserved.0, prepared.rollback_generation());
+    debug_assert_eq!(Generation(reserved.0), prepared.rollback_generation());
     port.object.prepared = Some(prepared);
 }
 
@@ -114,7 +114,7 @@ fn succeed(port: &mut Port, binding: Binding) {
     let PortDetail { previous, abandoned, .. } = port.detail_mut();
     previous.insert(0, old);
     previous.truncate(MAX_PREVIOUS_BINDINGS);
-    let oldest = previous.last().map_or(0, |binding| binding.generation);
+    let oldest = previous.last().map_or(Generation::NONE, |binding| binding.generation);
     abandoned.retain(|&generation| generation >= oldest);
 }
 
