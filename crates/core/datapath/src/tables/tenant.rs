@@ -194,12 +194,28 @@ impl Tenant {
         if self.ports.remove(id) {
             return;
         }
-        self.interfaces.remove(id);
-        self.rules.remove(id);
-        self.routers.remove(&id);
-        self.networks.remove(&id);
         self.forget_range(id);
-        self.subnets.remove(&id);
+        // A delete does not say which kind it is of. Every field is named here, so that a new table
+        // fails to compile until it has been considered.
+        let Self {
+            interfaces,
+            rules,
+            routers,
+            networks,
+            subnets,
+            ports: _,
+            private_ranges: _,
+            version: _,
+            secret: _,
+            left: _,
+            unreadable: _,
+            activity: _,
+        } = self;
+        interfaces.remove(id);
+        rules.remove(id);
+        routers.remove(&id);
+        networks.remove(&id);
+        subnets.remove(&id);
     }
 
     fn forget_range(&mut self, subnet: Id) {

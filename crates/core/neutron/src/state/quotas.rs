@@ -12,7 +12,7 @@ pub(crate) const PUBLIC_ADDRESSES: Kind = Kind::NatAddress;
 /// `openstack quota set` knows only `floatingip`. So unless `public_address` is set, it is that
 /// limit and this many more, for routers.
 const ADDRESSES_FOR_ROUTERS: i64 = 10;
-const UNSET: i64 = i64::MIN;
+pub(super) const UNSET: i64 = i64::MIN;
 
 /// No default suits every size of pool. So beyond this many addresses, a tenant whose quota nobody
 /// has set can take at most half of what the others leave.
@@ -22,40 +22,35 @@ const ADDRESSES_BEFORE_SHARING: usize = 30;
 /// running VMs, so that any number of them can boot. Only an admin, such as Nova, can bind a port.
 const VMS_PER_FREE_ADDRESS: u32 = 64;
 
-/// Each limited kind, with its name in `/quotas` and its limit unless an operator sets another.
-const LIMITED: [(Kind, &str, i64); 10] = [
-    (Kind::Network, "network", 1_000),
-    (Kind::Subnet, "subnet", 1_000),
-    (Kind::SubnetPool, "subnetpool", 100),
-    (Kind::Port, "port", 10_000),
-    (Kind::Router, "router", 100),
-    (Kind::FloatingIp, "floatingip", 1_000),
-    (PUBLIC_ADDRESSES, "public_address", UNSET),
-    (Kind::PortForwarding, "port_forwarding", 10_000),
-    (Kind::Group, "security_group", 1_000),
-    (Kind::Rule, "security_group_rule", 10_000),
-];
-
-/// A limit for each kind of resource. A negative one is no limit.
+/// A limit for each kind of resource. A negative one is no limit. The defaults are in `Kind::quota`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Quotas([(Kind, &'static str, i64); LIMITED.len()]);
+pub struct Quotas([i64; Kind::COUNT]);
 
 impl Default for Quotas {
     fn default() -> Self {
-        Self(LIMITED)
+        Self(Kind::ALL.map(|kind| kind.quota().map_or(-1, |(_, limit)| limit)))
     }
 }
 
 impl Quotas {
     /// Each kind, its name and its limit.
     pub(crate) fn iter(self) -> impl Iterator<Item = (Kind, &'static str, i64)> {
-        self.0.into_iter()
+        Kind::ALL
+            .into_iter()
+            .filter_map(move |kind| Some((kind, kind.quota()?.0, self.limit(kind))))
+    }
+
+    fn named(&mut self, name: &str) -> Option<&mut i64> {
+        let (kind, ..) = self.iter().find(|&(_, own, _)| own == name)?;
+        Some(&mut self.0[kind as usize])
     }
 
     /// These defaults, with whatever an admin set for `tenant`.
     pub(crate) fn of(mut self, tenant: &Tenant) -> Self {
         for (name, limit) in tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits) {
-            self.0.iter_mut().filter(|entry| entry.1 == name).for_each(|entry| entry.2 = *limit);
+            if let Some(entry) = self.named(name) {
+                *entry = *limit;
+            }
         }
         self.filled_in(tenant.count(Kind::FloatingIp))
     }
@@ -67,7 +62,7 @@ impl Quotas {
             ..0 => -1,
             limit => limit.max(floating_ips.into()).saturating_add(ADDRESSES_FOR_ROUTERS),
         };
-        self.0.iter_mut().filter(|entry| entry.2 == UNSET).for_each(|entry| entry.2 = derived);
+        self.0.iter_mut().filter(|limit| **limit == UNSET).for_each(|limit| *limit = derived);
         self
     }
 
@@ -85,7 +80,7 @@ impl Quotas {
     }
 
     fn limit(self, of: Kind) -> i64 {
-        self.iter().find(|&(kind, ..)| kind == of).map_or(-1, |(.., limit)| limit)
+        self.0[of as usize]
     }
 }
 
@@ -99,9 +94,8 @@ impl Tenant {
 /// The text was not a list of limits.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "'{0}' is not a quota; write NAME=LIMIT, with -1 for no limit, where NAME is network, subnet, \
-     subnetpool, port, router, floatingip, public_address, port_forwarding, security_group or \
-     security_group_rule"
+    "'{0}' is not a quota; write NAME=LIMIT, with -1 for no limit, where NAME is one of: {names}",
+    names = Quotas::default().iter().map(|(_, name, _)| name).collect::<Vec<_>>().join(", ")
 )]
 pub struct ParseQuotasError(String);
 
@@ -114,8 +108,8 @@ impl FromStr for Quotas {
         for part in text.split(',').filter(|part| !part.is_empty()) {
             let bad = || ParseQuotasError(part.to_owned());
             let (name, limit) = part.split_once('=').ok_or_else(bad)?;
-            let entry = quotas.0.iter_mut().find(|entry| entry.1 == name).ok_or_else(bad)?;
-            entry.2 = limit.parse().ok().filter(|&limit| limit >= -1).ok_or_else(bad)?;
+            let entry = quotas.named(name).ok_or_else(bad)?;
+            *entry = limit.parse().ok().filter(|&limit| limit >= -1).ok_or_else(bad)?;
         }
         Ok(quotas)
     }

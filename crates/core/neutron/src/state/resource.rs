@@ -6,7 +6,7 @@
 use meshgate_model::{DecodeError, Object, Record};
 use meshgate_schema::{Message, Schema, Unknown};
 
-use super::types::*;
+use super::{quotas::UNSET, types::*};
 
 /// A type that a tenant holds by id.
 pub trait Stored: Clone + Into<Resource> {
@@ -37,6 +37,7 @@ macro_rules! resources {
 
         impl Kind {
             pub(super) const COUNT: usize = [$(Self::$variant,)* Self::Unknown].len();
+            pub(super) const ALL: [Self; Self::COUNT] = [$(Self::$variant,)* Self::Unknown];
         }
 
         impl Resource {
@@ -81,6 +82,56 @@ resources! {
     SubnetPool(SubnetPool),
 }
 
+impl Kind {
+    /// Its name in `/quotas`, and its limit unless an operator sets another.
+    pub(super) fn quota(self) -> Option<(&'static str, i64)> {
+        Some(match self {
+            Self::Network => ("network", 1_000),
+            Self::Subnet => ("subnet", 1_000),
+            Self::SubnetPool => ("subnetpool", 100),
+            Self::Port => ("port", 10_000),
+            Self::Router => ("router", 100),
+            Self::FloatingIp => ("floatingip", 1_000),
+            Self::NatAddress => ("public_address", UNSET),
+            Self::PortForwarding => ("port_forwarding", 10_000),
+            Self::Group => ("security_group", 1_000),
+            Self::Rule => ("security_group_rule", 10_000),
+            // No tenant's request makes these.
+            Self::Bare | Self::Quota | Self::RetiredRanges | Self::Unknown => return None,
+        })
+    }
+}
+
+/// One list for both directions, so that no kind can be stored and then not read back.
+macro_rules! objects {
+    (sent: $($sent:ident),*; not_sent: $($not_sent:ident),*;) => {
+        impl Resource {
+            /// The part of it that hosts are sent.
+            fn object(&self) -> Option<Object> {
+                match self {
+                    Self::Bare(object) => Some(object.clone()),
+                    $(Self::$sent(r) => Some(Object::$sent(r.object.clone())),)*
+                    $(Self::$not_sent(_))|* => None,
+                }
+            }
+
+            fn set_object(&mut self, object: Object) -> Result<(), DecodeError> {
+                match (self, object) {
+                    $((Self::$sent(r), Object::$sent(object)) => r.object = object,)*
+                    (Self::Unknown(_), _) => {}
+                    _ => return Err(DecodeError::Damaged),
+                }
+                Ok(())
+            }
+        }
+    };
+}
+
+objects! {
+    sent: Network, Subnet, Port, Router, Rule;
+    not_sent: Group, FloatingIp, PortForwarding, Quota, NatAddress, RetiredRanges, SubnetPool, Unknown;
+}
+
 macro_rules! common {
     ($resource:expr, $($borrow:tt)+) => {
         match $resource {
@@ -114,25 +165,8 @@ impl Resource {
 
     /// The stored form.
     pub fn to_record(&self) -> Record {
-        let object = match self {
-            Self::Bare(object) => {
-                return Record { object: Some(object.clone()), ..Record::default() };
-            }
-            Self::Network(r) => Some(Object::Network(r.object.clone())),
-            Self::Subnet(r) => Some(Object::Subnet(r.object.clone())),
-            Self::Port(r) => Some(Object::Port(r.object.clone())),
-            Self::Router(r) => Some(Object::Router(r.object.clone())),
-            Self::Rule(r) => Some(Object::Rule(r.object.clone())),
-            Self::Group(_)
-            | Self::FloatingIp(_)
-            | Self::PortForwarding(_)
-            | Self::Quota(_)
-            | Self::NatAddress(_)
-            | Self::RetiredRanges(_)
-            | Self::SubnetPool(_)
-            | Self::Unknown(_) => None,
-        };
-        Record { object, meta: self.encode(), ..Record::default() }
+        let meta = if self.kind() == Kind::Bare { Default::default() } else { self.encode() };
+        Record { object: self.object(), meta, ..Record::default() }
     }
 
     /// The inverse of [`to_record`](Self::to_record).
@@ -141,14 +175,8 @@ impl Resource {
             return record.object.clone().map(Self::Bare).ok_or(DecodeError::Damaged);
         }
         let mut resource = Self::decode(&record.meta)?;
-        match (&mut resource, record.object.clone()) {
-            (Self::Network(r), Some(Object::Network(object))) => r.object = object,
-            (Self::Subnet(r), Some(Object::Subnet(object))) => r.object = object,
-            (Self::Port(r), Some(Object::Port(object))) => r.object = object,
-            (Self::Router(r), Some(Object::Router(object))) => r.object = object,
-            (Self::Rule(r), Some(Object::Rule(object))) => r.object = object,
-            (Self::Unknown(_), _) | (_, None) => {}
-            (_, Some(_)) => return Err(DecodeError::Damaged),
+        if let Some(object) = &record.object {
+            resource.set_object(object.clone())?;
         }
         Ok(resource)
     }

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, net::Ipv4Addr};
 
-use meshgate_model::{Format, HostId, HostRef, ObjectRef, TenantId};
+use meshgate_model::{Format, Formats, HostId, HostRef, ObjectRef, TenantId};
 use meshgate_neutron::{ClaimError, Claims, Cloud, PublicSubnet, Quotas, Tenant, state::Port};
 
 #[derive(Default)]
@@ -45,7 +45,7 @@ impl Cloud for Memory {
     }
 
     fn format(&self) -> Format {
-        self.old_format.unwrap_or(Format::FIRST)
+        self.old_format.unwrap_or(Formats::SUPPORTED.newest)
     }
 
     fn default_quotas(&self) -> Quotas {
