@@ -8,6 +8,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [language](language.md): Rust or Go for an agent that runs 4,000 times on one machine.
 - [store-choice](store-choice.md): why etcd, and why hosts do not watch it themselves.
 - [schema](schema.md): records and streams that two releases can both read.
+- [first-reader](first-reader.md): what a newcomer misread in the migration module, and the 12 files of a new resource.
 - [api-choice](api-choice.md): serving Neutron's API ourselves, and keeping each write cheap.
 - [nat](nat.md): translating on the VM's host, with port ranges that belong to the VM.
 
