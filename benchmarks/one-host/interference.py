@@ -18,6 +18,9 @@ PREFIX = "172.18.0"
 VMS, FLOWS_PER_VM = 32, 28_000
 # Where the source port is in a datagram for the VM socket: after the tag, Ethernet and IP.
 SOURCE_PORT_AT = 16 + 14 + 20
+# Without a preload, ping slows down while a reply is late, and so hides most of a stall.
+# The preload itself goes out in one burst, which is left out of the figures.
+PRELOAD = 100
 
 
 def measure(rig, seconds):
@@ -92,7 +95,7 @@ def open_flows(rig, tenant, agent):
 def pings(rig, guest, address, work, is_done):
     """Pings every millisecond while it repeats `work`."""
     with open(rig.folder / "pings", "w+") as output:
-        command = rig.inside(guest) + ["ping", "-n", "-i", "0.001", address]
+        command = rig.inside(guest) + ["ping", "-n", "-i", "0.001", "-l", str(PRELOAD), address]
         with subprocess.Popen(command, stdout=output) as ping:
             rounds = 0
             try:
@@ -103,6 +106,7 @@ def pings(rig, guest, address, work, is_done):
             finally:
                 ping.send_signal(signal.SIGINT)
         output.seek(0)
-        times = sorted(float(ms) for ms in re.findall(r"time=([\d.]+)", output.read()))
+        replies = re.findall(r"icmp_seq=(\d+) .* time=([\d.]+)", output.read())
+    times = sorted(float(ms) for number, ms in replies if int(number) > 2 * PRELOAD)
     p50, p99 = (times[len(times) * percent // 100] for percent in (50, 99))
     return {"rounds": rounds, "pings": len(times), "p50_ms": p50, "p99_ms": p99, "max_ms": times[-1]}

@@ -1,7 +1,9 @@
 //! The agent's two folders, and the tables that it maps from them.
 //!
-//! The data folder may come back old, empty or another host's. The rollback guard folder is what tells:
-//! it is never copied, and what it says holds for one boot of the machine.
+//! The data folder (`--dir`) may come back empty, restored from an old copy, or cloned from another
+//! host. The runtime folder (`--runtime-dir`) is how the agent detects that. It is never copied, and
+//! holds a *rollback guard* for each data file: a small record of what that file should contain.
+//! A guard is valid for one boot of the machine.
 
 use std::{
     fs::{self, DirBuilder, File, OpenOptions},
@@ -21,7 +23,7 @@ use meshgate_wire::tunnel::Peers;
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
-/// Four times Corvale's fleet, so that hosts seldom share a slot.
+/// Four times a fleet of 4,000 hosts, so that two peers seldom share a slot.
 const PEER_SLOTS: usize = 16_384;
 
 /// When an agent last started on these folders.
@@ -64,7 +66,7 @@ impl Folders {
         self.downtime
     }
 
-    /// A file in the rollback guard folder.
+    /// A file in the runtime folder.
     pub fn runtime_file(&self, name: &str) -> PathBuf {
         self.guard.join(name)
     }
@@ -97,7 +99,7 @@ impl Folders {
         Ok(PersistentMemory::Mapped(forever(words)))
     }
 
-    /// Sequence numbers and replay windows.
+    /// The tunnel's sequence number and replay window for each other agent.
     pub fn peers(&self) -> anyhow::Result<Peers> {
         let bytes = (PEER_SLOTS * Peers::SLOT_BYTES) as u64;
         let memory = map(&self.runtime_file("peers.table"), bytes, MappedBytes::new)?;
@@ -105,7 +107,8 @@ impl Folders {
         Ok(Peers::mapped(forever(memory), clock.as_nanos() as u64))
     }
 
-    /// A rollback guard folder on a real disk survives a power loss, but its word does not.
+    /// Empties a guard from an earlier boot. If the runtime folder is on a disk, the guard survives a
+    /// power loss, but it may have lost its last writes together with the table.
     fn forget_after_reboot(&self, guard: &Path) -> anyhow::Result<()> {
         let boot = boot_id()?;
         let noted = guard.with_extension("boot");
@@ -167,7 +170,8 @@ fn map<M>(path: &Path, bytes: u64, new: impl FnOnce(File) -> io::Result<M>) -> a
     sized.and_then(new).with_context(|| cannot_write(path))
 }
 
-/// The tables last as long as the process, and a plain slice saves each packet a cold call.
+/// Leaks a mapping. The tables last as long as the process anyway, and the packet path reads a plain
+/// `'static` slice faster than one behind a trait object.
 fn forever<M>(mapping: M) -> &'static mut M {
     Box::leak(Box::new(mapping))
 }

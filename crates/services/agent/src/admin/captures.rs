@@ -8,7 +8,7 @@ use std::{
 use meshgate_model::ObjectRef;
 use meshgate_wire::admin::{Capture, CapturedFrame};
 
-/// A capture ends this long after the last question about it.
+/// A capture ends this long after the last query for it.
 const LIFETIME: Duration = Duration::from_secs(5);
 const MAX_CAPTURES: usize = 8;
 const MAX_FRAME_BYTES: usize = 9216;
@@ -23,7 +23,7 @@ pub struct Captures(Vec<Recorder>);
 struct Recorder {
     port: ObjectRef,
     until: Duration,
-    /// The newest frames, so that a repeated question, or a second asker, gets them too.
+    /// The newest frames, so that a repeated query, or a second operator, gets them too.
     frames: VecDeque<CapturedFrame>,
     bytes: usize,
     /// The number of the next frame. They start at one.

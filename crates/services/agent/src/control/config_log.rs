@@ -24,7 +24,8 @@ const STAGES: [Stage; 3] = [Stage::Waiting, Stage::Unconfirmed, Stage::Confirmed
 
 pub(super) struct ConfigLog {
     path: PathBuf,
-    /// The log before the last checkpoint, for as long as a power loss could destroy the new one.
+    /// A hard link to the log as it was before the last checkpoint. It is kept until the new log has
+    /// been synced, because until then a power loss could destroy that.
     previous: PathBuf,
     /// `None` once a write has failed.
     file: Option<File>,
@@ -34,13 +35,14 @@ pub(super) struct ConfigLog {
     /// A log that was found after a boot, until it is used.
     saved: Option<Vec<u8>>,
     bytes: usize,
-    /// About what a checkpoint would take.
+    /// Roughly how large the log would be just after a checkpoint.
     live_bytes: usize,
 }
 
 impl ConfigLog {
-    /// Replays the log if it is current, and starts a new one if it is old. After a boot that cannot
-    /// be told, and the log is kept for [`use_saved`](Self::use_saved).
+    /// Replays the log into `apply` if its rollback guard shows it to be current, and starts a new log
+    /// if it is an old copy. After a reboot there is no guard to tell which it is, so the log is set
+    /// aside for [`use_saved`](Self::use_saved).
     pub fn open(
         options: &ControlOptions,
         apply: impl FnOnce(&[Update]),
@@ -144,7 +146,8 @@ impl ConfigLog {
         }
     }
 
-    /// The revision up to which `follower`'s config is on disk. Heartbeats advance it unlogged.
+    /// The revision up to which `follower`'s config is on disk. Heartbeats raise the revision without
+    /// being logged, so once the whole log is synced this is the follower's own revision.
     pub fn synced(&self, follower: &Follower) -> Revision {
         let synced = self.flusher.as_ref().map_or(Revision::ZERO, Flusher::synced);
         if synced >= self.guard.revision { follower.revision() } else { synced }
@@ -164,6 +167,7 @@ impl ConfigLog {
         file.write_all(&record)
     }
 
+    /// Rewrites the log as one snapshot per tenant, so that it does not grow without bound.
     fn checkpoint(&mut self) -> io::Result<()> {
         if self.flusher.is_some() {
             let linked = fs::hard_link(&self.path, &self.previous);
@@ -204,7 +208,7 @@ fn find_saved(path: &Path, previous: &Path, name: &str) -> io::Result<Option<Rol
     Ok(latest)
 }
 
-/// The log holds tenants' tunnel keys.
+/// Options for a file that only this user may read, because the log holds tenants' tunnel keys.
 fn private() -> OpenOptions {
     let mut options = OpenOptions::new();
     options.write(true).create(true).mode(0o600);
@@ -226,7 +230,8 @@ fn snapshot_bytes(batch: &Batch) -> usize {
 
 const GUARD_HEAD_BYTES: usize = 3 * 8;
 
-/// The revision, the log's id, the stage, and then the boot and agent that the rollback guard speaks for.
+/// A guard file holds the revision, the log's id and the stage, followed by its `owner`: the boot id
+/// and the agent's name. Returns `None` for the guard of another boot or another agent.
 fn read_guard(bytes: &[u8], owner: &[u8]) -> Option<RollbackGuard> {
     let (head, rest) = bytes.split_at_checked(GUARD_HEAD_BYTES)?;
     let mut words = head.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));

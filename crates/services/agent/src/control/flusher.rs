@@ -1,4 +1,4 @@
-//! Brings the config log to disk from a thread of its own, so that no change waits for a disk.
+//! Syncs the config log to disk from a thread of its own, so that no change waits for a disk.
 
 use std::{
     fs::{self, File},

@@ -22,6 +22,7 @@ use super::ControlOptions;
 struct Stream {
     relay: SocketAddr,
     channel: Channel,
+    /// Whether the relay has sent a batch on it, and so has accepted this agent.
     served: bool,
     /// The last [`FromAgent::Synced`] sent on it.
     synced: Revision,
@@ -40,6 +41,7 @@ pub(super) struct Link {
     pub streams_opened: u64,
     devices: DeviceReport,
     scratch: Vec<u8>,
+    /// A fault test has cut the link: nothing is read or sent.
     cut: bool,
 }
 
@@ -140,7 +142,8 @@ impl Link {
         self.stream.as_ref().map_or(&[], |stream| stream.channel.inbox())
     }
 
-    /// Done with the start of the inbox. `served` is the age that its last batch reported.
+    /// Drops the first `bytes` of the inbox, which have been handled, and sends the `replies` to them.
+    /// If they held any batch, `served` is the staleness in milliseconds that the last one reported.
     pub fn consume(
         &mut self,
         bytes: usize,
@@ -151,7 +154,8 @@ impl Link {
         let Some(stream) = &mut self.stream else { return Ok(()) };
         stream.channel.consume(bytes);
         if let Some(stale_ms) = served {
-            // The time that a large batch took to apply is not the relay's silence.
+            // Restart the silence timeout, so that the time spent on a large batch is not blamed
+            // on the relay.
             self.selector.heard(now);
             self.selector.served(stale_ms);
             if !std::mem::replace(&mut stream.served, true) {
@@ -194,6 +198,7 @@ impl Link {
         }
     }
 
+    /// Closes the stream after an error, and has the selector look for another relay.
     pub fn fail(&mut self, error: &io::Error) {
         let served = self.stream.as_ref().is_some_and(|stream| stream.served);
         let relay = self.stream.take().map(|stream| tracing::field::display(stream.relay));
@@ -206,7 +211,7 @@ impl Link {
         }
     }
 
-    /// Does all that the relay selector has to do now.
+    /// Sends the probes, and opens the stream, that the relay selector has decided on.
     pub fn seek(&mut self, follower: &Follower) {
         while let Some(action) = self.selector.poll(follower.floor(), self.now()) {
             match action {

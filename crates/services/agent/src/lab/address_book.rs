@@ -1,4 +1,5 @@
-//! Where emulated peers are. A real one's device outlives the agent, so this does too.
+//! The UDP addresses of emulated peers. They are kept in a file, so that an emulated VM stays attached
+//! across a restart of the agent, as a real VM's device does.
 
 use std::{
     collections::BTreeMap,
@@ -46,7 +47,7 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
         self.entries.keys().copied()
     }
 
-    /// Returns whether that is news.
+    /// Returns whether the key is new or its address has changed.
     pub fn set(&mut self, key: K, address: SocketAddr) -> bool {
         let is_news = self.get(key) != Some(address);
         if is_news && let Err(error) = self.write(key, address) {

@@ -1,4 +1,4 @@
-//! Short cuts through shared memory, which emulated guests on this machine may offer.
+//! Rings in shared memory, which emulated guests on this machine may offer in place of UDP.
 
 use std::{
     io::{self, ErrorKind, Read},
@@ -120,7 +120,7 @@ impl Peer {
     }
 }
 
-/// Nothing follows an offer, so anything to read is the end.
+/// A peer sends nothing after its offer, so a connection that is readable has been closed.
 fn has_hung_up(mut connection: &UnixStream) -> bool {
     !connection.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
 }

@@ -9,7 +9,7 @@ use meshgate_wire::offload::{Framing, MAX_DEVICE_BYTES, expand};
 
 use super::Losses;
 
-/// One device's share of a turn. A read may stand for some fifty packets.
+/// How much one turn reads from one device. With segmentation offload, one read may be fifty packets.
 const MAX_READS: usize = 32;
 const MAX_BYTES: usize = 256 << 10;
 
@@ -37,7 +37,7 @@ impl DeviceReader {
             let length = match device.read(&mut self.buffer) {
                 Ok(length) => length.min(self.buffer.len()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-                // An offload that virtio has no word for. The kernel has dropped that packet.
+                // An offload that the virtio header cannot express. The kernel has dropped that packet.
                 Err(error) if error.kind() == ErrorKind::InvalidInput => 0,
                 Err(error) => return Err(error),
             };

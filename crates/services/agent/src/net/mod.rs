@@ -39,7 +39,7 @@ pub enum Source {
     RingSocket,
     /// The doorbell of a ring.
     RingDoorbell,
-    /// The kernel's news of devices.
+    /// The netlink socket that reports changes to devices.
     Links,
     /// A TAP or the TUN, by its number here.
     Device(usize),
@@ -89,7 +89,7 @@ impl Source {
     }
 }
 
-/// Packets that the shell lost, as opposed to those that the datapath refused.
+/// Packets that were lost in the agent's own I/O, as opposed to those that the datapath refused.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Losses {
     /// The kernel would not take it, or a ring was full.

@@ -64,8 +64,8 @@ impl Kernel {
         self.ask_link(request)
     }
 
-    /// For a packet of this machine's own, or for one `from` a source that came in by a link. The
-    /// second also fails if forwarding is off, or the reverse path filter would drop the packet.
+    /// The route for a packet that this machine sends or, with `from`, for one that it forwards from
+    /// that source address and link. The latter also fails if forwarding is off, or the reverse path filter would drop the packet.
     pub fn route(&self, to: Ipv4Addr, from: Option<(Ipv4Addr, u32)>) -> Option<Route> {
         let mut request = RouteMessage::default();
         request.header.address_family = AddressFamily::Inet;
@@ -104,7 +104,7 @@ impl Kernel {
 
     /// Has the kernel send an ARP request now to a neighbour that it knows. Packets flow meanwhile.
     pub fn probe(&self, neighbour: Neighbour) {
-        // It sends one only on entering the second state.
+        // The kernel sends a request only when the entry changes to the PROBE state.
         for state in [NeighbourState::Stale, NeighbourState::Probe] {
             let mut request = entry(neighbour);
             request.header.state = state;

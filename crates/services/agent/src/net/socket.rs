@@ -39,7 +39,7 @@ impl Socket {
         Ok(Self { socket: Rc::new(socket), outbox, losses })
     }
 
-    /// For reading.
+    /// The socket itself, to receive from.
     pub fn handle(&self) -> Rc<UdpSocket> {
         Rc::clone(&self.socket)
     }

@@ -27,7 +27,7 @@ impl Tunnel {
         Ok(Self { socket, capture, loss: PacketLoss::default(), sent: 0, sent_bytes: 0 })
     }
 
-    /// For reading.
+    /// The socket itself, to receive from.
     pub fn socket(&self) -> Rc<UdpSocket> {
         self.socket.handle()
     }

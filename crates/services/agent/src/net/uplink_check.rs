@@ -72,7 +72,7 @@ impl UplinkCheck {
         Ok(handle)
     }
 
-    /// Gives the check news of the traffic, and takes its latest verdict.
+    /// Tells the check about recent traffic, and takes its latest verdict.
     pub fn exchange(&self, traffic: Traffic) -> Verdict {
         let mut shared = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         shared.0 = traffic;
@@ -86,8 +86,8 @@ struct Checker {
     targets: Vec<Ipv4Addr>,
     /// The operator named them, or the machine has had a route to one.
     must_reach_targets: bool,
-    /// Recent destinations that had a route, oldest first. One without never gets in, so no tenant
-    /// can make the check fail.
+    /// Recent destinations that had a route, oldest first. One without a route is never added, so no
+    /// tenant can make the check fail.
     destinations: VecDeque<Ipv4Addr>,
     /// A public address that was seen to be routed into a TUN device.
     routed_in: Option<Ipv4Addr>,

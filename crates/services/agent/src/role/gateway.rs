@@ -44,10 +44,10 @@ pub struct GatewayShell {
     reader: DeviceReader,
     trust: Trust,
     tun_gone: bool,
-    /// With when it is next polled.
+    /// The check, and when its verdict is next fetched.
     uplink_check: Option<(UplinkCheck, Duration)>,
     uplink_verdict: Verdict,
-    /// As last logged.
+    /// The state that was last logged, so that only changes are.
     withdrawal: Option<Withdrawal>,
 }
 

@@ -76,7 +76,7 @@ impl Role for HostShell {
 
     fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now };
-        // The control link has checked the same thing, so this would be a bug.
+        // The relay client has checked the order of versions already, so this would be a bug.
         if let Err(error) = self.host.apply(update, now, &mut out) {
             tracing::error!(%error, "the datapath refused an update");
         }
@@ -169,7 +169,7 @@ impl Inspect for HostShell {
         let mut counters = self.host.counters(now);
         let (not_attached, malformed) = (self.vms.not_attached, self.reader.malformed);
         Losses { not_attached, malformed, send_failed: 0 }.report(&mut counters);
-        let (attached, missing) = self.vms.census();
+        let (attached, missing) = self.vms.count_devices();
         counters.gauge(
             "devices_attached",
             "Ports here that have their TAP device",

@@ -1,4 +1,5 @@
-//! The two roles: each joins a pure datapath to its own kind of edge.
+//! The two roles: each joins a pure datapath to the tunnel and to its *edge*, which is the VMs for a
+//! host and the outside for a gateway.
 
 mod gateway;
 mod host;
@@ -42,7 +43,7 @@ pub trait Role: Inspect {
         uplink: &mut Uplink,
     ) -> bool;
 
-    /// The short cuts to emulated guests.
+    /// The shared-memory rings to emulated guests, if any are in use.
     fn rings(&mut self) -> Option<&mut Rings>;
 
     /// Takes a datagram from emulated guests.
@@ -111,7 +112,7 @@ pub trait Inspect {
     }
 }
 
-/// The way to the rest of the fleet.
+/// The outputs that both roles have: the tunnel to other agents, and messages for the relay.
 pub struct Uplink {
     pub tunnel: Tunnel,
     /// Priority hints and requests for NAT ranges. The control side takes them for the relay at the

@@ -16,6 +16,7 @@ pub struct Vms {
     pub taps: Option<Taps>,
     pub socket: Option<VmSocket>,
     pub captures: Captures,
+    /// Frames that were dropped because their port had no VM attached.
     pub not_attached: u64,
     /// The ports that are bound to this host or prepared for it.
     placed: BTreeSet<ObjectRef>,
@@ -34,7 +35,7 @@ impl Vms {
             captures: Captures::default(),
             not_attached: 0,
             placed: BTreeSet::new(),
-            // Even an empty list is news at first.
+            // The relay must be sent a first list, even an empty one.
             placed_changed: true,
         })
     }
@@ -75,7 +76,7 @@ impl Vms {
     }
 
     /// How many ports have their device, and how many lack it.
-    pub fn census(&self) -> (usize, usize) {
+    pub fn count_devices(&self) -> (usize, usize) {
         let attached = self.devices().count();
         (attached, self.placed.len() - attached)
     }

@@ -1,7 +1,7 @@
 //! The devices of real VMs.
 //!
 //! The agent makes none. It attaches to a port's device whenever both are here, in either order,
-//! and lets go when the port leaves. A device is known by its open file from then on, so a name
+//! and detaches when the port leaves. A device is known by its open file from then on, so a name
 //! that is used again can never lead to the earlier port.
 
 mod history;
@@ -26,8 +26,9 @@ use self::{search::Search, writer::Writer};
 use super::{Losses, Source};
 use crate::{Args, args::TapSide, clock, folders::LastStart};
 
-/// The kernel tells of no device in another namespace, nor of a file that comes free. So while a
-/// port lacks its device the search is repeated, after a share of the time that it has lasted.
+/// The kernel sends no event for a device in another namespace, nor when another process closes a
+/// TAP. So while a port lacks its device the search is repeated, with a backoff: each pause is a
+/// tenth of the time spent searching so far.
 const RETRY_SHARE: u32 = 10;
 const MIN_RETRY: Duration = Duration::from_millis(5);
 const MAX_RETRY: Duration = Duration::from_secs(1);

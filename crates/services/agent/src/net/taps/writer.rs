@@ -17,7 +17,7 @@ use meshgate_wire::offload::{Coalescer, Framing};
 
 use crate::net::{Losses, device::write};
 
-/// The fewest writes that are worth a wake-up.
+/// A batch with fewer writes than this is not worth waking the second thread for.
 const MIN_HANDED_WRITES: usize = 4;
 
 /// With this many batches unwritten, the first thread waits, and the socket's queue takes the rest.
@@ -29,6 +29,7 @@ pub(super) struct Writer {
     device: Option<Arc<File>>,
     batch: Batch,
     spares: Vec<Batch>,
+    /// Batches that the second thread has not given back yet.
     handed: usize,
     to_thread: Sender<Batch>,
     from_thread: Receiver<Batch>,
@@ -73,7 +74,7 @@ impl Writer {
             return;
         }
         self.collect();
-        // While the thread has anything, all must go that way to stay in order.
+        // While the second thread has unwritten batches, later ones must follow to stay in order.
         if self.handed == 0 && self.batch.writes.len() < MIN_HANDED_WRITES {
             self.batch.write();
             self.losses.send_failed += std::mem::take(&mut self.batch.losses).send_failed;
