@@ -1,5 +1,6 @@
 """How long a real guest's pings wait while its agent is scraped, queried and reconfigured."""
 
+import contextlib
 import json
 import os
 import re
@@ -33,12 +34,13 @@ def measure(rig, seconds):
     client = boot(rig, host, agent, near, "tap", "10.1.0.1")
     boot(rig, *other, far, "tap", "10.2.0.1")
     rig.api("POST", "/meshgate/v1/hosts", {"hosts": [{"name": "off", "tunnel": "127.2.0.1:6081", "role": "host"}]})
+    cores = set_cores_aside([agent, other[1]])
     sources = open_flows(rig, tenant, agent)
     rig.shell(f"ping -c 1 -w 30 {address_of(far)}", client)
 
     def pings_during(work, is_done=None):
         end = time.monotonic() + seconds
-        return pings(rig, client, address_of(far), work, is_done or (lambda: time.monotonic() > end))
+        return pings(rig, client, cores, address_of(far), work, is_done or (lambda: time.monotonic() > end))
 
     def scrape():
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -74,6 +76,20 @@ def measure(rig, seconds):
     }
 
 
+def set_cores_aside(agents):
+    """Gives these agents half of the cores, which it returns. The cluster and this script get the rest."""
+    cores = [str(core) for core in sorted(os.sched_getaffinity(0))]
+    ours, theirs = ",".join(cores[: len(cores) // 2] or cores), ",".join(cores[len(cores) // 2 :])
+    # Only what the rig started is in its network namespace.
+    cluster, namespace = [], os.readlink("/proc/self/ns/net")
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError):
+            cluster += [pid] if os.readlink(f"/proc/{pid}/ns/net") == namespace else []
+    for pid, allowed in [(pid, ours) for pid in cluster] + [(agent.pid, theirs) for agent in agents]:
+        subprocess.run(["taskset", "-apc", allowed, str(pid)], capture_output=True, check=False)
+    return theirs
+
+
 def open_flows(rig, tenant, agent):
     """Fills the agent's table from emulated VMs, whose ports it returns."""
     sources, [target] = tenant.ports(1, ["busy"] * VMS), tenant.ports(2, ["off"])
@@ -92,10 +108,10 @@ def open_flows(rig, tenant, agent):
     return sources
 
 
-def pings(rig, guest, address, work, is_done):
+def pings(rig, guest, cores, address, work, is_done):
     """Pings every millisecond while it repeats `work`."""
     with open(rig.folder / "pings", "w+") as output:
-        command = rig.inside(guest) + ["ping", "-n", "-i", "0.001", "-l", str(PRELOAD), address]
+        command = rig.inside(guest) + f"taskset -c {cores} ping -n -i 0.001 -l {PRELOAD} {address}".split()
         with subprocess.Popen(command, stdout=output) as ping:
             rounds = 0
             try:
