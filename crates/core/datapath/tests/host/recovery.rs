@@ -701,8 +701,8 @@ fn nor_does_it_once_a_restore_has_brought_the_port_back() {
     world.edit(|cloud| cloud.bind(vm, 2));
     world.cut(2, true);
     let backup = world.cloud.tenants[&vm.tenant].1.clone();
-    world.edit(|cloud| cloud.delete(vm.id));
     world.cut(0, true);
+    world.edit(|cloud| cloud.delete(vm.id));
     world.edit(|cloud| _ = cloud.tenants.insert(vm.tenant, (Version::new(Epoch(8), 0), backup)));
     world.network = Box::new(|_| (1, false));
     world.wait(1_000);
