@@ -38,6 +38,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [nat-ports](nat-ports.md): TIME_WAIT, UDP's timers and mapping, DNS without the store, and fragments.
 - [handoff](handoff.md): moving a VM's connections.
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
+- [reappearing-guests](reappearing-guests.md): how a stale host can tell that a VM has been away, and what proves a boot.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.

@@ -117,5 +117,5 @@ id and keep its host's uptime, so that now counts only if the last agent started
 
 With a gateway dead, or within 191 s of its joining or reboot, a guest that kept running still waits up to
 180 s for new UDP. That is six times as long as before, in a rarer case. No other gateway can say that a
-silent one carried nothing, since it may only be cut off. The evidence can also be fooled by three faults
-at once; [the promises](../docs/promises.md#known-gaps) list how.
+silent one carried nothing, since it may only be cut off. [reappearing-guests](reappearing-guests.md) closed the ways
+in which the evidence could be fooled; [the promises](../docs/promises.md#known-gaps) list what remains.
