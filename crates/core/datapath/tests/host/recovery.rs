@@ -762,9 +762,10 @@ fn nor_because_it_had_said_before_the_reboot_that_a_later_one_never_ran() {
     world.cut(2, false);
     world.hosts[0].is_cut = false;
     world.restart(0, Disk::Blank);
+    world.ignore_queries();
     world.network = Box::new(|_| (1, false));
     world.wait(1_000);
-    assert!(world.client_speaks(&stream));
+    assert!(!world.client_speaks(&stream));
 }
 
 #[test]
@@ -780,14 +781,16 @@ fn a_translation_that_never_left_its_host_is_not_used_in_place_of_one_that_a_lat
         world.wait(600);
         let seen = world.send(vm, &request).unwrap().1;
         world.send(Party::Outside, &seen.reply(Kind::Udp)).unwrap();
-        // The second host falls silent, or loses its table while it has yet to hear from the first.
+        // The second host falls silent, and may come back without its table.
         world.ignore_queries();
-        match later_host {
-            Some(disk) => world.restart(1, disk),
-            None => world.hosts[1].kill(),
-        }
+        world.hosts[1].kill();
         world.network = Box::new(|_| (1, false));
-        world.edit(|cloud| cloud.bind(vm, 2));
+        world.edit(|cloud| cloud.bind(vm, 0));
+        if let Some(disk) = later_host {
+            world.wait(600);
+            world.restart(1, disk);
+            world.wait(1_000);
+        }
         world.wait(600);
         assert_eq!(world.send(vm, &request), None);
         world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
