@@ -43,8 +43,13 @@ impl Gateway {
         });
         let is_syn = matches!(packet.transport(), Transport::Tcp(tcp) if tcp.flags.is_opening());
         let now = millis(now);
+        // A restore may have erased the moves that a host from before it has missed.
+        let (_, version) = self.config.secret(port.tenant)?;
+        let predates_restore = flow.is_some() && header.version.epoch() < version.epoch();
         if (flow.is_some() || is_syn && claim.kind == ClaimKind::Range)
-            && (self.config.has_replaced(port, header, now) || self.record.is_fenced(port, header))
+            && (self.config.has_replaced(port, header, now)
+                || self.record.is_fenced(port, header)
+                || predates_restore)
             && !flow.is_some_and(|flow| self.record.has(port, &flow, now))
         {
             return Err(DropReason::StaleBinding);

@@ -836,3 +836,13 @@ fn a_lost_flow_stays_blocked_if_its_public_port_has_gone_to_another() {
     world.wait(2_000);
     assert_eq!(world.send(vm, &stream.request), None);
 }
+
+#[test]
+fn a_host_that_has_missed_a_restore_goes_on_with_its_datagram_flows_and_opens_no_others() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.cut(0, true);
+    world.edit(|cloud| cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0));
+    assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_none());
+}
