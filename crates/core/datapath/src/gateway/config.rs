@@ -118,6 +118,7 @@ impl Config {
                 let generation = |port: &PublicPort| port.binding.map(|it| it.generation);
                 let is_ahead = |old: &PublicPort| {
                     old.learned_at > tenant.version && generation(old) > generation(&new)
+                        || old.learned_at.epoch() > tenant.version.epoch()
                 };
                 if let Some(old) = old.filter(|old| is_ahead(old) || has_moved(old)) {
                     (new.binding, new.learned_at) = (old.binding, old.learned_at);
@@ -167,9 +168,11 @@ impl Config {
     /// that move. Replies then go straight there, even if the old host is dead.
     pub fn learn(&mut self, port: ObjectRef, binding: Binding, version: Version) {
         let behind = self.tenants.get_mut(&port.tenant).filter(|tenant| tenant.version < version);
-        if let Some(port) = behind.and_then(|tenant| tenant.ports.get_mut(&port.id))
-            && port.binding.is_none_or(|known| known.generation < binding.generation)
-        {
+        let Some(Tenant { version: held, ports, .. }) = behind else { return };
+        let Some(port) = ports.get_mut(&port.id) else { return };
+        // A restore can take a port back to a lower generation.
+        let known = port.binding.map(|it| (port.learned_at.max(*held).epoch(), it.generation));
+        if known < Some((version.epoch(), binding.generation)) {
             (port.binding, port.learned_at) = (Some(binding), version);
         }
     }

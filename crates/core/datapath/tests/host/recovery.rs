@@ -846,3 +846,13 @@ fn a_host_that_has_missed_a_restore_goes_on_with_its_datagram_flows_and_opens_no
     world.edit(|cloud| cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0));
     assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_none());
 }
+
+#[test]
+fn a_gateway_that_has_missed_a_restore_follows_the_vm_back_to_an_earlier_binding() {
+    let (mut world, vm, ()) = lose(Loss::Restore, |world, _| {
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+        world.store_down = true;
+        world.hosts[1].kill();
+    });
+    assert!(world.connect(vm, SERVER, TCP).is_some());
+}
