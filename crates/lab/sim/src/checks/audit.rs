@@ -5,7 +5,7 @@ use meshgate_model::{ObjectRef, Version};
 
 use super::{
     Verdict,
-    policy::{keeps_its_translation, stands},
+    policy::{has_lost_its_range, stands},
     require,
 };
 use crate::{
@@ -40,7 +40,7 @@ impl Audit {
                 && (is_recovered || !guests.is_lost(c))
                 && c.is_live(io.now)
                 && stands(c, history)
-                && keeps_its_translation(c, history)
+                && !has_lost_its_range(c, history)
         };
         let all = 0..guests.connections.len();
         let old = all.filter(|&index| must_work(&guests.connections[index])).collect();

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use meshgate_model::{Direction, Id, Object, Remote, Version};
+use meshgate_model::{Direction, Id, NatRange, Object, Remote, Version};
 
 use crate::workload::{Connection, History, Party, Protocol, State};
 
@@ -41,18 +41,36 @@ pub fn stands(connection: &Connection, history: &History) -> bool {
         && has_lasted(callee.party, connection.since[1], history, server)
 }
 
-/// Whether a VM has kept the very range or floating IP that a connection to the outside came from.
+/// Whether a connection to the outside came from a NAT range that went with its router's gateway.
 /// A stale host may open one on a range that is gone, and a later range may have the same address.
-pub fn keeps_its_translation(connection: &Connection, history: &History) -> bool {
-    let Some(callee) = connection.callee.filter(|_| !connection.is_private()) else { return true };
+/// Nothing else may take a range from under a connection.
+pub fn has_lost_its_range(connection: &Connection, history: &History) -> bool {
+    let vm = connection.client.filter(|vm| history.gateway_removals.contains(&vm.tenant));
+    let Some((vm, callee)) = vm.zip(connection.callee).filter(|_| !connection.is_private()) else {
+        return false;
+    };
     let (address, number) = (*callee.from.ip(), callee.from.port());
-    has_lasted(connection.client, connection.since[0], history, |state, port| {
-        state.port(port).and_then(|port| port.detail.as_ref()).is_some_and(|detail| {
-            let (mut floating, mut ranges) = (detail.floating.iter(), detail.ranges.iter());
-            number == connection.from.port() && floating.any(|it| it.public == address)
-                || ranges.any(|it| it.address == address && (it.first..=it.last).contains(&number))
-        })
-    })
+    let is_used = |it: &NatRange| it.address == address && (it.first..=it.last).contains(&number);
+    let went_with_all = history.since(vm.tenant, Version::ZERO).windows(2).any(|pair| {
+        let (before, after) = (ranges(&pair[0], vm.id), ranges(&pair[1], vm.id));
+        before.iter().any(is_used) && are_disjoint(before, after)
+    });
+    // A later range or a floating IP may have brought the same address and port back.
+    let may_use = |state: &State, port| {
+        let detail = state.port(port).and_then(|port| port.detail.as_ref());
+        let mut floating = detail.iter().flat_map(|detail| &detail.floating);
+        number == connection.from.port() && floating.any(|it| it.public == address)
+            || ranges(state, port).iter().any(is_used)
+    };
+    went_with_all && !has_lasted(connection.client, connection.since[0], history, may_use)
+}
+
+fn ranges(state: &State, port: Id) -> &[NatRange] {
+    state.port(port).and_then(|port| port.detail.as_ref()).map_or(&[], |detail| &detail.ranges)
+}
+
+fn are_disjoint(before: &[NatRange], after: &[NatRange]) -> bool {
+    before.iter().all(|old| after.iter().all(|new| new.id != old.id))
 }
 
 /// Whether one change has replaced all of a VM's NAT ranges. Its router then gave up its gateway and
@@ -61,13 +79,9 @@ fn has_new_ranges_only(party: Party, since: Version, history: &History) -> bool 
     let Some(vm) = party.filter(|vm| history.gateway_removals.contains(&vm.tenant)) else {
         return false;
     };
-    let ranges = |state: &State| -> Vec<Id> {
-        let detail = state.port(vm.id).and_then(|port| port.detail.as_ref());
-        detail.iter().flat_map(|detail| &detail.ranges).map(|range| range.id).collect()
-    };
     history.since(vm.tenant, since).windows(2).any(|pair| {
-        let (before, after) = (ranges(&pair[0]), ranges(&pair[1]));
-        !before.is_empty() && !after.is_empty() && before.iter().all(|id| !after.contains(id))
+        let (before, after) = (ranges(&pair[0], vm.id), ranges(&pair[1], vm.id));
+        !before.is_empty() && !after.is_empty() && are_disjoint(before, after)
     })
 }
 
