@@ -129,6 +129,8 @@ struct Vm {
     /// A host lost its rollback guard while a move to it was prepared, and the VM's own host may be
     /// unable to show that the VM never left. Its flows are then dropped at the next move.
     is_move_in_doubt: bool,
+    /// The prepared binding during which one of the move's two hosts last rebooted.
+    rebooted_during: Option<Binding>,
     /// When it last booted afresh with its host, and under which generation.
     booted: Option<(Now, Generation)>,
     /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an
@@ -150,10 +152,10 @@ impl Vm {
 
     /// Whether it has fallen back in a migration between two of these hosts. If both have rebooted,
     /// neither can know whether the new one had taken over, so the old one's flows cannot be
-    /// trusted.
+    /// trusted. Reboots that both came before the move was prepared excuse nothing.
     fn is_between(&self, hosts: &BTreeSet<usize>, now: Now) -> bool {
         let old = self.place(now);
-        self.migrated_to.is_some()
+        self.migrated_to.is_some_and(|to| self.rebooted_during == Some(to))
             && old != self.host
             && hosts.contains(&old)
             && hosts.contains(&self.host)
@@ -313,6 +315,9 @@ impl Guests {
             vm.is_move_in_doubt |= to.is_some_and(|to| self.rebooted_hosts.contains(&to))
                 && (to == Some(host) || vm.host == host)
                 && self.rebooted_hosts.contains(&vm.host);
+            if to == Some(host) || vm.host == host {
+                vm.rebooted_during = port.and_then(|port| port.prepared);
+            }
             if vm.hosts_prepared.contains(&host) {
                 vm.hosts_ever.insert(host);
             }
