@@ -1,7 +1,7 @@
 //! An agent's versions never go back, and what it holds at a version is exactly its share of what
 //! the store held then. After a restart it holds all that it did, or nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meshgate_model::{HostRole, Id, Object, TenantId, Version};
 use meshgate_wire::stream::UpdateKind;
@@ -24,11 +24,17 @@ struct Copy {
 pub struct Order {
     fleet: Fleet,
     agents: Vec<Copy>,
+    /// Every version that each agent has been sent, through all its losses.
+    received: BTreeSet<(usize, TenantId, Version)>,
 }
 
 impl Order {
     pub fn new(fleet: Fleet) -> Self {
-        Self { fleet, agents: vec![Copy::default(); fleet.agents().len()] }
+        Self {
+            fleet,
+            agents: vec![Copy::default(); fleet.agents().len()],
+            received: BTreeSet::new(),
+        }
     }
 
     pub fn held(&self, agent: usize, tenant: TenantId) -> Option<Version> {
@@ -62,9 +68,12 @@ impl Order {
                 && !self.fleet.is_gateway(agent)
                 && history.at(tenant, version).is_some_and(|state| !state.is_placed_on(agent))
         };
-        // A copy from before a power loss may be ahead of the log that the power loss left.
-        let keeps =
-            |old: &(TenantId, Version), new: &(TenantId, Version)| old.0 == new.0 && old.1 <= new.1;
+        // A copy from before a power loss may be ahead of the log that the power loss left. But
+        // config that this agent was never sent is from another's disk.
+        let keeps = |old: &(TenantId, Version), new: &(TenantId, Version)| {
+            old == new
+                || old.0 == new.0 && old.1 < new.1 && self.received.contains(&(agent, new.0, new.1))
+        };
         let is_current = after.is_empty()
             || before.iter().all(|old| lingers(old) || after.iter().any(|new| keeps(old, new)))
                 && after.iter().all(|new| lingers(new) || before.iter().any(|old| keeps(old, new)));
@@ -117,6 +126,9 @@ impl Order {
             "config",
             "agent {agent} has {wrong:?} wrong in {tenant} {version}"
         );
+        if !self.agents[agent].is_replaying {
+            self.received.insert((agent, tenant, version));
+        }
         self.agents[agent].tenants.insert(tenant, (version, objects));
         Ok(())
     }
