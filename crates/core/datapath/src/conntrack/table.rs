@@ -480,7 +480,7 @@ impl FlowTable {
         index.find(key, |slot| self.slots.read(slot).key(side) == key)
     }
 
-    #[inline]
+    #[inline(always)]
     fn if_alive(&self, slot: Slot, now: Millis) -> Option<Found> {
         let packed = self.slots.read(slot);
         if now > packed.expiry() {

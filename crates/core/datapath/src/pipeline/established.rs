@@ -13,6 +13,7 @@ use crate::{
     conntrack::{Flow, Found, NatKind, ProtoState, Side},
 };
 
+#[inline(always)]
 pub fn revalidate(
     view: &View,
     packet: &Packet,

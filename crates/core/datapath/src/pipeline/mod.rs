@@ -14,6 +14,9 @@
 //!
 //! As in Linux, DNAT comes before routing and the ACL, and SNAT after them, so that both always
 //! see the VM's own address.
+//!
+//! Results with two tuples in them are large. Where a function here or in the tables is always
+//! inlined, that saves copying one; journal/flow-key.md has the figures.
 
 mod acl;
 mod antispoof;

@@ -16,6 +16,7 @@ use crate::{
 
 /// The path of a packet from the VM. If it must stay with a `peer`, a route that leads there is
 /// preferred to a more specific one.
+#[inline(always)]
 pub fn from_vm<'a>(
     view: &View<'a>,
     link: Ethernet,

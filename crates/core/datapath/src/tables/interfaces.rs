@@ -73,7 +73,7 @@ impl Interfaces {
 
     /// The interface that takes a frame for `mac`, which carries a packet for `destination`. If the
     /// port has several addresses of that family, it is the one with the lowest.
-    #[inline]
+    #[inline(always)]
     pub fn with_mac(&self, network: Id, mac: Mac, destination: IpAddr) -> Option<Interface> {
         match destination {
             IpAddr::V4(_) => self.v4.with_mac(network, mac).map(Interface::of_any_family),
@@ -97,7 +97,7 @@ impl Interfaces {
     }
 
     /// The router's interface on the subnet of this length that holds `address`.
-    #[inline]
+    #[inline(always)]
     pub fn connected(&self, router: Id, address: IpAddr, length: u8) -> Option<Interface> {
         match address {
             _ if !self.lengths.contains(length) => None,

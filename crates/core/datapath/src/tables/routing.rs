@@ -302,17 +302,24 @@ impl Tenant {
 
     /// The longest match. A connected route beats a static one of the same length, and a static
     /// route counts only if its next hop is on a connected subnet.
+    #[inline(always)]
     fn route(&self, id: Id, router: &Router, address: IpAddr, lengths: Range<u8>) -> Option<Route> {
-        let connected = self.interfaces.lengths;
-        router.lengths.union(connected).longest_first(lengths).find_map(|length| {
+        for length in router.lengths.union(self.interfaces.lengths).longest_first(lengths) {
             if let Some(out) = self.interfaces.connected(id, address, length) {
                 return Some(Route { length, next_hop: address, out });
             }
-            let next_hop = router.next_hop(address, length)?;
-            let mut lengths = connected.longest_first(any_length(next_hop));
-            let out = lengths.find_map(|length| self.interfaces.connected(id, next_hop, length))?;
-            Some(Route { length, next_hop, out })
-        })
+            if let Some(next_hop) = router.next_hop(address, length)
+                && let Some(out) = self.interface_towards(id, next_hop)
+            {
+                return Some(Route { length, next_hop, out });
+            }
+        }
+        None
+    }
+
+    fn interface_towards(&self, router: Id, next_hop: IpAddr) -> Option<Interface> {
+        let mut lengths = self.interfaces.lengths.longest_first(any_length(next_hop));
+        lengths.find_map(|length| self.interfaces.connected(router, next_hop, length))
     }
 }
 
