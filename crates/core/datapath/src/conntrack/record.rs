@@ -92,7 +92,6 @@ impl Packed {
             if is_reply { (reply, ports as u32) } else { (original, high(ports)) };
         let upper = self
             .second
-            .filter(|line| line[7] != 0)
             .map(|[_, a, b, c, d, e, f, _]| if is_reply { [d, e, f] } else { [a, b, c] });
         Key::from_parts(PortIndex((head >> 48) as u16), (head >> 8) as u8, addresses, ports, upper)
     }
@@ -150,13 +149,15 @@ impl Hash for Key {
 impl Flow {
     /// How many lines it has, and so how many slots of the table it takes.
     pub fn slots(&self) -> Slot {
-        2
+        if self.original.source.is_ipv4() { 1 } else { 2 }
     }
 
     pub fn pack(&self) -> Packed {
         let (original, reply) = (&self.original, &self.reply);
-        let ([a, b, c], [d, e, f]) = (upper_bits(original), upper_bits(reply));
-        let second = Some([0, a, b, c, d, e, f, original.source.is_ipv6().into()]);
+        let second = original.source.is_ipv6().then(|| {
+            let ([a, b, c], [d, e, f]) = (upper_bits(original), upper_bits(reply));
+            [0, a, b, c, d, e, f, 0]
+        });
         let flags = IN_USE
             | if second.is_some() { HAS_SECOND_LINE } else { 0 }
             | self.nat.map_or(0, |kind| kind as u64) << NAT_KIND_SHIFT
@@ -184,10 +185,7 @@ impl Flow {
     pub fn unpack(Packed { first, second }: &Packed) -> Self {
         let [head, original, reply, ports, peer, validated, time, _] = *first;
         let protocol = (head >> 8) as u8;
-        let upper = second
-            .filter(|line| line[7] != 0)
-            .map(|[_, a, b, c, d, e, f, _]| ([a, b, c], [d, e, f]))
-            .unzip();
+        let upper = second.map(|[_, a, b, c, d, e, f, _]| ([a, b, c], [d, e, f])).unzip();
         Self {
             port_index: PortIndex((head >> 48) as u16),
             original: tuple(protocol, original, high(ports), upper.0),

@@ -56,7 +56,7 @@ impl Slots {
             self.write_all_but_first_word(slot, &packed);
             store(&line[0], packed.first[0]);
             digest ^= digest_of(slot, &packed);
-            self.used.take(slot, 2);
+            self.used.take(slot, 1);
         }
         guard.set_slots(count);
         guard.set_digest(digest);
