@@ -9,6 +9,7 @@
 //! rollback guard is kept elsewhere. It holds a digest of the table, by which such a copy is
 //! recognised, and each local port's [`Ownership`].
 
+mod copy;
 mod flow;
 mod guard;
 mod live;
@@ -21,6 +22,7 @@ mod snat_usage;
 mod table;
 mod tcp;
 
+pub use copy::TableCopy;
 pub use flow::{Flow, NatKind};
 pub use guard::PortIndex;
 pub use ownership::{LossExtent, Ownership, Rotation, StateLoss, Superseded};

@@ -490,6 +490,7 @@ impl FlowTable {
     }
 
     /// The flow in a slot that a lookup has just given.
+    #[inline]
     pub fn at(&self, slot: Slot) -> Found {
         debug_assert_eq!(self.slots.next_used(slot), Some(slot), "no flow starts there");
         Found { slot, flow: Flow::unpack(&self.slots.read(slot)) }

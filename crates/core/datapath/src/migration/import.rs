@@ -262,19 +262,21 @@ impl Import {
     }
 
     /// The flows that have come and are not yet in the table, from the oldest host first.
-    pub fn flows(&self) -> impl Iterator<Item = &Flow> {
+    pub fn flows(&self) -> impl Iterator<Item = Flow> {
         let apart = self.relevant().iter().rev().filter(|source| !source.is_in_table);
-        apart.flat_map(Source::flows).chain(&self.post_freeze_updates)
+        apart
+            .flat_map(|source| source.flows().iter())
+            .chain(self.post_freeze_updates.iter().copied())
     }
 
     /// The tuples whose translations an earlier host has lost.
-    pub fn blocks(&self) -> impl Iterator<Item = &Flow> {
-        self.relevant().iter().flat_map(Source::flows).filter(|flow| flow.is_block())
+    pub fn blocks(&self) -> impl Iterator<Item = Flow> {
+        self.relevant().iter().flat_map(|source| source.flows().blocks())
     }
 
     pub fn has_translated_flows(&self) -> bool {
-        let flows = self.relevant().iter().flat_map(Source::flows);
-        flows.chain(&self.post_freeze_updates).any(|flow| flow.nat.is_some())
+        self.relevant().iter().any(|source| source.flows().has_nat())
+            || self.post_freeze_updates.iter().any(|flow| flow.nat.is_some())
     }
 
     /// The earlier bindings whose hosts turned out to have flows, newest first.

@@ -64,7 +64,7 @@ pub fn install(import: &Import, outcome: Outcome, is_first: bool, cx: &mut Conte
     // While that is so, the table has no datagram flow that this host has opened since it took over.
     if is_first || cx.ownership().state_loss.quarantines_datagrams(cx.host.now) {
         for block in import.blocks() {
-            cx.host.flows.block_unanswered(block, cx.host.now);
+            cx.host.flows.block_unanswered(&block, cx.host.now);
         }
     }
     cx.update_ownership(|old| *old = new);
@@ -100,10 +100,10 @@ pub fn install_after_reboot(import: &Import, cx: &mut Context) {
 /// Puts flows into the table. Returns how many translated ones found no room. Those are lost state
 /// like any other: their SNAT ports are still in use, and their tuples must not get new ones.
 #[must_use]
-pub fn import_flows<'a>(flows: impl IntoIterator<Item = &'a Flow>, cx: &mut Context) -> usize {
+pub fn import_flows(flows: impl IntoIterator<Item = Flow>, cx: &mut Context) -> usize {
     let mut lost = 0;
     for flow in flows {
-        if let Err(reason) = cx.host.flows.import(flow) {
+        if let Err(reason) = cx.host.flows.import(&flow) {
             cx.emit(Effect::CountDrop(reason));
             lost += usize::from(flow.nat.is_some());
         }

@@ -157,7 +157,7 @@ impl Migration {
             Some(import) if !is_active => import.add_post_freeze_update(flow),
             _ if cx.ownership().holds != Generation::NONE => {
                 cx.update_ownership(|ownership| ownership.translated |= flow.nat.is_some());
-                let lost = import_flows([&Flow { changed: cx.host.now, ..flow }], cx);
+                let lost = import_flows([Flow { changed: cx.host.now, ..flow }], cx);
                 if lost > 0 {
                     cx.update_ownership(Ownership::lose_imports);
                     cx.emit(Effect::WakeAt(cx.host.now));

@@ -1,6 +1,6 @@
 //! The new host's copy of one earlier binding's flows, and the rounds that keep it current.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use meshgate_model::{Binding, Generation, HostId, HostRef};
 
@@ -9,7 +9,7 @@ use super::{
     message::{Chunk, Run},
 };
 use crate::{
-    conntrack::{Flow, FlowTable, Millis, PortIndex},
+    conntrack::{Flow, FlowTable, Millis, PortIndex, TableCopy},
     slab::Slot,
 };
 
@@ -44,7 +44,7 @@ pub struct Source {
     pub pull_at: Millis,
     retry: Millis,
     /// By their slots in its host's table.
-    flows: BTreeMap<Slot, Flow>,
+    flows: TableCopy,
     /// Its host's cursor at the start of the last complete round.
     copied: Option<Cursor>,
     round: Option<Round>,
@@ -68,7 +68,7 @@ impl Source {
             last_contact: None,
             pull_at: 0,
             retry: FIRST_RETRY,
-            flows: BTreeMap::new(),
+            flows: TableCopy::default(),
             copied: None,
             round: None,
         }
@@ -79,8 +79,8 @@ impl Source {
         (self.flows, self.copied, self.is_in_table) = (copy.flows, copy.copied, copy.is_in_table);
     }
 
-    pub fn flows(&self) -> impl Iterator<Item = &Flow> {
-        self.flows.values()
+    pub fn flows(&self) -> &TableCopy {
+        &self.flows
     }
 
     pub fn has_answered(&self) -> bool {
@@ -198,7 +198,7 @@ impl Source {
     }
 
     fn keep(&mut self, slot: Slot, flow: Flow, table: &mut FlowTable) {
-        self.flows.insert(slot, flow);
+        self.flows.insert(slot, &flow);
         // If there is no room now, the whole copy is tried again at the end, and a loss counted.
         if self.is_in_table {
             let imported = table.import(&flow);
@@ -207,19 +207,18 @@ impl Source {
     }
 
     fn forget(&mut self, slots: Range<Slot>, table: &mut FlowTable) {
-        if slots.is_empty() {
-            return;
-        }
-        for (_, flow) in self.flows.extract_if(slots, |_, _| true) {
+        self.flows.remove(slots, |flow| {
             if self.is_in_table {
-                table.withdraw(&flow);
+                table.withdraw(flow);
             }
-        }
+        });
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use super::*;
     use crate::{
         FlowMemory, PersistentMemory,
