@@ -34,6 +34,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
+- [flow-key](flow-key.md): one key for both families and every kind of NAT; lookups that do not grow with a tenant.
 - [tcp-tracking](tcp-tracking.md): believing only exact sequence numbers, without a window.
 - [nat-ports](nat-ports.md): TIME_WAIT, UDP's timers and mapping, DNS without the store, and fragments.
 - [handoff](handoff.md): moving a VM's connections.

@@ -7,7 +7,7 @@ instruction, and never be trusted from an old or torn copy.
 
 The plan was a rising counter in a witness outside the data folder. A counter catches a copy that is
 wholly old. It misses one whose header is new and one of whose pages is not, and a missing UDP flow
-then comes back with another translation. So the witness holds the XOR of every record's check word.
+then comes back with another translation. So the witness holds the XOR of a hash of every record.
 Adding or removing a flow costs two more stores. During one, either digest is accepted.
 The [simulator](simulator.md) showed that it must cover the words that change in place too.
 

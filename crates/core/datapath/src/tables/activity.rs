@@ -1,7 +1,7 @@
 //! Notices when a tenant's rules and routes are in heavy use here.
 //!
-//! A relay cannot tell thousands of hosts of an edit in the same instant. The harm of each one's
-//! delay is the verdicts that it makes meanwhile, so the hosts that make many ask to go first.
+//! A relay cannot tell thousands of hosts of an edit in the same instant. Until a host has the edit,
+//! it decides new connections by the old rules. So hosts that decide many ask to be told first.
 
 use meshgate_wire::stream::WANT_LIFE;
 

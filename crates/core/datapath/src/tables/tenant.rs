@@ -1,4 +1,4 @@
-//! One tenant's tables, and how a frame changes them.
+//! One tenant's tables, and how an update changes them.
 
 use std::{collections::BTreeMap, net::Ipv4Addr};
 
@@ -58,7 +58,7 @@ impl CompactSubnet {
     }
 }
 
-/// What a frame did to a port.
+/// What an update did to a port.
 #[allow(clippy::large_enum_variant, reason = "it is passed on at once, and never stored")]
 pub enum Touched {
     Written(Port),
@@ -86,13 +86,13 @@ impl Tenant {
     /// Applies the entries, and tells `touched` of each VM port that they write or delete.
     pub fn apply(
         &mut self,
-        frame: &Update<'_>,
+        update: &Update<'_>,
         hosts: &mut Hosts,
         mut touched: impl FnMut(Id, Touched),
     ) {
-        // An interface takes its length from its subnet, which may come later in the frame.
+        // An interface takes its length from its subnet, which may come later in the update.
         let mut interfaces = BTreeMap::new();
-        for entry in frame.entries() {
+        for entry in update.entries() {
             let id = entry.id;
             match self.unreadable.read(&entry) {
                 Some(Object::Port(port)) if port.router.is_some() => {
@@ -108,7 +108,7 @@ impl Tenant {
                     interfaces.remove(&id);
                     self.interfaces.remove(id);
                     self.ports.put(id, &port, hosts);
-                    if let Some(to) = port.pending_move(frame.version) {
+                    if let Some(to) = port.pending_move(update.version) {
                         self.ports.expect_move(id, to, hosts);
                     }
                     touched(id, Touched::Written(port));
@@ -124,7 +124,7 @@ impl Tenant {
         for (id, port) in interfaces {
             self.attach(id, &port);
         }
-        self.version = frame.version;
+        self.version = update.version;
     }
 
     /// A network's MTU, or `None` if it does not exist or is down.

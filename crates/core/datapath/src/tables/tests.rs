@@ -1,4 +1,4 @@
-//! The compact tables, edited frame by frame, against plain scans of the objects.
+//! The compact tables, edited update by update, against plain scans of the objects.
 
 use std::{
     collections::BTreeMap,
@@ -131,13 +131,13 @@ fn route_slowly(objects: &BTreeMap<Id, Object>, to: IpAddr) -> Option<Id> {
 
 proptest! {
     #[test]
-    fn lookups_and_routes_agree_with_a_scan_after_every_frame(
-        frames in vec(vec(edit(), 1..6), 1..20),
+    fn lookups_and_routes_agree_with_a_scan_after_every_update(
+        updates in vec(vec(edit(), 1..6), 1..20),
         destinations in vec(any_address(), 60),
     ) {
         let (mut tenant, mut hosts, mut objects) = (Tenant::new(0), Hosts::default(), BTreeMap::new());
-        for edits in frames {
-            // Networks come last, as they may in a merged frame.
+        for edits in updates {
+            // Networks come last, as they may in a merged update.
             let networks = (0..NETWORKS).flat_map(|n| {
                 let subnets = Family::BOTH.map(|family| family.subnet(n));
                 let subnets = subnets.map(|(id, cidr)| (id, Object::Subnet(Subnet { cidr, ..Subnet::default() })));
@@ -150,8 +150,8 @@ proptest! {
                 objects.remove(&id);
                 objects.extend(object.map(|object| (id, object)));
             }
-            let frame = Update { tenant: TenantId(1), kind: UpdateKind::Snapshot, version: Version(1), entries: &entries };
-            tenant.apply(&frame, &mut hosts, |_, _| ());
+            let update = Update { tenant: TenantId(1), kind: UpdateKind::Snapshot, version: Version(1), entries: &entries };
+            tenant.apply(&update, &mut hosts, |_, _| ());
 
             for id in (0..6).map(|n| id(5, n)) {
                 let fast = tenant.ports.get(id).map(|port| (port.binding(&hosts), port.groups()));
