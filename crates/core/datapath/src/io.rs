@@ -1,4 +1,4 @@
-//! What the shell lends to the datapath, and where the datapath's outputs go.
+//! The memory that the agent lends to the datapath, and where the datapath's outputs go.
 
 use std::{
     net::SocketAddr,

@@ -7,31 +7,32 @@ use meshgate_schema::Schema;
 
 use super::{DATAGRAM_IDLE, Millis};
 
-/// Whose turn it is to hold a port's connections, as far as this host knows.
+/// Which binding's connections this host has for a port, and whether it may still serve them. It is
+/// kept in the rollback guard. [`crate::migration`] explains the terms.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Ownership {
     pub port: ObjectRef,
-    /// The port existed at this version, so a later one without it means that it was deleted.
-    /// Its epoch is the latest restore that the rest allows for.
+    /// A version of the tenant that had the port, so that a later one without it proves its deletion.
+    /// Its epoch is the latest restore of the store that this record has taken into account.
     pub known_at: Version,
     /// The generation of the binding whose flows are in the table, or zero.
     pub holds: Generation,
-    /// No earlier host has anything to add to them.
+    /// No earlier host of the VM has flows to add to those.
     pub settled: bool,
-    /// Until then, an earlier binding that was settled, and whose flows are among them.
+    /// While it is not settled: an earlier, settled binding whose flows it has merged into its own.
     pub superseded: Option<Superseded>,
-    /// Some of them were translated, so losing them is not harmless.
+    /// Some of the flows have had a NAT translation, so losing the flow table would be a loss of state.
     pub translated: bool,
     /// The newest binding on another host. No older one may become active here: this is the freeze.
     pub successor: Option<Binding>,
-    /// The fence that it had when this host last forgot it, or the generation of a prepared binding
-    /// on this host under which the guest has spoken.
+    /// A lower limit for the [fence](Self::fence). It is the fence that the port had when its flows were
+    /// last released here, or else the prepared generation under which the guest has sent a frame here.
     pub floor: Generation,
     /// The generation of a move that was already prepared when this record began, after a reboot.
     /// This host cannot know whether it had stopped the port for that move, or taken it over.
     pub unknown_move: Generation,
     pub state_loss: StateLoss,
-    /// A range that is being given back, and must not be used again.
+    /// A SNAT range that is being given back, and must not be used again.
     pub retiring: Option<Id>,
     /// The device that the guest has stayed on since these were known to be all its flows.
     pub device: Option<NonZeroU32>,
@@ -42,7 +43,8 @@ pub struct Ownership {
 impl Ownership {
     /// Notes a later binding on another host.
     pub fn yield_to(&mut self, later: Binding) {
-        // A restore may have erased the last one, and the VM's newest flows went there.
+        // If a restore has erased the previous successor from the store, no later host will ask it for
+        // its flows, although the VM's newest ones are there. So they count as lost.
         let is_erased = |last: Binding| {
             last.generation > self.holds && last.generation.epoch() < later.generation.epoch()
         };
@@ -54,7 +56,8 @@ impl Ownership {
     }
 
     /// A restore may have erased a move that this host never heard of. The host that had the VM
-    /// meanwhile got no answer from here and so kept off these ranges, but its tuples are unknown.
+    /// meanwhile got no answer from here, and so used none of the active SNAT ranges. They stay safe,
+    /// but the VM may have UDP flows that this host does not know.
     pub fn suspect_erased_move(&mut self) {
         (self.state_loss.since, self.state_loss.tuples_unknown) = (Some(StateLoss::NOT_YET), true);
         if let Some(superseded) = &mut self.superseded {
@@ -62,7 +65,8 @@ impl Ownership {
         }
     }
 
-    /// Some flows that came from other hosts could not be kept, so it cannot vouch for theirs either.
+    /// Some imported flows found no room in the table. They may have been the superseded binding's, so
+    /// this host can no longer say that it has all of those either.
     pub fn lose_imports(&mut self) {
         self.state_loss.lose_state(true);
         if let Some(superseded) = &mut self.superseded {
@@ -90,8 +94,11 @@ impl Ownership {
     }
 }
 
-/// A host that the VM comes back to has nothing left under the old generation. A later asker would
-/// take that for a binding that never ran, and trust a still older copy.
+/// Says that a host has merged the flows of an earlier, settled binding, which need not be asked.
+///
+/// Suppose that a VM moves from A to B and back to A, B is silent, and the VM moves on to C. A's flows
+/// are now filed under its second generation. Asked for the first, A would answer that it has nothing.
+/// C would take that for a binding that never ran, and trust a still older copy from another host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
 pub struct Superseded {
     pub generation: Generation,
@@ -103,23 +110,25 @@ pub struct Superseded {
 pub enum LossExtent {
     Nothing,
     Everything,
-    /// It had lost state, but knew every datagram tuple.
+    /// Its SNAT ranges had to be rotated, but it knew the tuple of every UDP and ICMP flow.
     Ranges,
 }
 
-/// What follows from lost state.
+/// The restrictions on a port that may have connections which its host does not know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct StateLoss {
-    /// When packets first came again after the loss, or [`StateLoss::NOT_YET`].
+    /// When the port first became active after the loss, or [`StateLoss::NOT_YET`]. `None` if nothing
+    /// was lost.
     pub since: Option<Millis>,
-    /// Not even the tuples of the lost flows are known.
+    /// There are no tombstones for the lost flows, so any datagram without a flow may belong to one.
     pub tuples_unknown: bool,
     pub rotation: Rotation,
     /// The newest spare range that may ever have carried a connection.
     pub spare: Id,
 }
 
-/// The step from ranges that may carry forgotten connections to one that cannot.
+/// After a loss, the port's active SNAT ranges may carry forgotten connections. So new connections take
+/// its spare range, and the store is asked to make that one active and to rest the others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub enum Rotation {
     /// The active ranges are safe.
@@ -132,7 +141,7 @@ pub enum Rotation {
 }
 
 impl StateLoss {
-    /// The port has not been active since, so no tuple could be seen.
+    /// The port has not been active since the loss, so its quarantine has yet to start.
     pub const NOT_YET: Millis = Millis::MAX;
 
     pub fn lose_state(&mut self, tuples_unknown: bool) {
@@ -144,7 +153,8 @@ impl StateLoss {
         };
     }
 
-    /// Keeps off the active ranges until this host's own config shows the last rotation as done.
+    /// Another host has seen the last rotation end, but this one's config may be older. So it keeps off
+    /// the active ranges until its own config shows that too.
     pub fn recheck_rotation(&mut self) {
         if self.rotation == Rotation::Done && self.spare != Id::default() {
             self.rotation = Rotation::UsingSpare;

@@ -38,7 +38,7 @@ impl PortIds {
     }
 }
 
-/// What the record can vouch for, about one port.
+/// How far the record of one port is known to be complete.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Covered {
     /// A flow from before the record began may be alive until then.

@@ -135,7 +135,9 @@ impl SavedRecord {
 
     pub fn set_origin(&mut self, origin: &Origin, fleet: Version) {
         self.forget_origin();
-        std::mem::take(&mut self.tenants).into_iter().for_each(|slot| self.remove(Some(slot)));
+        for slot in std::mem::take(&mut self.tenants) {
+            self.remove(Some(slot));
+        }
         for &(tenant, newest) in &origin.newest_ranges {
             let Some(slot) = self.save(None, Item::Tenant(tenant, newest)) else { return };
             self.tenants.push(slot);
@@ -185,7 +187,9 @@ impl SavedRecord {
     }
 
     fn set_header(&self, at: usize, value: u64) {
-        self.slots().first().into_iter().for_each(|header| header[at].store(value, Release));
+        if let Some(header) = self.slots().first() {
+            header[at].store(value, Release);
+        }
     }
 
     fn words_of(&self, slot: Slot) -> Option<&[AtomicU64; SLOT_WORDS]> {

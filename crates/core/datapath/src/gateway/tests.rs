@@ -372,7 +372,7 @@ fn replies_follow_a_moved_vm_before_the_config_does_and_never_go_back() {
     assert_eq!(
         bench.outbound(LOW, &request),
         Ok(vec![Output::Outside]),
-        "a straggler still passes"
+        "a packet in flight still passes"
     );
     bench.write(LOW, 4, port(2, range(1000)));
     assert_eq!(bench.inbound(&reply), reaches(LOW, 3));

@@ -18,7 +18,7 @@ const SAVE_GAP: Millis = 1_000;
 const PULSE: Millis = 8_000;
 
 pub struct Clock {
-    /// One instant, in the shell's time and in this host's.
+    /// One instant, in the caller's time and in this host's.
     origin: (Duration, Millis),
     saved: Millis,
 }

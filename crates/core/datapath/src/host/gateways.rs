@@ -12,7 +12,7 @@ use meshgate_model::{HostId, HostRef};
 
 use crate::conntrack::Millis;
 
-/// A gateway that has been without proof for this long gives way to one with later proof.
+/// With no proof of its gateway for this long, a host switches to one that it has later proof of.
 const SILENCE: Millis = 100;
 
 /// How long a host goes on sending without new proof, before it probes.
@@ -45,11 +45,11 @@ const PER_PROBE: usize = 2;
 /// The same while packets wait, which have time for only two rounds.
 const PER_CHECK: usize = 4;
 
-/// How much a packet calls for an answer.
+/// How strongly the lack of an answer to an outbound packet suggests that its gateway has failed.
 #[derive(Clone, Copy, Debug)]
 pub enum Expectation {
     None,
-    /// A reply. If it is lost, the caller repeats itself through a live gateway.
+    /// The outside opened its connection. If it is lost, the outside sends again through a live gateway.
     Weak,
     Strong,
     /// Its connection has had no answer yet, so an answer will be proof.
@@ -60,9 +60,11 @@ pub enum Expectation {
 pub struct Gateways {
     /// In order of id, each with when there was last proof of reaching it.
     list: Vec<(HostRef, Millis)>,
+    /// The position in `list` of the gateway in use.
     current: usize,
+    /// That of the gateway with the latest proof.
     latest: usize,
-    /// The current one has said so, and has not answered a probe since.
+    /// The gateway in use has said that it is withdrawn, and has not answered a probe since.
     is_withdrawn: bool,
     /// Which gateway last passed a packet in, and when, unless that is the current one.
     last_heard: Option<(HostId, Millis)>,
@@ -73,11 +75,12 @@ pub struct Gateways {
     unanswered: Option<(Millis, u8)>,
     /// Whether one of those packets expects proof.
     awaits_proof: bool,
-    /// Since the last proof.
+    /// How many probes were sent since the last proof, and after how many to stop.
     probes_sent: usize,
     probes_wanted: usize,
     /// When the first of those left.
     probed: Millis,
+    /// The extra wait for an answer, while gateways are slow.
     allowance: Millis,
     probe_at: Millis,
     /// Until then a packet may be sent without a check.

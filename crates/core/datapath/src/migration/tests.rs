@@ -1,9 +1,114 @@
-use meshgate_model::{Binding, Generation, HostId, HostRef};
+//! Two ports' state machines, one on each host, with the messages carried between them by hand.
+
+use meshgate_model::{Binding, Generation, HostId, HostRef, Version};
+use meshgate_wire::packet::Tuple;
+
+use super::{Message, Stage};
+use crate::{
+    conntrack::{Flow, Ownership, Side},
+    effects::Effect,
+    ports::{
+        Event, Phase,
+        tests::{Rig, bound, prepared},
+    },
+};
 
 /// A binding to the host with that id.
 pub fn on(host: u64, generation: u64) -> Binding {
-    Binding {
-        host: HostRef { id: HostId(host), tunnel: ([1; 4], 1).into() },
-        generation: Generation(generation),
+    let host = HostRef { id: HostId(host), tunnel: ([1; 4], 1).into() };
+    Binding { host, generation: Generation(generation) }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Prepare,
+    GuestArrives,
+    Activate,
+    RollBack,
+    /// From now on the old host hears nothing.
+    Silence,
+    /// The old host hears again.
+    Heal,
+    Wait(u64),
+}
+
+/// A VM with one flow, that moves from host 1 to host 2. Only host 2 hears of config.
+struct Move {
+    old: Rig,
+    new: Rig,
+    is_silent: bool,
+}
+
+impl Move {
+    fn new() -> Self {
+        let [mut old, new] = [1, 2].map(|host| Rig::new(host, Ownership::default()));
+        old.configure(Some(bound(&[on(1, 10)])));
+        let (source, destination) = ([10, 0, 0, 1].into(), [10, 0, 0, 2].into());
+        let tuple: Tuple =
+            Tuple { protocol: 17, source, source_port: 1, destination, destination_port: 2 };
+        let flow = Flow::new(old.port().index(), Side::Vm, tuple.into(), old.now);
+        old.flows.open_flow(&flow, old.now).unwrap();
+        Self { old, new, is_silent: false }
+    }
+
+    fn step(&mut self, step: Step) {
+        let (from, to) = (on(1, 10), on(2, 20));
+        let mut effects = match step {
+            Step::Prepare => self.new.configure(Some(prepared(from, to))),
+            Step::GuestArrives => self.new.handle(Event::GuestArrived(to.generation)),
+            Step::Activate => self.new.configure(Some(bound(&[to, from]))),
+            Step::RollBack => self.new.configure(Some(bound(&[on(1, 21), to, from]))),
+            Step::Silence | Step::Heal => return self.is_silent = matches!(step, Step::Silence),
+            Step::Wait(time) => {
+                (self.old.now, self.new.now) = (self.old.now + time, self.new.now + time);
+                self.new.handle(Event::Reconcile)
+            }
+        };
+        while let Some(effect) = effects.pop() {
+            effects.extend(match effect {
+                Effect::Send(_, Message::Pull(pull)) if !self.is_silent => {
+                    self.old.handle(Event::Pull(pull, Version::ZERO))
+                }
+                Effect::Send(_, Message::Chunk(chunk)) => {
+                    self.new.handle(Event::Chunk(HostId(1), chunk))
+                }
+                _ => Vec::new(),
+            });
+        }
+    }
+}
+
+#[test]
+fn the_new_host_is_active_only_after_the_freeze_or_with_a_declared_loss() {
+    use Stage::{FinalCopy, Idle, PreCopy};
+    use Step::*;
+
+    // Which hosts are active, the new host's stage, its flows, and whether it has declared a loss.
+    for (steps, expected) in [
+        (&[Prepare][..], ("old", PreCopy, 1, false)),
+        (&[Prepare, RollBack], ("old", Idle, 0, false)),
+        (&[Prepare, GuestArrives], ("new", Idle, 1, false)),
+        (&[Prepare, Activate], ("new", Idle, 1, false)),
+        (&[Activate], ("new", Idle, 1, false)),
+        (&[Prepare, Silence, GuestArrives, Wait(20_000)], ("old", FinalCopy, 1, false)),
+        (&[Prepare, Silence, GuestArrives, Heal, Wait(10)], ("new", Idle, 1, false)),
+        (&[Silence, Activate, Wait(499)], ("old", FinalCopy, 0, false)),
+        (&[Silence, Activate, Wait(500)], ("both", FinalCopy, 0, true)),
+        (&[Prepare, Silence, Activate, Wait(500)], ("both", FinalCopy, 1, true)),
+        (&[Silence, Activate, Wait(500), Heal, Wait(1_000)], ("new", Idle, 1, false)),
+        (&[Silence, Activate, Wait(500), Wait(300_000)], ("both", Idle, 0, true)),
+    ] {
+        let mut hosts = Move::new();
+        steps.iter().for_each(|&step| hosts.step(step));
+        let Move { old, new, .. } = &hosts;
+        let active = match [old, new].map(|rig| rig.port().phase() == Phase::Active) {
+            [true, true] => "both",
+            [true, false] => "old",
+            [false, true] => "new",
+            [false, false] => "neither",
+        };
+        let flows = new.flows.of(new.port().index(), new.now).count();
+        let has_lost = new.port().ownership().state_loss.since.is_some();
+        assert_eq!((active, new.stage(), flows, has_lost), expected, "{steps:?}");
     }
 }

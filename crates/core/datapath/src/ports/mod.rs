@@ -11,7 +11,7 @@ mod recovery;
 mod retention;
 mod snat;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 pub use event::Event;
 use foldhash::fast::FixedState;

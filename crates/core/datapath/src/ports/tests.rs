@@ -1,1 +1,142 @@
+//! The transitions of a port's life cycle, and a rig that the migration's tests share.
 
+use std::collections::BTreeMap;
+
+use meshgate_model::{Binding, Epoch, Generation, Id, ObjectRef, Port, PortDetail, Version};
+
+use super::{Event, LocalPort, LocalPorts, Phase};
+use crate::{
+    FlowMemory, PersistentMemory,
+    conntrack::{FlowTable, Millis, Ownership, PortIndex},
+    effects::{Effect, HostParts, Nonces},
+    migration::{Stage, tests::on},
+    tables::Tenant,
+};
+
+/// One port on one host.
+pub struct Rig {
+    host: u64,
+    ports: LocalPorts,
+    index: PortIndex,
+    nonces: Nonces,
+    pub tenant: Tenant,
+    pub flows: FlowTable,
+    pub now: Millis,
+}
+
+/// The config of a port with these bindings, newest first.
+pub fn bound(bindings: &[Binding]) -> Port {
+    let detail = PortDetail { previous: bindings[1..].into(), ..PortDetail::default() };
+    Port { binding: Some(bindings[0]), detail: Some(detail.into()), ..Port::default() }
+}
+
+pub fn prepared(from: Binding, to: Binding) -> Port {
+    Port { prepared: Some(to), ..bound(&[from]) }
+}
+
+impl Rig {
+    pub fn new(host: u64, ownership: Ownership) -> Self {
+        let [table, guard] =
+            [4 << 10, 64 << 10].map(FlowMemory::heap_words).map(PersistentMemory::Heap);
+        let flows = FlowTable::open(FlowMemory { table, guard }, 0);
+        flows.guard.set_initialized();
+        let (mut ports, port) =
+            (LocalPorts::default(), ObjectRef { id: Id(1), ..Default::default() });
+        let index = ports.find_or_add(Ownership { port, ..ownership }, &flows, 0).unwrap();
+        let (nonces, tenant) = (Nonces::new(host), Tenant::new(0));
+        Self { host, ports, index, nonces, tenant, flows, now: 1 << 32 }
+    }
+
+    pub fn port(&self) -> &LocalPort {
+        self.ports.get(self.index).unwrap()
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.port().machine.migration.stage()
+    }
+
+    pub fn configure(&mut self, config: Option<Port>) -> Vec<Effect> {
+        self.ports.get_mut(self.index).unwrap().config = config;
+        self.handle(Event::Reconcile)
+    }
+
+    pub fn handle(&mut self, event: Event) -> Vec<Effect> {
+        let host = HostParts {
+            me: Some(on(self.host, 0).host),
+            tenant: Some(&self.tenant),
+            gateways: &BTreeMap::new(),
+            is_config_unconfirmed: false,
+            flows: &mut self.flows,
+            nonces: &mut self.nonces,
+            now: self.now,
+        };
+        self.ports.get_mut(self.index).unwrap().handle(event, host)
+    }
+}
+
+#[test]
+fn the_phase_follows_from_the_config_and_the_ownership_record() {
+    let (new, away) = (Ownership::default(), Phase::Away(1 << 32));
+    let running = Ownership { holds: Generation(10), settled: true, ..new };
+    let frozen = Ownership { successor: Some(on(2, 20)), ..running };
+    let (here, there, back) = (on(1, 10), on(2, 20), on(1, 30));
+    for (case, record, config, phase, stage) in [
+        ("a new VM", new, Some(bound(&[here])), Phase::Active, Stage::Idle),
+        ("a restart", running, Some(bound(&[here, on(2, 5)])), Phase::Active, Stage::Idle),
+        ("a move here", new, Some(bound(&[here, on(2, 5)])), Phase::Importing, Stage::FinalCopy),
+        ("a move here is prepared", new, Some(prepared(there, back)), away, Stage::PreCopy),
+        (
+            "a move away is prepared",
+            running,
+            Some(prepared(here, there)),
+            Phase::Active,
+            Stage::Idle,
+        ),
+        ("a move away", running, Some(bound(&[there, here])), away, Stage::Idle),
+        ("config from before the freeze", frozen, Some(bound(&[here])), away, Stage::Idle),
+        (
+            "away and back",
+            running,
+            Some(bound(&[back, there, here])),
+            Phase::Importing,
+            Stage::FinalCopy,
+        ),
+        ("no config", running, None, away, Stage::Idle),
+    ] {
+        let mut rig = Rig::new(1, record);
+        let effects = rig.configure(config);
+        assert_eq!((rig.port().phase(), rig.stage()), (phase, stage), "{case}");
+        assert_eq!(effects.contains(&Effect::RetryPackets), phase == Phase::Active, "{case}");
+
+        let record = *rig.port().ownership();
+        let again = rig.handle(Event::Reconcile);
+        assert!(
+            again.iter().all(|it| matches!(it, Effect::WakeAt(_) | Effect::Remove)),
+            "{case}: {again:?}"
+        );
+        assert_eq!((rig.port().phase(), *rig.port().ownership()), (phase, record), "{case}");
+    }
+}
+
+#[test]
+fn a_restore_lifts_a_freeze_and_counts_the_flows_as_lost() {
+    let successor = Some(on(2, 20));
+    let frozen =
+        Ownership { holds: Generation(10), settled: true, successor, ..Default::default() };
+    for (epoch, is_active) in [(0, false), (1, true)] {
+        let mut rig = Rig::new(1, frozen);
+        rig.tenant.version = Version::new(Epoch(epoch), 1);
+        rig.configure(Some(bound(&[on(1, 10)])));
+        assert_eq!(rig.port().phase() == Phase::Active, is_active);
+        assert_eq!(rig.port().ownership().state_loss.tuples_unknown, is_active);
+    }
+}
+
+#[test]
+fn a_deleted_port_is_removed_but_its_fence_is_remembered() {
+    let mut rig = Rig::new(1, Ownership::default());
+    assert!(rig.configure(Some(bound(&[on(1, 10)]))).contains(&Effect::SetPresent(true)));
+    assert_eq!(rig.configure(None), [Effect::SetPresent(false), Effect::Remove]);
+    assert_eq!(rig.flows.guard.ownerships().count(), 0);
+    assert_eq!(rig.flows.guard.last_fence(rig.port().id()), Generation(10));
+}

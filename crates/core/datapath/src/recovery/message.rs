@@ -123,7 +123,7 @@ impl Translation {
         if is_short { self.idle_limit() } else { timeouts::UDP_STREAM }
     }
 
-    /// The flow to resume. It is judged again on its next packet, if the config has changed since.
+    /// The flow to resume. It is revalidated on its next packet, if the config has changed since.
     pub fn flow(&self, port_index: PortIndex, now: Millis) -> Flow {
         let FlowKey { private, remote, protocol } = self.key;
         let (changed, is_ping) = (now.saturating_sub(self.age), protocol == protocol::ICMP);

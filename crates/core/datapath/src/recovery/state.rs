@@ -83,7 +83,8 @@ impl Recovery {
         if current.as_ref().is_some_and(|current| current.loss == loss) {
             return current;
         }
-        // A guest that booted here has been nowhere else, unless it moved or a restore hides a move.
+        // What the guest's first frame has shown still holds after a second loss, unless the port has
+        // moved since, or a restore may have erased a move.
         let is_same_stay = |earlier: Loss| Loss { since: loss.since, ..earlier } == loss;
         let guest = current.filter(|it| is_same_stay(it.loss)).map(|it| it.guest);
         let state_loss = ownership.state_loss;
@@ -195,7 +196,8 @@ impl Recovery {
         }
         // Two gateways may report one tuple, and only the later translation may ever be used.
         if self.has_waited(now) && !self.knows_datagrams {
-            // A flow as old as its timeout may have been made anew through a gateway not heard.
+            // A flow that is as old as its timeout may have expired, and its tuple may have got a new
+            // translation through a gateway that has yet to answer.
             let is_complete = self.is_complete(now);
             let is_usable =
                 |(it, _): &mut (Translation, _)| is_complete || it.age < it.idle_limit();
@@ -205,8 +207,8 @@ impl Recovery {
         effects
     }
 
-    /// Lifts the restrictions on a port that what is now known makes needless. `spare` is the range
-    /// that is its spare in the config.
+    /// The port's state loss, without the restrictions that the reports or the guest's boot have made
+    /// needless. `spare` is its spare SNAT range in the config.
     pub fn conclude(&mut self, ownership: &Ownership, spare: Option<Id>, now: Millis) -> StateLoss {
         let mut state_loss = ownership.state_loss;
         let has_booted = self.guest == Guest::Booted && self.has_waited(now);
