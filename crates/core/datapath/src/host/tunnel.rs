@@ -70,3 +70,27 @@ pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now:
         Kind::State | Kind::Probe | Kind::Resync => {}
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::{HostId, Secret};
+
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn only_a_state_message_makes_a_host_ask_for_an_unknown_tenant() {
+        let config = Config::new(Settings { name: "a".into(), seed: 0 });
+        for (kind, asks) in [(Kind::State, true), (Kind::Data, false)] {
+            let header = Header { kind, tenant: TenantId(7), ..Header::default() };
+            let (datagram, mut effects) =
+                (header.seal(&Secret([0; 16]), HostId(1), &[]), Vec::new());
+            let verdict = reject(&config, DropReason::UnknownTenant, &datagram, &mut effects);
+            assert!(matches!(verdict, Verdict::Defer(Wait::Config, ..)), "{kind:?}");
+            assert_eq!(
+                matches!(effects[..], [SideEffect::Want(TenantId(7), Wanted::Tenant)]),
+                asks
+            );
+        }
+    }
+}
