@@ -23,7 +23,8 @@ pub fn install(import: &Import, outcome: Outcome, is_first: bool, cx: &mut Conte
     let statuses: Vec<_> = import.statuses().collect();
     let mut new = merge_statuses(*cx.ownership(), is_first, &statuses, outcome);
     new.holds = import.generation().unwrap_or_default();
-    new.translated |= import.has_translated_flows();
+    // The VM is cut off meanwhile, so the flows are read only if no status has the answer.
+    new.translated = new.translated || import.has_translated_flows();
     if is_first && !matches!(outcome, Outcome::Complete(_)) {
         // Flows are missing, and the host that had them may have used the spare SNAT range as well.
         new.state_loss.lose_state(true);
