@@ -33,6 +33,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 **Packets**
 
 - [datapath-tables](datapath-tables.md): what a host holds, and what a packet costs.
+- [host-stages](host-stages.md): verdicts as data, and state machines for ports and migrations.
 - [flow-table](flow-table.md): connection state that survives SIGKILL, and knows when it has not.
 - [flow-key](flow-key.md): one key for both families and every kind of NAT; lookups that do not grow with a tenant.
 - [tcp-tracking](tcp-tracking.md): believing only exact sequence numbers, without a window.

@@ -4,7 +4,7 @@ use std::{mem, ops::Range};
 
 use super::{BindingStatus, Chunk, Cursor, Message, Pull, Record, message::Run};
 use crate::{
-    conntrack::{Flow, FlowTable, Found, Millis, PortIndex},
+    conntrack::{FlowTable, Found, Millis, PortIndex},
     slab::Slot,
 };
 
@@ -33,10 +33,14 @@ pub fn answer(
     let mut chunks = Vec::new();
     'burst: for wanted in pull.slots.iter().take(BURST_CHUNKS) {
         let (mut chunk, mut bytes) = (start(wanted.clone()), 0);
-        let within = flows.iter_from(wanted.start).take_while(|found| found.slot < wanted.end);
-        let is_needed = |flow: &Flow| !flow.is_expired(now) || flow.may_lack_last_ack(now);
-        let live = within.filter(|it| it.flow.port_index == port_index && is_needed(&it.flow));
-        for Found { slot, flow } in live {
+        for Found { slot, ref flow } in flows.iter_from(wanted.start) {
+            if slot >= wanted.end {
+                break;
+            }
+            let is_needed = || !flow.is_expired(now) || flow.may_lack_last_ack(now);
+            if flow.port_index != port_index || !is_needed() {
+                continue;
+            }
             let changed_bytes = CHANGED_BYTES * flow.slots() as usize;
             if bytes + changed_bytes > RUNS_BYTES {
                 chunk.slots.end = slot;
@@ -48,7 +52,7 @@ pub fn answer(
             }
             match chunk.runs.last_mut() {
                 _ if flow.changed >= copied_at => {
-                    chunk.runs.push((slot, Run::Changed(Record::new(&flow, now))));
+                    chunk.runs.push((slot, Run::Changed(Record::new(flow, now))));
                     bytes += changed_bytes;
                 }
                 Some((first, Run::Unchanged(count))) if *first + *count == slot => {
