@@ -273,6 +273,12 @@ impl Migration {
             status.never_stopped |=
                 self.frozen_in_round == Some(pull.round) && unknown_move <= holds;
             export::answer(pull, cx.index, status, cx.host.flows, cursor)
+        } else if has_missed_rollback(pull, cx.ownership()) {
+            // These flows only add to those of the earlier bindings, which the asker must fetch too.
+            let cursor = Cursor { sync_epoch: self.sync_epoch, time: cx.host.now };
+            let own = BindingStatus::of(cx.ownership());
+            let status = BindingStatus { settled: false, never_stopped: false, ..own };
+            export::answer(pull, cx.index, status, cx.host.flows, cursor)
         } else {
             export::answer_nothing(pull, cx.host.now)
         };
@@ -302,6 +308,13 @@ fn answers_for(pull: &Pull, cx: &Context) -> bool {
     let was_rolled_back = detail.is_some_and(|it| it.abandoned.contains(&holds));
     let is_skipped = was_rolled_back || pull.freeze.is_some();
     holds == pull.generation || holds > pull.generation && settled && is_skipped
+}
+
+/// A host that has rebooted may have forgotten a freeze. If it then misses the rollback of that move, it
+/// serves the VM under the old generation. The move's other host would never ask for those flows.
+fn has_missed_rollback(pull: &Pull, own: &Ownership) -> bool {
+    let Ownership { holds, settled, unknown_move, .. } = *own;
+    settled && holds < unknown_move && unknown_move < pull.generation && pull.freeze.is_some()
 }
 
 /// Whether one of the port's earlier bindings may have been on this host.

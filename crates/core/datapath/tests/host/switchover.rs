@@ -394,3 +394,18 @@ fn frames_that_were_held_from_a_device_go_when_their_port_does() {
     world.edit(|cloud| cloud.bind(vm, 1));
     assert_eq!(world.arrival(), None);
 }
+
+#[test]
+fn a_rebooted_old_host_that_missed_a_rollback_hands_over_what_it_has_opened_since() {
+    let (mut world, vm, _) = prepared();
+    resume(&mut world, vm, 1);
+    part_hosts(&mut world);
+    world.restart(0, Disk::Blank);
+    world.cut(0, true);
+    roll_back(&mut world, vm);
+    world.wait(1_000);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.network = Box::new(|_| (1, false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert!(world.client_speaks(&stream));
+}
