@@ -30,6 +30,8 @@ pub(super) struct Config {
     tenants: BTreeMap<TenantId, Tenant>,
     pub claims: Claims,
     pub hold_down: HoldDown,
+    /// The updates come from the log, so their moves may have happened long ago.
+    pub is_replaying: bool,
     pub pools: Pools,
     /// This one too.
     pub gateways: BTreeMap<HostId, SocketAddr>,
@@ -61,7 +63,18 @@ pub(super) struct PublicPort {
 impl Config {
     pub fn new(name: String, protected: Vec<IpNet>, hold_down: HoldDown) -> Self {
         let (tenants, claims, pools, gateways, underlay) = Default::default();
-        Self { name, id: None, tenants, claims, hold_down, pools, gateways, protected, underlay }
+        Self {
+            name,
+            id: None,
+            is_replaying: false,
+            tenants,
+            claims,
+            hold_down,
+            pools,
+            gateways,
+            protected,
+            underlay,
+        }
     }
 
     pub fn apply(&mut self, frame: &Update<'_>, now: Millis) {
@@ -109,7 +122,11 @@ impl Config {
             }
             Some(Object::Port(port)) => {
                 let mut new = self.claim(at, &port);
-                new.stay = Stay::of(&port, old.as_ref().map(|old| old.stay), now);
+                new.stay = Stay::of(
+                    &port,
+                    old.as_ref().map(|old| old.stay).filter(|_| !self.is_replaying),
+                    now,
+                );
                 new.pending = port.pending_move(tenant.version);
                 let has_moved = |old: &PublicPort| {
                     old.binding.zip(new.pending).is_some_and(|(a, b)| a.generation == b.generation)

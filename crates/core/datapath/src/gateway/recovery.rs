@@ -74,6 +74,7 @@ impl Gateway {
         let before = self.config.secret(frame.tenant).map(|(_, version)| version.epoch());
         let is_fleet = frame.tenant == TenantId::FLEET;
         let gateways = if is_fleet { self.config.gateways.clone() } else { Default::default() };
+        self.config.is_replaying = self.lease.trust == Trust::Empty;
         self.config.apply(frame, now);
         let Some(coverage) = &mut self.coverage else { return };
         if before.is_ok_and(|epoch| epoch < frame.version.epoch()) {

@@ -856,3 +856,17 @@ fn a_gateway_that_has_missed_a_restore_follows_the_vm_back_to_an_earlier_binding
     });
     assert!(world.connect(vm, SERVER, TCP).is_some());
 }
+
+#[test]
+fn a_move_that_a_gateway_replays_from_its_log_gives_the_old_host_no_more_time() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from.max(it.to) >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(1_000);
+    restart_gateways(&mut world);
+    let packet = world.packet(vm, SERVER, Kind::Udp);
+    world.inject_at(0, vm, &packet.bytes());
+    assert_eq!(world.arrival(), None);
+}
