@@ -32,7 +32,7 @@ My first rule was that the device had carried no frame at all before the agent a
 it broke the test of reboots in a store outage: guests speak in the 1.5 s that the agent waits for a relay, so
 they had no NAT until the store returned. The agent now listens for RARPs on all devices from its start.
 That still failed, since the test's guests send IPv6 before the agent's process exists. For that time the
-kernel is the witness: it counts a frame as dropped if nothing listens for its protocol. With both, the
+kernel can tell: it counts a frame as dropped if nothing listens for its protocol. With both, the
 scenarios `reboot_in_outage` and `saved_guest` pass.
 
 ## Renewals
@@ -62,5 +62,9 @@ Its guests now have devices, miss RARPs, are saved over reboots and restart thei
 | 5045759 | A gateway restarted without a floating IP's flow, and reported no gap. The address was then taken away. | bba9de5 |
 | 3058008 | A delayed first packet passed the fence. The likely cause is a late query, which moved the fence back. | bba9de5 |
 | 5183476 | Held frames outlived their port, and passed for an emulated VM's when it came back. | 8868536 |
+| 6122238 | A paused host sent a queued frame after a restore had brought its binding back, through a gateway that had rebooted. | 3dc12ad |
+| 7061125 | A gateway had missed a restore, and kept sending a VM's packets to the host of an erased binding. | 6c0cab8 |
+| 8027918 | A rebooted old host missed a rollback, and nobody asked it for the flows that it then opened. My first fix let its flows replace the other host's, and broke 7 times as many seeds. They now add to them. | c26da83 |
+| 9076297 | A gateway replayed a move from its log, and gave the old host its 400 ms again. | fd88d53 |
 
 Two of its accusations were false, and those checks were changed: 6a92343 and 78fd096 say why.

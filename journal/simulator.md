@@ -55,6 +55,35 @@ Three other seeds are known to fail: see "Still failing". The runs on the way th
 
 A seed costs about 30 ms of CPU, so 100,000 take about 50 minutes of one core.
 
+## Sweeps
+
+The result above is old: the datapath and the simulator have both grown since. **No sweep of 100,000 seeds has been
+clean since then.** Each row is of seeds that had never been run. "Before" a commit means a draft from just before
+it landed, so those seeds may not repeat there. [reappearing-guests](reappearing-guests.md#what-the-simulator-found-next) has the causes of the wrong answers.
+
+| code | first seed | seeds | wrong answers | false accusations | only dropped, or late |
+|---|---|---|---|---|---|
+| 467e52f | 2,000,000 | 100,002 | 3 | 2 | 16 |
+| before 06cb37d | 2,200,000 | 100,002 | 1 | 0 | 19 |
+| before bb8b489 | 2,400,000 | 100,002 | 3 | 0 | 16 |
+| before 14af9fb | 2,600,000 | 200,004 | 2 | 2 | 16 |
+| the same | 4,000,000 | 300,006 | 1 | 5 | 22 |
+| before 9f5f9cd | 5,000,000 | 200,004 | 2 | 0 | 13 |
+| before 8868536 | 6,000,000 | 200,004 | 1 | 0 | 2 |
+| 8868536 | 7,000,000 | 100,002 | 1 | 0 | 3 |
+| 6c0cab8 | 8,000,000 | 100,002 | 1 | 0 | 3 |
+| a first try at c26da83, which was thrown away | 9,000,000 | 100,002 | 3 | 0 | 27 |
+| **c26da83** | 10,000,000 | 100,002 | **1** | 0 | **3** |
+| fd88d53 | 11,000,000 | 2,000 | 0 | 0 | 0 |
+
+These failed at c26da83, and have not been fixed:
+
+| seeds | what is known |
+|---|---|
+| 10049068 | **Mistranslated.** A VM came back to a host that still had the flows of its earlier stay, while the host in between was silent. That host had closed a TCP connection and reused its public port. The server's segment reached the VM on the closed connection's port. A copy's TCP flows should perhaps take nothing from the outside until the VM has used them. |
+| 10035379, 10049825, 10080944 | A connection that should work is dropped. Not examined. |
+| 9064495 | A host was one version behind after 3 s. Not examined. |
+
 ## Bugs that it found
 
 A seed belongs to one commit, and the simulator changed as it went. These are the seeds that showed
@@ -154,8 +183,7 @@ A review rejected these, and ea61921 undid them. That brought out bug 22, in one
 
 ## Known gaps
 
-- The fix for 17 mends the merge. A host that hears gateways, but no relay and not the VM's other
-  host, would still send the second translation until it learns of the moves. No seed has shown it.
+- Every simulated guest has a device, so what [emulated VMs lack](../docs/promises.md#known-gaps) is not explored.
 - The fix for 7 first trusted any relay, and the scenario left out a lost witness while a relay was
   behind. Since 0084a02 such a host waits for the leader's word, and nothing is left out.
 - A reply can reach a gateway a millisecond before the grant of its NAT port does, and is dropped.
