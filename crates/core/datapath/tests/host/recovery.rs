@@ -766,6 +766,9 @@ fn nor_because_it_had_said_before_the_reboot_that_a_later_one_never_ran() {
     world.network = Box::new(|_| (1, false));
     world.wait(1_000);
     assert!(!world.client_speaks(&stream));
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+    world.wait(2_000);
+    assert!(world.client_speaks(&stream));
 }
 
 #[test]
