@@ -51,7 +51,7 @@ test: lint bin/etcd ## Run the lints and all tests
 explore: ## Run the simulator on 10,000 seeds; ARGS='--seeds N', or ARGS='--trace SEED'
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
 
-mutants: $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
+mutants: bin/etcd $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
 	python3 tests/mutants/run.py $(ARGS)
 
 planted: bin/etcd ## The part of `mutants` that tests the benchmark; ARGS='NAME...' for some bugs

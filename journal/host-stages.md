@@ -99,3 +99,22 @@ ports and the whole flow table. To shard it, the config becomes a shared snapsho
 its own flows, fragments, queues and output. The side effects that change a port or the config
 (`Port`, `Pull`, `FollowMove`, and `tunnel::learn`) become messages to one owner, and an export then has
 to read every shard. The gateway has not been split into stages: it has no cycle, and no state machine per port.
+
+## The whole reshaping, at 4,000 hosts
+
+`bin/meshgate bench workloads/corvale.toml --set traffic.connections_per_s=20000`, alternately on a 32-vCPU EPYC that ran
+nothing else. Between the two commits lie the schema, this split, the flow key, the lab's move, the agent's two loops,
+and about 25 bug fixes. The second column is the time for which the hypervisor kept the machine's CPUs waiting.
+
+| commit | CPUs waited, s | verdict | CPU per connection, µs | agent's PSS, MiB | first try | effect p99, ms |
+|---|---|---|---|---|---|---|
+| d9bf39e | 5 | passed | 978 | 2.88 | 99.997% | 134 |
+| | 7 | passed | 994 | 2.79 | 100.000% | 124 |
+| | 5 | passed | 977 | 2.81 | 100.000% | 109 |
+| 24e5b5d | 20 | passed | 1,055 | 2.88 | 99.910% | 283 |
+| | 4 | passed | 1,013 | 2.99 | 99.984% | 120 |
+| | 187 | invalid | 1,074 | 2.98 | 99.546% | 974 |
+
+**The aim of staying within 5% is not shown.** The medians are 8% dearer in CPU and 6% in memory. The one run of the new
+code that was as undisturbed as the old ones was 3.6% dearer. That run also had a lower first try than any of the old code,
+with no violation, and the cause has not been looked for. The linker script that was dropped was worth about 2%.

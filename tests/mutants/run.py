@@ -23,6 +23,7 @@ class Unusable(Exception):
 
 def run(*command):
     env = {**os.environ, "CARGO_TARGET_DIR": str(TARGET), "RUST_BACKTRACE": "0"}
+    env.setdefault("MESHGATE_ETCD", str(ROOT / "bin/etcd"))  # The scratch copy has no bin/.
     return subprocess.run(command, cwd=TREE, env=env, capture_output=True, text=True)
 
 
