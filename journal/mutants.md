@@ -84,6 +84,10 @@ which `make mutants` runs first, keeps those 20 in `tests/mutants/planted/`. Two
 A bug counts as caught only if it struck, the run failed, and the report shows that bug's own
 symptom. Otherwise a starved machine would catch them all. Each workload first runs with no bug on.
 
+The first wholly green pass was at 2455a3c, on a quiet machine, in under three minutes. It showed one wrong label: a probe
+with a spoilt checksum, sent to a floating IP that was changing hands, was counted as `leaked` and not as `damaged`. The
+run fails either way.
+
 | bug | what it does | before | now |
 |---|---|---|---|
 | leak | delivers a frame to another tenant's VM with the same address, 1 time in 200 that it could | caught | 51 `leaked` |
