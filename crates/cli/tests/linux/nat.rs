@@ -310,8 +310,9 @@ fn fragments_of_two_guests_behind_one_address_are_never_joined() {
                 let pieces = fragments(guest.address(), to, identification, byte);
                 move |at: usize| {
                     guest.send_raw([pieces[order[at]].clone()]);
-                    // It has left its host once a later packet has been there and back.
-                    guest.ping(to, "");
+                    // Time for it to reach the receiver. A fragment that comes before its first is
+                    // held for only 180 ms, which is less than starting `ping` may take.
+                    std::thread::sleep(std::time::Duration::from_millis(5));
                 }
             });
             for (send, at) in [(&a, 0), (&b, 1), (&b, 0), (&b, 2), (&a, 1), (&a, 2)] {
