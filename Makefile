@@ -48,7 +48,7 @@ test: lint bin/etcd ## Run the lints and all tests
 	$(CARGO) test --profile $(PROFILE) --workspace --no-fail-fast
 	$(CARGO) test --profile $(PROFILE) --workspace --no-default-features --lib --quiet the_packaged_agent
 
-explore: ## Run the simulator on 10,000 seeds; ARGS='--seeds N', or ARGS='--trace SEED'
+explore: ## Run the simulator on 10,000 ordinary and 10,000 focused seeds; ARGS='--help' for options
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
 
 mutants: bin/etcd $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some

@@ -5,8 +5,8 @@ faults a minute and cannot repeat a run. The promises break where three or four 
 `crates/lab/sim` runs the real cores together in one thread, on one clock and one seed.
 
 ```
-make explore                          # 10,000 seeds, on every core
-make explore ARGS='--seeds 100000'
+make explore                          # 10,000 ordinary and 10,000 focused seeds, on every core
+make explore ARGS='--kind focused --first 5000000 --seeds 100000 --threads 4'
 make explore ARGS='--trace 672'       # every change, fault, packet and drop of one seed
 make mutants                          # see mutants.md
 ```

@@ -60,7 +60,8 @@ def build(*arguments):
 
 def simulate(seeds):
     build("build", "-p", "meshgate-sim")
-    output = run(TARGET / "debug/meshgate-sim", f"--seeds={seeds}", "--failures=1").stdout
+    options = ["--kind=ordinary", f"--seeds={seeds}", "--failures=1"]
+    output = run(TARGET / "debug/meshgate-sim", *options).stdout
     failures = re.findall(r"^seed (\d+): \[(.+?)\]", output, re.MULTILINE)
     first = min(failures, key=lambda failure: int(failure[0]), default=None)
     return first and f"simulator: {first[1]}, seed {first[0]}"

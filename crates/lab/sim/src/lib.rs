@@ -11,6 +11,9 @@
 //!
 //! A run has a *storm* of changes and faults, a *healed* phase that must converge, and an *outage*
 //! of the control plane. Each of the last two ends in an audit of every connection.
+//!
+//! Seeds from [`FIRST_FOCUSED_SEED`] up are *focused*: everything happens to one or two VMs, and the
+//! run ends after the first audit.
 
 mod checks;
 mod coverage;
@@ -21,8 +24,9 @@ mod world;
 
 use std::panic::catch_unwind;
 
-pub use checks::Violation;
+pub use checks::{Harm, Violation};
 pub use coverage::Coverage;
+pub use scenario::FIRST_FOCUSED_SEED;
 
 /// What a clean run came to.
 #[derive(Clone, Debug, PartialEq, Eq)]

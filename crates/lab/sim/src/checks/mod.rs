@@ -39,9 +39,29 @@ pub struct Violation {
     pub at: Now,
 }
 
+/// What a [`Violation`] means to a tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// A leak, a wrong translation or verdict, a loop, a lost write, a panic, and the like.
+    WrongAnswer,
+    /// A change took over 3 s to reach a connected agent, or to count as live.
+    LateChange,
+    /// A connection that should have worked was dropped.
+    LostConnection,
+}
+
 impl Violation {
     pub(crate) fn new(check: &'static str, detail: impl Into<String>) -> Self {
         Self { check, detail: detail.into(), at: Now::ZERO }
+    }
+
+    /// What kind of failure this is. Whatever is not known to be milder is a wrong answer.
+    pub fn harm(&self) -> Harm {
+        match self.check {
+            "deadline" | "convergence" => Harm::LateChange,
+            "broken" | "unreachable" => Harm::LostConnection,
+            _ => Harm::WrongAnswer,
+        }
     }
 }
 
