@@ -127,6 +127,21 @@ fn only_all_relays_together_can_confirm_an_agents_config() {
 }
 
 #[test]
+fn a_reply_that_comes_after_the_first_choices_still_confirms_the_config() {
+    for seed in 0..8 {
+        let (mut selector, now) = (RelaySelector::new(2, seed), Duration::ZERO);
+        let asked: Vec<_> = std::iter::from_fn(|| selector.poll(Revision(1), now)).collect();
+        for action in asked {
+            let Action::Ask(_, probe) = action else { panic!("{action:?}") };
+            assert!(selector.is_asking(now), "seed {seed}");
+            selector.reply(RelayProbe { revision: Revision(2), ..probe }, now);
+            selector.poll(Revision(1), now);
+        }
+        assert!(selector.no_relay_is_ahead_of(Revision(2)), "seed {seed}");
+    }
+}
+
+#[test]
 fn agents_spread_over_the_relays() {
     let mut load = [0; RELAYS];
     (0..1600).filter_map(|seed| Agent::settled(seed).relay).for_each(|relay| load[relay] += 1);

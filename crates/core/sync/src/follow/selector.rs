@@ -52,6 +52,13 @@ struct Round {
     replies: Vec<(usize, RelayProbe)>,
 }
 
+impl Round {
+    /// Whether a reply that has missed this round still counts.
+    fn is_recent(&self, now: Now) -> bool {
+        now <= self.ends + 2 * PROBE_PAUSE.1
+    }
+}
+
 /// An agent's choice of relay.
 #[derive(Debug)]
 pub struct RelaySelector {
@@ -60,8 +67,8 @@ pub struct RelaySelector {
     random: SplitMix,
     link: Option<Link>,
     round: Option<Round>,
-    /// The nonce of the round before, and when that ended.
-    last_round: Option<(u64, Now)>,
+    /// The round before, with the replies that have come since it ended.
+    last_round: Option<Round>,
     next_round: Now,
     next_homing: Now,
     /// Rounds since the link was last healthy.
@@ -125,31 +132,30 @@ impl RelaySelector {
         self.next_round = now + self.jitter(SILENCE, 2 * SILENCE);
     }
 
-    /// Whether probes are out.
-    pub fn is_asking(&self) -> bool {
-        self.round.is_some()
+    /// Whether a reply to a probe may still come, and so whether their socket is worth reading.
+    pub fn is_asking(&self, now: Now) -> bool {
+        self.round.is_some() || self.last_round.as_ref().is_some_and(|last| last.is_recent(now))
     }
 
     /// A probe came back.
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
-        let Some(round) = &mut self.round else { return };
-        let sender = |nonce: u64| {
-            usize::try_from(probe.nonce ^ nonce).ok().filter(|relay| *relay < self.order.len())
+        let sender = |round: &Round| {
+            let relay = usize::try_from(probe.nonce ^ round.nonce).ok();
+            relay.filter(|relay| *relay < self.order.len())
         };
-        let from = sender(round.nonce).or_else(|| sender(self.last_round?.0));
-        if let Some(answer) = from.and_then(|relay| self.answers.get_mut(relay)) {
-            *answer = probe.revision.max(*answer);
-        }
-        if let Some(relay) = sender(round.nonce) {
+        let in_time = self.round.as_ref().and_then(sender);
+        let Some(relay) = in_time.or_else(|| sender(self.last_round.as_ref()?)) else { return };
+        // The first choice's reply ends a round, and there may be no next one. What the other
+        // relays say is still needed to confirm the agent's config.
+        self.answers[relay] = probe.revision.max(self.answers[relay]);
+        if let Some(round) = self.round.as_mut().filter(|_| in_time.is_some()) {
             round.replies.insert(0, (relay, probe));
             if self.order.first() == Some(&relay) && !is_stale(probe.stale_ms) {
                 round.ends = now;
             }
-        } else if let Some((nonce, ended)) = self.last_round
-            && now <= ended + 2 * PROBE_PAUSE.1
-        {
+        } else if let Some(last) = self.last_round.as_mut().filter(|last| last.is_recent(now)) {
             // A reply that missed its round counts in the next, or a distant relay never would.
-            round.replies.extend(sender(nonce).map(|relay| (relay, probe)));
+            self.round.as_mut().unwrap_or(last).replies.push((relay, probe));
         }
     }
 
@@ -181,7 +187,7 @@ impl RelaySelector {
         if self.actions.is_empty() && self.deadline() <= now {
             match self.round.take() {
                 Some(round) => {
-                    self.last_round = Some((round.nonce, now));
+                    self.last_round = Some(Round { ends: now, replies: Vec::new(), ..round });
                     self.decide(&round.replies, revision, now);
                 }
                 None => self.ask(now),
@@ -226,7 +232,9 @@ impl RelaySelector {
                 )
             })
             .collect();
-        self.round = Some(Round { nonce, ends: now + PROBE_WAIT, replies: Vec::new() });
+        let last = self.last_round.as_mut().filter(|last| last.is_recent(now));
+        let replies = last.map(|last| std::mem::take(&mut last.replies)).unwrap_or_default();
+        self.round = Some(Round { nonce, ends: now + PROBE_WAIT, replies });
     }
 
     fn decide(&mut self, replies: &[(usize, RelayProbe)], revision: Revision, now: Now) {

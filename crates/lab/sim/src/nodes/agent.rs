@@ -170,7 +170,7 @@ impl Agent {
     }
 
     fn read_probes(&mut self, io: &Io) {
-        if self.selector.is_asking() {
+        if self.selector.is_asking(io.now) {
             self.probes.drain(..).for_each(|probe| self.selector.reply(probe, io.now));
         }
     }

@@ -124,7 +124,7 @@ impl Link {
             return Ok(());
         }
         let now = self.now();
-        while self.selector.is_asking()
+        while self.selector.is_asking(now)
             && let Ok((length, _)) = self.probes.recv_from(&mut self.scratch)
         {
             if let Some(probe) = RelayProbe::decode(&self.scratch[..length]) {
