@@ -40,6 +40,12 @@ pub struct Report {
     pub effect_ms: Effects,
     /// By the repeated probes alone, and unweighted.
     pub probed_effect_ms: ProbedEffects,
+    /// One for each fault.
+    pub after_faults: Vec<AfterFault>,
+    /// By how much the store's Raft term rose.
+    pub store_elections: u64,
+    /// How often an agent opened another stream to a relay.
+    pub agent_reconnections: u64,
     pub apply_ms: Spread,
     pub writes: Writes,
     pub connections: Connections,
@@ -161,6 +167,23 @@ pub struct Effects {
     pub left_out: BTreeMap<String, u64>,
     /// Changes that a cold probe found missing after every host's log claimed to have them.
     pub logs_contradicted: u64,
+    /// Changes that were refused while the store had a majority. Each counts as infinite.
+    pub refused: u64,
+}
+
+/// The timed changes that were due in the 5 s after a fault began.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AfterFault {
+    pub at_s: f64,
+    pub label: String,
+    pub changes: u64,
+    pub slowest_ms: f64,
+    /// How many of them had a call that went to a frozen API server, or waited for one that had.
+    pub frozen: u64,
+    /// The slowest of the others.
+    pub slowest_unfrozen_ms: f64,
+    /// Which change that was.
+    pub slowest_unfrozen: String,
 }
 
 /// Time to effect, as hosts that are being probed see it.

@@ -80,8 +80,8 @@ pub(crate) fn verdict(report: &Report) -> String {
     }
 }
 
-pub(crate) fn sections(report: &Report) -> [Section; 4] {
-    [changes(report), connections(report), cost(report), machines(report)]
+pub(crate) fn sections(report: &Report) -> [Section; 5] {
+    [changes(report), failover(report), connections(report), cost(report), machines(report)]
 }
 
 fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report) -> Section {
@@ -93,6 +93,7 @@ fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report
     let left_out = if left_out.is_empty() { "none".to_owned() } else { left_out.join(", ") };
     let (saved, refused, unknown) = (writes.saved, writes.refused, writes.unknown);
     rows.extend([
+        row("  refused", format!("{}, each counted as never", effect_ms.refused)),
         row("  left out", left_out),
         row("by probes alone", spread(&probed_effect_ms.all)),
         row("apply time", spread(apply_ms)),
@@ -100,6 +101,23 @@ fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report
         row("writes", format!("{saved} saved, {refused} refused, {unknown} unknown")),
     ]);
     Section { title: "Changes", rows }
+}
+
+fn failover(report: &Report) -> Section {
+    let mut rows = vec![
+        row("store elections", report.store_elections.to_string()),
+        row("agent reconnections", report.agent_reconnections.to_string()),
+    ];
+    for fault in report.after_faults.iter().filter(|fault| fault.changes > 0) {
+        let (slowest, changes) = (millis(fault.slowest_ms), fault.changes);
+        let mut text = format!("{}: slowest change {slowest} (of {changes})", fault.label);
+        if fault.frozen > 0 {
+            let (rest, frozen) = (millis(fault.slowest_unfrozen_ms), fault.frozen);
+            let _ = write!(text, "; {rest} without {frozen} that met a frozen API server");
+        }
+        rows.push(row(&format!("fault at {} s", number(fault.at_s)), text));
+    }
+    Section { title: "Failover", rows }
 }
 
 fn connections(Report { connections: all, .. }: &Report) -> Section {

@@ -166,7 +166,7 @@ impl ChangeRun<'_> {
         };
         let bindings = format!("/v2.0/ports/{port}/bindings");
         let prepare = Request::post(&bindings, &json!({"binding": {"host": new}}));
-        if api_driver.write(Write::new(tenant, prepare, Vec::new()), self.policy()).await.is_err() {
+        if !self.call_of_move(Write::new(tenant, prepare, Vec::new()), self.policy()).await {
             return;
         }
         let request = Request::put(format!("{bindings}/{new}/activate"), &json!({}));
@@ -180,11 +180,21 @@ impl ChangeRun<'_> {
         let policy = WritePolicy { gives_up: false, ..self.policy() };
         let activate =
             Write { needed_by: self.needed_by(vm, to), ..Write::new(tenant, request, sets) };
-        if api_driver.write(activate, policy).await.is_ok() {
+        if self.call_of_move(activate, policy).await {
             self.listener.step(self.index, Step::Saved, 0);
             let tidy = Request::delete(format!("{bindings}/{old}"));
             let _ = api_driver.write(Write::new(tenant, tidy, Vec::new()), policy).await;
         }
+    }
+
+    /// Makes and times a call that Nova waits for. Returns whether it was saved.
+    async fn call_of_move(&self, write: Write, policy: WritePolicy<'_>) -> bool {
+        let began = self.clock.now();
+        let is_saved = self.api_driver.write(write, policy).await.is_ok();
+        let mut journal = self.api_driver.journal.lock();
+        let longest = journal.move_calls.entry(self.index).or_default();
+        *longest = (self.clock.now() - began).max(*longest);
+        is_saved
     }
 
     /// Makes the write that the guests must hear of. Returns whether it was saved.
@@ -210,7 +220,8 @@ impl ChangeRun<'_> {
         {
             tokio::time::sleep(STATUS_PAUSE + since.elapsed() / 10).await;
             let status = Request::get(format!("/v2.0/ports/{port}?fields=status"));
-            if let Outcome::Saved(reply) = api_driver.servers.attempt(vm as usize, &status).await
+            if let (_, Outcome::Saved(reply)) =
+                api_driver.servers.attempt(vm as usize, &status).await
                 && reply.json::<Value>().is_ok_and(|body| body["port"]["status"] == "ACTIVE")
             {
                 return self.listener.step(self.index, Step::Active, 0);

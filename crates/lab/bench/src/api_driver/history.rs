@@ -53,7 +53,7 @@ impl ApiDriver {
     /// Whether a read succeeds now, which takes an API server and a majority of the store.
     pub async fn can_read(&self) -> bool {
         let request = Request::get(format!("/v2.0/networks/{}?fields=id", self.public_network));
-        self.servers.attempt(0, &request).await.into_result().is_ok()
+        self.servers.attempt(0, &request).await.1.into_result().is_ok()
     }
 
     /// Adds whatever contradicts an answer to the journal.

@@ -32,20 +32,20 @@ impl Servers {
         servers
     }
 
-    /// Sends `request` once, to server `preferred` or the next healthy one.
-    pub async fn attempt(&self, preferred: usize, request: &Request) -> Outcome {
+    /// Sends `request` once, to server `preferred` or the next healthy one. Also says which.
+    pub async fn attempt(&self, preferred: usize, request: &Request) -> (usize, Outcome) {
         let _call = self.calls.acquire().await;
         let count = self.client.urls().len();
         let mut in_turn: Vec<_> = (0..count).map(|nth| (preferred + nth) % count).collect();
         in_turn.sort_by_key(|&server| !self.healthy.borrow()[server]);
-        let mut outcome = Outcome::Unknown("there is no API server".into());
+        let mut last = (0, Outcome::Unknown("there is no API server".into()));
         for server in in_turn {
-            outcome = self.attempt_at(server, request).await;
-            if !outcome.was_never_sent() {
+            last = (server, self.attempt_at(server, request).await);
+            if !last.1.was_never_sent() {
                 break;
             }
         }
-        outcome
+        last
     }
 
     /// Gives up on a server that has stopped answering, if another has not.

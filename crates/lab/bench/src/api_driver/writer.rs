@@ -17,7 +17,7 @@ use super::{
     ApiDriver,
     expected::{Contradictions, PRESENT, Resource, State},
 };
-use crate::link::Ack;
+use crate::link::{Ack, Span};
 
 /// How long after the end a write is still repeated.
 const GRACE: Micros = 20 * SECOND;
@@ -63,6 +63,9 @@ pub(crate) struct Attempt {
     pub sent_at: Micros,
     pub took: Micros,
     pub result: AttemptResult,
+    /// The API server that it went to.
+    pub server: usize,
+    pub change: Option<ChangeIx>,
 }
 
 /// What the API answered, from the start of the warm-up.
@@ -74,6 +77,10 @@ pub(crate) struct Journal {
     pub acked: Vec<ChangeIx>,
     /// Claims whose time runs from this attempt, because the one before it got a 409.
     pub timed_from: BTreeMap<ChangeIx, Micros>,
+    /// Changes with a write that was given up, and when that write was being tried.
+    pub given_up: BTreeMap<ChangeIx, Span>,
+    /// For each move, the longer of the two calls that Nova waits for, with any repeats.
+    pub move_calls: BTreeMap<ChangeIx, Micros>,
     pub unsaved: Findings,
     /// Writes that were refused for good, which none should be unless an earlier one failed.
     pub rejected: Findings,
@@ -88,11 +95,16 @@ pub(crate) struct Journal {
 
 impl ApiDriver {
     /// Retries `write` as the policy says. The error says why it was not saved.
-    pub(super) async fn write(
-        &self,
-        mut write: Write,
-        policy: WritePolicy<'_>,
-    ) -> Result<(), String> {
+    pub(super) async fn write(&self, write: Write, policy: WritePolicy<'_>) -> Result<(), String> {
+        let began = Instant::now();
+        let saved = self.persist(write, policy).await;
+        if let (Err(_), Some(change), Some(clock)) = (&saved, policy.change, self.clock.get()) {
+            self.journal.lock().given_up.insert(change, (clock.at(began), clock.now()));
+        }
+        saved
+    }
+
+    async fn persist(&self, mut write: Write, policy: WritePolicy<'_>) -> Result<(), String> {
         let deadline = self.deadline();
         let tell = |step| policy.on_step.iter().for_each(|on_step| on_step(step));
         for pause in pauses() {
@@ -144,8 +156,9 @@ impl ApiDriver {
         for (turn, pause) in pauses().enumerate() {
             let sent = Instant::now();
             // A tenant's writes go to one server, where they can share a transaction.
-            let outcome = self.servers.attempt(write.tenant as usize + turn, &write.request).await;
-            self.note_attempt(write, sent, &outcome, policy);
+            let (server, outcome) =
+                self.servers.attempt(write.tenant as usize + turn, &write.request).await;
+            self.note_attempt(write, server, sent, &outcome, policy);
             match outcome {
                 Outcome::Unknown(reason) => doubt = Some(reason),
                 Outcome::Refused(reply) if doubt.is_some() && is_for_now(&reply) => {}
@@ -162,6 +175,7 @@ impl ApiDriver {
     fn note_attempt(
         &self,
         write: &Write,
+        server: usize,
         sent: Instant,
         outcome: &Outcome,
         policy: WritePolicy<'_>,
@@ -181,7 +195,7 @@ impl ApiDriver {
         };
         let (sent_at, took) = (clock.at(sent), sent.elapsed().as_micros() as Micros);
         let mut journal = self.journal.lock();
-        journal.attempts.push(Attempt { sent_at, took, result });
+        journal.attempts.push(Attempt { sent_at, took, result, server, change: policy.change });
         if let Some(reason) = reason {
             let at = crate::clock::seconds(sent_at);
             journal

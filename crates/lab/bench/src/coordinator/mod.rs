@@ -78,6 +78,7 @@ pub(crate) async fn coordinate(
         board: &board,
         clock,
     };
+    let first_term = cluster.store_term().await;
     let (outages, costs) = tokio::select! {
         played = stage.play() => played,
         error = progress::follow(&mut reports, hub, &board) => return Err(error),
@@ -87,8 +88,9 @@ pub(crate) async fn coordinate(
 
     eprintln!("checking the API's history and the agents' logs");
     let acks = api_driver.journal.lock().acks.clone();
-    hub.tell_all(Down::Ended(Ending { acks, outages }));
+    hub.tell_all(Down::Ended(Ending { acks, outages: outages.clone() }));
     api_driver.check_history().await;
+    let store_elections = cluster.store_term().await.saturating_sub(first_term);
     let mut results =
         reports.gather("sent its result", pick!(Up::Result(result) => *result)).await?;
     results[0].coordinator = Some(CoordinatorResult {
@@ -98,6 +100,8 @@ pub(crate) async fn coordinate(
         start_steps_s: steps.taken,
         control_bytes: costs.control_bytes,
         store_watches: costs.store_watches,
+        store_elections,
+        outages,
     });
     Ok(results)
 }

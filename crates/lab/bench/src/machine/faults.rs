@@ -78,10 +78,10 @@ fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
         Victims::Control(Target::StoreMinority) => all(Role::Store).take(minority).collect(),
         Victims::Control(Target::StoreMajority) => all(Role::Store).skip(minority).collect(),
         Victims::Control(Target::StoreAll | Target::StoreLeader) => all(Role::Store).collect(),
-        Victims::Control(Target::ControlHalf) => {
-            all(Role::Api).chain(all(Role::Relay)).filter(|id| id.index % 2 == 1).collect()
-        }
-        Victims::Control(Target::ControlAll) => all(Role::Api).chain(all(Role::Relay)).collect(),
+        Victims::Control(target @ (Target::ControlHalf | Target::ControlAll)) => all(Role::Api)
+            .chain(all(Role::Relay))
+            .filter(|id| target.hits_server(id.index))
+            .collect(),
         Victims::Control(Target::OneRelay) => vec![Role::Relay.at(0)],
         Victims::Control(Target::Hosts | Target::Gateways) => Vec::new(),
     }

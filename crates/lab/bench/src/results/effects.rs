@@ -6,14 +6,20 @@ use std::{
 };
 
 use meshgate_guests::{Effect, Stats};
-use meshgate_workload::{Action, Change, ChangeIx, ChangeKind, End, HostIx, Micros, Plan, SECOND};
+use meshgate_workload::{
+    Action, Change, ChangeIx, ChangeKind, End, Fault, HostIx, Micros, Plan, SECOND,
+};
 
-use super::times::{Timed, in_order, slowest, within};
+use super::{
+    calls,
+    times::{Timed, in_order, slowest, within},
+};
 use crate::{
     api_driver::Journal,
-    clock::millis,
+    clock::{millis, seconds},
+    link::Span,
     machine::Applies,
-    report::{Effects, NEVER_MS, ProbedEffects, Spread, WeightedSpread},
+    report::{AfterFault, Effects, NEVER_MS, ProbedEffects, Spread, WeightedSpread},
 };
 
 const KINDS: [(ChangeKind, &str); 6] = [
@@ -25,12 +31,19 @@ const KINDS: [(ChangeKind, &str); 6] = [
     (ChangeKind::FloatingIp, "floating_ip"),
 ];
 
+/// Changes that are due this soon after a fault begins count towards its figures.
+const AFTER_FAULT: Micros = 5 * SECOND;
+
 /// What showed a change last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
     Probes,
     ColdProbe,
     Log(HostIx),
+    /// An API call of a move took longer than its packets.
+    Call,
+    /// It was never saved.
+    Refusal,
 }
 
 /// Where a slow change may have lost its time.
@@ -43,8 +56,9 @@ pub(super) enum Suspect {
 
 /// One timed change.
 struct Sample {
-    probed: Effect,
-    probed_ms: f64,
+    change: ChangeIx,
+    /// With its time in milliseconds. `None` if the change was refused.
+    probed: Option<(Effect, f64)>,
     last: Evidence,
     /// How many changes it stands for.
     weight: f64,
@@ -54,6 +68,8 @@ struct Sample {
 pub(super) struct EffectTimes<'a> {
     plan: &'a Plan,
     saved: HashSet<ChangeIx>,
+    /// See [`calls::frozen`].
+    frozen: HashSet<ChangeIx>,
     /// In order of time.
     samples: Vec<Timed<Sample>>,
 }
@@ -63,6 +79,7 @@ impl<'a> EffectTimes<'a> {
     pub fn new(
         plan: &'a Plan,
         journal: &Journal,
+        outages: &[Span],
         stats: &Stats,
         applies: &Applies,
         clock_error: Micros,
@@ -80,17 +97,30 @@ impl<'a> EffectTimes<'a> {
             let is_fleet_wide = change.action.kind().is_some_and(ChangeKind::needs_every_host);
             let by_log = logged.get(&index).copied().filter(|_| is_fleet_wide);
             let by_cold = stats.stale_until.get(&index).copied();
+            let by_call = journal.move_calls.get(&index).map(|took| (since + took, Evidence::Call));
             let (at, last) = (by_log.map(|(at, host)| (at, Evidence::Log(host))).into_iter())
                 .chain(by_cold.map(|at| (at, Evidence::ColdProbe)))
+                .chain(by_call)
                 .fold((by_probes, Evidence::Probes), Ord::max);
             let contradicts_logs = (by_cold.zip(by_log))
                 .is_some_and(|(cold, (log, _))| cold > log.saturating_add(clock_error));
             let weight = weights.get(&(change.at / SECOND)).copied().unwrap_or(1.0);
-            let what = Sample { probed, probed_ms: ms(by_probes), last, weight, contradicts_logs };
+            let probed = Some((probed, ms(by_probes)));
+            let what = Sample { change: index, probed, last, weight, contradicts_logs };
             Timed { at: change.at, ms: ms(at), what }
         };
-        let samples = in_order(stats.effects().into_iter().map(sample));
-        Self { plan, saved: journal.acked.iter().copied().collect(), samples }
+        // Every refusal is known, sampled or not, so each stands only for itself.
+        let refusal = |change| {
+            let (last, weight) = (Evidence::Refusal, 1.0);
+            let what = Sample { change, probed: None, last, weight, contradicts_logs: false };
+            Timed { at: plan.change(change).at, ms: NEVER_MS, what }
+        };
+        let refused = calls::refused(plan, journal, outages);
+        let saved = stats.effects().into_iter().filter(|it| !refused.contains(&it.change));
+        let samples = in_order(saved.map(sample).chain(refused.iter().copied().map(refusal)));
+        let (saved, frozen) =
+            (journal.acked.iter().copied().collect(), calls::frozen(plan, journal));
+        Self { plan, saved, frozen, samples }
     }
 
     pub fn spread(&self, during: &Range<Micros>) -> WeightedSpread {
@@ -105,7 +135,30 @@ impl<'a> EffectTimes<'a> {
             by_kind: self.by_kind(during, weighted),
             left_out: self.left_out(during),
             logs_contradicted: contradicted.count() as u64,
+            refused: within(&self.samples, during)
+                .iter()
+                .filter(|it| it.what.probed.is_none())
+                .count() as u64,
         }
+    }
+
+    pub fn after_faults(&self) -> Vec<AfterFault> {
+        let after = |fault: &Fault| {
+            let all = within(&self.samples, &(fault.at..fault.at + AFTER_FAULT));
+            let by_time = |a: &&Timed<Sample>, b: &&Timed<Sample>| a.ms.total_cmp(&b.ms);
+            let unfrozen = all.iter().filter(|it| !self.frozen.contains(&it.what.change));
+            let slowest = unfrozen.clone().max_by(by_time);
+            AfterFault {
+                at_s: seconds(fault.at - self.plan.warm_at),
+                label: fault.label.clone(),
+                changes: all.len() as u64,
+                slowest_ms: all.iter().max_by(by_time).map_or(0.0, |it| it.ms),
+                frozen: (all.len() - unfrozen.count()) as u64,
+                slowest_unfrozen_ms: slowest.map_or(0.0, |it| it.ms),
+                slowest_unfrozen: slowest.map(|it| self.describe(&it.what)).unwrap_or_default(),
+            }
+        };
+        self.plan.faults.iter().map(after).collect()
     }
 
     pub fn probed(&self, during: &Range<Micros>) -> ProbedEffects {
@@ -121,16 +174,16 @@ impl<'a> EffectTimes<'a> {
         spread: impl Fn(Vec<&'s Timed<Sample>>) -> T,
     ) -> BTreeMap<String, T> {
         BTreeMap::from(KINDS.map(|(kind, name)| {
-            let same = within(&self.samples, during).iter().filter(|sample| {
-                self.plan.change(sample.what.probed.change).action.kind() == Some(kind)
-            });
+            let same = within(&self.samples, during)
+                .iter()
+                .filter(|sample| self.plan.change(sample.what.change).action.kind() == Some(kind));
             (name.to_owned(), spread(same.collect()))
         }))
     }
 
     fn left_out(&self, during: &Range<Micros>) -> BTreeMap<String, u64> {
         const REASONS: [&str; 4] = ["not_saved", "not_sampled", "no_prober", "overtaken"];
-        let timed: HashSet<_> = self.samples.iter().map(|it| it.what.probed.change).collect();
+        let timed: HashSet<_> = self.samples.iter().map(|it| it.what.change).collect();
         let mut counts = [0; REASONS.len()];
         for (index, change) in (0..).zip(&self.plan.changes) {
             let is_due = during.contains(&change.at) && change.action.kind().is_some();
@@ -149,8 +202,10 @@ impl<'a> EffectTimes<'a> {
         samples.sort_by(|a, b| b.ms.total_cmp(&a.ms));
         samples.truncate((samples.len() / 100).max(10));
         let suspects = |sample: &Timed<Sample>| {
-            let (change, probe) =
-                (self.plan.change(sample.what.probed.change), sample.what.probed.slowest);
+            let Some((Effect { slowest: probe, .. }, _)) = sample.what.probed else {
+                return vec![Suspect::Write];
+            };
+            let change = self.plan.change(sample.what.change);
             let write_ms = millis(probe.saved_at.unwrap_or_default().saturating_sub(change.at));
             let host = |end| match end {
                 End::Vm(vm) => self.plan.host_at(vm, change.at + 1),
@@ -166,6 +221,7 @@ impl<'a> EffectTimes<'a> {
                 }
                 Evidence::Log(host) => vec![Suspect::Host(host)],
                 Evidence::ColdProbe => Vec::new(),
+                Evidence::Call | Evidence::Refusal => vec![Suspect::Write],
                 Evidence::Probes => {
                     let left = change.action.vm().and_then(|vm| self.plan.host_at(vm, change.at));
                     [host(path.from), host(path.to), left]
@@ -180,16 +236,30 @@ impl<'a> EffectTimes<'a> {
     }
 
     pub fn slowest(&self, during: &Range<Micros>) -> Vec<String> {
-        slowest(within(&self.samples, during), |sample| {
-            let probes = sample.probed.describe(self.plan);
-            match sample.last {
-                Evidence::Probes => probes,
-                Evidence::ColdProbe => format!("a cold probe still met the old config; {probes}"),
-                Evidence::Log(host) => {
-                    format!("{} was the last host; {probes}", self.plan.host_name(host))
-                }
+        slowest(within(&self.samples, during), |sample| self.describe(sample))
+    }
+
+    fn describe(&self, sample: &Sample) -> String {
+        let Change { tenant, action, at, .. } = *self.plan.change(sample.change);
+        let probes = sample.probed.map_or_else(
+            || {
+                format!(
+                    "change {} of tenant {tenant}, {action:?}, due at {:.3} s",
+                    sample.change,
+                    seconds(at)
+                )
+            },
+            |(effect, _)| effect.describe(self.plan),
+        );
+        match sample.last {
+            Evidence::Probes => probes,
+            Evidence::ColdProbe => format!("a cold probe still met the old config; {probes}"),
+            Evidence::Log(host) => {
+                format!("{} was the last host; {probes}", self.plan.host_name(host))
             }
-        })
+            Evidence::Call => format!("one of its API calls took that long; {probes}"),
+            Evidence::Refusal => format!("it was refused; {probes}"),
+        }
     }
 }
 
@@ -214,7 +284,7 @@ fn weighted<'a>(samples: impl IntoIterator<Item = &'a Timed<Sample>>) -> Weighte
 }
 
 fn unweighted<'a>(samples: impl IntoIterator<Item = &'a Timed<Sample>>) -> Spread {
-    Spread::of(samples.into_iter().map(|sample| sample.what.probed_ms))
+    Spread::of(samples.into_iter().filter_map(|sample| Some(sample.what.probed?.1)))
 }
 
 #[cfg(test)]
@@ -243,7 +313,7 @@ mod tests {
         let mut journal = Journal::default();
         journal.acked.push(change);
         let (times, always) =
-            (EffectTimes::new(&plan, &journal, &stats, &applies, 0), 0..Micros::MAX);
+            (EffectTimes::new(&plan, &journal, &[], &stats, &applies, 0), 0..Micros::MAX);
         let effects = times.effects(&always);
         let planned = plan.changes.iter().filter(|it| it.action.kind().is_some()).count() as u64;
         assert_eq!(effects.left_out.values().sum::<u64>() + effects.all.count, planned);

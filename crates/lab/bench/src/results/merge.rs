@@ -50,6 +50,7 @@ pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
     let effects = EffectTimes::new(
         &plan,
         &coordinator.journal,
+        &coordinator.outages,
         &sum.stats,
         &sum.applies,
         2 * sum.clock_error,
@@ -135,6 +136,15 @@ impl Run<'_> {
             },
             effect_ms: self.effects.effects(&self.measured),
             probed_effect_ms: self.effects.probed(&self.measured),
+            after_faults: self.effects.after_faults(),
+            store_elections: self.coordinator.store_elections,
+            agent_reconnections: self
+                .sum
+                .counters
+                .counters
+                .get("control_reconnections")
+                .copied()
+                .unwrap_or_default(),
             apply_ms: self.times.applies(&self.measured),
             writes: self.times.writes(&self.measured),
             connections: self.connections(),

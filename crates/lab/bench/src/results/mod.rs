@@ -1,5 +1,6 @@
 //! Each machine's result, its file, and the report that all of them make together.
 
+mod calls;
 mod effects;
 mod machines;
 mod merge;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     api_driver::Journal,
+    link::Span,
     machine::{Applies, CpuUse, Footprint, RoundTrips, SystemLoad},
     report::{self, Report},
     site::Workload,
@@ -27,7 +29,7 @@ use crate::{
 
 const EXTENSION: &str = "result";
 /// Raise the number when any type in the file changes.
-const MAGIC: &[u8] = b"meshgate result 2\n";
+const MAGIC: &[u8] = b"meshgate result 3\n";
 
 /// What one machine found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +70,9 @@ pub(crate) struct CoordinatorResult {
     /// Sent by relays to agents after the warm-up, heartbeats included.
     pub control_bytes: u64,
     pub store_watches: u64,
+    pub store_elections: u64,
+    /// When no host had a path to a store majority.
+    pub outages: Vec<Span>,
 }
 
 /// Agents' totals, from when the guests attached.

@@ -84,6 +84,19 @@ impl Cluster {
         members.into_iter().find_map(|(id, leads)| (leads > 0.0).then_some(id))
     }
 
+    /// The highest Raft term that a member of the store knows. Each election raises it.
+    pub async fn store_term(&self) -> u64 {
+        let members = self.layout().of_role(Role::Store).iter();
+        let terms = members.map(|place| {
+            self.scrape(
+                format!("http://{}", place.metrics()),
+                "meshgate_store_term",
+                SLOW_SCRAPE_TIMEOUT,
+            )
+        });
+        join_all(terms).await.into_iter().flatten().fold(0.0, f64::max) as u64
+    }
+
     /// The number of watches on the whole store, by etcd's own count.
     pub async fn store_watches(&self) -> u64 {
         let members =

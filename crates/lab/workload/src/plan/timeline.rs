@@ -195,6 +195,8 @@ pub struct Fault {
     pub kind: FaultKind,
     /// To whom.
     pub victims: Victims,
+    /// The event, in a few words.
+    pub label: String,
 }
 
 /// What a fault does.

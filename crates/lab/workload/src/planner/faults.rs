@@ -20,6 +20,7 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
         }
         // Every fault ends with the run, so that the last checks find a whole cluster.
         let until = (at + micros(event.length_s())).min(plan.end_at);
+        let label = event.label();
         let (kind, victims) = match event {
             Event::Kill(outage) => {
                 (FaultKind::Kill(outage.disk), victims(plan, &outage, at, random))
@@ -38,7 +39,7 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             }
             _ => continue,
         };
-        plan.faults.push(Fault { at, until, kind, victims });
+        plan.faults.push(Fault { at, until, kind, victims, label });
     }
 }
 

@@ -121,6 +121,13 @@ pub enum Target {
     OneRelay,
 }
 
+impl Target {
+    /// Whether it takes in both the API server and the relay with this index.
+    pub fn hits_server(self, index: usize) -> bool {
+        self == Self::ControlAll || self == Self::ControlHalf && index % 2 == 1
+    }
+}
+
 /// How hosts or gateways are chosen for a fault.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -165,7 +165,8 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         tunnel.report(&mut counters);
         (counters, role.why_unhealthy(now()).is_none())
     });
-    let RelayStatus { revision, is_connected, stale_ms, trust, received_bytes, rejected } = status;
+    let RelayStatus { revision, is_connected, stale_ms, trust, received_bytes, rejected, .. } =
+        status;
     counters.counter(
         "control_received_bytes",
         "Bytes of config and heartbeats from relays",
@@ -175,6 +176,11 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         "control_rejected",
         "Messages from relays that were malformed or out of order",
         rejected,
+    );
+    counters.counter(
+        "control_reconnections",
+        "Streams to relays that were opened after the first",
+        status.reconnections,
     );
     counters.gauge("healthy", "1 while /healthz answers 200", is_healthy.into());
     counters.gauge("connected", "1 while a relay serves this agent", is_connected.into());

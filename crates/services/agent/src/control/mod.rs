@@ -78,6 +78,8 @@ pub struct RelayStatus {
     pub received_bytes: u64,
     /// Messages that were malformed or out of order.
     pub rejected: u64,
+    /// How often it has given up a stream and opened another.
+    pub reconnections: u64,
 }
 
 /// Follows the store through a relay.
@@ -201,7 +203,16 @@ impl RelayClient {
         let State { stale_ms, received_bytes, rejected, .. } = self.state;
         let (revision, trust) = self.state.in_use();
         let is_connected = self.link.is_connected();
-        RelayStatus { revision, is_connected, stale_ms, trust, received_bytes, rejected }
+        let reconnections = self.link.streams_opened.saturating_sub(1);
+        RelayStatus {
+            revision,
+            is_connected,
+            stale_ms,
+            trust,
+            received_bytes,
+            rejected,
+            reconnections,
+        }
     }
 
     fn read_messages(&mut self, workers: &mut impl Workers) -> io::Result<()> {
