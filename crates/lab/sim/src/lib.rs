@@ -26,7 +26,7 @@ use std::panic::catch_unwind;
 
 pub use checks::{Harm, Violation};
 pub use coverage::Coverage;
-pub use scenario::FIRST_FOCUSED_SEED;
+pub use scenario::{Complication, FIRST_FOCUSED_SEED};
 
 /// What a clean run came to.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +39,11 @@ pub struct Summary {
 
 /// Runs one seed. With `trace`, it prints what happens.
 pub fn run(seed: u64, trace: bool) -> Result<Summary, Violation> {
-    catch_unwind(|| world::World::new(seed, trace)?.run())
+    run_without(&[], seed, trace)
+}
+
+/// The same, but leaves out some of the complications that the seed may have drawn.
+pub fn run_without(without: &[Complication], seed: u64, trace: bool) -> Result<Summary, Violation> {
+    catch_unwind(|| world::World::new(seed, without, trace)?.run())
         .unwrap_or_else(|_| Err(Violation::new("panic", "see the message above")))
 }

@@ -3,7 +3,7 @@
 use std::{process::ExitCode, thread, time::Instant};
 
 use clap::{Parser, ValueEnum};
-use meshgate_sim::{Coverage, FIRST_FOCUSED_SEED, Harm};
+use meshgate_sim::{Complication, Coverage, FIRST_FOCUSED_SEED, Harm};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -24,6 +24,12 @@ struct Args {
     /// Run only this seed, and print what happens
     #[arg(long, conflicts_with_all = ["first", "seeds", "kind"])]
     trace: Option<u64>,
+    /// Leave these complications out, to see which one a failure needs
+    #[arg(long, value_delimiter = ',')]
+    without: Vec<Complication>,
+    /// Leave all complications out
+    #[arg(long, conflicts_with = "without")]
+    plain: bool,
     /// Stop after this many failures
     #[arg(long, default_value_t = 100)]
     failures: usize,
@@ -88,10 +94,11 @@ fn main() -> ExitCode {
     }
     let (seeds, sweep, began) =
         (Mutex::new(args.seeds()), Mutex::new(Sweep::default()), Instant::now());
+    let without = if args.plain { Complication::value_variants() } else { &args.without };
     let next = || seeds.lock().next().filter(|_| sweep.lock().failed.len() < args.failures);
     let explore = || {
         while let Some(seed) = next() {
-            let outcome = meshgate_sim::run(seed, args.trace.is_some());
+            let outcome = meshgate_sim::run_without(without, seed, args.trace.is_some());
             let mut sweep = sweep.lock();
             match outcome {
                 Ok(summary) => {

@@ -54,6 +54,7 @@ fn hinders(fault: &Fault, agent: usize, relay: usize) -> bool {
         Fault::Election
         | Fault::Lose(_)
         | Fault::Delay(_)
+        | Fault::Straggle(_)
         | Fault::LostReplies
         | Fault::NoUplink(_)
         | Fault::Restore => false,

@@ -47,8 +47,8 @@ pub fn discover(mac: Mac) -> Vec<u8> {
 }
 
 impl Packet {
-    /// Both ends of a TCP connection count from `first_sequence`.
-    pub fn build(self, step: Step, first_sequence: u32) -> Vec<u8> {
+    /// A TCP segment's sequence number counts from `own`, and its acknowledgement from `peers`.
+    pub fn build(self, step: Step, [own, peers]: [u32; 2]) -> Vec<u8> {
         let kind = match self.protocol {
             Protocol::Udp => Kind::Udp,
             Protocol::Icmp if self.to.port() == 0 => Kind::Ping,
@@ -65,8 +65,8 @@ impl Packet {
                     Step::ForgedSyn => ("S", 1 << 20, None),
                     Step::ForgedReset => ("R", 1_009, None),
                 };
-                let number = |bytes: u32| first_sequence.wrapping_add(bytes);
-                Kind::tcp(flags, number(sent), acknowledged.map_or(0, number))
+                let acknowledged = acknowledged.map_or(0, |bytes| peers.wrapping_add(bytes));
+                Kind::tcp(flags, own.wrapping_add(sent), acknowledged)
             }
         };
         let payload = (self.mark as u64).to_be_bytes();

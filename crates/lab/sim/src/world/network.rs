@@ -67,6 +67,7 @@ impl Network {
             *tail = at.min(io.now + MAX_STREAM_DELAY).max(*tail);
             return [Some((*tail, envelope)), None];
         }
+        let at = at + self.straggle(message, io);
         let percent = self.faults.iter().filter_map(|fault| match (fault, message) {
             (Fault::Lose(percent), Message::Tunnel(_)) => Some(*percent),
             _ => None,
@@ -76,6 +77,15 @@ impl Network {
             (at + io.random.millis(0..300), Envelope { from, to, life, message: message.clone() })
         });
         [(!io.random.random_ratio(percent, 100)).then_some((at, envelope)), copy]
+    }
+
+    fn straggle(&self, message: &Message, io: &mut Io) -> Duration {
+        let longest = self.faults.iter().find_map(|fault| match (fault, message) {
+            (Fault::Straggle(ms), Message::Tunnel(_)) => Some(*ms),
+            _ => None,
+        });
+        let longest = longest.filter(|_| io.random.random_ratio(1, 5));
+        longest.map_or(Duration::ZERO, |ms| io.random.millis(0..ms))
     }
 
     /// Gives a message back if its receiver can have it now.

@@ -11,6 +11,8 @@ pub enum Use {
     Booted,
     /// A running guest has come. Any frame but its RARP means that the agent has missed the RARP.
     Resumed,
+    /// A running guest has come, and its first frames may overtake its RARP.
+    Unannounced,
     Used,
 }
 
@@ -26,10 +28,18 @@ impl Taps {
         self.by_host.insert(host, (self.made, state));
     }
 
+    pub fn state(&self, host: usize) -> Option<Use> {
+        self.by_host.get(&host).map(|&(_, state)| state)
+    }
+
     /// As an agent would find it now.
     pub fn find(&self, host: usize, is_announcing: bool) -> Option<Device> {
         let &(id, state) = self.by_host.get(&host)?;
-        let is_unused = state == Use::Booted || state == Use::Resumed && is_announcing;
+        let is_unused = match state {
+            Use::Booted | Use::Unannounced => true,
+            Use::Resumed => is_announcing,
+            Use::Used => false,
+        };
         Some(Device { id: NonZeroU32::new(id)?, is_unused })
     }
 

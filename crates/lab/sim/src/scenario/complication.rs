@@ -1,0 +1,76 @@
+//! Things that real guests and networks do, and that each appear in only some runs. A run that had
+//! them all would lose so much state that few of its flows could go wrong.
+
+use clap::ValueEnum;
+use meshgate_sync::timing::Now;
+use rand::{Rng, rngs::SmallRng};
+
+use super::{Damage, Fault, Fleet, Node, RandomExt, STORM_BEGINS, fault::Episode};
+
+/// Something that makes a run harder. Each is in three runs of eight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Complication {
+    /// Guests open new connections with the addresses and ports of closed ones
+    Reuse,
+    /// Guests reboot while their hosts run on, and some moves are evacuations
+    Reboots,
+    /// TCP clients send more than 128 KiB
+    Uploads,
+    /// A resumed guest's first frames overtake its RARP, by up to 250 ms
+    LateRarps,
+    /// A running guest is announced by a RARP without moving, also in the store's outage
+    SelfAnnouncements,
+    /// Datagrams are up to a second on their way, while gateways pause and restart
+    Stragglers,
+}
+
+/// Those that one run has.
+#[derive(Clone, Copy, Debug)]
+pub struct Complications([Option<Complication>; 6]);
+
+impl Complications {
+    pub fn draw(without: &[Complication], random: &mut SmallRng) -> Self {
+        let has_any = random.random_ratio(3, 4);
+        Self(std::array::from_fn(|index| {
+            let complication = Complication::value_variants()[index];
+            (random.random() && has_any && !without.contains(&complication)).then_some(complication)
+        }))
+    }
+
+    pub fn contains(self, complication: Complication) -> bool {
+        self.0[complication as usize].is_some()
+    }
+}
+
+/// Delays datagrams around a fault of a host, and interrupts a gateway meanwhile. What the host sent
+/// before its fault then reaches the gateway after that has reported, or has forgotten that it did.
+pub fn add_stragglers(
+    fleet: Fleet,
+    faults: &mut Vec<Episode>,
+    storm_ends: Now,
+    random: &mut SmallRng,
+) {
+    let of_hosts = faults.iter().filter_map(|episode| match episode.fault {
+        Fault::Kill(Node::Agent(at), _) | Fault::Pause(Node::Agent(at)) if at < fleet.hosts => {
+            Some(episode.during.end)
+        }
+        _ => None,
+    });
+    let of_hosts = random.pick(of_hosts);
+    let middle = of_hosts.unwrap_or_else(|| random.random_range(STORM_BEGINS..storm_ends));
+    let gateway = Node::Agent(random.random_range(fleet.gateway_agents()));
+    let earlier = middle.saturating_sub(random.millis(0..1_000)).max(STORM_BEGINS);
+    let soon_after = middle + random.millis(0..500);
+    let straggle = (Fault::Straggle(random.among([100, 400, 1_000])), earlier, 200..1_500);
+    let interruption = match random.random() {
+        true => (Fault::Kill(gateway, Damage::None), soon_after, 1..30),
+        false => (Fault::Pause(gateway), random.among([earlier, soon_after]), 100..1_500),
+    };
+    for (fault, start, length) in [straggle, interruption] {
+        let episode =
+            Episode { fault, during: start..storm_ends.min(start + random.millis(length)) };
+        if start < storm_ends && !faults.iter().any(|other| episode.clashes_with(other)) {
+            faults.push(episode);
+        }
+    }
+}

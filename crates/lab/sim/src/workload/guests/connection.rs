@@ -1,0 +1,251 @@
+//! One connection, and what its two ends send and answer.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
+
+use meshgate_datapath::timeouts;
+use meshgate_model::{ObjectRef, Port, Version};
+use meshgate_sync::timing::Now;
+use rand::Rng;
+
+use super::{Guests, taps::Use};
+use crate::{
+    nodes::{Io, Message},
+    scenario::{Node, ms},
+    workload::{History, Packet, Protocol, Step},
+};
+
+pub const OUTSIDE_SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 9);
+const OUTSIDE_CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 7);
+/// How much sooner than its hosts a guest gives up on a silent connection.
+const IDLE_MARGIN_MS: u64 = 5_000;
+
+/// A VM, or else the outside.
+pub type Party = Option<ObjectRef>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    Client,
+    Server,
+}
+
+/// Whether an address is one that tenants can be granted.
+pub fn is_public(address: Ipv4Addr) -> bool {
+    address.octets()[0] == 198
+}
+
+/// Who took a call, and how it looked there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Callee {
+    pub party: Party,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+}
+
+#[derive(Clone, Debug)]
+pub struct Connection {
+    pub protocol: Protocol,
+    pub client: Party,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+    pub callee: Option<Callee>,
+    /// For the client and the server: no older version of its tenant had a part in the opening.
+    pub since: [Version; 2],
+    pub opened_at: Now,
+    pub is_accepted: bool,
+    pub is_established: bool,
+    pub is_closed: bool,
+    /// A later connection has its client's socket, so neither end answers any more.
+    pub is_replaced: bool,
+    /// A disk that may have held its state was lost. Its ends do not know that.
+    pub is_forgotten: bool,
+    /// When the latest packet that got through was sent.
+    pub passed_at: Now,
+    /// How many bytes its client has uploaded, and how many of them have reached its server.
+    pub uploaded: [u32; 2],
+}
+
+impl Connection {
+    pub fn is_private(&self) -> bool {
+        self.to.ip().is_private()
+    }
+
+    /// Whether gateways keep a record of all that it needs: a VM's datagrams to the outside.
+    pub fn is_on_record(&self) -> bool {
+        self.protocol != Protocol::Tcp && *self.to.ip() == OUTSIDE_SERVER
+    }
+
+    /// Whether its ends still count on it.
+    pub fn is_live(&self, now: Now) -> bool {
+        let idle_ms = match self.protocol {
+            Protocol::Tcp if self.is_established => timeouts::TCP_ESTABLISHED,
+            Protocol::Tcp => timeouts::TCP_TRANSITORY,
+            Protocol::Udp if self.is_accepted => timeouts::UDP_STREAM,
+            Protocol::Udp => timeouts::UDP_SHORT,
+            Protocol::Icmp => timeouts::ICMP,
+        };
+        !self.is_closed && now < self.passed_at + ms(idle_ms - IDLE_MARGIN_MS)
+    }
+}
+
+/// A packet, under its mark.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    pub connection: usize,
+    pub side: Side,
+    pub step: Step,
+    pub at: Now,
+    /// [`Connection::uploaded`], as its sender knew it.
+    pub uploaded: u32,
+    pub has_arrived: bool,
+}
+
+impl Guests {
+    pub fn open(
+        &mut self,
+        call: (Party, SocketAddrV4, Protocol),
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        io: &mut Io,
+    ) -> Option<usize> {
+        let address = call.0.map_or(Some(OUTSIDE_CLIENT), |vm| address_of(history.port(vm)?))?;
+        self.open_from(self.new_socket(address), call, history, held, io)
+    }
+
+    pub(super) fn open_from(
+        &mut self,
+        from: SocketAddrV4,
+        (client, to, protocol): (Party, SocketAddrV4, Protocol),
+        history: &History,
+        held: impl Fn(ObjectRef) -> Version,
+        io: &mut Io,
+    ) -> Option<usize> {
+        let index = self.connections.len();
+        self.connections.push(Connection {
+            protocol,
+            client,
+            from: Some(from).filter(|from| from.ip() != to.ip())?,
+            to,
+            callee: None,
+            since: [client.map_or(Version::ZERO, held), Version::ZERO],
+            opened_at: io.now,
+            is_accepted: false,
+            is_established: false,
+            is_closed: false,
+            is_replaced: false,
+            is_forgotten: false,
+            passed_at: io.now,
+            uploaded: [0; 2],
+        });
+        self.send(index, Side::Client, Step::Open, history, io);
+        Some(index)
+    }
+
+    /// A packet has reached the other end of its connection, whose host holds `version`.
+    pub fn receive(
+        &mut self,
+        (party, packet): (Party, Packet),
+        version: Version,
+        history: &History,
+        io: &mut Io,
+    ) {
+        let sent = &mut self.sent[packet.mark];
+        sent.has_arrived = true;
+        let (index, connection) = (sent.connection, &mut self.connections[sent.connection]);
+        connection.passed_at = connection.passed_at.max(sent.at);
+        connection.uploaded[1] = connection.uploaded[1].max(sent.uploaded);
+        let vm = party.and_then(|vm| self.vms.get(&vm));
+        connection.is_forgotten |= vm.is_some_and(|vm| vm.is_between(&self.rebooted_hosts, io.now));
+        let (side, step) = match (sent.side, sent.step) {
+            (Side::Client, _) if connection.callee.is_none() => {
+                connection.callee = Some(Callee { party, from: packet.from, to: packet.to });
+                connection.since[1] = version;
+                (Side::Server, Step::Accept)
+            }
+            (Side::Client, Step::Data) if !connection.is_accepted => (Side::Server, Step::Accept),
+            (Side::Client, Step::Data) if !connection.is_established => {
+                connection.is_established = true;
+                return self.upload(index, history, io);
+            }
+            (_, Step::Accept) => {
+                connection.is_accepted = true;
+                (Side::Client, Step::Data)
+            }
+            (_, Step::Close) => (Side::Server, Step::CloseBack),
+            (_, Step::CloseBack) => (Side::Client, Step::LastAck),
+            _ => return,
+        };
+        self.send(index, side, step, history, io);
+    }
+
+    /// Returns the packet's mark, unless its sender no longer runs.
+    pub fn send(
+        &mut self,
+        index: usize,
+        side: Side,
+        step: Step,
+        history: &History,
+        io: &mut Io,
+    ) -> Option<usize> {
+        let (connection, mark) = (&self.connections[index], self.sent.len());
+        if connection.is_replaced {
+            return None;
+        }
+        let (party, from, to) = match side {
+            Side::Client => (connection.client, connection.from, connection.to),
+            Side::Server => {
+                connection.callee.map(|callee| (callee.party, callee.to, callee.from))?
+            }
+        };
+        let packet = Packet { protocol: connection.protocol, from, to, mark };
+        let uploaded = connection.uploaded[side as usize];
+        let first = (index as u32).wrapping_mul(0x9e37_79b9);
+        let mut firsts = [first; 2];
+        firsts[side as usize] = first.wrapping_add(uploaded);
+        let bytes = packet.build(step, firsts);
+        let (agent, message) = match party {
+            None => {
+                (io.random.random_range(self.fleet.gateway_agents()), Message::FromOutside(bytes))
+            }
+            Some(vm) if connection.opened_at < self.vms.get(&vm)?.stopped_at => return None,
+            Some(vm) if self.vms.get(&vm)?.needs_lease => return None,
+            Some(vm) => {
+                let frame = [&link_header(vm, packet, history)?[..], &bytes].concat();
+                let host = self.host_of(vm, io.now)?;
+                if self.vms.get(&vm)?.taps.state(host) == Some(Use::Unannounced) {
+                    self.overtake_rarp(vm, io);
+                }
+                (host, Message::FromVm(vm, frame, self.vms.get_mut(&vm)?.taps.send(host, false)))
+            }
+        };
+        self.sent.push(Sent {
+            connection: index,
+            side,
+            step,
+            at: io.now,
+            uploaded,
+            has_arrived: false,
+        });
+        io.send(Node::Agent(agent), message);
+        Some(mark)
+    }
+}
+
+/// What ARP would have told the VM: a neighbour's MAC follows from its address.
+fn link_header(vm: ObjectRef, packet: Packet, history: &History) -> Option<Vec<u8>> {
+    let (own, [a, b, c, d]) = (history.port(vm)?, packet.to.ip().octets());
+    let to = if packet.from.ip().octets().starts_with(&[a, b, c]) {
+        [0xfa, 0x16, 0x3e, 0, c, d]
+    } else {
+        let mut ports = history.latest(vm.tenant)?.ports().map(|(_, port)| port);
+        ports.find(|port| port.network == own.network && port.router.is_some())?.mac.0
+    };
+    Some([&to[..], &own.mac.0, &[8, 0]].concat())
+}
+
+pub fn address_of(port: &Port) -> Option<Ipv4Addr> {
+    v4(port.fixed_ips.first()?.address)
+}
+
+pub fn v4(address: IpAddr) -> Option<Ipv4Addr> {
+    if let IpAddr::V4(address) = address { Some(address) } else { None }
+}

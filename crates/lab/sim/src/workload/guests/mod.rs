@@ -1,0 +1,316 @@
+//! VMs and the outside: where they are, and the connections between them.
+//!
+//! | file | what it has |
+//! |---|---|
+//! | this one | how VMs follow the store, migrate, and fare when their hosts lose state |
+//! | [`vm`], [`taps`] | one VM, and its devices |
+//! | [`connection`] | one connection, and what its ends send and answer |
+//! | [`traffic`] | who calls whom, and who speaks next |
+//! | [`complications`] | what guests do only in runs that have a [`Complication`] |
+
+mod complications;
+mod connection;
+mod taps;
+mod traffic;
+mod vm;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use meshgate_model::{Binding, ObjectRef, Port, TenantId, Version};
+use meshgate_sync::timing::Now;
+use rand::Rng;
+
+pub use self::{
+    complications::GuestAction,
+    connection::{Callee, Connection, Party, Sent, Side, is_public},
+};
+use self::{taps::Use, vm::Vm};
+use super::{History, MigrationStep, migration, packet::discover};
+use crate::{
+    nodes::{Io, Message},
+    scenario::{Complication, Fleet, Node, RandomExt},
+};
+
+pub struct Guests {
+    fleet: Fleet,
+    vms: BTreeMap<ObjectRef, Vm>,
+    rebooted_hosts: BTreeSet<usize>,
+    pub connections: Vec<Connection>,
+    pub sent: Vec<Sent>,
+    /// What guests will do later, each after its delay.
+    pub follow_ups: Vec<(Duration, ObjectRef, GuestAction)>,
+}
+
+impl Guests {
+    pub fn new(fleet: Fleet) -> Self {
+        let (vms, rebooted_hosts, connections, sent, follow_ups) = Default::default();
+        Self { fleet, vms, rebooted_hosts, connections, sent, follow_ups }
+    }
+
+    /// Starts, moves and stops a tenant's VMs, to match the store.
+    pub fn follow(&mut self, tenant: TenantId, history: &History, io: &mut Io) {
+        let Some(state) = history.latest(tenant) else { return };
+        for (_, vm) in
+            self.vms.iter_mut().filter(|(port, vm)| vm.is_running && history.port(**port).is_none())
+        {
+            (vm.is_running, vm.stopped_at) = (false, io.now);
+        }
+        for (id, port) in state.ports() {
+            self.destroy_if_unbound(ObjectRef { tenant, id }, port, history);
+            if self.vms.get(&ObjectRef { tenant, id }).is_some_and(|vm| vm.is_destroyed) {
+                continue;
+            }
+            let Some(recorded) = port.binding else { continue };
+            let known = self.vms.get(&ObjectRef { tenant, id }).filter(|vm| vm.is_running);
+            let migrated_to = known.and_then(|vm| vm.migrated_to);
+            let migrated_to = migrated_to.filter(|to| pending(port, state.version) == Some(*to));
+            let binding = migrated_to.unwrap_or(recorded);
+            let host = Fleet::agent_at(binding.host.tunnel);
+            let vm = self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm {
+                host,
+                generation: binding.generation,
+                ..Vm::default()
+            });
+            let has_ended = vm.migrated_to != migrated_to;
+            if std::mem::replace(&mut vm.generation, binding.generation) != binding.generation
+                || has_ended
+            {
+                vm.leave(state.version, io);
+            }
+            let has_arrived = !vm.hosts_ever.is_empty() && (vm.host != host || !vm.is_running);
+            if vm.hosts_ever.is_empty() {
+                vm.taps.make(host, Use::Booted);
+            }
+            (vm.host, vm.migrated_to, vm.is_running) = (host, migrated_to, true);
+            // Moves that share a change show only among the earlier bindings.
+            let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
+            for binding in earlier.chain([&binding]) {
+                let mut abandoned = port.detail.iter().flat_map(|detail| &detail.abandoned);
+                let is_abandoned = abandoned.any(|&it| it == binding.generation);
+                let hosts = if is_abandoned { &mut vm.hosts_prepared } else { &mut vm.hosts_ever };
+                hosts.insert(Fleet::agent_at(binding.host.tunnel));
+            }
+            vm.hosts_prepared.extend(port.prepared.map(|to| Fleet::agent_at(to.host.tunnel)));
+            if has_arrived && self.fleet.has(Complication::Reboots) && io.random.random_ratio(1, 5)
+            {
+                self.evacuate(ObjectRef { tenant, id }, io);
+            } else if has_arrived {
+                self.resume(ObjectRef { tenant, id }, history, io);
+            }
+        }
+    }
+
+    /// A rollback that loses a race with an activation deletes the active binding. Another request
+    /// in the same change may bind the port again, and then only its history shows the gap.
+    /// That history is written by the code under test, so a gap alone must not end the checks.
+    fn destroy_if_unbound(&mut self, id: ObjectRef, port: &Port, history: &History) {
+        if !history.binding_deletions.contains(&id) {
+            return;
+        }
+        let [.., before, now] = history.since(id.tenant, Version::ZERO) else { return };
+        let was = before.port(id.id).and_then(|port| port.binding);
+        let earlier = port.detail.iter().flat_map(|detail| &detail.previous);
+        let is_kept = was.is_none_or(|was| port.binding.iter().chain(earlier).any(|b| *b == was));
+        let is_restore = before.version.epoch() != now.version.epoch();
+        let is_gone = port.binding.is_none() || !is_kept && !is_restore;
+        let Some(vm) = self.vms.get_mut(&id).filter(|_| is_gone) else { return };
+        (vm.is_running, vm.is_destroyed) = (false, true);
+        self.close_all(id);
+    }
+
+    fn close_all(&mut self, id: ObjectRef) {
+        for connection in &mut self.connections {
+            let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+            connection.is_closed |= ends.contains(&Some(id));
+        }
+    }
+
+    /// Returns `None` if the VM's migration has not reached, or is past, this step.
+    pub fn migrate(
+        &mut self,
+        id: ObjectRef,
+        step: MigrationStep,
+        history: &History,
+        io: &mut Io,
+    ) -> Option<()> {
+        let (port, version) = (history.port(id)?, history.latest(id.tenant)?.version);
+        let (vm, to) = (self.vms.get_mut(&id).filter(|vm| vm.is_running)?, pending(port, version)?);
+        let host = Fleet::agent_at(to.host.tunnel);
+        match (step, vm.migrated_to) {
+            // A guest that has booted here has not just migrated.
+            (MigrationStep::Announce, _)
+                if vm.booted.is_some_and(|(_, it)| it == vm.generation) =>
+            {
+                return None;
+            }
+            (MigrationStep::Announce, _) if vm.owed_rarp.is_some() => return None,
+            (MigrationStep::Noise, None) | (MigrationStep::Announce, Some(_)) => {
+                let device = vm.migrated_to.and_then(|_| vm.taps.send(host, true));
+                let frame = migration::frame(step, port.mac);
+                io.send(Node::Agent(host), Message::FromVm(id, frame, device));
+            }
+            (MigrationStep::Resume, None) => {
+                vm.leave(version, io);
+                vm.paused_on = Some(vm.host);
+                (vm.host, vm.generation, vm.migrated_to) = (host, to.generation, Some(to));
+                vm.hosts_ever.insert(host);
+                self.resume(id, history, io);
+            }
+            (MigrationStep::FallBack, Some(_)) => {
+                vm.send_owed_rarp(io);
+                vm.lingers = Some((vm.paused_on?, io.now + io.random.millis(0..2_500)));
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// How many VMs run where the store has only prepared them.
+    pub fn unrecorded_moves(&self) -> usize {
+        self.vms.values().filter(|vm| vm.is_running && vm.migrated_to.is_some()).count()
+    }
+
+    /// Whether this host alone knows of a move that the store has not recorded, because the other
+    /// host of that move has rebooted.
+    pub fn alone_knows_of_move(&self, host: usize) -> bool {
+        let is_alone = |vm: &Vm| match vm.paused_on {
+            None => vm.host == host,
+            Some(old) if vm.host == host => self.rebooted_hosts.contains(&old),
+            Some(old) => old == host && self.rebooted_hosts.contains(&vm.host),
+        };
+        self.vms.values().any(|vm| vm.is_running && vm.migrated_to.is_some() && is_alone(vm))
+    }
+
+    /// A host without its rollback guard cannot know whether a move that was prepared to it took
+    /// place. And as it has rebooted, no guest that migrated away can fall back to it.
+    pub fn suspect_prepared_moves(&mut self, host: usize, history: &History) {
+        self.rebooted_hosts.insert(host);
+        for (id, vm) in &mut self.vms {
+            let port = history.port(*id);
+            let to = port.and_then(|port| port.prepared).map(|to| Fleet::agent_at(to.host.tunnel));
+            // Its host cannot confirm that if it has rebooted too, or may still wait for flows from
+            // there.
+            vm.is_move_in_doubt |= to.is_some_and(|to| self.rebooted_hosts.contains(&to))
+                && (to == Some(host) || vm.host == host)
+                && self.rebooted_hosts.contains(&vm.host);
+            if to == Some(host) || vm.host == host {
+                vm.rebooted_during = port.and_then(|port| port.prepared);
+            }
+            if vm.hosts_prepared.contains(&host) {
+                vm.hosts_ever.insert(host);
+            }
+            if vm.paused_on.take_if(|old| *old == host).is_some() {
+                vm.lingers.take_if(|(old, _)| *old == host);
+            }
+        }
+    }
+
+    pub fn vms(&self) -> Vec<ObjectRef> {
+        self.vms.iter().filter(|(_, vm)| vm.is_running).map(|(&port, _)| port).collect()
+    }
+
+    pub fn host_of(&self, vm: ObjectRef, now: Now) -> Option<usize> {
+        self.vms.get(&vm).filter(|vm| vm.is_running).map(|vm| vm.place(now))
+    }
+
+    pub fn has_run_on(&self, vm: Party, host: usize) -> bool {
+        vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| vm.hosts_ever.contains(&host))
+    }
+
+    /// The connections of every VM that has run on this host may be gone.
+    pub fn forget(&mut self, host: usize, history: &History) {
+        for (port, vm) in self.vms.iter_mut().filter(|(_, vm)| vm.hosts_ever.contains(&host)) {
+            vm.harmed_at = history.latest(port.tenant).map_or(Version::ZERO, |state| state.version);
+        }
+        for index in 0..self.connections.len() {
+            let Connection { client, callee, .. } = self.connections[index];
+            let server = callee.and_then(|callee| callee.party);
+            let is_harmed = self.has_run_on(client, host) || self.has_run_on(server, host);
+            self.connections[index].is_forgotten |= is_harmed;
+        }
+    }
+
+    /// The VMs on this host lose all their connections, and ask for their addresses again.
+    pub fn reboot(&mut self, host: usize, now: Now) {
+        let is_here = |vm: &Vm| vm.is_running && vm.host == host && vm.has_settled(now);
+        let here = self.vms.iter().filter(|(_, vm)| is_here(vm)).map(|(&id, _)| id);
+        Vec::from_iter(here).into_iter().for_each(|id| self.boot(id, now));
+    }
+
+    /// A VM boots on a new device.
+    fn boot(&mut self, id: ObjectRef, now: Now) {
+        let Some(vm) = self.vms.get_mut(&id) else { return };
+        (vm.stopped_at, vm.booted, vm.needs_lease) = (now, Some((now, vm.generation)), true);
+        vm.taps.make(vm.host, Use::Booted);
+        vm.owed_rarp = None;
+        self.close_all(id);
+    }
+
+    /// When a VM booted afresh, if it has not moved since.
+    pub fn booted_at(&self, vm: ObjectRef) -> Option<Now> {
+        let vm = self.vms.get(&vm)?;
+        vm.booted.filter(|&(_, generation)| generation == vm.generation).map(|(at, _)| at)
+    }
+
+    pub fn seek_leases(&self, history: &History, io: &mut Io) {
+        for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running && vm.needs_lease) {
+            let Some(port) = history.port(id) else { continue };
+            let host = vm.place(io.now);
+            let device = vm.taps.find(host, false);
+            io.send(Node::Agent(host), Message::FromVm(id, discover(port.mac), device));
+        }
+    }
+
+    /// Agents notice the devices of guests that have been silent.
+    pub fn show_devices(&self, io: &mut Io) {
+        for (&id, vm) in self.vms.iter().filter(|(_, vm)| vm.is_running) {
+            let host = vm.place(io.now);
+            io.send(Node::Agent(host), Message::FromVm(id, Vec::new(), vm.taps.find(host, false)));
+        }
+    }
+
+    /// The VMs on this host keep their connections, though they may look new: some were saved over
+    /// its reboot and announced before the agent was there, and some restart their DHCP clients.
+    pub fn disguise(&mut self, host: usize, history: &History, io: &mut Io) {
+        for id in self.vms() {
+            let Some(vm) = self.vms.get_mut(&id).filter(|vm| vm.host == host) else { continue };
+            vm.send_owed_rarp(io);
+            let was_saved = !vm.needs_lease && io.random.random();
+            vm.needs_lease |= io.random.random::<bool>();
+            if was_saved {
+                self.resume(id, history, io);
+            }
+        }
+    }
+
+    /// `known` is the binding in the answering host's config. If that is from before the VM's last
+    /// move or a restore, the host cannot tell later whether the VM booted before that move or after it.
+    pub fn take_lease(&mut self, vm: ObjectRef, known: Option<Binding>) {
+        self.vms.entry(vm).and_modify(|vm| {
+            let is_behind =
+                vm.migrated_to.is_none() && known.map(|it| it.generation) < Some(vm.generation);
+            vm.booted.take_if(|_| vm.needs_lease && is_behind);
+            vm.needs_lease = false;
+            vm.taps.send(vm.host, false);
+        });
+    }
+
+    /// Whether a connection's state may be gone. A host that opened it on config from before the
+    /// loss gives it up when it hears of a move that it had missed.
+    pub fn is_lost(&self, connection: &Connection) -> bool {
+        let ends = [connection.client, connection.callee.and_then(|callee| callee.party)];
+        let predates = |(vm, since): (Party, Version)| {
+            vm.and_then(|vm| self.vms.get(&vm))
+                .is_some_and(|vm| since < vm.harmed_at.min(vm.moved_at))
+        };
+        connection.is_forgotten || ends.into_iter().zip(connection.since).any(predates)
+    }
+}
+
+/// After a restore a VM runs where the store has it bound, until a new request moves it.
+fn pending(port: &Port, version: Version) -> Option<Binding> {
+    port.prepared.filter(|to| to.generation.epoch() == version.epoch())
+}

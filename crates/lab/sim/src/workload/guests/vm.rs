@@ -1,0 +1,101 @@
+//! One VM: where it runs, and what has happened to its hosts.
+
+use std::collections::BTreeSet;
+
+use meshgate_model::{Binding, Generation, Mac, ObjectRef, Version};
+use meshgate_sync::timing::Now;
+
+use super::taps::Taps;
+use crate::{
+    nodes::{Io, Message},
+    scenario::{Node, RandomExt, ms},
+    workload::{MigrationStep, migration},
+};
+
+#[derive(Debug, Default)]
+pub struct Vm {
+    pub host: usize,
+    pub generation: Generation,
+    /// The prepared binding that it runs under, which the store has yet to activate.
+    pub migrated_to: Option<Binding>,
+    /// The host that it left in that migration, while that still has its paused copy.
+    pub paused_on: Option<usize>,
+    /// It keeps running for a moment after the store has moved it, so its old host gets late
+    /// packets.
+    pub lingers: Option<(usize, Now)>,
+    pub hosts_ever: BTreeSet<usize>,
+    /// The hosts that a move was ever prepared to, whether or not it went there.
+    pub hosts_prepared: BTreeSet<usize>,
+    /// When it last stopped. A restore may bring its port back, but not its connections.
+    pub stopped_at: Now,
+    pub is_running: bool,
+    /// Its port was unbound, which says that the VM is gone. It never runs again.
+    pub is_destroyed: bool,
+    /// The version that last moved it.
+    pub moved_at: Version,
+    /// Its tenant's version when one of its hosts last lost a disk.
+    pub harmed_at: Version,
+    /// A host lost its rollback guard while a move to it was prepared, and the VM's own host may be
+    /// unable to show that the VM never left. Its flows are then dropped at the next move.
+    pub is_move_in_doubt: bool,
+    /// The prepared binding during which one of the move's two hosts last rebooted.
+    pub rebooted_during: Option<Binding>,
+    /// When it last booted afresh with its host, and under which generation.
+    pub booted: Option<(Now, Generation)>,
+    /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an
+    /// answer.
+    pub needs_lease: bool,
+    pub taps: Taps,
+    /// It has been resumed, and its hypervisor has yet to announce it.
+    pub owed_rarp: Option<Rarp>,
+}
+
+/// A hypervisor's announcement of a guest.
+#[derive(Clone, Copy, Debug)]
+pub struct Rarp {
+    pub port: ObjectRef,
+    pub mac: Mac,
+    pub host: usize,
+}
+
+impl Vm {
+    pub fn leave(&mut self, version: Version, io: &mut Io) {
+        self.send_owed_rarp(io);
+        let longest = io.random.among([1, 30]);
+        self.moved_at = version;
+        if std::mem::take(&mut self.is_move_in_doubt) {
+            self.moved_at = Version(version.0 + 1);
+            self.harmed_at = self.moved_at;
+        }
+        self.lingers = Some((self.place(io.now), io.now + io.random.millis(0..longest)));
+    }
+
+    /// Whether it has fallen back in a migration between two of these hosts. If both have rebooted,
+    /// neither can know whether the new one had taken over, so the old one's flows cannot be
+    /// trusted. Reboots that both came before the move was prepared excuse nothing.
+    pub fn is_between(&self, hosts: &BTreeSet<usize>, now: Now) -> bool {
+        let old = self.place(now);
+        self.migrated_to.is_some_and(|to| self.rebooted_during == Some(to))
+            && old != self.host
+            && hosts.contains(&old)
+            && hosts.contains(&self.host)
+    }
+
+    /// A guest that has only just come may still have frames on their way from its old host.
+    pub fn has_settled(&self, now: Now) -> bool {
+        self.lingers.is_none_or(|(_, until)| until + ms(1_000) < now)
+    }
+
+    pub fn send_owed_rarp(&mut self, io: &mut Io) -> Option<()> {
+        self.owed_rarp.take().map(|rarp| self.announce(rarp, io))
+    }
+
+    pub fn announce(&mut self, Rarp { port, mac, host }: Rarp, io: &mut Io) {
+        let frame = migration::frame(MigrationStep::Announce, mac);
+        io.send(Node::Agent(host), Message::FromVm(port, frame, self.taps.send(host, true)));
+    }
+
+    pub fn place(&self, now: Now) -> usize {
+        self.lingers.filter(|&(_, until)| now < until).map_or(self.host, |(host, _)| host)
+    }
+}
