@@ -18,6 +18,8 @@ struct Copy {
     before: Vec<(TenantId, Version)>,
     /// The highest that it has held, through any loss but its rollback guard's.
     highest: BTreeMap<TenantId, Version>,
+    /// The tenants that it held when it lost its guard, and has been sent nothing of since.
+    unsynced: BTreeSet<TenantId>,
     is_replaying: bool,
 }
 
@@ -55,7 +57,9 @@ impl Order {
     }
 
     pub fn lose_guard(&mut self, agent: usize) {
-        self.agents[agent] = Copy::default();
+        let Copy { tenants, mut unsynced, .. } = std::mem::take(&mut self.agents[agent]);
+        unsynced.extend(tenants.into_keys());
+        self.agents[agent].unsynced = unsynced;
     }
 
     pub fn ready(&mut self, agent: usize, is_disk_intact: bool, history: &History) -> Verdict {
@@ -74,9 +78,17 @@ impl Order {
             old == new
                 || old.0 == new.0 && old.1 < new.1 && self.received.contains(&(agent, new.0, new.1))
         };
+        // For the same reason it may have a whole tenant that the power loss took.
+        let returns = |&(tenant, version): &(TenantId, Version)| {
+            self.agents[agent].unsynced.contains(&tenant)
+                && before.iter().all(|old| old.0 != tenant)
+                && self.received.contains(&(agent, tenant, version))
+        };
         let is_current = after.is_empty()
             || before.iter().all(|old| lingers(old) || after.iter().any(|new| keeps(old, new)))
-                && after.iter().all(|new| lingers(new) || before.iter().any(|old| keeps(old, new)));
+                && after.iter().all(|new| {
+                    lingers(new) || returns(new) || before.iter().any(|old| keeps(old, new))
+                });
         let is_sound = *before == after || !is_disk_intact && is_current;
         require!(is_sound, "restart", "agent {agent} held {before:?} and came back with {after:?}");
         Ok(())
@@ -89,6 +101,9 @@ impl Order {
         let held =
             copy.highest.get(&tenant).filter(|_| !copy.is_replaying).map_or(held, |&v| v.max(held));
         require!(held <= version, "order", "agent {agent} took {tenant} from {held} to {version}");
+        if !copy.is_replaying {
+            copy.unsynced.remove(&tenant);
+        }
         match kind {
             UpdateKind::Leave => return Ok(()),
             UpdateKind::Snapshot => {
