@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test lint explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
@@ -35,13 +35,24 @@ bin/guest/initrd: $(wildcard tests/qemu/*)
 demo: build ## Show a small cluster at work, without root
 	@bin/meshgate demo
 
-lint: ## Check formatting and lints
+lint: lint-fmt lint-clippy ## Check formatting and lints
+
+lint-fmt:
 	$(CARGO) fmt --all --check
+
+lint-clippy:
 	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets -- -D warnings
 	@# Again for the agent without its `lab` feature.
 	$(CARGO) clippy --profile $(PROFILE) --workspace --all-targets --no-default-features -- -D warnings
 
-test: lint bin/etcd ## Run the lints and all tests
+test: ## Run the lints and all tests, and count those that this machine cannot run
+	@tests/tally $(MAKE) --no-print-directory test-steps
+
+test-steps: bin/etcd
+	@for tool in fmt clippy; do \
+		if $(CARGO) $$tool --version >/dev/null 2>&1; then $(MAKE) --no-print-directory lint-$$tool || exit; \
+		else echo "SKIPPED cargo-$$tool: it needs Rust's component for \`cargo $$tool\`"; fi; \
+	done
 	@# Without its guest, a test that needs one says that it was skipped.
 	-@! command -v qemu-system-x86_64 >/dev/null || $(MAKE) --no-print-directory guest
 	$(CARGO) build --profile $(PROFILE) --workspace --all-targets

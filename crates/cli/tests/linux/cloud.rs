@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Write},
     net::Ipv4Addr,
     os::unix::net::UnixStream,
     path::Path,
@@ -14,6 +14,7 @@ use std::{
 use meshgate_client::{Client, Request, Transport};
 use meshgate_pki::client_config_trusting;
 use meshgate_sys::die_with_parent;
+use meshgate_testkit::{has_programs, skip};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -24,6 +25,9 @@ use crate::{PATIENCE, eventually, namespace::Namespace};
 /// The internet's one server, and the router before it.
 pub const SERVER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
 pub const BORDER: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+
+/// What any test may run. `ss` and `tc` come with `ip`.
+const PROGRAMS: [&str; 4] = ["ip", "nft", "ping", "udhcpc"];
 
 pub struct Cloud {
     launcher: Child,
@@ -42,12 +46,18 @@ impl Cloud {
         Self::start_with(&[])
     }
 
+    /// For a test that runs programs beyond the usual ones.
+    pub fn start_if_installed(programs: &[&str]) -> Option<Self> {
+        has_programs(programs).then(Self::start)?
+    }
+
     /// With further flags for `meshgate up`.
     pub fn start_with(flags: &[&str]) -> Option<Self> {
+        if !has_programs(&PROGRAMS) {
+            return None;
+        }
         let Some(fleet) = File::open("/dev/net/tun").ok().and_then(|_| Namespace::try_new()) else {
-            // Not `eprintln`, which the harness hides for a test that passes.
-            let test = thread::current().name().unwrap_or_default().to_owned();
-            writeln!(io::stderr(), "SKIPPED {test}: it needs root, `ip` and /dev/net/tun").unwrap();
+            skip("root, network namespaces and /dev/net/tun");
             return None;
         };
         fleet.enter();

@@ -1,4 +1,4 @@
-//! Real Linux guests on a running cluster. These need root, and say so when they are skipped.
+//! Real Linux guests on a running cluster. These need root and a few programs, and say so when they are skipped.
 //!
 //! Each test starts its own cluster inside a network namespace, so nothing touches the machine's.
 //!

@@ -23,8 +23,7 @@ impl Namespace {
         let name = format!("meshgate-{}-{}", process::id(), COUNT.fetch_add(1, Ordering::Relaxed));
         let made = Command::new("ip").args(["netns", "add", &name]).output().ok()?;
         let namespace = made.status.success().then(|| Self { name })?;
-        namespace.run("ip link set lo up");
-        Some(namespace)
+        namespace.try_run("ip link set lo up").ok().map(|_| namespace)
     }
 
     pub fn new() -> Self {

@@ -247,7 +247,9 @@ fn an_answered_udp_flow_survives_170_s_of_silence() {
 
 #[test]
 fn stun_finds_an_endpoint_independent_mapping_and_two_guests_punch_through() {
-    let Some(cloud) = Cloud::start() else { return };
+    let Some(cloud) = Cloud::start_if_installed(&["turnserver", "turnutils_natdiscovery"]) else {
+        return;
+    };
     let [first, second] = [("a", "host-0"), ("b", "host-1")]
         .map(|(tenant, host)| Tenant::new(&cloud, tenant).boot(&cloud, "10.1.0.10", host));
     cloud.internet.run("ip address add 203.0.113.3/24 dev eth0");

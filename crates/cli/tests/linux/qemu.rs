@@ -6,7 +6,7 @@
 
 use std::{
     fs,
-    io::{self, BufRead, BufReader, Write},
+    io::{BufRead, BufReader, Write},
     net::Ipv4Addr,
     os::unix::{fs::symlink, net::UnixStream},
     path::Path,
@@ -16,6 +16,7 @@ use std::{
 };
 
 use meshgate_sys::die_with_parent;
+use meshgate_testkit::{has_programs, skip};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -30,13 +31,12 @@ const MEMORY: &str = "131080k";
 
 /// Whether QEMU and the guest's image are there. If not, it says that the test is skipped.
 pub fn is_installed() -> bool {
-    let has_program = Command::new(PROGRAM).arg("--version").output().is_ok();
-    let is_installed = has_program && Path::new(IMAGE).join("initrd").exists();
-    if !is_installed {
-        let test = thread::current().name().unwrap_or_default().to_owned();
-        writeln!(io::stderr(), "SKIPPED {test}: it needs {PROGRAM} and `make guest`").unwrap();
+    let has_image = Path::new(IMAGE).join("initrd").exists();
+    let has_program = has_programs(&[PROGRAM]);
+    if has_program && !has_image {
+        skip("the guest that `make guest` builds");
     }
-    is_installed
+    has_program && has_image
 }
 
 /// A host that runs real VMs. Its TAPs are in a namespace that only its own agent looks in, so two

@@ -84,7 +84,7 @@ fn echo_in_fragments(caller: &Namespace, address: Ipv4Addr, callee: &Namespace) 
 
 #[test]
 fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
-    let Some(cloud) = Cloud::start() else { return };
+    let Some(cloud) = Cloud::start_if_installed(&["traceroute"]) else { return };
     let tenant = Tenant::new(&cloud, "a");
     let guest = tenant.boot(&cloud, "10.1.0.10", "host-0");
     guest.ping(SERVER, "");
@@ -110,7 +110,7 @@ fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
 
 #[test]
 fn tshark_decodes_the_tunnel_as_geneve() {
-    let Some(cloud) = Cloud::start() else { return };
+    let Some(cloud) = Cloud::start_if_installed(&["tshark"]) else { return };
     let tenant = Tenant::new(&cloud, "a");
     let caller = tenant.boot(&cloud, "10.1.0.10", "host-0");
     let callee = tenant.boot(&cloud, "10.1.0.11", "host-1");
@@ -123,7 +123,7 @@ fn tshark_decodes_the_tunnel_as_geneve() {
         .args("-e ip.dst -e _ws.malformed".split(' '))
         .stdout(Stdio::piped())
         .stderr(Stdio::null());
-    let mut tshark = die_with_parent(&mut tshark).spawn().expect("tshark is not installed");
+    let mut tshark = die_with_parent(&mut tshark).spawn().unwrap();
     eventually("tshark has seen a packet", || {
         caller.ping(callee.address(), "");
         tshark.try_wait().unwrap().is_some()

@@ -7,6 +7,7 @@
 //! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`] |
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
+//! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
 //!
 //! The benchmark's oracle and the checks in `tests/` must not use this crate. They are kept
 //! independent, so that one mistake cannot blind every check.
@@ -18,9 +19,11 @@ mod config;
 mod files;
 mod outputs;
 mod packet;
+mod skips;
 
 pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
 pub use files::{GatewayFiles, HostFiles};
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, ethernet_frame};
+pub use skips::{has_programs, skip};

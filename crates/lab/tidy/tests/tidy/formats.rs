@@ -67,13 +67,14 @@ fn a_field_that_moves_is_noticed() {
 
 #[test]
 fn protoc_reads_a_record_by_the_published_schema() {
+    if !meshgate_testkit::has_programs(&["protoc"]) {
+        return;
+    }
     let (tunnel, role) = (([65, 66, 67, 68], 0x4546).into(), HostRole::Gateway);
     let host = Object::Host(Host { name: "gw".into(), tunnel, role, unknown: Unknown::NONE });
     let mut protoc = Command::new("protoc");
     protoc.args(["--decode=meshgate.ModelRecord", FILE]).current_dir(root());
-    let Ok(mut protoc) = protoc.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn() else {
-        return eprintln!("SKIPPED: install protobuf-compiler");
-    };
+    let mut protoc = protoc.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     protoc.stdin.take().unwrap().write_all(&Resource::from(host).to_record().encode()).unwrap();
     let text = String::from_utf8(protoc.wait_with_output().unwrap().stdout).unwrap();
     assert_eq!(
