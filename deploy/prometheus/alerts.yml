@@ -111,6 +111,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ports on {{ $labels.instance }} have no device, and carry nothing. `meshgate status` lists them."
+      - alert: MeshgateConfigDiskFailed
+        expr: max_over_time(meshgate_agent_config_disk_failed[1m]) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The config disk of {{ $labels.instance }} is full or read-only. It forwards, but a reboot would need a relay. On a gateway, public addresses are not reused meanwhile."
+      - alert: MeshgateConfigDiskStalled
+        expr: meshgate_agent_config_disk_stalled == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The config disk of {{ $labels.instance }} does not finish writes. The agent forwards. Do not restart it until the disk answers."
+      - alert: MeshgateStateUnsaved
+        expr: meshgate_agent_state_unsaved == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no room under /run. Make some before its agent restarts, or connections will be lost."
       - alert: MeshgateFlowTableFilling
         expr: meshgate_agent_flows / meshgate_agent_flow_capacity > 0.8
         for: 5m

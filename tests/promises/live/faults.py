@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 from record import Calm, Fault, NoMajority
 
@@ -103,6 +104,8 @@ class Nemesis:
     def _replace_disk(self, node, disk):
         data = node.description["data_dir"]
         shutil.rmtree(data)
+        # Else an agent would restart from this log, and never read the disk.
+        Path(node.description["witness_dir"], "config.log").unlink(missing_ok=True)
         if disk == "old":
             sh(f"cp -a {SCRATCH / node.name} {data}")
         if disk == "blank":

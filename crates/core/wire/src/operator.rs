@@ -6,6 +6,8 @@ use meshgate_model::{HostId, HostRole, Revision};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::stream::Warnings;
+
 /// `GET /status`. It is answered during an outage too, from what this server last knew.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -115,6 +117,9 @@ pub struct Agent {
     /// In a status, why a connected gateway says that it is unhealthy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trouble: Option<String>,
+    /// What a connected agent says an operator should mend.
+    #[serde(default)]
+    pub warnings: Warnings,
 }
 
 /// `GET /hosts`.

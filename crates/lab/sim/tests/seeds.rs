@@ -24,6 +24,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "NAT range granted again",
         "packet passed on by an old host",
         "fault: agent killed, disk lost",
+        "fault: config disk full, read-only or stalled",
         "fault: restore",
         "write: unknown",
         "write: answer replayed",

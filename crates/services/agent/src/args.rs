@@ -1,7 +1,6 @@
 //! The command line.
 
 use std::{
-    io,
     net::{Ipv4Addr, SocketAddr},
     num::NonZeroU16,
     path::PathBuf,
@@ -14,7 +13,7 @@ use meshgate_datapath::FlowMemory;
 use meshgate_model::HostRole;
 use tracing::level_filters::LevelFilter;
 
-use crate::control::ControlOptions;
+use crate::{config_disk::ConfigDisk, control::ControlOptions};
 
 /// Without the `lab` feature, its flags are hidden and refused.
 const HAS_LAB: bool = cfg!(feature = "lab");
@@ -40,19 +39,19 @@ pub struct Args {
     #[arg(long, value_parser = role_parser())]
     pub role: HostRole,
 
-    /// Where to keep config and connections across restarts
+    /// Where to keep connections across restarts, and a copy of the config
     #[arg(long)]
     pub dir: PathBuf,
 
-    /// Keep the config here instead, on a disk, so that it outlives a reboot that empties --dir
+    /// Keep that copy here instead, on a disk, so that it outlives a reboot that empties --dir
     #[arg(long, value_name = "DIR")]
     pub config_dir: Option<PathBuf>,
 
-    /// Never sync the config to disk; for hundreds of emulated hosts that share one
+    /// Copy the config every 5 s, and never sync it; for hundreds of emulated hosts that share one
     #[arg(long, help_heading = "Host")]
     pub no_config_sync: bool,
 
-    /// A folder outside --dir that is never restored from a copy, such as one under /run
+    /// A folder in memory, outside --dir, that is never restored from a copy, such as one under /run
     #[arg(long, alias = "witness-dir", value_name = "DIR")]
     pub runtime_dir: PathBuf,
 
@@ -237,23 +236,13 @@ impl Args {
         given.into_iter().find_map(|(flag, is_given)| is_given.then_some(flag))
     }
 
-    pub(crate) fn start_logging(&self) {
-        let logs = tracing_subscriber::fmt().with_max_level(self.log_level).with_ansi(false);
-        let logs = logs.with_target(false).with_writer(io::stderr);
-        // It fails only if a program that embeds the agent has set up its own logging.
-        let _ = match self.log_format {
-            LogFormat::Text => logs.try_init(),
-            LogFormat::Json => logs.json().flatten_event(true).try_init(),
-        };
-    }
-
     /// Whether it serves TAP or TUN devices, and not only the sockets of an emulation.
     pub(crate) fn has_real_devices(&self) -> bool {
         self.taps.is_some() || self.outside_tun.is_some()
     }
 
-    pub(crate) fn config_dir(&self) -> &std::path::Path {
-        self.config_dir.as_ref().unwrap_or(&self.dir)
+    pub(crate) fn config_disk(&self) -> ConfigDisk {
+        ConfigDisk { dir: self.config_dir.as_ref().unwrap_or(&self.dir).clone() }
     }
 
     pub(crate) fn control(&self) -> ControlOptions {
@@ -261,10 +250,9 @@ impl Args {
             name: self.name.clone(),
             relays: self.relays.clone(),
             credentials: self.credentials.clone(),
-            dir: self.config_dir().to_owned(),
+            disk: self.config_disk(),
             role: self.role,
-            // A gateway's word that it has a release must outlast a power loss.
-            sync: self.role == HostRole::Gateway || !self.no_config_sync,
+            sync: !self.no_config_sync,
             runtime_dir: self.runtime_dir.clone(),
             apply_log: self.apply_log.clone(),
         }

@@ -8,6 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use meshgate_sys::table::{has_spilled_tables, unspill_tables};
 use meshgate_wire::stream::{Devices, FromAgent};
 use mio::Registry;
 
@@ -15,30 +16,42 @@ use crate::{
     Args,
     admin::Admin,
     control::RelayClient,
+    folders::Folders,
     net::Source,
     packet_loop::ControlSide,
     role::Role,
     worker::{Worker, Workers},
 };
 
+/// How often to look for room for a table that its file system could not hold.
+const UNSPILL_PAUSE: Duration = Duration::from_secs(1);
+
 pub struct ControlLoop {
     relay: RelayClient,
     relay_is_ready: bool,
     admin: Admin,
+    unspill_at: Instant,
 }
 
 impl ControlLoop {
     /// Binds the admin sockets, and then replays the config log into `workers`.
     pub fn open(
         args: &Args,
+        folders: &mut Folders,
         registry: &Registry,
         workers: &mut impl Workers,
     ) -> anyhow::Result<Self> {
         let admin = Admin::open(args, registry)?;
-        let mut relay =
-            RelayClient::open(&args.control(), registry, Source::Relay.into(), workers)?;
+        let read_saved = || folders.take_saved_log();
+        let mut relay = RelayClient::open(
+            &args.control(),
+            read_saved,
+            registry,
+            Source::Relay.into(),
+            workers,
+        )?;
         relay.set_cut(args.start_cut);
-        Ok(Self { relay, relay_is_ready: false, admin })
+        Ok(Self { relay, relay_is_ready: false, admin, unspill_at: Instant::now() })
     }
 
     /// Checks, logs, applies and confirms what the relay has sent, and looks for another if it is due.
@@ -62,6 +75,10 @@ impl ControlLoop {
     /// Does one bounded step for one operator, so that config never waits behind many.
     pub fn serve_admin(&mut self, workers: &mut impl Workers) {
         self.admin.step(&mut self.relay, workers);
+        if has_spilled_tables() && self.unspill_at <= Instant::now() {
+            self.unspill_at = Instant::now() + UNSPILL_PAUSE;
+            workers.inspect(|_, _| unspill_tables());
+        }
     }
 }
 

@@ -6,9 +6,8 @@
 //! A guard is valid for one boot of the machine.
 
 use std::{
-    fs::{self, DirBuilder, File, OpenOptions},
-    io,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    fs::{self, DirBuilder, File},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -18,8 +17,10 @@ use meshgate_datapath::{
     FlowMemory, PersistentMemory,
     gateway::{FENCE_BYTES, RECORD_BYTES},
 };
-use meshgate_sys::{MappedBytes, MappedWords};
+use meshgate_sys::table::{StaleFile, map_bytes, map_words};
 use meshgate_wire::tunnel::Peers;
+
+use crate::config_disk::{ConfigDisk, open_private, overwrite};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
@@ -38,27 +39,50 @@ pub enum LastStart {
 pub struct Folders {
     pub last_start: LastStart,
     data: PathBuf,
+    disk: ConfigDisk,
     guard: PathBuf,
     downtime: Duration,
+    /// Set if it was read together with the note of the last boot, until it is taken.
+    saved_log: Option<Vec<u8>>,
     _locks: [File; 2],
 }
 
 impl Folders {
     /// Makes the folders if they are missing, and keeps other agents out of them.
-    pub fn claim(data: &Path, config: &Path, guard: &Path) -> anyhow::Result<Self> {
+    pub fn claim(data: &Path, disk: ConfigDisk, guard: &Path) -> anyhow::Result<Self> {
         let (data, guard) = (make(data, "--dir")?, make(guard, "--runtime-dir")?);
         ensure!(
             !guard.starts_with(&data),
             "--runtime-dir is inside --dir, so it cannot expose an old copy; put it under /run"
         );
         let _locks = [lock(&data, "--dir")?, lock(&guard, "--runtime-dir")?];
-        let config = make(config, "--config-dir")?;
-        let last_start = fs::metadata(config.join("last.boot")).and_then(|note| note.modified());
-        let boot = note_boot(&config, &guard)?;
-        let has_rebooted = boot == LastStart::EarlierBoot;
-        let since_last_start = last_start.ok().and_then(|at| at.elapsed().ok());
-        let downtime = downtime(has_rebooted, since_last_start, crate::clock::now());
-        Ok(Self { last_start: boot, data, guard, downtime, _locks })
+        let (last_start, downtime, saved_log) = (LastStart::ThisBoot, Duration::ZERO, None);
+        let mut folders = Self { last_start, data, disk, guard, downtime, saved_log, _locks };
+        folders.note_boot()?;
+        Ok(folders)
+    }
+
+    /// Finds out when an agent last started, and notes this boot's id for the next. After a mere
+    /// restart the runtime folder has the answer, and the config disk is not asked.
+    fn note_boot(&mut self) -> anyhow::Result<()> {
+        let (boot, note) = (boot_id()?, self.runtime_file("last.boot"));
+        let noted = fs::read(&note).unwrap_or_default();
+        if noted == boot {
+            return Ok(());
+        }
+        let saved = self.disk.read_in_time();
+        let written = [overwrite(&note, &boot).is_ok(), self.disk.note_boot_in_time(boot.clone())];
+        self.last_start = last_start(&boot, [(&noted, written[0]), (&saved.boot, written[1])]);
+        let since_last_start = saved.noted_at.and_then(|at| at.elapsed().ok());
+        let has_rebooted = self.last_start == LastStart::EarlierBoot;
+        self.downtime = downtime(has_rebooted, since_last_start, crate::clock::now());
+        self.saved_log = Some(saved.log);
+        Ok(())
+    }
+
+    /// The config disk's copy of the config log.
+    pub fn take_saved_log(&mut self) -> Vec<u8> {
+        self.saved_log.take().unwrap_or_else(|| self.disk.read_in_time().log)
     }
 
     /// For how long no agent can have used these folders. Zero if that is not known.
@@ -75,36 +99,31 @@ impl Folders {
     pub fn flow_memory(&self, table_bytes: u64) -> anyhow::Result<FlowMemory> {
         let guard = self.runtime_file("flows.guard");
         self.forget_after_reboot(&guard)?;
-        let words = |path: &Path, bytes| {
-            map(path, bytes, |file| MappedWords::new(&file)).map(|words| &**forever(words))
-        };
         Ok(FlowMemory {
-            table: PersistentMemory::Mapped(words(&self.data.join("flows.table"), table_bytes)?),
-            guard: PersistentMemory::Mapped(words(&guard, FlowMemory::GUARD_BYTES as u64)?),
+            table: map(&self.data.join("flows.table"), table_bytes as usize, StaleFile::Kept)?,
+            guard: map(&guard, FlowMemory::GUARD_BYTES, StaleFile::Deleted)?,
         })
     }
 
     /// Where a gateway notes which hosts have been replaced.
     pub fn fences(&self) -> anyhow::Result<PersistentMemory> {
-        let path = self.runtime_file("fences.table");
-        let words = map(&path, FENCE_BYTES as u64, |file| MappedWords::new(&file))?;
-        Ok(PersistentMemory::Mapped(forever(words)))
+        map(&self.runtime_file("fences.table"), FENCE_BYTES, StaleFile::Deleted)
     }
 
     /// Where a gateway keeps its record of translated flows across a restart.
     pub fn nat_record(&self) -> anyhow::Result<PersistentMemory> {
         let path = self.runtime_file("nat_record.table");
         self.forget_after_reboot(&path)?;
-        let words = map(&path, RECORD_BYTES as u64, |file| MappedWords::new(&file))?;
-        Ok(PersistentMemory::Mapped(forever(words)))
+        map(&path, RECORD_BYTES, StaleFile::Deleted)
     }
 
     /// The tunnel's sequence number and replay window for each other agent.
     pub fn peers(&self) -> anyhow::Result<Peers> {
-        let bytes = (PEER_SLOTS * Peers::SLOT_BYTES) as u64;
-        let memory = map(&self.runtime_file("peers.table"), bytes, MappedBytes::new)?;
+        let (path, bytes) = (self.runtime_file("peers.table"), PEER_SLOTS * Peers::SLOT_BYTES);
+        let memory =
+            map_bytes(&path, bytes, StaleFile::Deleted).with_context(|| cannot_write(&path))?;
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(Peers::mapped(forever(memory), clock.as_nanos() as u64))
+        Ok(Peers::mapped(memory, clock.as_nanos() as u64))
     }
 
     /// Empties a guard from an earlier boot. If the runtime folder is on a disk, the guard survives a
@@ -113,10 +132,9 @@ impl Folders {
         let boot = boot_id()?;
         let noted = guard.with_extension("boot");
         if fs::read(&noted).ok().as_ref() != Some(&boot) {
-            let forgotten = open(guard).and_then(|file| file.set_len(0));
-            forgotten
-                .and_then(|()| fs::write(&noted, boot))
-                .with_context(|| cannot_write(guard))?;
+            open_private(guard, true).with_context(|| cannot_write(guard))?;
+            // Without the note, the next start only forgets the guard again.
+            let _ = overwrite(&noted, &boot);
         }
         Ok(())
     }
@@ -133,27 +151,23 @@ pub fn boot_id() -> anyhow::Result<Vec<u8>> {
     fs::read(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}; mount /proc"))
 }
 
-/// Writes this boot's id in both folders. Returns what they showed before.
-fn note_boot(config: &Path, guard: &Path) -> anyhow::Result<LastStart> {
-    let (boot, notes) = (boot_id()?, [config, guard].map(|folder| folder.join("last.boot")));
-    let noted = || notes.iter().filter_map(|note| fs::read(note).ok());
-    let last_start = if noted().any(|id| id == boot) {
+/// Judges by what each note said, and by whether it could be written now. One that cannot be
+/// written may also have missed an earlier start in this boot, so it proves no reboot.
+fn last_start(boot: &[u8], notes: [(&[u8], bool); 2]) -> LastStart {
+    if notes.iter().any(|(id, _)| *id == boot) {
         LastStart::ThisBoot
-    } else if noted().any(|id| id.len() == boot.len()) {
+    } else if notes.iter().any(|(id, is_writable)| id.len() == boot.len() && *is_writable) {
         LastStart::EarlierBoot
     } else {
         LastStart::Unknown
-    };
-    for note in &notes {
-        fs::write(note, &boot).with_context(|| cannot_write(note))?;
     }
-    Ok(last_start)
 }
 
 fn make(folder: &Path, flag: &str) -> anyhow::Result<PathBuf> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
-    made.and_then(|()| folder.canonicalize())
-        .with_context(|| format!("cannot make {}; choose another {flag}", folder.display()))
+    let make = || DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    // It looks first, because on a stalled disk even a `mkdir` that has nothing to do waits.
+    let found = folder.canonicalize().or_else(|_| make().and_then(|()| folder.canonicalize()));
+    found.with_context(|| format!("cannot make {}; choose another {flag}", folder.display()))
 }
 
 fn lock(folder: &Path, flag: &str) -> anyhow::Result<File> {
@@ -164,29 +178,25 @@ fn lock(folder: &Path, flag: &str) -> anyhow::Result<File> {
     Ok(file)
 }
 
-/// Maps a sparse file of exactly this size.
-fn map<M>(path: &Path, bytes: u64, new: impl FnOnce(File) -> io::Result<M>) -> anyhow::Result<M> {
-    let sized = open(path).and_then(|file| file.set_len(bytes).map(|()| file));
-    sized.and_then(new).with_context(|| cannot_write(path))
-}
-
-/// Leaks a mapping. The tables last as long as the process anyway, and the packet path reads a plain
-/// `'static` slice faster than one behind a trait object.
-fn forever<M>(mapping: M) -> &'static mut M {
-    Box::leak(Box::new(mapping))
-}
-
-fn open(path: &Path) -> io::Result<File> {
-    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+fn map(path: &Path, bytes: usize, stale: StaleFile) -> anyhow::Result<PersistentMemory> {
+    map_words(path, bytes, stale).map(PersistentMemory::Mapped).with_context(|| cannot_write(path))
 }
 
 fn cannot_write(path: &Path) -> String {
-    format!("cannot write to {}; check its owner and the free space", path.display())
+    format!("cannot write to {}; check its owner", path.display())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_note_that_cannot_be_written_proves_no_reboot() {
+        let on_disk = |note, is_writable| last_start(b"new", [(b"", true), (note, is_writable)]);
+        assert_eq!(on_disk(b"old", true), LastStart::EarlierBoot);
+        assert_eq!(on_disk(b"old", false), LastStart::Unknown);
+        assert_eq!(on_disk(b"new", false), LastStart::ThisBoot);
+    }
 
     #[test]
     fn the_uptime_is_downtime_only_if_the_last_agent_started_before_it() {

@@ -10,12 +10,14 @@
 mod admin;
 mod args;
 mod clock;
+mod config_disk;
 mod control;
 mod control_loop;
 mod control_thread;
 mod folders;
 #[cfg_attr(not(feature = "lab"), path = "lab/absent.rs")]
 mod lab;
+mod logging;
 mod net;
 mod packet_loop;
 mod role;
@@ -40,28 +42,37 @@ use crate::{
 /// Runs an agent. It returns only if it cannot start or cannot go on.
 pub fn run(args: Args) -> anyhow::Result<Infallible> {
     args.check()?;
-    args.start_logging();
-    let folders = Folders::claim(&args.dir, args.config_dir(), &args.runtime_dir)?;
+    logging::start(&args);
+    start(&args).inspect_err(|_| logging::flush())
+}
+
+fn start(args: &Args) -> anyhow::Result<Infallible> {
+    let mut folders = Folders::claim(&args.dir, args.config_disk(), &args.runtime_dir)?;
     let poll = Poll::new()?;
     match args.role {
         HostRole::Host => {
-            let role = HostShell::open(&args, &folders, poll.registry())?;
-            run_role(&args, poll, role)
+            let role = HostShell::open(args, &folders, poll.registry())?;
+            run_role(args, &mut folders, poll, role)
         }
         HostRole::Gateway => {
-            let role = GatewayShell::open(&args, &folders, poll.registry())?;
-            run_role(&args, poll, role)
+            let role = GatewayShell::open(args, &folders, poll.registry())?;
+            run_role(args, &mut folders, poll, role)
         }
     }
 }
 
 /// Binds every socket before it replays the config log, so that packets queue meanwhile.
-fn run_role(args: &Args, poll: Poll, mut role: impl Role) -> anyhow::Result<Infallible> {
+fn run_role(
+    args: &Args,
+    folders: &mut Folders,
+    poll: Poll,
+    mut role: impl Role,
+) -> anyhow::Result<Infallible> {
     role.set_trust(Trust::Empty);
     let mut worker = Worker { role, uplink: Uplink::new(Tunnel::open(args, poll.registry())?) };
     let control_poll = args.has_real_devices().then(Poll::new).transpose()?;
     let registry = control_poll.as_ref().unwrap_or(&poll).registry();
-    let control = ControlLoop::open(args, registry, &mut worker)?;
+    let control = ControlLoop::open(args, folders, registry, &mut worker)?;
     tracing::info!(name = args.name, role = ?args.role, tunnel = %args.tunnel, "started");
     match control_poll {
         Some(control_poll) => {

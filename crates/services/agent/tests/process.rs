@@ -181,8 +181,28 @@ fn threads(agent: &Running) -> Vec<String> {
 #[test]
 fn only_a_host_with_real_devices_has_a_control_thread() {
     let site = Site::new();
-    assert_eq!(threads(&site.start(&format!("{HOST} --no-config-sync"))), ["meshgate-agent"]);
+    let emulated = site.start(HOST);
+    wait_until("its passing threads to end", || {
+        threads(&emulated) == ["meshgate-agent", "config-disk"]
+    });
+    drop(emulated);
     assert!(threads(&site.start(&format!("{HOST} --taps"))).contains(&"control".into()));
+}
+
+#[test]
+fn a_log_output_that_blocks_holds_nothing_up() {
+    let site = Site::new();
+    let (_reader, writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while (&writer).write(&[0; 512]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let stderr = std::os::fd::OwnedFd::from(writer);
+    let _agent = Running(site.command(HOST).stderr(stderr).spawn().unwrap());
+    wait_until("an answer", || {
+        let Ok(mut stream) = TcpStream::connect((&*site.address, 7003)) else { return false };
+        stream.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        stream.write_all(b"GET /healthz HTTP/1.1\r\n\r\n").is_ok() && stream.read(&mut [0]).is_ok()
+    });
 }
 
 #[test]

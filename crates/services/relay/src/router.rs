@@ -54,6 +54,7 @@ impl MessageRouter {
             FromAgent::Hello { .. } | FromAgent::Unknown => {}
             FromAgent::Applied => fanout.applied(stream),
             FromAgent::Synced(revision) => fanout.synced(stream, revision),
+            FromAgent::Warnings(warnings) => fanout.set_warnings(stream, warnings),
             FromAgent::Devices(devices) => fanout.set_devices(stream, devices),
             FromAgent::Want(want) => fanout.want(stream, want, now),
             FromAgent::Ranges(ask) => {

@@ -8,12 +8,13 @@ mod mapped;
 mod options;
 mod process;
 pub mod rarp;
+pub mod table;
 pub mod tun;
 pub mod udp;
 
 use std::io;
 
-pub use mapped::{MappedBytes, MappedWords};
+pub use mapped::MappedWords;
 pub use process::{die_with_parent, release_free_memory, wake_without_preempting};
 
 /// Turns C's "negative means see errno" into a result.

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use meshgate_model::{Formats, HostId, HostRole, Revision};
-use meshgate_wire::stream::{HostLag, Progress};
+use meshgate_wire::stream::{HostLag, Progress, Warnings};
 
-use super::{Fanout, devices::SentDevices, subscriber::Subscriber};
+use super::{Fanout, StreamId, devices::SentDevices, subscriber::Subscriber};
 use crate::timing::{Now, whole_ms};
 
 /// The hosts that one API server was last told are present, and their devices.
@@ -59,6 +59,13 @@ impl Fanout {
         report
     }
 
+    /// The agent said what an operator should mend.
+    pub fn set_warnings(&mut self, stream: StreamId, warnings: Warnings) {
+        if let Some(subscriber) = self.subscribers.get_mut(&stream) {
+            subscriber.warnings = warnings;
+        }
+    }
+
     /// How far each agent has got.
     pub fn lags(&self, now: Now) -> Vec<HostLag> {
         let lag = |(host, _, subscriber): (HostId, HostRole, &Subscriber)| HostLag {
@@ -68,6 +75,7 @@ impl Fanout {
                 .oldest_backlog()
                 .map_or(0, |backlog| whole_ms(now.saturating_sub(backlog.since))),
             tenants: subscriber.held.len() as u32,
+            warnings: subscriber.warnings,
         };
         self.served().map(lag).collect()
     }

@@ -7,7 +7,8 @@ use std::{
 
 use meshgate_model::{HostId, HostRole, Revision, TenantId, Version};
 use meshgate_wire::stream::{
-    Batch, Devices, IdSet, MAX_DOWN_BYTES, Resume, ToAgent, Update, UpdateKind, Want, put_message,
+    Batch, Devices, IdSet, MAX_DOWN_BYTES, Resume, ToAgent, Update, UpdateKind, Want, Warnings,
+    put_message,
 };
 
 use super::{catalog::Catalog, queues::Priority, tenant::Audience};
@@ -66,6 +67,7 @@ pub(super) struct Subscriber {
     pub reboot: Option<Reboot>,
     /// What it has said is on its disk.
     pub synced: Revision,
+    pub warnings: Warnings,
     /// Set once it is being served.
     pub identity: Option<(HostId, HostRole)>,
     /// Its versions once it has applied all that was sent.

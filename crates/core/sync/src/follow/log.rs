@@ -14,8 +14,8 @@ use super::Follower;
 
 const MAGIC: &[u8; 6] = b"MGLOG2";
 
-/// A log is rewritten once it is twice its checkpoint plus this.
-const CHECKPOINT_SLACK_BYTES: usize = 1 << 20;
+/// A log is rewritten once it is twice its checkpoint plus this. It is kept in memory, so this is small.
+const CHECKPOINT_SLACK_BYTES: usize = 256 << 10;
 
 /// Which log is the current one, and how far it has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,17 +160,6 @@ impl<'a> Replay<'a> {
         );
         out
     }
-}
-
-/// The first config after a boot: a checkpoint of the `saved` log with a relay's `first` batch on top.
-/// Applied in one step, it keeps the datapath from acting on what that batch has already replaced.
-pub fn first_config(saved: &[u8], guard: RollbackGuard, first: Option<&Batch>) -> Vec<u8> {
-    let Ok(mut replay) = Replay::read(saved, guard) else { return Vec::new() };
-    if let Some(batch) = first {
-        replay.follower.advance(batch);
-        replay.batches.push(batch.clone());
-    }
-    replay.checkpoint(guard.log)
 }
 
 /// The last version of some updates, and the last entry for each object that still exists.

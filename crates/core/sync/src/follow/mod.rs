@@ -1,11 +1,13 @@
-//! An agent's side: [`Follower`] keeps versions in order, [`log`] keeps them across a restart,
-//! and [`RelaySelector`] picks the relay.
+//! An agent's side: [`Follower`] keeps versions in order, [`log`] keeps them across a restart
+//! and [`LogCopy`] across a reboot, and [`RelaySelector`] picks the relay.
 
+mod copy;
 mod devices;
 mod follower;
 pub mod log;
 mod selector;
 
+pub use copy::{LogCopy, LogEnd, Step};
 pub use devices::DeviceReport;
 pub use follower::{Follower, Rejected};
 pub use selector::{Action, RelaySelector};

@@ -4,6 +4,7 @@ use std::{net::IpAddr, time::Duration};
 
 use meshgate_model::{Formats, RangeRequest, Revision, TenantId, Version};
 use meshgate_schema::Schema;
+use serde::{Deserialize, Serialize};
 
 use super::{Devices, IdSet, Update};
 
@@ -34,9 +35,25 @@ pub enum FromAgent {
     Devices(Devices),
     /// From a gateway: its config as of this revision would survive a power loss.
     Synced(Revision),
+    /// Sent when they change. A stream begins with none.
+    Warnings(Warnings),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,
+}
+
+/// What an operator should mend on an agent that goes on working.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Warnings {
+    /// The config disk refuses writes, as when it is full or read-only.
+    pub config_disk_failed: bool,
+    /// It has been busy with one write for seconds.
+    pub config_disk_stalled: bool,
+    /// The data or runtime folder cannot hold some state, which a restart would therefore lose.
+    pub state_unsaved: bool,
+    /// It drops a tenant's packets, because a newer release wrote some of that tenant's config.
+    pub unreadable_config: bool,
 }
 
 /// What an agent has when it opens a stream.

@@ -3,7 +3,7 @@
 use meshgate_model::{Format, Formats, HostId, RangeRequest, Revision};
 use meshgate_schema::Schema;
 
-use super::Devices;
+use super::{Devices, Warnings};
 
 /// From an API server.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -78,7 +78,7 @@ pub struct Progress {
 }
 
 /// How far one agent has got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 pub struct HostLag {
     /// Which.
     pub host: HostId,
@@ -88,4 +88,6 @@ pub struct HostLag {
     pub lag_ms: u32,
     /// How many tenants it holds.
     pub tenants: u32,
+    /// What it says an operator should mend.
+    pub warnings: Warnings,
 }

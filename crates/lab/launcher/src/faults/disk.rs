@@ -22,6 +22,15 @@ pub enum Disk {
 }
 
 impl Disk {
+    /// An agent would otherwise restart from the config log in its `runtime` folder, and never read
+    /// such a disk. The rollback guard stays.
+    pub(super) fn drop_config_log(self, runtime: &Path) {
+        if self != Self::Kept {
+            // A store member has none.
+            let _ = fs::remove_file(runtime.join("config.log"));
+        }
+    }
+
     /// Makes `data` such a disk.
     pub(super) fn install(self, data: &Path) -> Result<()> {
         match self {

@@ -152,6 +152,7 @@ impl Cluster {
         (conditions.told_cut, conditions.told_loss) = (false, 0.0);
         self.blocking_on(member, move |_, member| {
             member.process.lock().kill();
+            member.launch.runtime_dir.iter().for_each(|runtime| disk.drop_config_log(runtime));
             member.launch.data_dir.iter().try_for_each(|data| disk.install(data))
         })
         .await

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Options;
 use crate::{Place, ProcessId, Role};
 
-/// Flow tables are sparse, but a busy host's grow to a few of these.
+/// The config log, and sparse tables that on a busy host grow to a few megabytes.
 const RUNTIME_BYTES_PER_AGENT: u64 = 4 << 20;
 
 /// A send costs a relay and its agent about 100 µs. Where agents share cores, this keeps a large

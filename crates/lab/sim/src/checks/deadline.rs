@@ -57,6 +57,7 @@ fn hinders(fault: &Fault, agent: usize, relay: usize) -> bool {
         | Fault::Straggle(_)
         | Fault::LostReplies
         | Fault::NoUplink(_)
+        | Fault::Disk(..)
         | Fault::Restore => false,
     }
 }

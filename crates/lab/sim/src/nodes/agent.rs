@@ -3,11 +3,11 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use meshgate_datapath::gateway::UplinkState;
-use meshgate_model::{Revision, Trust};
+use meshgate_model::{HostRole, Revision, Trust};
 use meshgate_sync::{
     fanout::StreamId,
     follow::{
-        Action, Follower, RelaySelector,
+        Action, Follower, LogEnd, RelaySelector,
         log::{self, Replay, RollbackGuard, Stage},
     },
     timing::{Now, RELAY_WAIT},
@@ -17,16 +17,14 @@ use rand::Rng;
 
 use super::{
     Disk, Io, Message, Observation, Process,
+    config_disk::Copier,
     devices::HostDevices,
     role::{self, Outputs, Role},
 };
 use crate::scenario::{Fleet, Node, ms};
 
-/// One batch in this many is preceded by a checkpoint, which a real log gets after a megabyte.
+/// One batch in this many is preceded by a checkpoint, which a real log gets when it has grown.
 const BATCHES_PER_CHECKPOINT: u32 = 32;
-
-/// From a write to the log until it is on disk.
-const SYNC_TIME: Now = Now::from_millis(500);
 
 #[derive(Clone, Copy)]
 struct Stream {
@@ -48,9 +46,8 @@ pub struct Agent {
     started: Now,
     /// Set while a log that was found after a boot is not in use yet: until when it waits for a relay.
     waits_until: Option<Now>,
-    /// When the log will be on disk, if it is not.
-    sync_at: Option<Now>,
-    synced: Revision,
+    log_end: LogEnd,
+    copier: Copier,
     /// As last shown to the checks.
     service: (Trust, Option<Now>),
 }
@@ -63,6 +60,9 @@ impl Agent {
         role.set_trust(Trust::Empty);
         let (follower, stage) = open_log(&mut disk.borrow_mut(), index, &mut role, &devices, io);
         let has_saved = stage == Stage::Waiting && follower.revision() > Revision::ZERO;
+        let (bytes, revision) = (disk.borrow().log.len(), follower.revision());
+        let log_end = LogEnd { edition: 1, bytes, revision };
+        let kind = if fleet.is_gateway(index) { HostRole::Gateway } else { HostRole::Host };
         let mut agent = Self {
             role,
             follower,
@@ -73,8 +73,8 @@ impl Agent {
             devices,
             started: io.now,
             waits_until: has_saved.then_some(io.now + RELAY_WAIT),
-            sync_at: Some(io.now + SYNC_TIME),
-            synced: Revision::ZERO,
+            log_end,
+            copier: Copier::new(Fleet::name(index), kind, log_end, io.now),
             service: (Trust::Empty, None),
         };
         agent.role.set_trust(agent.trust());
@@ -113,23 +113,27 @@ impl Agent {
         }
         self.stream.iter_mut().for_each(|stream| stream.is_served = true);
         let is_first = self.waits_until.take_if(|_| batch.revision > Revision::ZERO).is_some();
-        if is_first {
-            self.use_saved(Some(batch), io);
-        }
         if is_first || self.follower.must_log(batch) {
-            append(&mut self.disk.borrow_mut(), batch, io);
-            self.sync_at.get_or_insert(io.now + SYNC_TIME);
+            append(&mut self.disk.borrow_mut(), &mut self.log_end, batch, io);
+            self.copier.copy.logged(self.log_end);
+            self.copy_log(io.now);
+        }
+        if is_first {
+            self.use_saved(io);
         }
         let mut out = self.outputs(io);
         let frames = batch.updates.iter().filter(|_| !is_first);
         frames.for_each(|frame| role::apply(&mut self.role, frame, &mut out));
         self.follower.advance(batch);
         self.role.set_trust(self.trust());
-        let synced = if self.sync_at.is_none() { self.follower.revision() } else { self.synced };
+        let synced = self.copier.copy.durable(self.follower.revision());
         if let (Role::Gateway(_), Some(stream)) = (&self.role, &mut self.stream)
             && std::mem::replace(&mut stream.synced, synced) < synced
         {
             out.tell_relay(FromAgent::Synced(synced));
+            if self.disk.borrow().config.synced_revision < synced.min(self.log_end.revision) {
+                out.io.show(Observation::Rejected(format!("{synced} is not on its disk")));
+            }
         }
         out.report_devices();
         let stale = ms(batch.stale_ms.into());
@@ -149,12 +153,18 @@ impl Agent {
         if self.waits_until.is_some() { Trust::Empty } else { self.follower.trust() }
     }
 
-    /// Puts the log that was found after a boot into use.
-    fn use_saved(&mut self, first: Option<&Batch>, io: &mut Io) {
+    fn copy_log(&mut self, now: Now) {
+        let Disk { log, config, .. } = &mut *self.disk.borrow_mut();
+        self.copier.run(log, config, now);
+    }
+
+    /// Puts the log that was found after a boot into use, merged with any batch that has come since.
+    fn use_saved(&mut self, io: &mut Io) {
         let mut disk = self.disk.borrow_mut();
         let Disk { log, log_guard: Some(guard), .. } = &mut *disk else { return };
-        guard.stage = Stage::Unconfirmed;
-        let saved = log::first_config(log, *guard, first);
+        guard.stage = guard.stage.max(Stage::Unconfirmed);
+        let saved =
+            Replay::read(log, *guard).map(|it| it.checkpoint(guard.log)).unwrap_or_default();
         let batches = Replay::read(&saved, *guard).into_iter().flat_map(|replay| replay.batches);
         let mut out = self.outputs(io);
         batches
@@ -220,20 +230,17 @@ impl Process for Agent {
     }
 
     fn deadline(&self) -> Now {
-        let own = [self.waits_until, self.sync_at].into_iter().flatten();
+        let own = [self.waits_until, self.copier.deadline()].into_iter().flatten();
         own.fold(self.selector.deadline().min(self.role.deadline()), Now::min)
     }
 
     fn on_timer(&mut self, io: &mut Io) {
         if self.waits_until.take_if(|until| *until <= io.now).is_some() {
-            self.use_saved(None, io);
+            self.use_saved(io);
             self.role.set_trust(self.trust());
             self.show_service(io);
         }
-        if self.sync_at.take_if(|at| *at <= io.now).is_some() {
-            self.disk.borrow_mut().sync();
-            self.synced = self.follower.revision();
-        }
+        self.copy_log(io.now);
         if self.role.deadline() <= io.now {
             self.role.on_timer(io.now, &mut self.outputs(io));
         }
@@ -271,7 +278,6 @@ fn open_log(
     let Some((guard, Replay { batches, follower, good_bytes })) = read else {
         let guard = RollbackGuard::for_new_log(&name, io.random.random(), found);
         (disk.log_guard, disk.log) = (Some(guard), log::header(guard.log));
-        disk.sync();
         return (Follower::after_loss(guard), guard.stage);
     };
     let mut out = Outputs { io, relay: None, devices: devices.clone() };
@@ -282,7 +288,7 @@ fn open_log(
     (follower, guard.stage)
 }
 
-fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
+fn append(disk: &mut Disk, end: &mut LogEnd, batch: &Batch, io: &mut Io) {
     let Some(guard) = &mut disk.log_guard else { return };
     // A real agent rewrites only a long log. A new one is behind its rollback guard until its first batch.
     let has_batches = disk.log != log::header(guard.log);
@@ -290,12 +296,12 @@ fn append(disk: &mut Disk, batch: &Batch, io: &mut Io) {
         match Replay::read(&disk.log, *guard) {
             Ok(replay) => {
                 disk.log = replay.checkpoint(guard.log);
-                // The real log keeps its predecessor until this is so.
-                disk.synced_bytes = disk.log.len();
+                end.edition += 1;
             }
             Err(error) => io.show(Observation::Rejected(format!("its own log: {error}"))),
         }
     }
     log::put_record(&mut disk.log, batch);
     guard.advance(batch);
+    (end.bytes, end.revision) = (disk.log.len(), batch.revision);
 }

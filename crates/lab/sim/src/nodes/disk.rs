@@ -13,6 +13,8 @@ use meshgate_wire::tunnel::Peers;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::SmallRng};
 
+use super::config_disk::ConfigDisk;
+
 /// Room for 4,096 flows, or for 64.
 const TABLE_BYTES: usize = 256 << 10;
 const CRAMPED_TABLE_BYTES: usize = 4 << 10;
@@ -32,9 +34,9 @@ pub struct Files {
 }
 
 pub struct Disk {
+    /// In the runtime folder.
     pub log: Vec<u8>,
-    /// How much of the log a power loss leaves for certain.
-    pub synced_bytes: usize,
+    pub config: ConfigDisk,
     pub log_guard: Option<RollbackGuard>,
     /// A gateway has none.
     flows: Option<HostFiles>,
@@ -48,7 +50,7 @@ impl Disk {
         let peers = Arc::new(Mutex::new(vec![0; PEER_SLOTS * Peers::SLOT_BYTES]));
         Self {
             log: Vec::new(),
-            synced_bytes: 0,
+            config: ConfigDisk::default(),
             log_guard: None,
             flows: None,
             peers,
@@ -75,25 +77,25 @@ impl Disk {
 
     pub fn copy(&self) -> Files {
         Files {
-            log: self.log.clone(),
+            log: self.config.bytes.clone(),
             table: self.flows.as_ref().map(HostFiles::copy_table).unwrap_or_default(),
         }
     }
 
+    /// The log in the runtime folder gets the same damage as its copy, or else the copy would never
+    /// be read without a reboot.
     pub fn replace(&mut self, files: Files) {
         self.flows.iter().for_each(|flows| flows.replace_table(&files.table));
+        self.config.replace(files.log.clone());
         self.log = files.log;
-    }
-
-    pub fn sync(&mut self) {
-        self.synced_bytes = self.log.len();
     }
 
     /// The files as a power loss leaves them: the flows are gone, and so may the log's unsynced end
     /// be.
     pub fn after_power_loss(&self, random: &mut SmallRng) -> Files {
-        let length = random.random_range(self.synced_bytes.min(self.log.len())..=self.log.len());
-        Files { log: self.log[..length].to_vec(), table: Vec::new() }
+        let ConfigDisk { bytes, synced_bytes, .. } = &self.config;
+        let length = random.random_range(*synced_bytes..=bytes.len());
+        Files { log: bytes[..length].to_vec(), table: Vec::new() }
     }
 
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.

@@ -3,6 +3,7 @@
 
 mod agent;
 mod api;
+mod config_disk;
 mod devices;
 mod disk;
 mod relay;

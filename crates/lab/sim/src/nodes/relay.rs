@@ -46,6 +46,7 @@ impl Relay {
             }
             FromAgent::Applied => self.fanout.applied(stream),
             FromAgent::Devices(devices) => self.fanout.set_devices(stream, devices),
+            FromAgent::Warnings(warnings) => self.fanout.set_warnings(stream, warnings),
             FromAgent::Synced(revision) => self.fanout.synced(stream, revision),
             FromAgent::Want(want) => self.fanout.want(stream, want, io.now),
             FromAgent::Ranges(ask) => {

@@ -5,7 +5,7 @@ use clap::ValueEnum;
 use meshgate_sync::timing::Now;
 use rand::{Rng, rngs::SmallRng};
 
-use super::{Damage, Fault, Fleet, Node, RandomExt, STORM_BEGINS, fault::Episode};
+use super::{Damage, DiskFault, Fault, Fleet, Node, RandomExt, STORM_BEGINS, fault::Episode};
 
 /// Something that makes a run harder. Each is in three runs of eight.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -22,11 +22,13 @@ pub enum Complication {
     SelfAnnouncements,
     /// Datagrams are up to a second on their way, while gateways pause and restart
     Stragglers,
+    /// Agents' config disks are full, read-only or stalled for a while
+    FailingDisks,
 }
 
 /// Those that one run has.
 #[derive(Clone, Copy, Debug)]
-pub struct Complications([Option<Complication>; 6]);
+pub struct Complications([Option<Complication>; 7]);
 
 impl Complications {
     pub fn draw(without: &[Complication], random: &mut SmallRng) -> Self {
@@ -72,5 +74,28 @@ pub fn add_stragglers(
         if start < storm_ends && !faults.iter().any(|other| episode.clashes_with(other)) {
             faults.push(episode);
         }
+    }
+}
+
+/// Makes a gateway's disk fail, because the reuse of addresses waits for that, and the disk of an
+/// agent that is killed meanwhile.
+pub fn add_failing_disks(
+    fleet: Fleet,
+    faults: &mut Vec<Episode>,
+    storm_ends: Now,
+    random: &mut SmallRng,
+) {
+    let killed = faults.iter().filter_map(|episode| match episode.fault {
+        Fault::Kill(Node::Agent(agent), _) => Some((agent, episode.during.start)),
+        _ => None,
+    });
+    let killed = random.pick(killed);
+    let gateway = random.random_range(fleet.gateway_agents());
+    let gateway = (gateway, random.random_range(STORM_BEGINS..storm_ends));
+    for (agent, middle) in killed.into_iter().chain([gateway]) {
+        let kinds = [DiskFault::Full, DiskFault::ReadOnly, DiskFault::Stalled];
+        let start = middle.saturating_sub(random.millis(1..4_000));
+        let during = start..storm_ends.min(middle + random.millis(1..4_000));
+        faults.push(Episode { fault: Fault::Disk(agent, random.among(kinds)), during });
     }
 }

@@ -8,7 +8,7 @@ use rand::Rng;
 use super::network::Envelope;
 use crate::{
     nodes::{Agent, Api, Disk, Files, Io, Message, Process, Relay, Store},
-    scenario::{Damage, Fleet, Node},
+    scenario::{Damage, DiskFault, Fleet, Node},
 };
 
 #[derive(Default)]
@@ -85,6 +85,12 @@ impl Machines {
         process.map(|process| process.drops(now)).unwrap_or_default()
     }
 
+    pub fn set_disk_fault(&mut self, agent: usize, fault: DiskFault, is_on: bool) {
+        let faults = &mut self.disks[agent].0.borrow_mut().config.faults;
+        faults.retain(|other| *other != fault);
+        faults.extend(is_on.then_some(fault));
+    }
+
     pub fn copy_disk(&mut self, agent: usize) {
         let (disk, copy) = &mut self.disks[agent];
         *copy = disk.borrow().copy();
@@ -107,7 +113,6 @@ impl Machines {
         };
         disk.borrow_mut().replace(files);
         if damage.loses_guard() {
-            disk.borrow_mut().sync();
             disk.borrow_mut().lose_guards();
         }
     }

@@ -189,6 +189,21 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         "1 if the config is known to be no older than before the last reboot",
         (trust == Trust::Confirmed).into(),
     );
+    counters.gauge(
+        "config_disk_failed",
+        "1 while the config disk refuses writes",
+        status.warnings.config_disk_failed.into(),
+    );
+    counters.gauge(
+        "config_disk_stalled",
+        "1 while a write to the config disk has taken over 3 s",
+        status.warnings.config_disk_stalled.into(),
+    );
+    counters.gauge(
+        "state_unsaved",
+        "1 while --dir or --runtime-dir has no room, so that a restart would lose state",
+        status.warnings.state_unsaved.into(),
+    );
     counters.gauge("revision", "The store revision held, within its epoch", revision.number());
     counters.gauge(
         "relay_stale_ms",

@@ -12,7 +12,7 @@ use meshgate_model::Revision;
 use meshgate_pki::{Credentials, Peer, control_name};
 use meshgate_sync::follow::{Action, DeviceReport, Follower, RelaySelector};
 use meshgate_sync::timing::{Now, PROBE_PAUSE};
-use meshgate_wire::stream::{Devices, FromAgent, MAX_DOWN_BYTES, RelayProbe};
+use meshgate_wire::stream::{Devices, FromAgent, MAX_DOWN_BYTES, RelayProbe, Warnings};
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry, Token};
 use rustls::{ClientConfig, ClientConnection};
@@ -26,6 +26,8 @@ struct Stream {
     served: bool,
     /// The last [`FromAgent::Synced`] sent on it.
     synced: Revision,
+    /// The last [`FromAgent::Warnings`] sent on it.
+    warnings: Warnings,
 }
 
 pub(super) struct Link {
@@ -112,6 +114,16 @@ impl Link {
         };
         stream.synced = revision;
         stream.channel.send(&FromAgent::Synced(revision))
+    }
+
+    /// Tells the relay what an operator should mend, if that is news to it.
+    pub fn report_warnings(&mut self, warnings: Warnings) -> io::Result<()> {
+        let is_news = |stream: &&mut Stream| stream.served && stream.warnings != warnings;
+        let Some(stream) = self.stream.as_mut().filter(is_news).filter(|_| !self.cut) else {
+            return Ok(());
+        };
+        stream.warnings = warnings;
+        stream.channel.send(&FromAgent::Warnings(warnings))
     }
 
     pub fn set_cut(&mut self, cut: bool) {
@@ -239,7 +251,13 @@ impl Link {
         let mut channel =
             Channel::open(TcpStream::connect(relay)?, tls.into(), &self.registry, self.token)?;
         channel.send(&follower.hello(self.now()))?;
-        self.stream = Some(Stream { relay, channel, served: false, synced: Revision::ZERO });
+        self.stream = Some(Stream {
+            relay,
+            channel,
+            served: false,
+            synced: Revision::ZERO,
+            warnings: Warnings::default(),
+        });
         Ok(())
     }
 }

@@ -4,13 +4,15 @@
 //!
 //! 1. *Check* that it follows from the versions held, so that no version goes back or skips a gap.
 //! 2. *Log* it, so that an agent that is killed never restarts on older config than it has used.
+//!    The log is in memory that outlives the process. No step waits for a disk.
 //! 3. *Apply* it, and wait until the workers have it in use.
 //! 4. *Confirm* it to the relay. Ports become `ACTIVE`, and addresses are reused, on that word.
 
 mod apply_log;
 mod config_log;
-mod flusher;
+mod copier;
 mod link;
+mod log_file;
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,13 +23,14 @@ use std::time::{Duration, Instant};
 use meshgate_model::{HostRole, Revision, Trust};
 use meshgate_sync::{follow::Follower, timing::RELAY_WAIT};
 use meshgate_wire::stream::{
-    Batch, Devices, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, take_message,
+    Batch, Devices, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, Warnings, take_message,
 };
 use mio::{Registry, Token};
 
 use self::{apply_log::ApplyLog, config_log::ConfigLog, link::Link};
 use crate::{
     clock,
+    config_disk::ConfigDisk,
     worker::{Config, Freshness, Workers},
 };
 
@@ -43,13 +46,13 @@ pub struct ControlOptions {
     pub relays: Vec<SocketAddr>,
     /// The credentials folder.
     pub credentials: PathBuf,
-    /// The folder of the config log.
-    pub dir: PathBuf,
-    /// Whether to bring the log to disk.
+    /// Where the copy of the config log is kept.
+    pub disk: ConfigDisk,
+    /// Whether a host syncs that copy.
     pub sync: bool,
     /// A gateway tells its relay how much of the log is on disk.
     pub role: HostRole,
-    /// A folder outside the data, which a reboot may empty.
+    /// The folder of the config log, which a reboot may empty.
     pub runtime_dir: PathBuf,
     /// Where to note when each version came into use.
     pub apply_log: Option<PathBuf>,
@@ -80,6 +83,8 @@ pub struct RelayStatus {
     pub rejected: u64,
     /// How often it has given up a stream and opened another.
     pub reconnections: u64,
+    /// What an operator should mend.
+    pub warnings: Warnings,
 }
 
 /// Follows the store through a relay.
@@ -110,6 +115,7 @@ impl RelayClient {
     /// Replays the log into `workers`, if it is current. All its sockets use `token`.
     pub fn open(
         options: &ControlOptions,
+        read_saved: impl FnOnce() -> Vec<u8>,
         registry: &Registry,
         token: Token,
         workers: &mut impl Workers,
@@ -117,7 +123,7 @@ impl RelayClient {
         let link = Link::new(options, registry, token)?;
         let mut untrimmed_bytes = 0;
         // No packet is read before this returns, so the trust can follow in a call of its own.
-        let (log, follower) = ConfigLog::open(options, |updates| {
+        let (log, follower) = ConfigLog::open(options, read_saved, |updates| {
             untrimmed_bytes = size_of_updates(updates);
             workers.apply(Config { updates, trust: Trust::Empty, freshness: None });
         })?;
@@ -145,10 +151,20 @@ impl RelayClient {
     pub fn receive(&mut self, workers: &mut impl Workers) {
         self.state.read_at = clock::now();
         let received = self.link.receive();
-        if let Err(error) = self.read_messages(workers).and(received) {
+        if let Err(error) = self.read_messages(workers).and(received).and(self.maintain_log()) {
             self.link.fail(&error);
         }
         self.state.trim_memory();
+    }
+
+    /// Keeps the log in order, and tells the relay how that is going.
+    fn maintain_log(&mut self) -> io::Result<()> {
+        let on_disk = self.state.log.maintain(&self.state.follower);
+        self.link.report_warnings(self.state.warnings())?;
+        match self.role {
+            HostRole::Gateway => self.link.report_synced(on_disk),
+            HostRole::Host => Ok(()),
+        }
     }
 
     /// When [`on_timer`](Self::on_timer) is next due.
@@ -165,7 +181,9 @@ impl RelayClient {
                 tracing::warn!(
                     "no relay has newer config; using the config from before the reboot"
                 );
-                self.state.use_saved_log(None, workers);
+                if let Err(error) = self.state.use_saved_log(None, workers) {
+                    tracing::error!(%error, "cannot read the config log; restart the agent");
+                }
                 self.state.trim_memory();
             }
         }
@@ -212,6 +230,7 @@ impl RelayClient {
             received_bytes,
             rejected,
             reconnections,
+            warnings: self.state.warnings(),
         }
     }
 
@@ -239,13 +258,7 @@ impl RelayClient {
                 }
             }
         }
-        self.link.consume(used, served, &replies)?;
-        match self.role {
-            HostRole::Gateway => {
-                self.link.report_synced(self.state.log.synced(&self.state.follower))
-            }
-            HostRole::Host => Ok(()),
-        }
+        self.link.consume(used, served, &replies)
     }
 }
 
@@ -264,13 +277,14 @@ impl State {
         self.received_bytes += bytes as u64;
         self.follower.check(batch).map_err(|error| self.reject(error))?;
         // A relay that is serving the agent has no less than the saved log, and builds on it.
-        if self.waits_until.take_if(|_| batch.revision > Revision::ZERO).is_some() {
-            self.follower.advance(batch);
-            self.use_saved_log(Some(batch), workers);
-            return Ok(());
+        let is_first = self.waits_until.is_some() && batch.revision > Revision::ZERO;
+        if is_first || self.follower.must_log(batch) {
+            self.log.append(batch)?;
         }
-        if self.follower.must_log(batch) {
-            self.log.append(batch);
+        if is_first {
+            self.waits_until = None;
+            self.follower.advance(batch);
+            return self.use_saved_log(Some(batch), workers);
         }
         let records = self.apply_log.records(batch, &self.follower);
         self.follower.advance(batch);
@@ -282,13 +296,24 @@ impl State {
     }
 
     /// Puts the log from before a reboot into use, together with a relay's `first` batch if any.
-    fn use_saved_log(&mut self, first: Option<&Batch>, workers: &mut impl Workers) {
+    fn use_saved_log(
+        &mut self,
+        first: Option<&Batch>,
+        workers: &mut impl Workers,
+    ) -> io::Result<()> {
         let (trust, freshness) = (self.follower.trust(), first.map(|batch| self.freshness(batch)));
-        self.log.use_saved(first, |updates| {
+        self.log.use_saved(|updates| {
             self.untrimmed_bytes += size_of_updates(updates);
             workers.apply(Config { updates, trust, freshness });
-        });
+        })?;
         self.apply_log.note_all(&self.follower);
+        Ok(())
+    }
+
+    fn warnings(&self) -> Warnings {
+        let mut warnings = self.log.warnings();
+        warnings.state_unsaved |= meshgate_sys::table::has_spilled_tables();
+        warnings
     }
 
     fn freshness(&self, batch: &Batch) -> Freshness {

@@ -38,7 +38,8 @@ async fn relay(site: &Site, agent: HostId, state: Arc<Mutex<(Revision, Devices)>
             put_message(&mut output, &ToApi::Progress(progress));
             while let Some((message, size)) = take_message(&input, MAX_UP_BYTES).unwrap() {
                 input.drain(..size);
-                let hosts = vec![HostLag { host: agent, applied, lag_ms: 0, tenants: 1 }];
+                let hosts =
+                    vec![HostLag { host: agent, applied, tenants: 1, ..HostLag::default() }];
                 match message {
                     FromApi::Hello { .. } | FromApi::Unknown => {}
                     FromApi::Lags { id } => put_message(&mut output, &ToApi::Lags { id, hosts }),

@@ -89,6 +89,7 @@ impl Server {
                 lag_ms: lag.map_or(0, |lag| lag.lag_ms),
                 tenants: lag.map_or(0, |lag| lag.tenants),
                 trouble: None,
+                warnings: lag.map(|lag| lag.warnings).unwrap_or_default(),
             }
         };
         view.hosts().map(describe).collect()

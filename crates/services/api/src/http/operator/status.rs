@@ -149,7 +149,39 @@ fn problems(status: &Status, view: &View) -> Vec<String> {
     problems.extend(name(status.hosts.iter().filter(is_absent), "not connected"));
     problems
         .extend(name(status.gateways.iter().chain(&status.hosts).filter(lags), "over 3 s behind"));
+    problems.extend(warnings(status));
     problems
+}
+
+fn warnings(status: &Status) -> impl Iterator<Item = String> {
+    let (gateways, hosts) = (&status.gateways, &status.hosts);
+    let (failed, stalled) = ("config disk full or read-only", "config disk stalled");
+    let no_reuse = "so released public addresses are not reused until it is mended";
+    let no_reboot = "so a reboot would need a relay";
+    let all = || gateways.iter().chain(hosts);
+    let lines = [
+        name(
+            gateways.iter().filter(|it| it.warnings.config_disk_failed),
+            &format!("{failed}, {no_reuse}"),
+        ),
+        name(
+            gateways.iter().filter(|it| it.warnings.config_disk_stalled),
+            &format!("{stalled}, {no_reuse}"),
+        ),
+        name(
+            hosts.iter().filter(|it| it.warnings.config_disk_failed),
+            &format!("{failed}, {no_reboot}"),
+        ),
+        name(
+            hosts.iter().filter(|it| it.warnings.config_disk_stalled),
+            &format!("{stalled}, {no_reboot}"),
+        ),
+        name(
+            all().filter(|it| it.warnings.state_unsaved),
+            "no room in --dir or --runtime-dir; make some, or a restart will lose connections",
+        ),
+    ];
+    lines.into_iter().flatten()
 }
 
 fn name<'a>(agents: impl Iterator<Item = &'a Agent>, what: &str) -> Option<String> {

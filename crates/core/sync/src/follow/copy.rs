@@ -1,0 +1,225 @@
+//! Keeps a copy of the config log on a disk that may be slow, full or broken.
+//!
+//! The log itself is in memory that outlives the process, and only the copy outlives a reboot.
+//! No change waits for the copy. [`LogCopy`] says what to write next, and how far the disk can be
+//! relied on. It holds no bytes, so a disk that stalls for a day costs no memory.
+
+use std::time::Duration;
+
+use meshgate_model::{HostRole, Revision};
+
+use crate::timing::Now;
+
+/// The pause after each sync, and so about how much of the log a power loss can take.
+const SYNC_PAUSE: Duration = Duration::from_millis(500);
+
+/// The pause after each write, so that a burst of changes is copied in one.
+const WRITE_PAUSE: Duration = Duration::from_millis(10);
+
+/// The same for a copy that is never synced. The kernel holds such writes back for longer anyway.
+const UNSYNCED_WRITE_PAUSE: Duration = Duration::from_secs(5);
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// A disk that takes this long over one step is reported.
+const STALL: Duration = Duration::from_secs(3);
+
+/// Where the log ended at some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogEnd {
+    /// Counts from 1, and grows whenever the log is rewritten, as by a checkpoint.
+    pub edition: u64,
+    /// Its length.
+    pub bytes: usize,
+    /// That of its last batch.
+    pub revision: Revision,
+}
+
+/// What to do to the copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Write the log up to here to a new file. Sync that if `sync`, and then let it replace the copy.
+    #[allow(missing_docs)]
+    Replace { to: LogEnd, sync: bool },
+    /// Add these bytes of the log.
+    #[allow(missing_docs)]
+    Append { from: usize, to: LogEnd },
+    /// Bring what has been written, which ends here, to the disk.
+    Sync(LogEnd),
+    /// Delete the copy if it ends before this revision.
+    Discard(Revision),
+}
+
+/// How far the copy has got.
+#[derive(Debug)]
+pub struct LogCopy {
+    role: HostRole,
+    syncs: bool,
+    log: LogEnd,
+    /// `None` at first, and after a failure: the kernel may then have dropped pages that it could not
+    /// write, so only a new file can be relied on.
+    written: Option<LogEnd>,
+    synced: LogEnd,
+    write_at: Now,
+    sync_at: Now,
+    busy_since: Option<Now>,
+    has_failed: bool,
+    must_discard: bool,
+}
+
+impl LogCopy {
+    /// A gateway always syncs, because addresses are reused on its word.
+    pub fn new(role: HostRole, syncs: bool, now: Now) -> Self {
+        let syncs = syncs || role == HostRole::Gateway;
+        Self {
+            role,
+            syncs,
+            log: LogEnd::default(),
+            written: None,
+            synced: LogEnd::default(),
+            write_at: if syncs { now } else { now + UNSYNCED_WRITE_PAUSE },
+            sync_at: now,
+            busy_since: None,
+            has_failed: false,
+            must_discard: false,
+        }
+    }
+
+    /// Notes where the log ends now. Call it before the agent reports anything that is in it.
+    pub fn logged(&mut self, end: LogEnd) {
+        self.log = end;
+    }
+
+    /// When [`begin`](Self::begin) next has a step. `None` while one is under way, or none is needed.
+    pub fn deadline(&self) -> Option<Now> {
+        self.next().map(|(at, _)| at)
+    }
+
+    /// The step that is due. There is no other until it has been passed to [`end`](Self::end).
+    pub fn begin(&mut self, now: Now) -> Option<Step> {
+        let (_, step) = self.next().filter(|(at, _)| *at <= now)?;
+        self.busy_since = Some(now);
+        Some(step)
+    }
+
+    fn next(&self) -> Option<(Now, Step)> {
+        // A log that holds nothing yet must not replace a copy that may.
+        if self.busy_since.is_some() || self.log.revision == Revision::ZERO {
+            return None;
+        }
+        if self.must_discard {
+            return Some((Now::ZERO, Step::Discard(self.log.revision)));
+        }
+        let Some(written) = self.written.filter(|it| it.edition == self.log.edition) else {
+            return Some((self.write_at, Step::Replace { to: self.log, sync: self.syncs }));
+        };
+        let append = (self.write_at, Step::Append { from: written.bytes, to: self.log });
+        let append = Some(append).filter(|_| written != self.log);
+        let sync = Some((self.sync_at, Step::Sync(written)));
+        let sync = sync.filter(|_| self.syncs && self.synced != written);
+        append.into_iter().chain(sync).min_by_key(|(at, _)| *at)
+    }
+
+    /// Notes how a step went.
+    pub fn end(&mut self, step: Step, has_succeeded: bool, now: Now) {
+        self.busy_since = None;
+        let pause = if self.syncs { WRITE_PAUSE } else { UNSYNCED_WRITE_PAUSE };
+        match step {
+            Step::Discard(_) => self.must_discard = false,
+            _ if !has_succeeded => {
+                (self.written, self.has_failed, self.write_at) = (None, true, now + RETRY_PAUSE);
+                // After a reboot a host would forward on a stale copy, deleted rules and all. A
+                // gateway's is kept: it is the proof of the releases that the gateway has confirmed.
+                self.must_discard = self.role == HostRole::Host;
+            }
+            Step::Replace { to, sync } => {
+                (self.written, self.has_failed, self.write_at) = (Some(to), false, now + pause);
+                if sync {
+                    (self.synced, self.sync_at) = (to, now + SYNC_PAUSE);
+                }
+            }
+            Step::Append { to, .. } => (self.written, self.write_at) = (Some(to), now + pause),
+            Step::Sync(to) => (self.synced, self.sync_at) = (to, now + SYNC_PAUSE),
+        }
+    }
+
+    /// The revision up to which the config of an agent that is at `in_use` would survive a power
+    /// loss. Heartbeats raise that without being logged, so it counts once the whole log is synced.
+    pub fn durable(&self, in_use: Revision) -> Revision {
+        if self.synced == self.log { in_use } else { self.synced.revision }
+    }
+
+    /// Whether the disk refused a step, and has taken no new copy since.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    /// Whether the disk has been busy with one step for too long.
+    pub fn is_stalled(&self, now: Now) -> bool {
+        self.busy_since.is_some_and(|since| since + STALL <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Now = Now::from_secs(1);
+
+    fn end(revision: u64) -> LogEnd {
+        LogEnd { edition: 1, bytes: 100 * revision as usize, revision: Revision(revision) }
+    }
+
+    /// Takes every step that is due in the next half second or so, and returns them.
+    fn run(copy: &mut LogCopy, from: Now, works: bool) -> Vec<Step> {
+        let mut steps = Vec::new();
+        while let Some(now) = copy.deadline().filter(|at| *at < from + SECOND * 3 / 4) {
+            let now = now.max(from);
+            let step = copy.begin(now).unwrap();
+            copy.end(step, works, now);
+            steps.push(step);
+        }
+        steps
+    }
+
+    fn synced_at_1(role: HostRole) -> LogCopy {
+        let mut copy = LogCopy::new(role, true, Now::ZERO);
+        copy.logged(end(0));
+        assert_eq!(copy.deadline(), None, "an empty log would destroy the copy");
+        copy.logged(end(1));
+        assert_eq!(run(&mut copy, Now::ZERO, true), [Step::Replace { to: end(1), sync: true }]);
+        assert_eq!(copy.durable(Revision(5)), Revision(5));
+        copy.logged(end(6));
+        copy
+    }
+
+    #[test]
+    fn only_what_is_synced_counts_however_long_that_takes() {
+        let mut copy = synced_at_1(HostRole::Gateway);
+        let append = copy.begin(SECOND).unwrap();
+        copy.end(append, true, SECOND);
+        let sync = copy.begin(SECOND).unwrap();
+        assert_eq!([append, sync], [Step::Append { from: 100, to: end(6) }, Step::Sync(end(6))]);
+        copy.logged(end(7));
+        assert!(!copy.is_stalled(2 * SECOND) && copy.is_stalled(9 * SECOND));
+        assert_eq!((copy.begin(9 * SECOND), copy.durable(Revision(8))), (None, Revision(1)));
+        copy.end(sync, true, 9 * SECOND);
+        assert_eq!((copy.is_stalled(9 * SECOND), copy.durable(Revision(8))), (false, Revision(6)));
+    }
+
+    #[test]
+    fn after_a_failure_a_gateway_keeps_its_copy_until_a_whole_new_one_is_on_disk() {
+        let mut copy = synced_at_1(HostRole::Gateway);
+        assert_eq!(run(&mut copy, SECOND, false), [Step::Append { from: 100, to: end(6) }]);
+        assert_eq!((copy.has_failed(), copy.durable(Revision(8))), (true, Revision(1)));
+        assert_eq!(run(&mut copy, 2 * SECOND, true), [Step::Replace { to: end(6), sync: true }]);
+        assert_eq!((copy.has_failed(), copy.durable(Revision(8))), (false, Revision(8)));
+    }
+
+    #[test]
+    fn a_host_discards_a_copy_that_it_cannot_keep_up() {
+        let mut copy = synced_at_1(HostRole::Host);
+        assert_eq!(run(&mut copy, SECOND, false).last(), Some(&Step::Discard(Revision(6))));
+        assert!(copy.has_failed());
+    }
+}

@@ -1,0 +1,173 @@
+use std::{
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use meshgate_model::{HostRole, Id, Object, Secret, TenantId, Trust, Version};
+use meshgate_wire::stream::put_entry;
+
+use super::*;
+use crate::config_disk::ConfigDisk;
+
+const LOG: &str = "runtime/config.log";
+const COPY: &str = "disk/config.log";
+/// While a folder has this name, the log or its copy cannot be replaced.
+const NEXT_LOG: &str = "runtime/config.next";
+const NEXT_COPY: &str = "disk/config.next";
+
+struct Agent {
+    log: ConfigLog,
+    follower: Follower,
+}
+
+impl Agent {
+    fn start(root: &Path, role: HostRole) -> Self {
+        let options = ControlOptions {
+            name: "one".into(),
+            relays: Vec::new(),
+            credentials: PathBuf::new(),
+            disk: ConfigDisk { dir: root.join("disk") },
+            sync: true,
+            role,
+            runtime_dir: root.join("runtime"),
+            apply_log: None,
+        };
+        fs::create_dir_all(&options.runtime_dir).unwrap();
+        let read_saved = || options.disk.read_in_time().log;
+        let (log, follower) = ConfigLog::open(&options, read_saved, |_| {}).unwrap();
+        Self { log, follower }
+    }
+
+    fn host(root: &Path) -> Self {
+        Self::start(root, HostRole::Host)
+    }
+
+    /// Takes the next batch, which the copier does not hear of yet.
+    fn log_next(&mut self, entries: &[u8]) {
+        let n = self.follower.revision().0 + 1;
+        let kind = if n == 1 { UpdateKind::Snapshot } else { UpdateKind::Delta(Version(n - 1)) };
+        let updates = vec![Update { tenant: TenantId(1), kind, version: Version(n), entries }];
+        let batch =
+            Batch { revision: Revision(n), stale_ms: 0, confirm: true, current: true, updates };
+        self.log.append(&batch).unwrap();
+        self.follower.advance(&batch);
+    }
+
+    /// Waits for something about the revision on disk and the warnings.
+    fn wait(&mut self, has_come: impl Fn(u64, Warnings) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !has_come(self.log.maintain(&self.follower).0, self.log.warnings()) {
+            assert!(Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    fn save_next(&mut self) {
+        self.log_next(&[]);
+        let revision = self.follower.revision().0;
+        self.wait(|on_disk, _| on_disk == revision);
+    }
+
+    /// As a checkpoint does.
+    fn rewrite(&mut self) {
+        self.log.log.replace(&self.log.merged().unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_restart_needs_no_disk_and_an_old_log_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let root = root.path();
+    fs::write(root.join("disk"), "not a folder").unwrap();
+    let mut agent = Agent::host(root);
+    agent.log_next(&[]);
+    let old = fs::read(root.join(LOG)).unwrap();
+    agent.log_next(&[]);
+    assert_eq!(Agent::host(root).follower, agent.follower);
+
+    fs::write(root.join(LOG), old).unwrap();
+    for _ in 0..2 {
+        let follower = Agent::host(root).follower;
+        assert_eq!((follower.revision(), follower.floor()), (Revision::ZERO, Revision(2)));
+    }
+}
+
+#[test]
+fn the_copy_stands_in_for_a_lost_log_only_if_it_is_current() {
+    for (unsaved, expected) in [(0, Revision(1)), (1, Revision::ZERO)] {
+        let root = tempfile::tempdir().unwrap();
+        let mut agent = Agent::host(root.path());
+        agent.save_next();
+        (0..unsaved).for_each(|_| agent.log_next(&[]));
+        fs::remove_file(root.path().join(LOG)).unwrap();
+        assert_eq!(Agent::host(root.path()).follower.revision(), expected);
+    }
+}
+
+#[test]
+fn after_a_reboot_the_copy_waits_until_it_is_asked_for() {
+    let root = tempfile::tempdir().unwrap();
+    let mut agent = Agent::host(root.path());
+    (0..2).for_each(|_| agent.save_next());
+    fs::remove_dir_all(root.path().join("runtime")).unwrap();
+    let Agent { mut log, follower } = Agent::host(root.path());
+    assert_eq!((follower.revision(), follower.trust()), (Revision(2), Trust::Saved));
+    assert!(log.has_saved());
+    let mut versions = Vec::new();
+    log.use_saved(|updates| versions.extend(updates.iter().map(|it| it.version))).unwrap();
+    assert_eq!((versions, log.has_saved()), (vec![Version(2)], false));
+}
+
+#[test]
+fn a_disk_that_fails_is_reported_not_relied_on_and_written_again() {
+    for role in [HostRole::Host, HostRole::Gateway] {
+        let root = tempfile::tempdir().unwrap();
+        let root = root.path();
+        let mut agent = Agent::start(root, role);
+        agent.save_next();
+        fs::create_dir(root.join(NEXT_COPY)).unwrap();
+        agent.log_next(&[]);
+        agent.rewrite();
+        let is_kept = role == HostRole::Gateway;
+        agent.wait(|on_disk, warnings| {
+            assert_eq!(on_disk, 1);
+            warnings.config_disk_failed && root.join(COPY).exists() == is_kept
+        });
+        fs::remove_dir(root.join(NEXT_COPY)).unwrap();
+        agent.wait(|on_disk, warnings| (on_disk, warnings) == (2, Warnings::default()));
+        assert_eq!(fs::read(root.join(COPY)).unwrap(), fs::read(root.join(LOG)).unwrap());
+    }
+}
+
+#[test]
+fn a_log_that_its_folder_cannot_hold_goes_on_in_memory_and_returns() {
+    let root = tempfile::tempdir().unwrap();
+    let mut agent = Agent::host(root.path());
+    agent.log_next(&[]);
+    fs::create_dir(root.path().join(NEXT_LOG)).unwrap();
+    agent.rewrite();
+    agent.save_next();
+    assert!(agent.log.warnings().state_unsaved);
+    fs::remove_dir(root.path().join(NEXT_LOG)).unwrap();
+    agent.wait(|_, warnings| !warnings.state_unsaved);
+    agent.log_next(&[]);
+    assert_eq!(Agent::host(root.path()).follower.revision(), Revision(3));
+}
+
+#[test]
+fn rewriting_one_object_keeps_the_log_and_its_copy_small() {
+    let root = tempfile::tempdir().unwrap();
+    let mut agent = Agent::host(root.path());
+    let mut entry = Vec::new();
+    put_entry(&mut entry, Id(1), Some(&Object::Secret(Secret([7; 16]))));
+    let entry = entry.repeat(400);
+    for _ in 0..1000 {
+        agent.log_next(&entry);
+        agent.log.maintain(&agent.follower);
+    }
+    agent.wait(|on_disk, _| on_disk == 1000);
+    for file in [LOG, COPY] {
+        assert!(fs::metadata(root.path().join(file)).unwrap().len() < 1 << 20);
+    }
+    assert_eq!(Agent::host(root.path()).follower.revision(), Revision(1000));
+}

@@ -1,0 +1,159 @@
+//! The thread that copies the config log to the config disk, as [`LogCopy`] directs.
+
+use std::{
+    fs::{self, File},
+    io,
+    ops::Range,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    thread::{self, Thread},
+    time::Duration,
+};
+
+use meshgate_sync::follow::{LogCopy, LogEnd, Step, log::RollbackGuard};
+
+use super::{ControlOptions, log_file::LogFile};
+use crate::{
+    clock::now,
+    config_disk::{self, ConfigDisk, open_private},
+};
+
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// It is never locked during I/O.
+struct Shared {
+    copy: LogCopy,
+    /// The edition of the log that `copy` was last told of.
+    log: Arc<File>,
+    /// When the thread will look again by itself. `None` if it must be woken.
+    wakes_at: Option<Duration>,
+}
+
+pub(super) struct Copier {
+    shared: Arc<Mutex<Shared>>,
+    thread: Thread,
+}
+
+impl Copier {
+    pub fn start(options: &ControlOptions, boot: Vec<u8>, log: &LogFile) -> io::Result<Self> {
+        let mut copy = LogCopy::new(options.role, options.sync, now());
+        copy.logged(log.end);
+        let shared = Arc::new(Mutex::new(Shared { copy, log: log.file.clone(), wakes_at: None }));
+        let (disk, name) = (options.disk.clone(), options.name.clone());
+        let (writer, theirs) = (Writer { disk, name, boot, file: None }, shared.clone());
+        Ok(Self { shared, thread: config_disk::spawn(move || writer.run(&theirs))? })
+    }
+
+    /// Notes where the log ends now, and wakes the thread if it would otherwise be late.
+    pub fn follow(&self, log: &LogFile) {
+        let mut shared = lock(&self.shared);
+        shared.copy.logged(log.end);
+        shared.log = log.file.clone();
+        let due = shared.copy.deadline();
+        if due.is_some() && (shared.wakes_at.is_none() || due < shared.wakes_at) {
+            shared.wakes_at = due;
+            drop(shared);
+            self.thread.unpark();
+        }
+    }
+
+    pub fn look<T>(&self, read: impl FnOnce(&LogCopy) -> T) -> T {
+        read(&lock(&self.shared).copy)
+    }
+}
+
+fn lock(shared: &Mutex<Shared>) -> MutexGuard<'_, Shared> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+struct Writer {
+    disk: ConfigDisk,
+    name: String,
+    boot: Vec<u8>,
+    file: Option<File>,
+}
+
+impl Writer {
+    fn run(mut self, shared: &Mutex<Shared>) {
+        loop {
+            let mut state = lock(shared);
+            let (step, log) = (state.copy.begin(now()), state.log.clone());
+            let (wakes_at, had_failed) = (state.copy.deadline(), state.copy.has_failed());
+            state.wakes_at = wakes_at;
+            drop(state);
+            let Some(step) = step else {
+                drop(log);
+                wakes_at
+                    .map_or_else(thread::park, |at| thread::park_timeout(at.saturating_sub(now())));
+                continue;
+            };
+            let outcome = self.take(step, &log);
+            lock(shared).copy.end(step, outcome.is_ok(), now());
+            let dir = self.disk.dir.display();
+            match (outcome, step) {
+                (Err(error), _) if !had_failed => {
+                    tracing::error!(%dir, %error, "cannot save the config; going on without the disk. Free some space, or mend it");
+                }
+                (Ok(()), Step::Replace { .. }) if had_failed => {
+                    tracing::info!(%dir, "the config is saved again");
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn take(&mut self, step: Step, log: &File) -> io::Result<()> {
+        let path = self.disk.log_path();
+        match step {
+            Step::Replace { to, sync } => {
+                let next = path.with_extension("next");
+                self.replace(&next, log, to, sync).inspect_err(|_| drop(fs::remove_file(&next)))
+            }
+            Step::Append { from, to } => copy(log, self.open_file()?, from..to.bytes),
+            Step::Sync(_) => self.open_file()?.sync_data(),
+            Step::Discard(revision) => {
+                self.file = None;
+                let saved = RollbackGuard::for_saved_log(&self.name, &fs::read(&path)?);
+                if saved.is_some_and(|saved| saved.revision >= revision) {
+                    return Ok(());
+                }
+                fs::remove_file(path)?;
+                File::open(&self.disk.dir)?.sync_all()
+            }
+        }
+    }
+
+    fn replace(&mut self, next: &Path, log: &File, to: LogEnd, sync: bool) -> io::Result<()> {
+        self.file = None;
+        // The start may have failed to write the note, or the folder may have been emptied since.
+        self.disk.note_boot(&self.boot)?;
+        let file = open_private(next, true)?;
+        copy(log, &file, 0..to.bytes)?;
+        if sync {
+            // Not every file system orders a rename after the data.
+            file.sync_data()?;
+        }
+        fs::rename(next, self.disk.log_path())?;
+        if sync {
+            File::open(&self.disk.dir)?.sync_all()?;
+        }
+        self.file = Some(file);
+        Ok(())
+    }
+
+    /// The copy, unless somebody has deleted it.
+    fn open_file(&self) -> io::Result<&File> {
+        let has_name = |file: &&File| file.metadata().is_ok_and(|file| file.nlink() > 0);
+        self.file.as_ref().filter(has_name).ok_or(io::ErrorKind::NotFound.into())
+    }
+}
+
+fn copy(from: &File, to: &File, span: Range<usize>) -> io::Result<()> {
+    let mut chunk = vec![0; span.len().min(CHUNK_BYTES)];
+    span.clone().step_by(CHUNK_BYTES).try_for_each(|start| {
+        let chunk = &mut chunk[..CHUNK_BYTES.min(span.end - start)];
+        from.read_exact_at(chunk, start as u64)?;
+        to.write_all_at(chunk, start as u64)
+    })
+}
