@@ -13,6 +13,7 @@ use crate::{
     DropCounts, DropReason,
     conntrack::Millis,
     pending::{Limits, Pending, Waiting},
+    recovery::FlowKey,
 };
 
 const MAX_PENDING_BYTES: usize = 4 << 20;
@@ -40,8 +41,9 @@ pub enum Wait {
     Migration,
     /// A gateway's answer to a probe or a query.
     Gateway,
-    /// A gateway's word that it has renewed its record of the packet's flow.
-    Renewal,
+    /// A gateway's word that it has renewed its record of this flow. A packet that is tried again
+    /// asks again, so an answer that woke other flows' packets would multiply.
+    Renewal(FlowKey),
 }
 
 impl Wait {
@@ -53,7 +55,7 @@ impl Wait {
             // An import waits 500 ms for a silent host.
             Self::Migration => 700,
             // This wait may follow one of the others.
-            Self::Gateway | Self::Renewal => 900,
+            Self::Gateway | Self::Renewal(_) => 900,
         }
     }
 
@@ -62,7 +64,7 @@ impl Wait {
         let (bytes, packets_per_key) = match self {
             Self::Config => (MAX_PENDING_BYTES / 4, 256),
             Self::Migration => (MAX_PENDING_BYTES, 4_096),
-            Self::Gateway | Self::Renewal => (MAX_PENDING_BYTES / 4, 4_096),
+            Self::Gateway | Self::Renewal(_) => (MAX_PENDING_BYTES / 4, 4_096),
         };
         Limits { bytes, packets: usize::MAX, packets_per_key }
     }
@@ -135,8 +137,8 @@ impl Queues {
         self.retry(|packet| packet.key.1 == port);
     }
 
-    pub fn retry_renewals(&mut self, port: ObjectRef) {
-        self.retry(|packet| packet.key == (Wait::Renewal, port));
+    pub fn retry_renewals(&mut self, port: ObjectRef, flow: FlowKey) {
+        self.retry(|packet| packet.key == (Wait::Renewal(flow), port));
     }
 
     pub fn retry_fragments(&mut self, port: ObjectRef) {

@@ -35,20 +35,23 @@ pub fn request(
         _ => return None,
     };
     let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
-    if renewal != Renewal::NotDue
-        && let Some(translation) = Translation::of(&flow)
-    {
-        // The gateway that brought the packet is alive, and the usual one is known to hear this host.
-        let sender = host.config.fleet.gateways.get(&header.sender);
-        let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
-        let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
-
-        let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
-        effects.extend(sender.into_iter().chain(usual).map(send));
+    if renewal == Renewal::NotDue {
+        return None;
     }
+    let translation = Translation::of(&flow)?;
+    // The gateway that brought the packet is alive, and the usual one is known to hear this host.
+    let sender = host.config.fleet.gateways.get(&header.sender);
+    let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
+    let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
+    let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
+    effects.extend(sender.into_iter().chain(usual).map(send));
     // A floating IP gives a forgotten flow the same translation again.
     let must_wait = renewal == Renewal::Overdue && flow.nat != Some(NatKind::Floating);
-    must_wait.then_some(Verdict::Defer(Wait::Renewal, port, DropReason::Unconfirmed))
+    must_wait.then_some(Verdict::Defer(
+        Wait::Renewal(translation.key),
+        port,
+        DropReason::Unconfirmed,
+    ))
 }
 
 /// A gateway has acknowledged a renewal that was sent at that time.
