@@ -93,3 +93,31 @@ async fn a_store_full_of_history_makes_room_by_itself() {
     }
     members.says(0, "short of space").await;
 }
+
+#[tokio::test]
+async fn a_store_full_of_records_lets_them_be_deleted() {
+    let mut members = Members::new(3);
+    members.flags = vec!["--quota-mib=4".into()];
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.record_bytes = 100_000;
+    eventually("the store is full", async || match writer.store.commit(&writer.next()).await {
+        Outcome::Saved(_) => {
+            writer.saved += 1;
+            false
+        }
+        outcome => outcome == Outcome::Refused(Refusal::Full),
+    })
+    .await;
+    let mut deletion = writer.next();
+    deletion.changes[0].records = (1..=writer.saved).map(|id| (Id(id), None)).collect();
+    eventually("the records are deleted", async || {
+        writer.store.commit(&deletion).await;
+        writer.store.snapshot().await.is_ok_and(|all| all.tenants[0].records.is_empty())
+    })
+    .await;
+    eventually("there is room again", async || {
+        writer.store.size().is_some_and(|size| size.used_bytes < size.quota_bytes / 2)
+    })
+    .await;
+}

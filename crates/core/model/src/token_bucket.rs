@@ -12,18 +12,27 @@ impl TokenBucket {
     /// Takes `count` tokens if that many are left, from a bucket that holds `burst` and gains
     /// `per_s` each second. A rate of 0 counts as 1.
     pub fn take(&mut self, count: usize, per_s: usize, burst: usize, now: Duration) -> bool {
-        let time_of = |tokens: usize| {
-            Duration::from_nanos(
-                (tokens as u64).saturating_mul(1_000_000_000) / per_s.max(1) as u64,
-            )
-        };
-        let full_at = self.full_at.max(now) + time_of(count);
-        let has_enough = full_at <= now + time_of(burst);
+        let full_at = self.full_at.max(now) + time_of(count, per_s);
+        let has_enough = full_at <= now + time_of(burst, per_s);
         if has_enough {
             self.full_at = full_at;
         }
         has_enough
     }
+
+    /// Takes `count` tokens even if that leaves a debt. It is for work whose cost is known only afterwards.
+    pub fn charge(&mut self, count: usize, per_s: usize, now: Duration) {
+        self.full_at = self.full_at.max(now) + time_of(count, per_s);
+    }
+
+    /// How long it is until the bucket is full, and so remembers nothing.
+    pub fn time_to_fill(&self, now: Duration) -> Duration {
+        self.full_at.saturating_sub(now)
+    }
+}
+
+fn time_of(tokens: usize, per_s: usize) -> Duration {
+    Duration::from_nanos((tokens as u64).saturating_mul(1_000_000_000) / per_s.max(1) as u64)
 }
 
 #[cfg(test)]

@@ -10,6 +10,9 @@ pub const MAX_TRANSACTION_KEYS: usize = 65_000;
 /// The most bytes that one transaction may take, encoded.
 pub const MAX_TRANSACTION_BYTES: usize = 16 << 20;
 
+/// About what a key costs the store beyond its value: its name, its revisions and its index entry.
+pub const KEY_OVERHEAD_BYTES: usize = 128;
+
 /// A key outside any tenant, for claims that tenants compete for, and its value. `None` deletes.
 pub type GlobalWrite = (String, Option<Vec<u8>>);
 
@@ -60,6 +63,17 @@ pub enum Refusal {
     /// etcd rejected it for another reason.
     #[error("the store rejected the change: {0}")]
     Rejected(String),
+}
+
+/// How full the store is, by its own account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreSize {
+    /// What its records and their history take.
+    pub used_bytes: u64,
+    /// The size at which it refuses every write.
+    pub quota_bytes: u64,
+    /// The [`Revision::number`] that it had reached.
+    pub revision_number: u64,
 }
 
 /// The whole store at one revision.

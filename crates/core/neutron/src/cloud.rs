@@ -100,6 +100,8 @@ pub struct PublicSubnet {
     pub cidr: ipnet::Ipv4Net,
     /// The part that is handed out unasked, in rising order.
     pub pools: Vec<Pool>,
+    /// The pools of all the subnets of its network, of which a tenant's share is worked out.
+    pub network_pools: Vec<Pool>,
 }
 
 /// What may keep a tenant from taking one more address out of the pool.
@@ -107,7 +109,7 @@ pub struct PublicSubnet {
 pub struct ClaimLimits {
     /// The most that it may hold and have resting, together.
     pub quota: Option<usize>,
-    /// Once it has this many, it gets no more while it has as many as are free for all the others.
+    /// Once it has this many, it gets no more while it has as many as are free beyond a reserve.
     pub shares_from: Option<usize>,
 }
 

@@ -16,6 +16,12 @@ pub struct Draft {
     touched: Vec<Id>,
 }
 
+/// A [`Draft`] as it once was.
+pub struct Savepoint {
+    tenant: Tenant,
+    touched: usize,
+}
+
 impl Draft {
     /// Starts from `tenant`, in the store's present `epoch`.
     pub fn begin(tenant: Tenant, epoch: Epoch) -> Self {
@@ -55,13 +61,23 @@ impl Draft {
         claims: &mut dyn Claims,
         work: impl FnOnce(&mut Edit<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
-        let saved = (self.tenant.clone(), self.touched.len());
+        let savepoint = self.savepoint();
         let result = work(&mut Edit { draft: self, cloud, claims });
         if result.is_err() {
-            self.tenant = saved.0;
-            self.touched.truncate(saved.1);
+            self.roll_back(savepoint);
         }
         result
+    }
+
+    /// A point to go back to.
+    pub fn savepoint(&self) -> Savepoint {
+        Savepoint { tenant: self.tenant.clone(), touched: self.touched.len() }
+    }
+
+    /// Undoes every write since `savepoint`.
+    pub fn roll_back(&mut self, savepoint: Savepoint) {
+        self.tenant = savepoint.tenant;
+        self.touched.truncate(savepoint.touched);
     }
 
     /// The tenant as it will be once the change is stored, and that change, if there is any.

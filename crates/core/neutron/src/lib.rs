@@ -20,7 +20,7 @@ mod serve;
 pub mod state;
 
 pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet};
-pub use draft::{Draft, Edit};
+pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
 pub use serve::{Request, Target, read};
 pub use state::{Quotas, Resource, Tenant};

@@ -3,7 +3,8 @@
 use std::{fmt, net::Ipv4Addr};
 
 use meshgate_model::{
-    DecodeError, GlobalWrite, ObjectRef, Revision, TenantId, Version, decode_stored, encode_stored,
+    DecodeError, GlobalWrite, KEY_OVERHEAD_BYTES, ObjectRef, Revision, TenantId, Version,
+    decode_stored, encode_stored,
 };
 use meshgate_schema::{Field, Proto, Schema};
 
@@ -135,6 +136,18 @@ pub(crate) struct SavedReply {
     pub request: [u8; 8],
     pub status: u16,
     pub body: KeptBody,
+}
+
+impl SavedReply {
+    /// About the room that it takes, in the store and in each API server.
+    pub fn bytes(&self) -> usize {
+        let body = match &self.body {
+            KeptBody::Whole(body) => body.len(),
+            KeptBody::One(name, id) => name.len() + size_of_val(id),
+            KeptBody::Many(name, ids) => name.len() + size_of_val(&ids[..]),
+        };
+        KEY_OVERHEAD_BYTES + size_of::<Self>() + body
+    }
 }
 
 /// A resource's JSON is up to 50 times the size of its id, so a long body is kept as ids.

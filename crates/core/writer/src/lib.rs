@@ -22,6 +22,8 @@ mod hold_down;
 mod nova;
 mod pool;
 mod settings;
+mod shares;
+mod space;
 mod view;
 mod write;
 
@@ -29,7 +31,9 @@ pub use follow::{RelayState, StoreCache};
 pub use global::describe_global_keys;
 pub use nova::{Delivery, EventName, Notifier, NovaEvent};
 pub use settings::Settings;
+pub use shares::Shares;
 pub use view::{PoolUsage, RequestContext, View};
 pub use write::{
-    ANSWER_TIME, Answer, GroupCommit, IdempotencyKey, Position, Step, Work, Write, WriteQueue,
+    ANSWER_TIME, Answer, GroupCommit, IdempotencyKey, Overloaded, Position, Scheduler, Scope, Step,
+    Work, Write, WriteQueue,
 };

@@ -11,6 +11,12 @@ pub struct Settings {
     pub server: u64,
     /// How many writes a second one tenant may make here, and in one burst. Admins are exempt.
     pub writes_per_second: u32,
+    /// How many bytes a second those writes may put into the store.
+    pub stored_bytes_per_second: usize,
+    /// How many bytes a second they may have the relays send, to all of the tenant's hosts together.
+    pub sent_bytes_per_second: usize,
+    /// How many writes of all tenants may wait here for the store. Moves are not counted.
+    pub max_queued_writes: usize,
     /// How long a released address rests between tenants, after the last gateway has confirmed the
     /// release. A NAT range rests for as long, but for no more than 4 minutes.
     pub hold_down: Duration,
@@ -29,6 +35,9 @@ impl Default for Settings {
         Self {
             server: 0,
             writes_per_second: 20_000,
+            stored_bytes_per_second: 4 << 20,
+            sent_bytes_per_second: 256 << 20,
+            max_queued_writes: 8192,
             // A Linux server retransmits for 15.4 minutes before it gives up on a silent peer.
             hold_down: Duration::from_secs(20 * 60),
             saved_reply_time: Duration::from_secs(300),

@@ -19,6 +19,7 @@ use crate::{
     hold_down::HoldDowns,
     nova::saved::{SavedEvent, SavedKey},
     pool::PublicPool,
+    space::Space,
 };
 
 /// The store at one revision, and how far the fleet has got. A clone is cheap and never changes.
@@ -35,6 +36,9 @@ pub struct View {
     /// The newest format that all the relays and their clients support.
     pub(crate) format: Format,
     pub(crate) saved_replies: OrdMap<(TenantId, KeyDigest), Arc<StoredReply>>,
+    /// The room that each tenant's saved replies take.
+    pub(crate) saved_reply_bytes: OrdMap<TenantId, usize>,
+    pub(crate) space: Space,
     /// The events that are saved for Nova, each with the time that this server first saw it.
     pub(crate) nova_events: OrdMap<SavedKey, (SavedEvent, Duration)>,
     /// The servers that wait for a turn at a tenant, first to last.
@@ -175,6 +179,11 @@ impl View {
     /// How many public addresses are held, or released and not yet free.
     pub fn public_addresses(&self) -> usize {
         self.pool.unavailable()
+    }
+
+    /// How many more bytes members may put into the store, all together.
+    pub fn members_room(&self) -> u64 {
+        self.space.members_room()
     }
 
     /// How full the public pools are.

@@ -59,6 +59,17 @@ pub struct Limits {
     #[arg(long, value_name = "N", default_value_t = Settings::default().writes_per_second,
           value_parser = clap::value_parser!(u32).range(1..))]
     pub writes_per_second: u32,
+    /// How much those writes may put into the store each second
+    #[arg(long, value_name = "KIB", value_parser = clap::value_parser!(u32).range(1..),
+          default_value_t = (Settings::default().stored_bytes_per_second >> 10) as u32)]
+    pub store_kib_per_second: u32,
+    /// How much they may have the relays send each second: their bytes times the project's hosts
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..),
+          default_value_t = (Settings::default().sent_bytes_per_second >> 20) as u32)]
+    pub fanout_mib_per_second: u32,
+    /// Writes that may wait for the store on this server, moves apart; one project gets half
+    #[arg(long, value_name = "N", default_value_t = Settings::default().max_queued_writes)]
+    pub max_queued_writes: usize,
     /// Default quotas, such as port=500,floatingip=50; -1 is no limit
     #[arg(long, value_name = "KIND=N,...")]
     pub default_quotas: Option<Quotas>,
@@ -90,6 +101,9 @@ impl Limits {
         Settings {
             server: rand::random(),
             writes_per_second: self.writes_per_second,
+            stored_bytes_per_second: (self.store_kib_per_second as usize) << 10,
+            sent_bytes_per_second: (self.fanout_mib_per_second as usize) << 20,
+            max_queued_writes: self.max_queued_writes,
             hold_down: Duration::from_millis(self.hold_down_ms.into()),
             saved_reply_time: Duration::from_secs(self.idempotency_s.into()),
             quotas: self.default_quotas.unwrap_or_default(),

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub responses: Family<Label<u16>, Counter>,
     pub writes: Family<Label<&'static str>, Counter>,
     pub write_seconds: Histogram,
+    pub writes_queued: Gauge,
     pub transactions: Family<Label<&'static str>, Counter>,
     pub transaction_seconds: Histogram,
     pub turns_asked: Counter,
@@ -29,6 +30,7 @@ pub struct Metrics {
     nova_events: Family<Label<&'static str>, Counter>,
     pub gateways_unconfirmed_seconds: Seconds,
     store_stale_seconds: Seconds,
+    store_room_bytes: Gauge,
     relays_linked: Gauge,
     agents_enrolled: Family<Label<&'static str>, Gauge>,
     agents_connected: Family<Label<&'static str>, Gauge>,
@@ -43,7 +45,12 @@ impl Metrics {
     pub fn new(r: &mut Registry) -> Self {
         let metrics = Self {
             responses: add(r, "responses", "HTTP responses, by status"),
-            writes: add(r, "writes", "Clients' writes: saved, replayed, refused or unknown"),
+            writes: add(
+                r,
+                "writes",
+                "Clients' writes: saved, replayed, throttled, refused or unknown",
+            ),
+            writes_queued: add(r, "writes_queued", "Writes that wait for the store, moves apart"),
             write_seconds: timer(r, "write_seconds", "From a write's arrival to its answer"),
             transactions: add(r, "transactions", "Transactions sent to the store, by outcome"),
             transaction_seconds: timer(r, "transaction_seconds", "How long the store took"),
@@ -58,6 +65,11 @@ impl Metrics {
                 r,
                 "store_stale_seconds",
                 "Since the store's leader last confirmed this server's copy",
+            ),
+            store_room_bytes: add(
+                r,
+                "store_room_bytes",
+                "What members may still put into the store",
             ),
             relays_linked: add(r, "relays_linked", "Relays that report to this server"),
             agents_enrolled: add(r, "agents_enrolled", "Enrolled hosts and gateways"),
@@ -91,6 +103,7 @@ impl Metrics {
     /// Sets the gauges.
     pub fn observe(&self, view: &View, store_stale: Duration, relays_linked: usize) {
         self.store_stale_seconds.set(store_stale.as_secs_f64());
+        self.store_room_bytes.set(view.members_room().try_into().unwrap_or(i64::MAX));
         self.relays_linked.set(relays_linked as i64);
         let pool = view.pool_usage();
         self.public_addresses.set(pool.unavailable as i64);

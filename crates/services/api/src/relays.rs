@@ -165,8 +165,11 @@ impl Link {
             ToApi::Unknown => {}
             ToApi::Ranges(host, ask) => {
                 self.engine.metrics.range_asks.inc();
-                let write = Write { work: Work::Ranges(host, ask), key: None, limited: true };
-                self.engine.write_unattended(write);
+                // A made-up tenant must not get a write queue. A host repeats what goes unanswered.
+                if self.engine.latest().is_some_and(|view| view.tenant(ask.port.tenant).is_some()) {
+                    let write = Write { work: Work::Ranges(host, ask), key: None, limited: true };
+                    self.engine.write_unattended(write);
+                }
             }
             ToApi::Lags { id, .. } | ToApi::Answer { id, .. } => {
                 let _ = askers.remove(&id).map(|asker| asker.send(message));

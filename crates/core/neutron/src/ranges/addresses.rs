@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, net::IpAddr};
 
-use ipnet::IpNet;
 use meshgate_model::{Id, NatRange, RangeState};
 
 use crate::{
-    ClaimLimits, Edit, PublicSubnet, Tenant,
-    state::{Blocks, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router, Subnet},
+    ClaimLimits, Edit, Tenant,
+    resources::public,
+    state::{Blocks, Key, Kind, NatAddress, PublicAddress, RetiredRanges, Router},
 };
 
 fn gateway(tenant: &Tenant, router: Id) -> Option<PublicAddress> {
@@ -33,16 +33,14 @@ pub(super) fn belongs(tenant: &Tenant, range: &NatRange) -> bool {
 /// The quota holds whoever asks, because it is an admin that boots every VM.
 pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> Option<()> {
     let limits = edit.cloud.default_quotas().public_addresses(edit);
-    // Packets alone cause growth, so it always leaves the other tenants their half.
+    // Packets alone cause growth, so it always leaves the other tenants their share.
     let limits = if is_growth { ClaimLimits { shares_from: Some(0), ..limits } } else { limits };
     let network = gateway(edit, router)?.network;
     let is_own = network.tenant == edit.id();
     let provider = if is_own { Tenant::clone(edit) } else { edit.cloud.tenant(network.tenant)? };
     let owner = edit.object_ref(router);
-    let public = provider.naming::<Subnet>(network.id).find_map(|(id, subnet)| {
-        let IpNet::V4(cidr) = subnet.object.cidr else { return None };
-        let subnet =
-            PublicSubnet { id: provider.object_ref(id), cidr, pools: subnet.pools.clone() };
+    let public = provider.ids(Key::Names(network.id, Kind::Subnet)).find_map(|id| {
+        let subnet = public::subnet(&provider, id)?;
         let address = edit.claims.claim(&subnet, None, owner, limits).ok()?;
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;

@@ -31,7 +31,10 @@ pub fn names_visible(cloud: &dyn Cloud, collection: &Collection, text: &str) -> 
 pub fn subnet(owner: &Tenant, id: Id) -> Option<PublicSubnet> {
     let subnet = owner.get::<Subnet>(id).filter(|_| is_visible(owner, id))?;
     let IpNet::V4(cidr) = subnet.object.cidr else { return None };
-    Some(PublicSubnet { id: owner.object_ref(id), cidr, pools: subnet.pools.clone() })
+    let siblings = owner.naming::<Subnet>(subnet.object.network);
+    let network_pools = siblings.flat_map(|(_, sibling)| &sibling.pools).copied().collect();
+    let pools = subnet.pools.clone();
+    Some(PublicSubnet { id: owner.object_ref(id), cidr, pools, network_pools })
 }
 
 /// An external network.
@@ -132,7 +135,7 @@ impl External {
                 let message = format!(
                     "Quota exceeded for resources: ['public_address']. It counts floating IPs, \
                      routers' addresses, and released addresses while they rest; unless it is set, \
-                     it is also half of the free pool. This project may take back what it releases \
+                     it is also a share of the free pool. This project may take back what it releases \
                      at once. An admin can raise the quota. {}",
                     wait.map(retry).unwrap_or_default()
                 );

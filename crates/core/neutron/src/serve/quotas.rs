@@ -10,19 +10,22 @@ use super::{
 use crate::{
     Caller, Cloud, Edit, Error, Quotas, Response, Tenant,
     http::{Field, Result},
-    state::{Kind, PUBLIC_ADDRESSES, QuotaOverrides},
+    state::{Kind, Quota, QuotaOverrides},
 };
 
-/// Refuses a write that added to a kind of which the tenant now has too many.
+/// Refuses a write that added to something of which the tenant now has too much.
 /// An admin is exempt: it could raise the limit anyway. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: &Tenant, edit: &Edit<'_>) -> Result<()> {
     if caller.is_admin() {
         return Ok(());
     }
-    let over = |&(kind, _, limit): &(Kind, &str, i64)| {
-        kind != PUBLIC_ADDRESSES
-            && edit.count(kind) > before.count(kind)
-            && (0..edit.count(kind).into()).contains(&limit)
+    let grew = |quota| match quota {
+        Quota::Count(kind) => edit.count(kind) > before.count(kind),
+        Quota::PublicAddresses => false,
+        Quota::StoreMib => edit.stored_bytes() > before.stored_bytes(),
+    };
+    let over = |&(quota, _, limit): &(Quota, &str, i64)| {
+        grew(quota) && (0..used(edit.cloud, edit, quota)).contains(&limit)
     };
     let quotas = edit.cloud.default_quotas().of(edit);
     let names: Vec<_> =
@@ -76,16 +79,20 @@ fn limits(quotas: Quotas) -> Map<String, Value> {
 
 fn details(cloud: &dyn Cloud, tenant: &Tenant) -> Map<String, Value> {
     let show =
-        |kind, limit| json!({"limit": limit, "used": used(cloud, tenant, kind), "reserved": 0});
+        |quota, limit| json!({"limit": limit, "used": used(cloud, tenant, quota), "reserved": 0});
     let quotas = cloud.default_quotas().of(tenant);
-    quotas.iter().map(|(kind, name, limit)| (name.into(), show(kind, limit))).collect()
+    quotas.iter().map(|(quota, name, limit)| (name.into(), show(quota, limit))).collect()
 }
 
-fn used(cloud: &dyn Cloud, tenant: &Tenant, kind: Kind) -> i64 {
-    if kind != PUBLIC_ADDRESSES {
-        return tenant.count(kind).into();
+fn used(cloud: &dyn Cloud, tenant: &Tenant, quota: Quota) -> i64 {
+    match quota {
+        Quota::Count(kind) => tenant.count(kind).into(),
+        Quota::PublicAddresses => {
+            let all = cloud.public_addresses(tenant.id());
+            all.saturating_sub(tenant.addresses_beyond_quota()) as i64
+        }
+        Quota::StoreMib => tenant.stored_bytes().div_ceil(1 << 20) as i64,
     }
-    cloud.public_addresses(tenant.id()).saturating_sub(tenant.addresses_beyond_quota()) as i64
 }
 
 /// A PUT sets some limits; a DELETE brings back the defaults.
@@ -105,9 +112,10 @@ pub fn write(request: &Request, edit: &mut Edit<'_>, project: &str) -> Result<Re
     let checked = fields.optional("check_limit", Field::boolean)? == Some(true)
         || fields.optional("force", Field::boolean)? == Some(false);
     let (id, mut set) = old.unwrap_or_else(|| (edit.take_id(), QuotaOverrides::default()));
-    for (kind, name, _) in defaults.iter() {
+    for (quota, name, _) in defaults.iter() {
         let Some(field) = fields.given(name) else { continue };
-        let (limit, used) = (field.integer_in(-1..=i32::MAX.into())?, used(edit.cloud, edit, kind));
+        let (limit, used) =
+            (field.integer_in(-1..=i32::MAX.into())?, used(edit.cloud, edit, quota));
         if checked && (0..used).contains(&limit) {
             return Err(field.invalid(format_args!("{used} are in use; pass force to set it")));
         }

@@ -74,6 +74,24 @@ impl Request {
         self.method != Method::Get
     }
 
+    /// Whether it is a DELETE.
+    pub fn is_delete(&self) -> bool {
+        self.method == Method::Delete
+    }
+
+    /// Whether it is an admin's write that puts an existing port on a host, or a step of a live
+    /// migration. A VM is waiting for each of those.
+    pub fn is_move(&self) -> bool {
+        let places = match &self.route {
+            Route::Part(_, Part::Bindings | Part::Binding(_) | Part::Activate(_)) => true,
+            Route::Item(..) => {
+                self.body.get("port").is_some_and(|port| port.get("binding:host_id").is_some())
+            }
+            _ => false,
+        };
+        places && self.is_write() && self.caller.is_admin()
+    }
+
     /// Whether it is a read that may show every resource of a kind.
     pub fn is_list(&self) -> bool {
         !self.is_write()

@@ -28,7 +28,10 @@ impl Request {
         }
         let before = Tenant::clone(edit);
         let response = self.dispatch(edit)?;
-        quotas::enforce(&self.caller, &before, edit)?;
+        // A deletion can add a little, such as the record of NAT ranges that must rest.
+        if !self.is_delete() {
+            quotas::enforce(&self.caller, &before, edit)?;
+        }
         Ok(response)
     }
 

@@ -12,7 +12,7 @@ mod types;
 
 pub use index::Key;
 pub(crate) use nat_space::{BLOCK_PORTS, Blocks};
-pub(crate) use quotas::PUBLIC_ADDRESSES;
+pub(crate) use quotas::Quota;
 pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use runs::Runs;

@@ -5,44 +5,76 @@ use std::str::FromStr;
 use super::{Kind, QuotaOverrides, Tenant};
 use crate::ClaimLimits;
 
-/// Stands for all of a tenant's public addresses: floating IPs, routers' own, those that routers
-/// took for source NAT, and those that it released and that still rest.
-pub(crate) const PUBLIC_ADDRESSES: Kind = Kind::NatAddress;
+/// What a limit is on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Quota {
+    /// The number of resources of a kind.
+    Count(Kind),
+    /// All of a tenant's public addresses: floating IPs, routers' own, those that routers took for
+    /// source NAT, and those that it released and that still rest.
+    PublicAddresses,
+    /// The room that all of its resources take in the store, with their names, tags and the rest.
+    StoreMib,
+}
+
+impl Quota {
+    const COUNT: usize = Kind::COUNT + 2;
+
+    /// Each with its name in `/quotas`, and its limit unless an operator sets another.
+    fn all() -> impl Iterator<Item = (Self, &'static str, i64)> {
+        let count = |kind: Kind| kind.quota().map(|(name, limit)| (Self::Count(kind), name, limit));
+        Kind::ALL.into_iter().filter_map(count).chain([
+            (Self::PublicAddresses, "public_address", UNSET),
+            (Self::StoreMib, "store_mib", DEFAULT_STORE_MIB),
+        ])
+    }
+
+    fn index(self) -> usize {
+        match self {
+            Self::Count(kind) => kind as usize,
+            Self::PublicAddresses => Kind::COUNT,
+            Self::StoreMib => Kind::COUNT + 1,
+        }
+    }
+}
+
+/// Room for about 100,000 ordinary ports, so that raising the other quotas seldom means raising this.
+const DEFAULT_STORE_MIB: i64 = 64;
 
 /// `openstack quota set` knows only `floatingip`. So unless `public_address` is set, it is that
 /// limit and this many more, for routers.
 const ADDRESSES_FOR_ROUTERS: i64 = 10;
-pub(super) const UNSET: i64 = i64::MIN;
+const UNSET: i64 = i64::MIN;
 
-/// No default suits every size of pool. So beyond this many addresses, a tenant whose quota nobody
-/// has set can take at most half of what the others leave.
-const ADDRESSES_BEFORE_SHARING: usize = 30;
+/// No default suits every size of pool. So beyond this many addresses, which are enough for a router
+/// and two floating IPs, a tenant whose quota nobody has set gets only a share of what is free.
+const ADDRESSES_BEFORE_SHARING: usize = 3;
 
 /// One address has the first NAT ranges of 100 VMs. A tenant gets one beyond its quota for this many
 /// running VMs, so that any number of them can boot. Only an admin, such as Nova, can bind a port.
 const VMS_PER_FREE_ADDRESS: u32 = 64;
 
-/// A limit for each kind of resource. A negative one is no limit. The defaults are in `Kind::quota`.
+/// A limit for each kind of resource, and for two totals. A negative one is no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Quotas([i64; Kind::COUNT]);
+pub struct Quotas([i64; Quota::COUNT]);
 
 impl Default for Quotas {
     fn default() -> Self {
-        Self(Kind::ALL.map(|kind| kind.quota().map_or(-1, |(_, limit)| limit)))
+        let mut limits = [-1; Quota::COUNT];
+        Quota::all().for_each(|(quota, _, limit)| limits[quota.index()] = limit);
+        Self(limits)
     }
 }
 
 impl Quotas {
-    /// Each kind, its name and its limit.
-    pub(crate) fn iter(self) -> impl Iterator<Item = (Kind, &'static str, i64)> {
-        Kind::ALL
-            .into_iter()
-            .filter_map(move |kind| Some((kind, kind.quota()?.0, self.limit(kind))))
+    /// Each quota, its name and its limit.
+    pub(crate) fn iter(self) -> impl Iterator<Item = (Quota, &'static str, i64)> {
+        Quota::all().map(move |(quota, name, _)| (quota, name, self.limit(quota)))
     }
 
     fn named(&mut self, name: &str) -> Option<&mut i64> {
-        let (kind, ..) = self.iter().find(|&(_, own, _)| own == name)?;
-        Some(&mut self.0[kind as usize])
+        let (quota, ..) = self.iter().find(|&(_, own, _)| own == name)?;
+        Some(&mut self.0[quota.index()])
     }
 
     /// These defaults, with whatever an admin set for `tenant`.
@@ -58,7 +90,7 @@ impl Quotas {
     /// Works out `public_address` if it is not set. An admin may have given a tenant more
     /// `floating_ips` than its quota, and those must not take the place of its NAT addresses.
     pub(crate) fn filled_in(mut self, floating_ips: u32) -> Self {
-        let derived = match self.limit(Kind::FloatingIp) {
+        let derived = match self.limit(Quota::Count(Kind::FloatingIp)) {
             ..0 => -1,
             limit => limit.max(floating_ips.into()).saturating_add(ADDRESSES_FOR_ROUTERS),
         };
@@ -69,18 +101,18 @@ impl Quotas {
     /// What limits the public addresses that `tenant` holds and has resting, given these defaults.
     pub(crate) fn public_addresses(self, tenant: &Tenant) -> ClaimLimits {
         let mut overrides = tenant.all::<QuotaOverrides>().flat_map(|(_, set)| &set.limits);
-        let is_set = self.limit(PUBLIC_ADDRESSES) != UNSET
+        let is_set = self.limit(Quota::PublicAddresses) != UNSET
             || overrides.any(|(name, _)| ["floatingip", "public_address"].contains(&name.as_str()));
         let for_vms = tenant.addresses_beyond_quota();
-        let limit = usize::try_from(self.of(tenant).limit(PUBLIC_ADDRESSES)).ok();
+        let limit = usize::try_from(self.of(tenant).limit(Quota::PublicAddresses)).ok();
         ClaimLimits {
             quota: limit.map(|limit| limit.saturating_add(for_vms)),
             shares_from: (!is_set).then_some(ADDRESSES_BEFORE_SHARING + for_vms),
         }
     }
 
-    fn limit(self, of: Kind) -> i64 {
-        self.0[of as usize]
+    fn limit(self, of: Quota) -> i64 {
+        self.0[of.index()]
     }
 }
 

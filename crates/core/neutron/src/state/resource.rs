@@ -6,7 +6,7 @@
 use meshgate_model::{DecodeError, Object, Record};
 use meshgate_schema::{Message, Schema, Unknown};
 
-use super::{quotas::UNSET, types::*};
+use super::types::*;
 
 /// A type that a tenant holds by id.
 pub trait Stored: Clone + Into<Resource> {
@@ -92,12 +92,13 @@ impl Kind {
             Self::Port => ("port", 10_000),
             Self::Router => ("router", 100),
             Self::FloatingIp => ("floatingip", 1_000),
-            Self::NatAddress => ("public_address", UNSET),
             Self::PortForwarding => ("port_forwarding", 10_000),
             Self::Group => ("security_group", 1_000),
             Self::Rule => ("security_group_rule", 10_000),
             // No tenant's request makes these.
-            Self::Bare | Self::Quota | Self::RetiredRanges | Self::Unknown => return None,
+            Self::Bare | Self::Quota | Self::NatAddress | Self::RetiredRanges | Self::Unknown => {
+                return None;
+            }
         })
     }
 }
@@ -107,7 +108,7 @@ macro_rules! objects {
     (sent: $($sent:ident),*; not_sent: $($not_sent:ident),*;) => {
         impl Resource {
             /// The part of it that hosts are sent.
-            fn object(&self) -> Option<Object> {
+            pub fn object(&self) -> Option<Object> {
                 match self {
                     Self::Bare(object) => Some(object.clone()),
                     $(Self::$sent(r) => Some(Object::$sent(r.object.clone())),)*

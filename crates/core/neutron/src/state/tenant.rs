@@ -3,7 +3,9 @@
 use std::{net::IpAddr, ops::RangeInclusive, sync::Arc};
 
 use imbl::{OrdMap, OrdSet, ordmap::DiffItem};
-use meshgate_model::{Change, DecodeError, Head, Id, ObjectRef, TenantId};
+use meshgate_model::{
+    Change, DecodeError, Head, Id, KEY_OVERHEAD_BYTES, ObjectRef, TenantId, encode_stored,
+};
 use uuid::Uuid;
 
 use super::{
@@ -21,13 +23,28 @@ use super::{
 pub struct Tenant {
     id: TenantId,
     pub(crate) head: Head,
-    resources: OrdMap<Id, Arc<Resource>>,
+    resources: OrdMap<Id, Arc<Entry>>,
     index: OrdSet<(Key, Id)>,
     used_addresses: Runs,
     pub(crate) nat_space: NatSpace,
     counts: [u32; Kind::COUNT],
     /// How many of its ports are bound to a host.
     pub(crate) bound_ports: u32,
+    hosts: usize,
+    stored_bytes: usize,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Entry {
+    resource: Resource,
+    stored_bytes: usize,
+}
+
+impl Entry {
+    fn new(resource: Resource) -> Arc<Self> {
+        let stored_bytes = KEY_OVERHEAD_BYTES + encode_stored(&resource.to_record()).len();
+        Arc::new(Self { resource, stored_bytes })
+    }
 }
 
 impl Tenant {
@@ -42,6 +59,8 @@ impl Tenant {
             nat_space: NatSpace::default(),
             counts: [0; Kind::COUNT],
             bound_ports: 0,
+            hosts: 0,
+            stored_bytes: 0,
         }
     }
 
@@ -81,7 +100,22 @@ impl Tenant {
 
     /// Whatever it holds under `id`.
     pub fn resource(&self, id: Id) -> Option<&Resource> {
-        self.resources.get(&id).map(Arc::as_ref)
+        self.resources.get(&id).map(|entry| &entry.resource)
+    }
+
+    /// The room that all of its resources take in the store.
+    pub fn stored_bytes(&self) -> usize {
+        self.stored_bytes
+    }
+
+    /// What it costs the store to write `id` as it is now, or to delete it if there is none.
+    pub fn bytes_to_write(&self, id: Id) -> usize {
+        self.resources.get(&id).map_or(KEY_OVERHEAD_BYTES, |entry| entry.stored_bytes)
+    }
+
+    /// How many hosts have a port of it, and so are sent its changes.
+    pub fn hosts(&self) -> usize {
+        self.hosts
     }
 
     /// What it holds under `id`, if that is a `T`.
@@ -148,11 +182,15 @@ impl Tenant {
     /// Replaces what is held under `id`, touching only the index entries that differ.
     pub(crate) fn set(&mut self, id: Id, new: Option<Resource>) {
         let new_keys = new.as_ref().map_or_else(Keys::new, index::keys);
-        let old = match new {
-            Some(new) => self.resources.insert(id, Arc::new(new)),
+        let old = match new.map(Entry::new) {
+            Some(new) => {
+                self.stored_bytes += new.stored_bytes;
+                self.resources.insert(id, new)
+            }
             None => self.resources.remove(&id),
         };
-        let old_keys = old.as_deref().map_or_else(Keys::new, index::keys);
+        self.stored_bytes -= old.as_ref().map_or(0, |old| old.stored_bytes);
+        let old_keys = old.map_or_else(Keys::new, |old| index::keys(&old.resource));
         for &key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
             self.unlist(key, id);
         }
@@ -165,6 +203,8 @@ impl Tenant {
         if let Key::NatPorts(address, first, last) = key {
             return self.nat_space.count(address, first..=last, 1);
         }
+        let is_new_host = matches!(key, Key::Host(_)) && self.ids(key).next().is_none();
+        self.hosts += usize::from(is_new_host);
         self.index.insert((key, id));
         match key {
             Key::Kind(kind) => self.counts[kind as usize] += 1,
@@ -181,8 +221,9 @@ impl Tenant {
         if let Key::NatPorts(address, first, last) = key {
             return self.nat_space.count(address, first..=last, -1);
         }
-        self.index.remove(&(key, id));
+        let was_listed = self.index.remove(&(key, id)).is_some();
         match key {
+            Key::Host(_) if was_listed && self.ids(key).next().is_none() => self.hosts -= 1,
             Key::Kind(kind) => self.counts[kind as usize] -= 1,
             Key::HostName(_) => self.bound_ports -= 1,
             Key::NatAddress(router, address) => self.nat_space.remove_further(router, id, address),

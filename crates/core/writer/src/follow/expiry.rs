@@ -56,13 +56,17 @@ impl Expiry {
         self.due.push_back((self.working_time + self.lifetime, tenant, version));
         let position = Position { tenant, version, revision: view.revision };
         for saved_reply in all {
+            *view.saved_reply_bytes.entry(tenant).or_default() += saved_reply.bytes();
             view.saved_replies.insert((tenant, saved_reply.key), Arc::new((position, saved_reply)));
         }
     }
 
     pub fn remove(&mut self, view: &mut View, tenant: TenantId, version: Version) {
         for key in self.keys.remove(&(tenant, version)).unwrap_or_default() {
-            view.saved_replies.remove(&(tenant, key));
+            let gone = view.saved_replies.remove(&(tenant, key));
+            if let Some((gone, total)) = gone.zip(view.saved_reply_bytes.get_mut(&tenant)) {
+                *total = total.saturating_sub(gone.1.bytes());
+            }
         }
     }
 

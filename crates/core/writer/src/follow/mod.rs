@@ -10,7 +10,8 @@ mod watermark;
 use std::{sync::Arc, time::Duration};
 
 use meshgate_model::{
-    Change, Commit, DecodeError, HostId, HostRole, Revision, Snapshot, TenantId, Transaction,
+    Change, Commit, DecodeError, HostId, HostRole, Revision, Snapshot, StoreSize, TenantId,
+    Transaction,
 };
 use meshgate_neutron::Tenant;
 use meshgate_wire::stream::Progress;
@@ -24,7 +25,9 @@ use crate::{
     global::{Claim, GlobalKey, decode},
     hold_down::HoldDowns,
     nova::saved,
+    space::SpaceTracker,
     view::Watermark,
+    write::{bytes_of_change, bytes_of_globals},
 };
 
 /// How many keys of each sort one round of upkeep writes or deletes.
@@ -48,6 +51,7 @@ pub struct StoreCache {
     reclaims: Reclaims,
     expiry: Expiry,
     turns: Turns,
+    space: SpaceTracker,
     last_tick: Duration,
 }
 
@@ -65,6 +69,7 @@ impl StoreCache {
             reclaims: Reclaims::new(settings.server),
             expiry: Expiry::new(settings.saved_reply_time),
             turns: Turns::default(),
+            space: SpaceTracker::default(),
             last_tick: Duration::ZERO,
         }
     }
@@ -99,9 +104,12 @@ impl StoreCache {
     /// Applies the store's next transaction. After an error the cache is of no further use.
     pub fn apply(&mut self, commit: &Commit, now: Duration) -> Result<(), DecodeError> {
         self.view.revision = commit.revision;
+        let mut bytes = bytes_of_globals(&commit.globals);
         for change in &commit.changes {
             self.change(change, now)?;
+            bytes += self.view.tenant(change.tenant).map_or(0, |it| bytes_of_change(change, it));
         }
+        self.view.space = self.space.on_commit(commit.revision, bytes);
         for (name, value) in &commit.globals {
             if let Some(key) = GlobalKey::parse(name) {
                 self.global(key, value.as_deref(), now)?;
@@ -162,6 +170,11 @@ impl StoreCache {
     /// The store's leader has just confirmed that the feed is current.
     pub fn on_fresh(&mut self, now: Duration) {
         self.expiry.on_fresh(now);
+    }
+
+    /// Takes in the store's own account of its size.
+    pub fn on_size(&mut self, size: StoreSize) {
+        self.view.space = self.space.on_report(size);
     }
 
     /// Takes in a relay's report. `relay` is any number that stays with that relay.

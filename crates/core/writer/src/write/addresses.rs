@@ -21,6 +21,14 @@ use crate::{
 /// no more than this many. If all took the very first, all but one would lose the race for it.
 const MAX_CANDIDATES: usize = 128;
 
+/// A tenant with this many resting addresses is given one of those, so that taking and releasing
+/// over and over ties up no more.
+const MAX_RESTING: usize = 8;
+
+/// An eighth of a pool, up to a limit, is kept for tenants' first addresses and for admins.
+const RESERVE_DIVISOR: u64 = 8;
+const MAX_RESERVE: u64 = 256;
+
 /// The claims and releases of one change. A clone is a point to go back to.
 #[derive(Clone)]
 pub(super) struct Addresses<'a> {
@@ -73,7 +81,7 @@ impl<'a> Addresses<'a> {
     fn check_wanted(
         &self,
         address: Ipv4Addr,
-        pools: &[Pool],
+        subnet: &PublicSubnet,
         limits: ClaimLimits,
     ) -> Result<(), ClaimError> {
         match self.pool.get(address) {
@@ -84,13 +92,13 @@ impl<'a> Addresses<'a> {
             }
             _ => {}
         }
-        self.check_quota(pools, limits)
+        self.check_quota(subnet, limits)
     }
 
-    fn check_quota(&self, pools: &[Pool], limits: ClaimLimits) -> Result<(), ClaimError> {
+    fn check_quota(&self, subnet: &PublicSubnet, limits: ClaimLimits) -> Result<(), ClaimError> {
         let has =
             |limit: Option<usize>| limit.is_some_and(|n| self.pool.charged_to(self.tenant) >= n);
-        if has(limits.quota) || has(limits.shares_from) && self.has_its_share(pools) {
+        if has(limits.quota) || has(limits.shares_from) && self.has_its_share(subnet) {
             let oldest = self.pool.resting_of(self.tenant).next();
             let wait = oldest.map(|(at, _)| self.context.view.rest_left(self.tenant, at));
             return Err(ClaimError::OverQuota(wait));
@@ -98,21 +106,31 @@ impl<'a> Addresses<'a> {
         Ok(())
     }
 
-    /// A free address is the best, because no reply is on its way to it. But a tenant that has as
-    /// many as are left for all the others, or as its quota allows, takes back one of its own.
-    fn choose(&self, pools: &[Pool], limits: ClaimLimits) -> Result<Ipv4Addr, ClaimError> {
-        let mut own = self.pool.resting_of(self.tenant).map(|(_, address)| address);
-        let own = own.find(|&address| pools.iter().any(|pool| pool.contains(address)));
-        if let Err(over) = self.check_quota(pools, limits) {
+    /// A free address is the best, because no reply is on its way to it. But a tenant takes back
+    /// the oldest of its own if it has several resting, or has its share, or is at its quota.
+    fn choose(&self, subnet: &PublicSubnet, limits: ClaimLimits) -> Result<Ipv4Addr, ClaimError> {
+        let pools = &subnet.pools;
+        let resting = self.pool.resting_of(self.tenant).map(|(_, address)| address);
+        let mut resting = resting.filter(|&address| pools.iter().any(|it| it.contains(address)));
+        let own = resting.next();
+        if let Err(over) = self.check_quota(subnet, limits) {
             return own.ok_or(over);
         }
-        let free = if own.is_some() && self.has_its_share(pools) { None } else { self.free(pools) };
+        let reuses = own.is_some()
+            && (1 + resting.take(MAX_RESTING).count() >= MAX_RESTING || self.has_its_share(subnet));
+        let free = if reuses { None } else { self.free(pools) };
         free.or(own).ok_or_else(|| ClaimError::Exhausted(self.soonest_free(pools)))
     }
 
-    fn has_its_share(&self, pools: &[Pool]) -> bool {
+    /// Whether the tenant has as many addresses as are free beyond the reserve. So one tenant gets
+    /// under half of a pool, and no number of tenants gets the reserve.
+    fn has_its_share(&self, subnet: &PublicSubnet) -> bool {
+        let pools = &subnet.network_pools;
+        let size: u64 = pools.iter().map(size).sum();
+        let reserve = (size / RESERVE_DIVISOR).min(MAX_RESERVE) as usize;
         let unused = self.pool.never_used(pools, Ipv4Addr::UNSPECIFIED);
-        unused.chain(self.pool.rested(pools)).nth(self.pool.charged_to(self.tenant)).is_none()
+        let mut free = unused.chain(self.pool.rested(pools));
+        free.nth(reserve + self.pool.charged_to(self.tenant)).is_none()
     }
 
     /// One that was never used, or else one of the longest rested.
@@ -127,7 +145,6 @@ impl<'a> Addresses<'a> {
     }
 
     fn anywhere_in(&self, pools: &[Pool]) -> Option<Ipv4Addr> {
-        let size = |p: &Pool| u64::from(p.end.to_bits().saturating_sub(p.start.to_bits())) + 1;
         let mut offset = self.context.random_u64().checked_rem(pools.iter().map(size).sum())?;
         pools.iter().find_map(|pool| {
             let inside = (offset < size(pool)).then(|| pool.start.to_bits() + offset as u32);
@@ -144,6 +161,10 @@ impl<'a> Addresses<'a> {
     }
 }
 
+fn size(pool: &Pool) -> u64 {
+    u64::from(pool.end.to_bits().saturating_sub(pool.start.to_bits())) + 1
+}
+
 impl Claims for Addresses<'_> {
     fn claim(
         &mut self,
@@ -156,8 +177,8 @@ impl Claims for Addresses<'_> {
             return Err(ClaimError::Restored(wait));
         }
         let address = match wanted {
-            Some(wanted) => self.check_wanted(wanted, &subnet.pools, limits).map(|()| wanted)?,
-            None => self.choose(&subnet.pools, limits)?,
+            Some(wanted) => self.check_wanted(wanted, subnet, limits).map(|()| wanted)?,
+            None => self.choose(subnet, limits)?,
         };
         self.set(address, Claim::Held(owner));
         Ok(address)

@@ -1,20 +1,24 @@
 //! Many writes to one tenant, decided in a row, which share one transaction.
 
-use std::net::Ipv4Addr;
+use std::{collections::BTreeSet, net::Ipv4Addr};
 
 use imbl::OrdMap;
-use meshgate_model::{Change, Head, TenantId, Transaction};
+use meshgate_model::{Change, Head, Id, TenantId, Transaction};
 use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, state::Port};
 
-use super::{Work, Write, addresses::Addresses, hosts};
+use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, rates::Usage};
 use crate::{
     RequestContext,
     global::{Claim, GlobalKey, SavedReply},
     nova::saved,
 };
 
-/// A batch takes no further write once it has this many records, so that it stays quick to save.
+/// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
 const FULL_RECORDS: usize = 2048;
+const FULL_BYTES: usize = 1 << 20;
+
+/// Room for the saved replies of about 130,000 writes. A member's further ones are refused until some expire.
+const MAX_SAVED_REPLY_BYTES: usize = 32 << 20;
 
 pub(super) struct Batch<'a> {
     context: RequestContext<'a>,
@@ -22,6 +26,21 @@ pub(super) struct Batch<'a> {
     draft: Draft,
     addresses: Addresses<'a>,
     saved_replies: Vec<SavedReply>,
+    /// An id that is written again counts again.
+    bytes: usize,
+    /// What members' writes have touched, and what their saved replies take.
+    limited: BTreeSet<Id>,
+    limited_reply_bytes: usize,
+}
+
+/// What became of one write.
+pub(super) enum Decision {
+    /// It is in the batch, or it changes nothing.
+    Made(Response),
+    /// It would change nothing, but a stale view refuses wrongly. Decide it again on a current one.
+    Unconfirmed(Response),
+    /// There is no room for it now. This is not saved under its key, so that a retry can succeed.
+    NoRoom(Answer),
 }
 
 /// What a batch comes to.
@@ -32,17 +51,22 @@ pub(super) struct Finished {
     pub saved_replies: Vec<SavedReply>,
     /// The public addresses that it takes or releases.
     pub claims: OrdMap<Ipv4Addr, Claim>,
+    pub usage: Usage,
+    /// Its keys and its KiB, added up.
+    pub cost: usize,
 }
 
 impl<'a> Batch<'a> {
     pub fn new(context: RequestContext<'a>, base: Tenant) -> Self {
         let draft = Draft::begin(base.clone(), context.view.revision.epoch());
         let addresses = Addresses::new(context, base.id(), draft.version());
-        Self { context, base, draft, addresses, saved_replies: Vec::new() }
+        let (saved_replies, bytes, limited, limited_reply_bytes) = Default::default();
+        Self { context, base, draft, addresses, saved_replies, bytes, limited, limited_reply_bytes }
     }
 
     pub fn is_full(&self) -> bool {
         self.draft.touched().len() + self.saved_replies.len() >= FULL_RECORDS
+            || self.bytes >= FULL_BYTES
     }
 
     /// Whether there is anything to save.
@@ -54,19 +78,52 @@ impl<'a> Batch<'a> {
         write.key.as_ref().is_some_and(|key| self.saved_replies.iter().any(|r| r.key == key.digest))
     }
 
-    /// Adds a write. Returns `None`, having added nothing, if it would change nothing and the
-    /// view is not `confirmed` to be as new as the write: a stale view refuses wrongly.
-    pub fn decide(&mut self, write: &Write, confirmed: bool) -> Option<Response> {
-        let (touched, addresses) = (self.draft.touched().len(), self.addresses.clone());
+    /// Adds a write, if the decision is [`Made`](Decision::Made). `confirmed` says whether the view is
+    /// known to be as new as the write.
+    pub fn decide(&mut self, write: &Write, confirmed: bool) -> Decision {
+        let (savepoint, addresses) = (self.draft.savepoint(), self.addresses.clone());
+        let (touched, bytes) = (self.draft.touched().len(), self.draft.tenant().stored_bytes());
         let response = self.carry_out(&write.work);
-        if self.draft.touched().len() == touched {
-            self.addresses = addresses;
+        let changes = self.draft.touched().len() > touched;
+        if !changes {
+            self.addresses = addresses.clone();
             if !confirmed {
-                return None;
+                return Decision::Unconfirmed(response);
             }
         }
-        self.saved_replies.extend(write.key.as_ref().map(|key| key.saved_reply(&response)));
-        Some(response)
+        let frees =
+            changes && (write.work.is_delete() || self.draft.tenant().stored_bytes() < bytes);
+        let needs_room = (changes || write.key.is_some()) && !frees && !write.work.is_move();
+        if needs_room && let Err(refusal) = self.check_room(write) {
+            self.draft.roll_back(savepoint);
+            self.addresses = addresses;
+            return Decision::NoRoom(refusal);
+        }
+        let saved_reply = write.key.as_ref().map(|key| key.saved_reply(&response));
+        let written = &self.draft.touched()[touched..];
+        self.bytes +=
+            written.iter().map(|&id| self.draft.tenant().bytes_to_write(id)).sum::<usize>();
+        if write.limited {
+            self.limited.extend(written);
+            self.limited_reply_bytes += saved_reply.as_ref().map_or(0, SavedReply::bytes);
+        }
+        self.saved_replies.extend(saved_reply);
+        Decision::Made(response)
+    }
+
+    fn check_room(&self, write: &Write) -> Result<(), Answer> {
+        let view = self.context.view;
+        if !write.limited {
+            return Ok(view.space.admit_admin()?);
+        }
+        let saved = view.saved_reply_bytes.get(&self.base.id()).copied().unwrap_or_default();
+        let reply_bytes = saved + self.limited_reply_bytes;
+        if write.key.is_some() && reply_bytes >= MAX_SAVED_REPLY_BYTES {
+            return Err(Answer::too_many(
+                "This project has used too many Idempotency-Keys in the last minutes. Slow down.",
+            ));
+        }
+        Ok(view.space.admit_member(self.draft.tenant().stored_bytes() + reply_bytes)?)
     }
 
     fn carry_out(&mut self, work: &Work) -> Response {
@@ -92,7 +149,16 @@ impl<'a> Batch<'a> {
     /// Makes the transaction. It raises the version even if only saved replies are written, because
     /// that is what stops a stale server from deciding the same key again.
     pub fn finish(self) -> Finished {
-        let Self { context, base, draft, addresses, saved_replies } = self;
+        let Self {
+            context,
+            base,
+            draft,
+            addresses,
+            saved_replies,
+            limited,
+            limited_reply_bytes,
+            ..
+        } = self;
         let (id, version) = (base.id(), draft.version());
         let (mut tenant, change) = draft.finish();
         let records = change.map(|change| change.records).unwrap_or_default();
@@ -117,8 +183,18 @@ impl<'a> Batch<'a> {
             // The host may have been removed since the view was taken.
             transaction.unchanged.push((TenantId::FLEET, context.view.version(TenantId::FLEET)));
         }
+        let stored = limited.iter().map(|&id| tenant.bytes_to_write(id));
+        let sent = limited.iter().map(|&id| cost::bytes_to_each_host(id, &base, &tenant));
+        let usage = Usage {
+            stored_bytes: stored.sum::<usize>() + limited_reply_bytes,
+            bytes_to_each_host: sent.sum(),
+            hosts: tenant.hosts(),
+        };
+        let bytes =
+            cost::bytes_of_change(&change, &tenant) + cost::bytes_of_globals(&transaction.globals);
+        let cost = change.records.len() + transaction.globals.len() + bytes / 1024;
         transaction.changes.push(change);
-        Finished { transaction, tenant, saved_replies, claims }
+        Finished { transaction, tenant, saved_replies, claims, usage, cost }
     }
 }
 

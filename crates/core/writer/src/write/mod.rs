@@ -2,18 +2,25 @@
 
 mod addresses;
 mod batch;
+mod cost;
 mod group_commit;
 mod hosts;
+mod jobs;
 mod queue;
+mod rates;
 mod saved_replies;
+mod scheduler;
 
 use std::time::Duration;
 
+pub(crate) use cost::{bytes_of_change, bytes_of_globals};
 pub use group_commit::GroupCommit;
+pub use jobs::Scope;
 use meshgate_model::{Host, HostId, RangeRequest, Revision, TenantId, Version};
 use meshgate_neutron::{Error, Request, Response};
 pub use queue::{Step, WriteQueue};
 pub use saved_replies::IdempotencyKey;
+pub use scheduler::{Overloaded, Scheduler};
 
 /// A write is answered this long after it came, at the latest, if its write queue is ticked.
 pub const ANSWER_TIME: Duration = Duration::from_millis(4500);
@@ -48,6 +55,15 @@ impl Work {
             Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
         }
     }
+
+    /// Whether a VM waits for it. Moves go before all other writes, and no limit refuses them.
+    pub fn is_move(&self) -> bool {
+        matches!(self, Self::Request(request) if request.is_move())
+    }
+
+    fn is_delete(&self) -> bool {
+        matches!(self, Self::Request(request) if request.is_delete())
+    }
 }
 
 /// Work, with the terms on which it was asked for.
@@ -57,7 +73,7 @@ pub struct Write {
     pub work: Work,
     /// Makes it happen at most once, however often it is sent.
     pub key: Option<IdempotencyKey>,
-    /// Whether it counts against the tenant's write limit.
+    /// Whether it counts against the tenant's rates and its share of the store. An admin's does not.
     pub limited: bool,
 }
 
@@ -91,6 +107,11 @@ impl Answer {
     /// Certainly not done.
     pub fn unavailable(why: impl ToString) -> Self {
         Error::unavailable(why.to_string()).into()
+    }
+
+    /// Not done, because its sender asks for too much.
+    pub fn too_many(why: impl Into<String>) -> Self {
+        Error::new(429, "TooManyWrites", why).into()
     }
 
     /// Done or not, or yet to be.

@@ -1,14 +1,16 @@
 //! One tenant's writes on one server: one transaction in flight, and a queue for the next.
 
-use std::{collections::VecDeque, mem, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use meshgate_model::{Outcome, Refusal, Revision, TenantId, TokenBucket, Transaction, Version};
+use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
 use meshgate_neutron::{Error, Response, Tenant};
 
 use super::{
-    ANSWER_TIME, Answer, Position, Work, Write,
-    batch::{Batch, Finished},
+    ANSWER_TIME, Answer, Position, Scope, Work, Write,
+    batch::{Batch, Decision, Finished},
+    jobs::{Job, Jobs},
+    rates::Rates,
 };
 use crate::{
     RequestContext, Settings, View,
@@ -17,7 +19,6 @@ use crate::{
 
 /// A write that has waited this long is refused, rather than sent with no time left to hear back.
 const QUEUE_TIME: Duration = Duration::from_millis(4000);
-const MAX_QUEUED_WRITES: usize = 20_000;
 /// After this many conflicts in a row, the server takes a ticket and waits for its turn.
 const LOSSES_BEFORE_TICKET: u32 = 2;
 
@@ -38,8 +39,10 @@ pub enum Step {
 /// [`poll`](Self::poll) until it gives nothing, and then [`answers`](Self::answers).
 pub struct WriteQueue<T> {
     tenant: TenantId,
-    throttle: TokenBucket,
-    queue: VecDeque<Job<T>>,
+    rates: Rates,
+    /// The latest time that it was told.
+    now: Duration,
+    queue: Jobs<T>,
     in_flight: Option<InFlight<T>>,
     /// Jobs that would write nothing. Each waits until a read shows that the view has every write
     /// which was acknowledged before the job came.
@@ -56,22 +59,13 @@ pub struct WriteQueue<T> {
     answers: Vec<(T, Answer)>,
 }
 
-struct Job<T> {
-    write: Write,
-    /// Taken when the job is answered.
-    client: Option<T>,
-    came: Duration,
-    confirmed: bool,
-    /// Its batch was too large for the store, so it is tried in a transaction of its own.
-    alone: bool,
-}
-
 struct InFlight<T> {
     jobs: Vec<(Job<T>, Response)>,
     base: Version,
     tenant: Tenant,
     saved_replies: Vec<SavedReply>,
     claims: OrdMap<Ipv4Addr, Claim>,
+    cost: usize,
 }
 
 struct Unobserved {
@@ -101,8 +95,9 @@ impl<T> WriteQueue<T> {
     pub fn new(tenant: TenantId) -> Self {
         Self {
             tenant,
-            throttle: TokenBucket::default(),
-            queue: VecDeque::new(),
+            rates: Rates::default(),
+            now: Duration::ZERO,
+            queue: Jobs::new(),
             in_flight: None,
             awaiting_read: Vec::new(),
             conflict: None,
@@ -117,13 +112,10 @@ impl<T> WriteQueue<T> {
 
     /// Takes a write that reached the server at `came`. It gets exactly one answer.
     pub fn submit(&mut self, write: Write, client: T, came: Duration, settings: &Settings) {
-        let rate = settings.writes_per_second;
-        // A tenant may use a whole second's writes at once.
-        let burst = rate.max(1) as usize;
-        let full = self.queue.len() + self.awaiting_read.len() >= MAX_QUEUED_WRITES;
-        if full || (write.limited && !self.throttle.take(1, burst, burst, came)) {
-            let message = format!("This project is over {rate} writes a second. Slow down.");
-            return self.answers.push((client, Error::new(429, "TooManyWrites", message).into()));
+        self.now = self.now.max(came);
+        let allowed = if write.limited { self.rates.take_request(settings, came) } else { Ok(()) };
+        if let Err(refusal) = allowed.and_then(|()| self.check_debt(&write)) {
+            return self.answers.push((client, refusal));
         }
         let client = Some(client);
         self.queue.push_back(Job { write, client, came, confirmed: false, alone: false });
@@ -134,7 +126,22 @@ impl<T> WriteQueue<T> {
         self.answers.drain(..)
     }
 
-    /// Whether it has nothing to do or to wait for, and so may be dropped.
+    /// Whether a move is among the writes that wait.
+    pub fn has_moves(&self) -> bool {
+        self.queue.has_moves() || self.awaiting_read.iter().any(|(_, job)| job.write.work.is_move())
+    }
+
+    /// What the transaction in flight costs the store: its keys and its KiB, added up.
+    pub fn cost_in_flight(&self) -> Option<usize> {
+        self.in_flight.as_ref().map(|in_flight| in_flight.cost)
+    }
+
+    /// For how long an idle queue must be kept, because it remembers what its tenant has used.
+    pub fn time_to_forget(&self, now: Duration) -> Duration {
+        self.rates.time_to_forget(now)
+    }
+
+    /// Whether it has nothing to do or to wait for.
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_none() && !self.confirming && !self.awaits_view()
     }
@@ -146,11 +153,16 @@ impl<T> WriteQueue<T> {
 
     /// The next thing to ask of the store.
     pub fn poll(&mut self, context: RequestContext<'_>) -> Option<Step> {
-        let step = self.in_flight.is_none().then(|| self.next_batch(context)).flatten();
+        self.poll_within(Scope::All, context)
+    }
+
+    /// The same, for a turn that a [`Scheduler`](super::Scheduler) has given.
+    pub fn poll_within(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
+        let step = self.in_flight.is_none().then(|| self.next_batch(scope, context)).flatten();
         step.or_else(|| self.ask_to_confirm())
     }
 
-    fn next_batch(&mut self, context: RequestContext<'_>) -> Option<Step> {
+    fn next_batch(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
         let view = context.view;
         self.catch_up(view);
         if self.queue.is_empty() || self.conflict.is_some() {
@@ -164,11 +176,14 @@ impl<T> WriteQueue<T> {
             return None;
         }
         // The write queue's own last change need not wait for the feed.
-        let Some(unobserved) = &self.unobserved else { return self.decide(context) };
+        let Some(unobserved) = &self.unobserved else { return self.decide(scope, context) };
         let tenants = view.tenants.update(self.tenant, Arc::new(unobserved.tenant.clone()));
         let mut pool = view.pool.clone();
         unobserved.claims.iter().for_each(|&(_, address, claim)| pool.set(address, Some(claim)));
-        self.decide(RequestContext { view: &View { tenants, pool, ..view.clone() }, ..context })
+        self.decide(
+            scope,
+            RequestContext { view: &View { tenants, pool, ..view.clone() }, ..context },
+        )
     }
 
     /// Ends the waits that this view meets.
@@ -202,7 +217,7 @@ impl<T> WriteQueue<T> {
     }
 
     /// Decides queued jobs until they make a transaction, or run out.
-    fn decide(&mut self, context: RequestContext<'_>) -> Option<Step> {
+    fn decide(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
         let tenant = context.view.tenant(self.tenant).cloned();
         let base = context.view.version(self.tenant);
         let revision = self
@@ -211,7 +226,7 @@ impl<T> WriteQueue<T> {
             .map_or(context.view.revision, |unobserved| unobserved.revision);
         let mut batch = Batch::new(context, tenant.unwrap_or_else(|| Tenant::new(self.tenant)));
         let mut jobs: Vec<(Job<T>, Response)> = Vec::new();
-        while let Some(job) = self.queue.pop_front_if(|job| fits(job, &batch, &jobs)) {
+        while let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs)) {
             if let Some(answer) = self.replay(&job.write, context) {
                 self.answer(job, answer);
                 continue;
@@ -219,11 +234,23 @@ impl<T> WriteQueue<T> {
             // A host repeats its request, so it needs no more than what it has seen itself.
             let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
                 || matches!(job.write.work, Work::Reclaim(_));
-            match batch.decide(&job.write, job.confirmed || seen) {
-                None => self.awaiting_read.push((Check::Wanted, job)),
+            // Again, because the writes ahead of it may have run up a debt.
+            if let Err(refusal) = self.check_debt(&job.write) {
+                self.answer(job, refusal);
+                continue;
+            }
+            let decision = batch.decide(&job.write, job.confirmed || seen);
+            if let Decision::Made(response) | Decision::Unconfirmed(response) = &decision
+                && job.write.limited
+            {
+                self.rates.charge_reply(response.body.len(), self.now);
+            }
+            match decision {
+                Decision::NoRoom(refusal) => self.answer(job, refusal),
+                Decision::Unconfirmed(_) => self.awaiting_read.push((Check::Wanted, job)),
                 // Even a refusal waits for the transaction if it may rest on writes in it.
-                Some(response) if batch.is_dirty() => jobs.push((job, response)),
-                Some(response) => {
+                Decision::Made(response) if batch.is_dirty() => jobs.push((job, response)),
+                Decision::Made(response) => {
                     let position = Position { tenant: self.tenant, version: base, revision };
                     self.answer(job, Answer::at(response, position));
                 }
@@ -232,9 +259,14 @@ impl<T> WriteQueue<T> {
         if jobs.is_empty() {
             return None;
         }
-        let Finished { transaction, tenant, saved_replies, claims } = batch.finish();
-        self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, claims });
+        let Finished { transaction, tenant, saved_replies, claims, usage, cost } = batch.finish();
+        self.rates.charge(usage, context.settings, self.now);
+        self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, claims, cost });
         Some(Step::Commit(transaction))
+    }
+
+    fn check_debt(&self, write: &Write) -> Result<(), Answer> {
+        if write.limited { self.rates.check_debt(write.work.is_delete(), self.now) } else { Ok(()) }
     }
 
     fn replay(&self, write: &Write, context: RequestContext<'_>) -> Option<Answer> {
@@ -324,6 +356,7 @@ impl<T> WriteQueue<T> {
 
     /// Answers what has waited too long. Call it about ten times a second unless idle.
     pub fn tick(&mut self, now: Duration) {
+        self.now = self.now.max(now);
         // In case the ticket was lost, or its turn ran out.
         self.has_ticket = false;
         let flying = self.in_flight.iter_mut().flat_map(|in_flight| &mut in_flight.jobs);
@@ -331,9 +364,7 @@ impl<T> WriteQueue<T> {
             self.answers.extend(job.client.take().zip(Some(Answer::unknown())));
         }
         let is_late = |job: &Job<T>| now >= job.came + QUEUE_TIME;
-        let (mut late, waiting): (VecDeque<_>, _) =
-            mem::take(&mut self.queue).into_iter().partition(is_late);
-        self.queue = waiting;
+        let mut late = self.queue.extract(is_late);
         late.extend(self.awaiting_read.extract_if(.., |(_, job)| is_late(job)).map(|(_, job)| job));
         for job in late {
             let why = "The store is too slow or has no majority. Nothing was changed; try again.";

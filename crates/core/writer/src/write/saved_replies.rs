@@ -16,6 +16,9 @@ use crate::global::{KeptBody, SavedReply};
 
 /// A body up to this size is kept as it is.
 const MAX_WHOLE_BYTES: usize = 128;
+/// So is one up to this size that names no resource, which covers every error. A longer one is
+/// replayed as `{}`: `?fields=` can make a body of megabytes that has no id in it.
+const MAX_UNNAMED_BYTES: usize = 1024;
 
 /// A client's name for one request.
 #[derive(Clone, Debug)]
@@ -41,7 +44,9 @@ impl IdempotencyKey {
 
     pub(super) fn saved_reply(&self, response: &Response) -> SavedReply {
         let named = (response.body.len() > MAX_WHOLE_BYTES).then(|| ids_in(&response.body));
-        let body = named.flatten().unwrap_or_else(|| KeptBody::Whole(response.body.clone()));
+        let whole =
+            if response.body.len() > MAX_UNNAMED_BYTES { &b"{}"[..] } else { &response.body };
+        let body = named.flatten().unwrap_or_else(|| KeptBody::Whole(whole.to_vec()));
         SavedReply { key: self.digest, request: self.request, status: response.status, body }
     }
 

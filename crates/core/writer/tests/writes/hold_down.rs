@@ -105,7 +105,7 @@ fn allocation_takes_the_never_used_and_then_the_longest_rested() {
         released.push(address);
         wait(&mut rig, 2000);
     }
-    let taken = [0; 5].map(|_| claim(&mut rig, "e", None).unwrap().1);
+    let taken = ["e", "f", "g", "h", "i"].map(|project| claim(&mut rig, project, None).unwrap().1);
     assert_eq!(taken[1..], released);
 }
 
@@ -167,7 +167,7 @@ fn a_range_rests_between_vms_even_if_their_router_gives_up_its_address_and_takes
 
 #[test]
 fn traffic_takes_neither_more_than_the_quota_nor_more_than_half_and_all_comes_back_unasked() {
-    for (floating_ips, most) in [(0, 10), (1000, 31)] {
+    for (floating_ips, most) in [(0, 10), (1000, 27)] {
         let mut rig = rig("198.18.0.0/26");
         set_quota(&mut rig, json!({"floatingip": floating_ips}));
         let (network, _) = rig.routed_network("a");
@@ -196,10 +196,10 @@ fn any_number_of_vms_can_boot_within_the_smallest_quota() {
 }
 
 #[test]
-fn a_member_takes_at_most_half_of_a_pool_unless_an_admin_has_set_its_quota() {
+fn a_member_takes_under_half_of_a_pool_unless_an_admin_has_set_its_quota() {
     let mut rig = rig("198.18.0.0/24");
     let mut taken: Vec<_> = std::iter::from_fn(|| claim(&mut rig, "a", None).ok()).collect();
-    assert_eq!(taken.len(), 127);
+    assert_eq!(taken.len(), 111);
     let (id, _) = taken.pop().unwrap();
     release(&mut rig, "a", &id);
     let other = (2..255).map(|last| format!("198.18.0.{last}"));
@@ -207,4 +207,48 @@ fn a_member_takes_at_most_half_of_a_pool_unless_an_admin_has_set_its_quota() {
     assert!(refusals.iter().any(|it| it.contains("Quota exceeded") && it.contains("Try again")));
     set_quota(&mut rig, json!({"floatingip": 200}));
     claim(&mut rig, "a", None).unwrap();
+}
+
+#[test]
+fn projects_that_take_and_release_all_they_can_leave_addresses_for_the_rest() {
+    for (pool, projects, newcomers) in [("198.18.0.0/27", 1, 16), ("198.18.0.0/24", 8, 25)] {
+        let mut rig = rig(pool);
+        for project in (0..projects).map(|n| format!("greedy-{n}")) {
+            let taken: Vec<_> =
+                std::iter::from_fn(|| claim(&mut rig, &project, None).ok()).collect();
+            taken.iter().for_each(|(id, _)| release(&mut rig, &project, id));
+        }
+        (0..newcomers).for_each(|n| drop(claim(&mut rig, &format!("new-{n}"), None).unwrap()));
+    }
+}
+
+#[test]
+fn taking_and_releasing_one_address_after_another_ties_up_eight() {
+    let mut rig = rig("198.18.0.0/24");
+    for _ in 0..100 {
+        let (id, _) = claim(&mut rig, "a", None).unwrap();
+        release(&mut rig, "a", &id);
+    }
+    assert_eq!(unavailable(&mut rig), 8);
+}
+
+#[test]
+fn with_a_gateway_dead_vms_that_come_and_go_leave_addresses_for_the_rest() {
+    let mut rig = rig("198.18.0.0/27");
+    let (network, _) = rig.routed_network("a");
+    for _ in 0..3000 {
+        let vm = rig.vm(&network);
+        rig.call("a", "DELETE", &format!("ports/{vm}"), Value::Null);
+    }
+    assert_eq!(unavailable(&mut rig), 13);
+    let (other, _) = rig.routed_network("b");
+    let vm = rig.vm(&other);
+    assert_eq!(sizes(&rig, &vm), [512, 128, 0]);
+
+    // The gateway returns. The ranges rest, and then the addresses that this empties.
+    wait(&mut rig, 5 * MINUTE);
+    let vm = rig.vm(&network);
+    assert_eq!(sizes(&rig, &vm), [512, 128, 0]);
+    wait(&mut rig, 21 * MINUTE);
+    assert_eq!(unavailable(&mut rig), 2);
 }

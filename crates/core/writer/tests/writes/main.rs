@@ -4,9 +4,11 @@
 
 mod addresses;
 mod hold_down;
+mod limits;
 mod nova;
 mod outcomes;
 mod ports;
 mod ranges;
 mod rig;
+mod scheduler;
 mod store;

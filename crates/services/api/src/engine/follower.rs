@@ -127,6 +127,7 @@ impl Follower {
     }
 
     fn tick(&mut self) {
+        self.engine.store.size().into_iter().for_each(|size| self.cache.on_size(size));
         self.cache.tick(self.engine.now());
         match self.fresh_at.map(|at| at.elapsed()) {
             Some(stale) if stale < MAX_STALE => self.health.set_ready(),
@@ -146,6 +147,8 @@ impl Follower {
         self.cache.reclaims().into_iter().for_each(|write| self.engine.write_unattended(write));
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
+        let backlog = self.engine.queues.schedule(|scheduler| scheduler.backlog());
+        self.engine.metrics.writes_queued.set(backlog as i64);
         let FleetReport { store_stale, relays, .. } = self.report();
         let stale = store_stale.unwrap_or(self.engine.now());
         self.engine.metrics.observe(self.cache.view(), stale, relays.len());

@@ -86,7 +86,8 @@ impl Engine {
     ) -> Arc<Self> {
         let (publisher, views) = watch::channel(None);
         let (events, inbox) = mpsc::channel(MAX_QUEUED_EVENTS);
-        let (queues, outbox, started) = (WriteQueues::default(), Outbox::default(), Instant::now());
+        let (queues, outbox, started) =
+            (WriteQueues::new(&settings), Outbox::default(), Instant::now());
         let engine =
             Arc::new(Self { store, metrics, events, settings, views, queues, outbox, started });
         tasks.spawn(follower::run(engine.clone(), inbox, publisher, health));
@@ -165,6 +166,7 @@ impl Engine {
         let outcome = match answer.response.status {
             _ if answer.replayed => "replayed",
             ..300 => "saved",
+            429 => "throttled",
             504 => "unknown",
             _ => "refused",
         };

@@ -3,17 +3,17 @@
 use std::{collections::HashMap, future::pending, pin::Pin, sync::Arc, time::Duration};
 
 use meshgate_model::{Outcome, Revision, TenantId};
-use meshgate_writer::{Answer, Step, Write, WriteQueue};
+use meshgate_writer::{Answer, Scheduler, Scope, Settings, Step, View, Write, WriteQueue};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot},
     time::{MissedTickBehavior, interval, sleep},
 };
 
 use super::{Effort, Engine, with_effort};
 
 const TICK: Duration = Duration::from_millis(100);
-/// An idle write queue is kept for as long as its write limit remembers anything.
+/// An idle write queue is kept for this long, or for as long as its rate limits remember anything.
 const LINGER: Duration = Duration::from_secs(1);
 /// Deciding more writes than this at once is heavy work.
 const MAX_LIGHT_WRITES: usize = 32;
@@ -28,40 +28,78 @@ pub struct Submission {
     pub client: Client,
 }
 
-#[derive(Default)]
+/// A write in a write queue.
+struct Pending {
+    client: Client,
+    effort: Effort,
+    is_in_backlog: bool,
+}
+
+type Mail = (Write, Duration, Pending);
+
 pub struct WriteQueues(Mutex<Open>);
 
-#[derive(Default)]
 struct Open {
-    inboxes: HashMap<TenantId, mpsc::UnboundedSender<Submission>>,
+    inboxes: HashMap<TenantId, Inbox>,
+    scheduler: Scheduler,
     tasks: usize,
     closed: bool,
 }
 
+struct Inbox {
+    writes: mpsc::UnboundedSender<Mail>,
+    turn: Arc<Notify>,
+}
+
 impl WriteQueues {
+    pub fn new(settings: &Settings) -> Self {
+        let scheduler = Scheduler::new(settings);
+        Self(Mutex::new(Open { inboxes: HashMap::new(), scheduler, tasks: 0, closed: false }))
+    }
+
     pub fn submit(&self, engine: &Arc<Engine>, submission: Submission) {
-        let tenant = submission.write.work.tenant();
+        let Submission { write, effort, came, client } = submission;
+        let tenant = write.work.tenant();
         let mut open = self.0.lock();
-        let Open { inboxes, tasks, closed } = &mut *open;
-        if *closed {
-            let refusal = Answer::unavailable("This server is shutting down. Try another.");
-            return reply(submission.client, refusal);
-        }
+        let admitted = match open.closed {
+            true => Err(Answer::unavailable("This server is shutting down. Try another.")),
+            false => open.scheduler.admit(&write.work).map_err(Answer::from),
+        };
+        let is_in_backlog = match admitted {
+            Ok(is_in_backlog) => is_in_backlog,
+            Err(refusal) => {
+                drop(open);
+                return reply(client, refusal);
+            }
+        };
+        let Open { inboxes, tasks, .. } = &mut *open;
         let inbox = inboxes.entry(tenant).or_insert_with(|| {
-            let (sender, inbox) = mpsc::unbounded_channel();
+            let ((writes, inbox), turn) = (mpsc::unbounded_channel(), Arc::new(Notify::new()));
             *tasks += 1;
-            tokio::spawn(Driver::new(engine.clone(), tenant).run(inbox));
-            sender
+            tokio::spawn(Driver::new(engine.clone(), tenant).run(inbox, turn.clone()));
+            Inbox { writes, turn }
         });
-        let _ = inbox.send(submission);
+        let _ = inbox.writes.send((write, came, Pending { client, effort, is_in_backlog }));
+    }
+
+    /// Calls the scheduler, and then wakes the tenants whose turn has come.
+    pub fn schedule<T>(&self, call: impl FnOnce(&mut Scheduler) -> T) -> T {
+        let mut open = self.0.lock();
+        let result = call(&mut open.scheduler);
+        while let Some(tenant) = open.scheduler.grant() {
+            // After `close` there is no inbox, and the driver asks again at its next tick.
+            open.inboxes.get(&tenant).inspect(|inbox| inbox.turn.notify_one());
+        }
+        result
     }
 
     /// Forgets a write queue, unless a write has just come for it. Returns whether it did.
-    fn retire(&self, tenant: TenantId, inbox: &mpsc::UnboundedReceiver<Submission>) -> bool {
+    fn retire(&self, tenant: TenantId, inbox: &mpsc::UnboundedReceiver<Mail>) -> bool {
         let mut open = self.0.lock();
         let idle = inbox.is_empty();
         if idle {
             open.inboxes.remove(&tenant);
+            open.scheduler.forget(tenant);
             open.tasks -= 1;
         }
         idle
@@ -84,62 +122,95 @@ impl WriteQueues {
 struct Driver {
     engine: Arc<Engine>,
     tenant: TenantId,
-    queue: WriteQueue<(Client, Effort)>,
+    queue: WriteQueue<Pending>,
     commit: Call<Outcome>,
     confirm: Call<Option<Revision>>,
+    awaits_turn: bool,
     unanswered: usize,
     unanswered_heavy: usize,
 }
 
 impl Driver {
     fn new(engine: Arc<Engine>, tenant: TenantId) -> Self {
-        let queue = WriteQueue::new(tenant);
-        let (commit, confirm) = (None, None);
-        Self { engine, tenant, queue, commit, confirm, unanswered: 0, unanswered_heavy: 0 }
+        Self {
+            engine,
+            tenant,
+            queue: WriteQueue::new(tenant),
+            commit: None,
+            confirm: None,
+            awaits_turn: false,
+            unanswered: 0,
+            unanswered_heavy: 0,
+        }
     }
 
-    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Submission>) {
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Mail>, turn: Arc<Notify>) {
         let mut views = self.engine.views.clone();
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         ticks.reset();
         loop {
-            let idle = self.queue.is_idle();
-            let rest = if inbox.is_closed() { Duration::ZERO } else { LINGER };
+            let (idle, is_open) = (self.queue.is_idle(), !inbox.is_closed());
+            let linger = self.queue.time_to_forget(self.engine.now()).max(LINGER);
+            let rest = if is_open { linger } else { Duration::ZERO };
             tokio::select! {
                 biased;
-                outcome = finish(&mut self.commit) => self.queue.on_outcome(outcome),
+                outcome = finish(&mut self.commit) => {
+                    self.queue.on_outcome(outcome);
+                    self.engine.queues.schedule(|scheduler| scheduler.end_turn(self.tenant));
+                }
                 revision = finish(&mut self.confirm) => self.queue.on_confirmed(revision),
                 _ = ticks.tick(), if !idle => self.queue.tick(self.engine.now()),
-                submission = inbox.recv(), if rest == LINGER || !inbox.is_empty() => {
-                    submission.into_iter().for_each(|submission| self.take(submission));
+                mail = inbox.recv(), if is_open || !inbox.is_empty() => {
+                    mail.into_iter().for_each(|mail| self.take(mail));
                 }
-                Ok(()) = views.changed(), if self.queue.awaits_view() => {}
+                () = turn.notified(), if self.awaits_turn => {}
+                Ok(()) = views.changed(), if self.queue.awaits_view() && !self.awaits_turn => {}
                 () = async { sleep(rest).await }, if idle => {
                     if self.engine.queues.retire(self.tenant, &inbox) {
                         return;
                     }
                 }
             }
-            while let Ok(submission) = inbox.try_recv() {
-                self.take(submission);
+            while let Ok(mail) = inbox.try_recv() {
+                self.take(mail);
             }
             // Clients hear of the last transaction before the next is worked out.
             self.deliver();
             let Some(view) = views.borrow_and_update().clone() else { continue };
-            while let Some(step) =
-                with_effort(self.effort(), || self.queue.poll(self.engine.context(&view, "")))
-            {
-                self.start(step);
-            }
+            self.advance(&view);
             self.deliver();
         }
     }
 
-    fn take(&mut self, Submission { write, effort, came, client }: Submission) {
+    fn take(&mut self, (write, came, pending): Mail) {
         self.unanswered += 1;
-        self.unanswered_heavy += usize::from(effort == Effort::Heavy);
-        self.queue.submit(write, (client, effort), came, &self.engine.settings);
+        self.unanswered_heavy += usize::from(pending.effort == Effort::Heavy);
+        self.queue.submit(write, pending, came, &self.engine.settings);
+    }
+
+    /// Polls the write queue, unless that could make a transaction and it is not this tenant's turn.
+    fn advance(&mut self, view: &View) {
+        let (engine, tenant) = (self.engine.clone(), self.tenant);
+        let (needs_turn, has_moves) = (self.queue.awaits_view(), self.queue.has_moves());
+        let has_asked = needs_turn || self.awaits_turn;
+        let scope = match needs_turn {
+            true => engine.queues.schedule(|scheduler| scheduler.ask(tenant, has_moves)),
+            false => Some(Scope::All),
+        };
+        self.awaits_turn = scope.is_none();
+        let Some(scope) = scope else { return };
+        while let Some(step) =
+            with_effort(self.effort(), || self.queue.poll_within(scope, engine.context(view, "")))
+        {
+            self.start(step);
+        }
+        if has_asked {
+            engine.queues.schedule(|scheduler| match self.queue.cost_in_flight() {
+                Some(cost) => scheduler.sent(tenant, cost),
+                None => scheduler.end_turn(tenant),
+            });
+        }
     }
 
     fn effort(&self) -> Effort {
@@ -162,7 +233,13 @@ impl Driver {
     }
 
     fn deliver(&mut self) {
-        for ((client, effort), answer) in self.queue.answers() {
+        let answers: Vec<_> = self.queue.answers().collect();
+        // First, so that a client that sends its next write at once finds the room.
+        let writes = answers.iter().filter(|(pending, _)| pending.is_in_backlog).count();
+        if writes > 0 {
+            self.engine.queues.schedule(|scheduler| scheduler.answered(self.tenant, writes));
+        }
+        for (Pending { client, effort, .. }, answer) in answers {
             self.unanswered -= 1;
             self.unanswered_heavy -= usize::from(effort == Effort::Heavy);
             reply(client, answer);

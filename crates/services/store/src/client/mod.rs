@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use meshgate_model::{Outcome, Revision, Snapshot, Transaction};
+use meshgate_model::{Outcome, Revision, Snapshot, StoreSize, Transaction};
 use meshgate_pki::Credentials;
 use meshgate_wire::operator::MemberStatus;
 use parking_lot::Mutex;
@@ -32,6 +32,9 @@ const TIMEOUT: Duration = Duration::from_millis(2800);
 const FEED_CAPACITY: usize = 256;
 /// The most callers that share one read of the revision.
 const MAX_SHARED_READS: usize = 4096;
+
+/// For an etcd that is too old to tell its own.
+const ASSUMED_QUOTA: u64 = 8 << 30;
 
 /// Where the store is.
 #[derive(Clone, Debug, clap::Args)]
@@ -115,6 +118,14 @@ impl Store {
     /// Saves a transaction, and answers within about 3 s.
     pub async fn commit(&self, transaction: &Transaction) -> Outcome {
         self.client.commit(transaction).await
+    }
+
+    /// How full the store was about a second ago. `None` if no member has a leader.
+    pub fn size(&self) -> Option<StoreSize> {
+        let status = self.client.router.status()?;
+        let quota_bytes = if status.quota_bytes > 0 { status.quota_bytes } else { ASSUMED_QUOTA };
+        let (used_bytes, revision_number) = (status.used_bytes, status.header.revision);
+        Some(StoreSize { used_bytes, quota_bytes, revision_number })
     }
 
     /// Asks every member about itself.

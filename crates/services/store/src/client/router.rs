@@ -31,6 +31,7 @@ pub struct Unavailable(pub String);
 
 /// What the last probe of a member found.
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "there is one for each member")]
 enum Probe {
     Pending,
     Down(String),
@@ -112,6 +113,13 @@ impl Router {
         let choice = choose(&probes)?;
         let Probe::Up(connection, _) = &probes[choice.index] else { return None };
         Some(Route { connection: connection.clone(), choice })
+    }
+
+    /// The latest status of the member in use.
+    pub fn status(&self) -> Option<Status> {
+        let probes = self.probes.borrow();
+        let Probe::Up(_, status) = &probes[choose(&probes)?.index] else { return None };
+        Some(status.clone())
     }
 
     /// Asks for fresh probes and gives them a moment, before a retry.

@@ -98,6 +98,9 @@ pub(crate) struct Status {
     pub used_bytes: u64,
     #[prost(bool, tag = "10")]
     pub is_learner: bool,
+    /// Zero before etcd 3.6.
+    #[prost(uint64, tag = "12")]
+    pub quota_bytes: u64,
 }
 
 impl Status {

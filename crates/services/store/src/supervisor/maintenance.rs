@@ -1,7 +1,6 @@
 //! Keeps the database small: compaction, defragmentation, and the way back from a full store.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -15,6 +14,8 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(300);
 /// A reader that is further behind reads everything again.
 const KEEP_HISTORY: Duration = Duration::from_secs(60);
+/// In a store that is half full, only this much history is kept. API servers refuse members' writes at 70%.
+const KEEP_HISTORY_WHEN_HALF_FULL: Duration = Duration::from_secs(2);
 /// A compaction scans every key and slows writes meanwhile, so it waits for this much to do.
 const COMPACT_AFTER_REVISIONS: u64 = 100_000;
 const COMPACT_AT_LEAST_EVERY: Duration = Duration::from_secs(600);
@@ -28,16 +29,27 @@ struct Maintenance<'a> {
     /// Recent revisions, oldest first.
     seen: VecDeque<(Instant, u64)>,
     compacted: (Instant, u64),
+    /// The least that has been in use since the last compaction.
+    least_used_bytes: u64,
     squeezed_at: Option<Instant>,
 }
 
-pub(super) async fn maintenance(supervisor: &Supervisor) -> Infallible {
-    let compacted = (Instant::now(), 0);
-    let mut maintenance =
-        Maintenance { supervisor, seen: VecDeque::new(), compacted, squeezed_at: None };
+/// Returns when etcd must start again, because its quota has been raised.
+pub(super) async fn maintenance(supervisor: &Supervisor) {
+    let mut maintenance = Maintenance {
+        supervisor,
+        seen: VecDeque::new(),
+        compacted: (Instant::now(), 0),
+        least_used_bytes: 0,
+        squeezed_at: None,
+    };
+    let quota = supervisor.quota_bytes();
     loop {
         if let Ok(own) = supervisor.connect(supervisor.config.local()).await {
             while let Ok(Ok(())) = timeout(ROUND_TIMEOUT, maintenance.round(&own)).await {
+                if supervisor.quota_bytes() != quota {
+                    return;
+                }
                 sleep(INTERVAL).await;
             }
         }
@@ -50,12 +62,16 @@ impl Maintenance<'_> {
         let status = own.call(GetStatus {}).await?;
         let free_bytes = self.supervisor.data.lock().free_bytes()?;
         self.supervisor.metrics.disk_free_bytes.set(free_bytes.cast_signed());
-        let aged = self.note(status.header.revision);
+        let quota = self.supervisor.quota_bytes();
+        let is_half_full = status.used_bytes > quota / 2;
+        let keep = if is_half_full { KEEP_HISTORY_WHEN_HALF_FULL } else { KEEP_HISTORY };
+        let aged = self.note(status.header.revision, keep);
+        self.least_used_bytes = self.least_used_bytes.min(status.used_bytes);
         if !status.is_serving() {
             return Ok(());
         }
         let tight = status.is_out_of_space()
-            || status.used_bytes > self.supervisor.config.quota_bytes() / 4 * 3
+            || status.used_bytes > quota / 4 * 3
             || free_bytes < LOW_DISK_BYTES;
         if tight && self.squeezed_at.is_none_or(|at| at.elapsed() > SQUEEZE_INTERVAL) {
             tracing::warn!(status.used_bytes, free_bytes, "short of space; dropping all history");
@@ -63,9 +79,15 @@ impl Maintenance<'_> {
             return self.squeeze(own, &status, free_bytes).await;
         }
         let (compacted_at, compacted) = self.compacted;
+        let has_grown = status.used_bytes > self.least_used_bytes + quota / 100;
+        let pause = match (is_half_full, has_grown) {
+            (true, true) => Duration::ZERO,
+            (true, false) => SQUEEZE_INTERVAL,
+            (false, _) => COMPACT_AT_LEAST_EVERY,
+        };
         let due = |&revision: &u64| {
             revision > compacted + COMPACT_AFTER_REVISIONS
-                || revision > compacted && compacted_at.elapsed() > COMPACT_AT_LEAST_EVERY
+                || revision > compacted && compacted_at.elapsed() > pause
         };
         match aged.filter(due) {
             Some(revision) if status.is_leader() => self.compact(own, revision, false).await,
@@ -74,9 +96,9 @@ impl Maintenance<'_> {
     }
 
     /// Returns the newest revision that is old enough to be forgotten.
-    fn note(&mut self, revision: u64) -> Option<u64> {
+    fn note(&mut self, revision: u64, keep: Duration) -> Option<u64> {
         self.seen.push_back((Instant::now(), revision));
-        let aged = self.seen.partition_point(|(at, _)| at.elapsed() > KEEP_HISTORY);
+        let aged = self.seen.partition_point(|(at, _)| at.elapsed() > keep);
         self.seen.drain(..aged).next_back().map(|(_, revision)| revision)
     }
 
@@ -87,6 +109,7 @@ impl Maintenance<'_> {
             Err(error) => return Err(error.into()),
         }
         self.compacted = (Instant::now(), revision);
+        self.least_used_bytes = u64::MAX;
         Ok(())
     }
 
@@ -102,11 +125,16 @@ impl Maintenance<'_> {
         if !status.is_out_of_space() {
             return Ok(());
         }
-        if free > status.used_bytes + LOW_DISK_BYTES {
+        let has_disk = free > status.used_bytes + LOW_DISK_BYTES;
+        if has_disk {
             own.call(Defragment {}).await?;
         }
-        if own.call(GetStatus {}).await?.size_bytes > self.supervisor.config.quota_bytes() / 10 * 9
-        {
+        let size = own.call(GetStatus {}).await?.size_bytes;
+        if size > self.supervisor.quota_bytes() / 10 * 9 {
+            // The records themselves fill it, and a full etcd refuses even to delete them.
+            if has_disk {
+                self.supervisor.raise_quota(size + size / 8);
+            }
             return Ok(());
         }
         // Others' alarms too, as their owners may be gone. One that is still full raises it again.

@@ -131,7 +131,7 @@ impl EtcdRunner {
         supervisor.metrics.starts.inc();
         self.guard.reseal(&supervisor.data.lock()).context("cannot write to --dir")?;
         let _ = update_guard(supervisor, &mut self.guard);
-        let etcd = process::start(&supervisor.config, &supervisor.data.lock(), launch);
+        let etcd = process::start(supervisor, launch);
         let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
         let mut forced = supervisor.forced.subscribe();
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
@@ -141,7 +141,7 @@ impl EtcdRunner {
             never = keep_guard_current(supervisor, &mut self.guard) => match never {},
             never = monitor::monitor(supervisor) => match never {},
             never = quorum::track(supervisor) => match never {},
-            never = maintenance::maintenance(supervisor) => match never {},
+            () = maintenance::maintenance(supervisor) => None,
         };
         self.stop().await;
         Ok(exit

@@ -13,7 +13,7 @@ use tokio::process::Child;
 use tokio::time::timeout;
 
 use super::config::{Config, Member, raft_address};
-use super::data::DataDir;
+use super::state::Supervisor;
 use crate::etcd::check_release;
 
 /// Time to hand over leadership. etcd would also wait for its watchers to leave, which they don't.
@@ -63,11 +63,13 @@ pub(super) fn preflight(config: &Config) -> anyhow::Result<()> {
 }
 
 /// etcd stays in the supervisor's process group, and dies with the supervisor.
-pub(super) fn start(config: &Config, data: &DataDir, launch: &Launch) -> std::io::Result<Child> {
+pub(super) fn start(supervisor: &Supervisor, launch: &Launch) -> std::io::Result<Child> {
+    let (config, data) = (&supervisor.config, supervisor.data.lock());
     let mut command = Command::new(&config.args.etcd);
     command.arg("--data-dir").arg(data.etcd_dir());
     command.stdin(data.share_lock()?).stdout(Stdio::null());
     command.args(cluster_flags(config, launch)).args(tuning_flags(config));
+    command.arg(format!("--quota-backend-bytes={}", supervisor.quota_bytes()));
     let metrics = config.args.etcd_metrics_listen;
     command.args(metrics.map(|address| format!("--listen-metrics-urls=http://{address}")));
     for side in ["", "peer-"] {
@@ -138,6 +140,5 @@ fn tuning_flags(config: &Config) -> Vec<String> {
         format!("--heartbeat-interval={}", election_ms / HEARTBEATS_PER_ELECTION),
         format!("--max-txn-ops={MAX_TRANSACTION_KEYS}"),
         format!("--max-request-bytes={}", MAX_TRANSACTION_BYTES + (1 << 20)),
-        format!("--quota-backend-bytes={}", config.quota_bytes()),
     ]
 }

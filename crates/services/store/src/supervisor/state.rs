@@ -1,6 +1,7 @@
 //! What the supervisor's tasks share.
 
 use std::net::SocketAddr;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use meshgate_telemetry::Health;
@@ -34,6 +35,7 @@ pub(super) struct Supervisor {
     pub metrics: Metrics,
     pub health: Health,
     said: Mutex<Option<String>>,
+    raised_quota: OnceLock<u64>,
 }
 
 impl Supervisor {
@@ -46,6 +48,23 @@ impl Supervisor {
             metrics: Metrics::default(),
             health: Health::default(),
             said: Mutex::default(),
+            raised_quota: OnceLock::new(),
+        }
+    }
+
+    /// The quota that etcd is started with.
+    pub fn quota_bytes(&self) -> u64 {
+        self.raised_quota.get().copied().unwrap_or(self.config.quota_bytes())
+    }
+
+    /// Only once, so that whatever ignores the API servers' limits cannot go on to fill the disk.
+    pub fn raise_quota(&self, bytes: u64) {
+        if self.raised_quota.set(bytes).is_ok() {
+            let mib = bytes >> 20;
+            tracing::warn!(
+                mib,
+                "the records exceed --quota-mib; raising it so that some can be deleted"
+            );
         }
     }
 

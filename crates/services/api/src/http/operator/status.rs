@@ -118,6 +118,10 @@ fn problems(status: &Status, view: &View) -> Vec<String> {
         let text = "the public pool is empty: add a public subnet, or wait for those that rest";
         problems.push(format!("{text} ({} of {})", pool.resting, pool.size));
     }
+    if view.members_room() == 0 {
+        let text = "the store is short of space: members can only delete; raise its --quota-mib";
+        problems.push(text.to_owned());
+    }
     if !view.may_grant() {
         let text = "no public address is granted until every gateway has confirmed the restore";
         problems.push(text.to_owned());

@@ -1,0 +1,27 @@
+//! What a change costs the store and the relays.
+
+use meshgate_model::{Change, GlobalWrite, Id, KEY_OVERHEAD_BYTES, Object, encode_stored};
+use meshgate_neutron::Tenant;
+
+/// What a change adds to the store until its history is compacted. `after` is the tenant with it.
+pub(crate) fn bytes_of_change(change: &Change, after: &Tenant) -> usize {
+    let records = change.records.iter().map(|&(id, _)| after.bytes_to_write(id));
+    // The head, and the key that every transaction puts.
+    2 * KEY_OVERHEAD_BYTES + records.sum::<usize>()
+}
+
+pub(crate) fn bytes_of_globals(globals: &[GlobalWrite]) -> usize {
+    globals.iter().map(|(_, value)| KEY_OVERHEAD_BYTES + value.as_ref().map_or(0, Vec::len)).sum()
+}
+
+/// What each of the tenant's hosts is sent because `id` was written.
+pub(super) fn bytes_to_each_host(id: Id, before: &Tenant, after: &Tenant) -> usize {
+    let [old, new] = [before, after].map(|tenant| {
+        let mut object = tenant.resource(id)?.object()?;
+        if let Object::Port(port) = &mut object {
+            port.detail = None;
+        }
+        Some(object)
+    });
+    if old == new { 0 } else { size_of::<Id>() + new.map_or(0, |new| encode_stored(&new).len()) }
+}

@@ -1,0 +1,83 @@
+//! How fast one tenant's members may write through one server.
+//!
+//! One write can cost a thousand times as much as another, so bytes are limited as well as requests.
+//! Bytes are known only after the write, so a tenant may run into debt, and is refused until that is paid.
+
+use std::time::Duration;
+
+use meshgate_model::TokenBucket;
+
+use super::Answer;
+use crate::Settings;
+
+/// A tenant may use this much of each rate at once.
+const STORED_BURST: Duration = Duration::from_secs(4);
+const SENT_BURST: Duration = Duration::from_secs(16);
+const REPLY_BURST: Duration = Duration::from_secs(2);
+
+/// A tenant on fewer hosts is charged for this many. So the limit on all that is sent also limits
+/// what each host gets: to 512 KiB a second, by default.
+const MIN_HOSTS: usize = 512;
+
+/// A write that changes nothing can still have a reply of megabytes.
+const REPLY_BYTES_PER_SECOND: usize = 32 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct Rates {
+    requests: TokenBucket,
+    stored: TokenBucket,
+    sent: TokenBucket,
+    replies: TokenBucket,
+}
+
+/// What the members' writes in one transaction come to.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Usage {
+    pub stored_bytes: usize,
+    pub bytes_to_each_host: usize,
+    pub hosts: usize,
+}
+
+impl Rates {
+    pub fn take_request(&mut self, settings: &Settings, now: Duration) -> Result<(), Answer> {
+        // A tenant may use a whole second's writes at once.
+        let rate = settings.writes_per_second.max(1) as usize;
+        if self.requests.take(1, rate, rate, now) {
+            return Ok(());
+        }
+        Err(Answer::too_many(format!("This project is over {rate} writes a second. Slow down.")))
+    }
+
+    /// A deletion passes whatever was stored or sent before, so that a rule can always be revoked.
+    pub fn check_debt(&self, is_delete: bool, now: Duration) -> Result<(), Answer> {
+        let debts = [
+            (!is_delete, &self.stored, STORED_BURST, "put too many bytes into the store"),
+            (!is_delete, &self.sent, SENT_BURST, "send too many bytes to its hosts"),
+            (true, &self.replies, REPLY_BURST, "have too large replies"),
+        ];
+        for (applies, bucket, burst, what) in debts {
+            if let Some(wait) = bucket.time_to_fill(now).checked_sub(burst).filter(|_| applies) {
+                let seconds = wait.as_secs() + 1;
+                let message = format!("This project's writes {what}. Try again in {seconds} s.");
+                return Err(Answer::too_many(message));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn charge(&mut self, usage: Usage, settings: &Settings, now: Duration) {
+        self.stored.charge(usage.stored_bytes, settings.stored_bytes_per_second, now);
+        let sent = usage.bytes_to_each_host.saturating_mul(usage.hosts.max(MIN_HOSTS));
+        self.sent.charge(sent, settings.sent_bytes_per_second, now);
+    }
+
+    pub fn charge_reply(&mut self, bytes: usize, now: Duration) {
+        self.replies.charge(bytes, REPLY_BYTES_PER_SECOND, now);
+    }
+
+    /// How long it is until all that was used is forgotten.
+    pub fn time_to_forget(&self, now: Duration) -> Duration {
+        let all = [self.requests, self.stored, self.sent, self.replies];
+        all.iter().map(|bucket| bucket.time_to_fill(now)).max().unwrap_or_default()
+    }
+}

@@ -1,0 +1,182 @@
+//! Shares the store among tenants when they write more than it can take.
+//!
+//! etcd serves transactions in the order of their arrival, so whatever is sent to it delays all that
+//! follows. A server therefore keeps only a window of work in the store, and the rest waits here,
+//! where the order can be chosen: by start-time fair queueing, with moves ahead of everything.
+//! A write that would only wait behind its own tenant's backlog is refused at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meshgate_model::TenantId;
+
+use super::{Answer, Scope, Work};
+use crate::{Settings, Shares};
+
+/// How much work may be in the store. The unit is one key, or one KiB.
+const WINDOW: usize = 1024;
+/// A quiet tenant saves up this much work, about ten small transactions. While that lasts it goes
+/// ahead of the busy ones, and into a wider window, so it seldom waits at all.
+const CREDIT: u64 = 64;
+const WIDER_WINDOW: usize = WINDOW + WINDOW / 2;
+/// A transaction fills no more of the window than this, so that one large one never closes it.
+const MAX_HELD: usize = WINDOW / 2;
+/// What a transaction costs beside its writes.
+const TRANSACTION_COST: usize = 4;
+/// A tenant may have this many writes waiting however many others have.
+const MIN_BACKLOG: usize = 2;
+
+/// One for each server. A tenant's write queue is polled only while that tenant has a turn.
+#[derive(Debug)]
+pub struct Scheduler {
+    /// The writes that were admitted and are not yet answered.
+    backlog: Shares<TenantId>,
+    tenants: BTreeMap<TenantId, Account>,
+    waiting: BTreeSet<Place>,
+    /// The start of the latest turn.
+    virtual_time: u64,
+    in_flight: usize,
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    /// The virtual time at which its last transaction ended.
+    finish: u64,
+    turn: Turn,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum Turn {
+    #[default]
+    None,
+    Waiting(Place),
+    /// With its part of the window.
+    Held(usize, Scope),
+}
+
+/// A place in the line, in the order of service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    /// The virtual time at which its turn starts.
+    start: u64,
+    tenant: TenantId,
+}
+
+/// The server has too many writes waiting, and this tenant has its share of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Overloaded;
+
+impl From<Overloaded> for Answer {
+    fn from(Overloaded: Overloaded) -> Self {
+        Self::too_many(
+            "Writes are coming faster than the store can save them, and this project has its share \
+             of the queue. Nothing was changed. Slow down.",
+        )
+    }
+}
+
+impl Scheduler {
+    /// With nothing under way.
+    pub fn new(settings: &Settings) -> Self {
+        Self {
+            backlog: Shares::new(settings.max_queued_writes),
+            tenants: BTreeMap::new(),
+            waiting: BTreeSet::new(),
+            virtual_time: CREDIT,
+            in_flight: 0,
+        }
+    }
+
+    /// Takes a write into the backlog, or refuses it. Returns whether it counts there, in which case
+    /// [`answered`](Self::answered) must follow.
+    pub fn admit(&mut self, work: &Work) -> Result<bool, Overloaded> {
+        let tenant = work.tenant();
+        if work.is_move() {
+            return Ok(false);
+        }
+        if self.backlog.held_by(&tenant) >= MIN_BACKLOG && !self.backlog.has_room(&tenant) {
+            return Err(Overloaded);
+        }
+        self.backlog.take(tenant, 1);
+        Ok(true)
+    }
+
+    /// So many of a tenant's writes have left the backlog.
+    pub fn answered(&mut self, tenant: TenantId, writes: usize) {
+        self.backlog.give_back(&tenant, writes);
+    }
+
+    /// How many writes are in the backlog.
+    pub fn backlog(&self) -> usize {
+        self.backlog.total()
+    }
+
+    /// What the tenant may send now. If nothing, it waits for [`grant`](Self::grant) to name it.
+    pub fn ask(&mut self, tenant: TenantId, has_moves: bool) -> Option<Scope> {
+        let account = self.tenants.entry(tenant).or_default();
+        let place = match account.turn {
+            Turn::Held(_, scope) => return Some(scope),
+            Turn::Waiting(place) => place,
+            Turn::None => Place { start: account.finish.max(self.virtual_time - CREDIT), tenant },
+        };
+        account.turn = Turn::Waiting(place);
+        self.waiting.insert(place);
+        if self.waiting.first() == Some(&place) && self.grant().is_some() {
+            return Some(Scope::All);
+        }
+        // A move never waits. The tenant's other writes go with it only if they are due anyway.
+        let scope = if place.start <= self.virtual_time { Scope::All } else { Scope::Moves };
+        has_moves.then(|| self.begin(place, scope)).map(|()| scope)
+    }
+
+    /// The next tenant whose turn has come. Call it until it gives nothing, after any other call.
+    pub fn grant(&mut self) -> Option<TenantId> {
+        let &place = self.waiting.first()?;
+        let window = if place.start < self.virtual_time { WIDER_WINDOW } else { WINDOW };
+        (self.in_flight < window).then(|| {
+            self.virtual_time = self.virtual_time.max(place.start);
+            self.begin(place, Scope::All);
+            place.tenant
+        })
+    }
+
+    fn begin(&mut self, Place { start, tenant }: Place, scope: Scope) {
+        // The cost is an estimate, until the transaction has been made.
+        self.hold(tenant, TRANSACTION_COST + self.backlog.held_by(&tenant), scope);
+        self.tenants.entry(tenant).or_default().finish = start;
+    }
+
+    /// The tenant has used its turn to send a transaction of this [cost](crate::WriteQueue::cost_in_flight).
+    pub fn sent(&mut self, tenant: TenantId, cost: usize) {
+        let cost = TRANSACTION_COST + cost;
+        let Some(Account { finish, turn: Turn::Held(_, scope) }) = self.tenants.get_mut(&tenant)
+        else {
+            return;
+        };
+        let scope = *scope;
+        // Moves are not the tenant's doing, and an evacuation must not starve its other writes.
+        *finish += if scope == Scope::All { cost as u64 } else { 0 };
+        self.hold(tenant, cost, scope);
+    }
+
+    fn hold(&mut self, tenant: TenantId, cost: usize, scope: Scope) {
+        self.end_turn(tenant);
+        let held = cost.min(MAX_HELD);
+        self.tenants.entry(tenant).or_default().turn = Turn::Held(held, scope);
+        self.in_flight += held;
+    }
+
+    /// The tenant's transaction has an outcome, or it has nothing to send after all.
+    pub fn end_turn(&mut self, tenant: TenantId) {
+        match self.tenants.get_mut(&tenant).map(|account| std::mem::take(&mut account.turn)) {
+            Some(Turn::Held(held, _)) => self.in_flight -= held,
+            Some(Turn::Waiting(place)) => drop(self.waiting.remove(&place)),
+            Some(Turn::None) | None => {}
+        }
+    }
+
+    /// The tenant's write queue has been dropped.
+    pub fn forget(&mut self, tenant: TenantId) {
+        self.end_turn(tenant);
+        self.tenants.remove(&tenant);
+    }
+}

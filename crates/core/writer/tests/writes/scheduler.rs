@@ -1,0 +1,125 @@
+//! Overload, against a model of a store that serves transactions in the order of their arrival.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meshgate_model::TenantId;
+use meshgate_writer::{Scheduler, Scope, Settings, Work};
+use serde_json::json;
+
+use crate::rig::write;
+
+/// What the store gets through in a millisecond. A write costs 1, and a transaction 4 more.
+const CAPACITY: usize = 20;
+const MAX_BATCH: usize = 500;
+
+#[derive(Default)]
+struct Tenant {
+    /// When each waiting write came, and whether it is a move.
+    waiting: VecDeque<(u32, bool)>,
+    in_flight: Vec<(u32, bool)>,
+    refused: usize,
+    /// How long each saved write took, and each move.
+    took: Vec<u32>,
+    moves_took: Vec<u32>,
+}
+
+struct Model {
+    scheduler: Scheduler,
+    tenants: BTreeMap<u64, Tenant>,
+    store: VecDeque<(u64, usize)>,
+    now: u32,
+}
+
+impl Model {
+    fn new() -> Self {
+        let scheduler = Scheduler::new(&Settings::default());
+        Self { scheduler, tenants: BTreeMap::new(), store: VecDeque::new(), now: 0 }
+    }
+
+    fn offer(&mut self, id: u64, writes: usize) {
+        let tenant = self.tenants.entry(id).or_default();
+        let work = Work::Reclaim(TenantId(id));
+        let admitted = (0..writes).take_while(|_| self.scheduler.admit(&work).is_ok()).count();
+        tenant.waiting.extend(std::iter::repeat_n((self.now, false), admitted));
+        tenant.refused += writes - admitted;
+        self.ask(id);
+    }
+
+    fn offer_move(&mut self, id: u64) {
+        let work = write("admin", "PUT", "ports/p/bindings/h/activate", json!({}), None).work;
+        assert_eq!(self.scheduler.admit(&work), Ok(false));
+        self.tenants.entry(id).or_default().waiting.push_front((self.now, true));
+        self.ask(id);
+    }
+
+    fn ask(&mut self, id: u64) {
+        let tenant = self.tenants.get_mut(&id).unwrap();
+        let Some(&(_, is_move)) = tenant.waiting.front() else { return };
+        if tenant.in_flight.is_empty()
+            && let Some(scope) = self.scheduler.ask(TenantId(id), is_move)
+        {
+            let taken = tenant.waiting.iter().take_while(|it| it.1 || scope == Scope::All).count();
+            tenant.in_flight = tenant.waiting.drain(..taken.min(MAX_BATCH)).collect();
+            self.scheduler.sent(TenantId(id), tenant.in_flight.len());
+            self.store.push_back((id, 4 + tenant.in_flight.len()));
+        }
+    }
+
+    fn pass_a_millisecond(&mut self) {
+        self.now += 1;
+        for _ in 0..CAPACITY {
+            self.store.front_mut().into_iter().for_each(|(_, left)| *left -= 1);
+            let Some((id, _)) = self.store.pop_front_if(|(_, left)| *left == 0) else { continue };
+            let tenant = self.tenants.get_mut(&id).unwrap();
+            for (came, is_move) in tenant.in_flight.drain(..) {
+                self.scheduler.answered(TenantId(id), usize::from(!is_move));
+                if is_move { &mut tenant.moves_took } else { &mut tenant.took }
+                    .push(self.now - came);
+            }
+            self.scheduler.end_turn(TenantId(id));
+            while let Some(next) = self.scheduler.grant() {
+                self.ask(next.0);
+            }
+            self.ask(id);
+        }
+    }
+}
+
+#[test]
+fn at_ten_times_the_capacity_tenants_get_equal_shares_and_moves_and_bystanders_go_first() {
+    for flooders in [1, 10, 200] {
+        let mut model = Model::new();
+        for _ in 0..10_000 {
+            // The first offers ten times as much as each of the others.
+            model.offer(0, 9 * 10 * CAPACITY / flooders);
+            (0..flooders).for_each(|id| model.offer(id as u64, 10 * CAPACITY / flooders));
+            // Until the flooders have used up their credit, nothing tells them from the bystander.
+            if model.now >= 1000 && model.now.is_multiple_of(200) {
+                model.offer(1000, 1);
+                model.offer_move(0);
+            }
+            model.pass_a_millisecond();
+        }
+        let bystander = model.tenants.remove(&1000).unwrap();
+        assert_eq!((bystander.refused, bystander.took.len()), (0, 45));
+        let slowest = |times: &[u32]| times.iter().copied().max().unwrap();
+        let (write, moved) = (slowest(&bystander.took), slowest(&model.tenants[&0].moves_took));
+        assert!(write < 100 && moved < 200, "{flooders} flooders: {write} and {moved} ms");
+
+        let saved: Vec<_> = model.tenants.values().map(|tenant| tenant.took.len()).collect();
+        let (least, most) = (saved.iter().min().unwrap(), saved.iter().max().unwrap());
+        assert!(*most < least * 3 / 2, "{flooders} flooders: from {least} to {most}");
+        assert!(saved.iter().sum::<usize>() > CAPACITY * 8000);
+        assert!(model.tenants.values().all(|tenant| *tenant.took.last().unwrap() < 1000));
+    }
+}
+
+#[test]
+fn a_burst_of_3000_writes_and_3000_moves_is_not_refused() {
+    let mut model = Model::new();
+    model.offer(0, 3000);
+    (0..3000).for_each(|id| model.offer_move(id % 300));
+    (0..1000).for_each(|_| model.pass_a_millisecond());
+    let done = model.tenants.values().map(|tenant| tenant.took.len() + tenant.moves_took.len());
+    assert_eq!((done.sum::<usize>(), model.scheduler.backlog()), (6000, 0));
+}
