@@ -99,6 +99,14 @@ reasons! {
     AlreadyForwarded = "already_forwarded",
     /// It had to wait, and there was no room.
     HoldFull = "hold_full",
+    /// It waited for this agent for more than 100 ms.
+    Overdue = "overdue",
+    /// It would open a connection, and this agent has fallen behind.
+    Overloaded = "overloaded",
+    /// Its path through the underlay is full.
+    Congested = "congested",
+    /// It may have been in the underlay for seconds.
+    TooOld = "too_old",
 }
 
 /// How many packets were dropped, by reason.

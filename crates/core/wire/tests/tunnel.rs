@@ -3,7 +3,7 @@
 #![cfg(test)]
 
 use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
-use meshgate_wire::tunnel::{BadTunnel, End, Header, Kind, Sealed, TUNNEL_FORMAT};
+use meshgate_wire::tunnel::{BadTunnel, End, Header, Kind, Sealed, TUNNEL_FORMAT, Timestamps};
 
 const SECRET: Secret = Secret([7; 16]);
 const RECEIVER: HostId = HostId(9);
@@ -11,12 +11,13 @@ const HEADER: Header = Header {
     kind: Kind::Data,
     forwarded: true,
     marks: 0x55,
-    tenant: TenantId(0x0102_0304),
+    tenant: TenantId(0x0102_0304_0506_0708),
     source: End { port: Id(2), generation: Generation(3) },
     destination: End { port: Id(4), generation: Generation(5) },
     sender: HostId(6),
     version: Version(7),
     sequence: 8,
+    timestamps: Timestamps::from_bits(0x5234_5678),
 };
 
 fn datagram() -> Vec<u8> {
@@ -48,9 +49,9 @@ fn every_bit_and_the_length_are_covered() {
 
 #[test]
 fn the_bytes_change_only_with_the_format() {
-    let expected = "1440655802030400ff4d801302000155\
-        0000000001020304000000000000000200000000000000030000000000000004\
+    let expected = "1440655806070800ff4d801303005501\
+        02030405d2345678000000000000000200000000000000030000000000000004\
         0000000000000005000000000000000600000000000000070000000000000008\
-        671c2b3fe9a2901a";
-    assert_eq!((TUNNEL_FORMAT, hex::encode(&datagram()[..88]).as_str()), (2, expected));
+        04057f833a2baa81";
+    assert_eq!((TUNNEL_FORMAT, hex::encode(&datagram()[..88]).as_str()), (3, expected));
 }

@@ -14,7 +14,7 @@ use meshgate_wire::{
     admin::Query,
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
     stream::{Update, UpdateKind},
-    tunnel::{End, HEADER_BYTES, Header, Kind, Peers, Sealed},
+    tunnel::{End, HEADER_BYTES, Header, Kind, Peers, Sealed, Timestamps},
 };
 
 use crate::{
@@ -213,6 +213,9 @@ impl World {
             sender: agent(4).id,
             version: Version(self.version.0 + bit(6)),
             sequence: self.forged,
+            timestamps: Timestamps::from_bits(
+                payload.last_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes)) * bit(7) as u32,
+            ),
         };
         let sealed = header.seal(&config::secret(TENANT), agent(to).id, payload);
         self.in_flight.push_back((agent(to).tunnel, [&sealed, payload].concat()));

@@ -91,10 +91,7 @@ impl ControlSide for ControlLoop {
         }
     }
 
-    fn before_tunnel<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()> {
-        if self.relay_is_ready {
-            worker.flush();
-        }
+    fn before_packets<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()> {
         self.follow_relay(worker);
         Ok(())
     }

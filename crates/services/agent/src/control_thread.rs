@@ -132,14 +132,11 @@ impl ControlSide for ControlThread {
         self.has_job = true;
     }
 
-    fn before_tunnel<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()> {
-        // A job is taken only after epoll has reported it. The same call to epoll has then reported
-        // the VMs' frames that came before it, and they have had their turn.
+    fn before_packets<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()> {
         if !mem::take(&mut self.has_job) {
             return Ok(());
         }
         let Ok(job) = self.jobs.try_recv() else { return Ok(()) };
-        worker.flush();
         match job {
             Job::Apply(config, done) => {
                 config.apply_to(worker);

@@ -3,16 +3,13 @@
 use std::{convert::Infallible, io::ErrorKind, mem, time::Duration};
 
 use anyhow::Context;
-use meshgate_sys::udp::Inbox;
 use mio::{Events, Poll, Token};
 
-use crate::{Args, clock::now, lab::Moderation, net::Source, role::Role, worker::Worker};
+use crate::{
+    Args, clock::now, intake::Intake, lab::Moderation, net::Source, role::Role, worker::Worker,
+};
 
 const MAX_EVENTS: usize = 64;
-
-/// How many datagrams a turn takes from the rings. If that were more than it takes from the tunnel,
-/// a busy agent would starve the tunnel.
-const RING_BATCH: usize = 16;
 
 /// The packet loop's view of the control side: either the control loop itself, which is then polled
 /// from this thread, or the handle of the thread that runs it.
@@ -21,7 +18,7 @@ pub trait ControlSide {
     fn mark_ready(&mut self, source: Source);
 
     /// Lets the control side apply the config that it has for this worker. An error ends the agent.
-    fn before_tunnel<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()>;
+    fn before_packets<R: Role>(&mut self, worker: &mut Worker<R>) -> anyhow::Result<()>;
 
     /// Takes what the worker has to tell the relay.
     fn end_turn<R: Role>(&mut self, worker: &mut Worker<R>);
@@ -34,9 +31,7 @@ pub struct PacketLoop<R, C> {
     poll: Poll,
     worker: Worker<R>,
     control: C,
-    inbox: Inbox,
-    /// Space for one datagram from a ring.
-    datagram: Vec<u8>,
+    intake: Intake,
     ready: Ready,
     moderation: Moderation,
 }
@@ -48,84 +43,77 @@ struct Ready {
     edge: Vec<Source>,
     rings: bool,
     ring_socket: bool,
+    control_socket: bool,
     tunnel: bool,
 }
 
 impl<R: Role, C: ControlSide> PacketLoop<R, C> {
     pub fn new(args: &Args, poll: Poll, worker: Worker<R>, control: C) -> Self {
-        let (inbox, datagram, ready) = Default::default();
+        let (intake, ready) = Default::default();
         let moderation = Moderation::new(Duration::from_micros(args.moderation_us.into()));
-        Self { poll, worker, control, inbox, datagram, ready, moderation }
+        Self { poll, worker, control, intake, ready, moderation }
     }
 
     pub fn run(mut self) -> anyhow::Result<Infallible> {
         let mut events = Events::with_capacity(MAX_EVENTS);
+        // Since when no device can have been read, less the time for which none had anything.
+        let mut unread_since = now();
         loop {
-            self.turn()?;
-            let timeout = self.prepare_to_sleep();
+            unread_since = self.turn(unread_since)?;
+            let idle_at = now();
+            let timeout = self.prepare_to_sleep(idle_at);
             match self.poll.poll(&mut events, timeout) {
+                // The process has been stopped, for all of that time as far as it can tell.
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                waited => waited.context("cannot wait for packets")?,
+                Err(error) => return Err(error).context("cannot wait for packets"),
+                Ok(()) if timeout == Some(Duration::ZERO) => {}
+                Ok(()) => {
+                    unread_since +=
+                        now().saturating_sub(idle_at).min(timeout.unwrap_or(Duration::MAX));
+                }
             }
             events.iter().for_each(|event| self.mark_ready(event.token()));
         }
     }
 
-    /// Takes one bounded batch from each source, so that none starves another.
+    /// Applies config, and then takes one bounded batch from each source, so that none starves another.
+    /// Returns when it began to read.
     ///
-    /// The VMs come first, so that a migrating VM's last frames leave before the config that freezes
-    /// its port is applied. Config comes before the tunnel, whose senders may have it already.
-    fn turn(&mut self) -> anyhow::Result<()> {
-        let Worker { role, uplink } = &mut self.worker;
-        let (inbox, start) = (&mut self.inbox, now());
-        self.ready.edge.retain(|&source| role.read_edge(source, inbox, start, uplink));
-        self.read_rings(start);
+    /// The VMs come before other agents, so that a migrating VM's last frames leave before its new
+    /// host's request freezes its port.
+    fn turn(&mut self, unread_since: Duration) -> anyhow::Result<Duration> {
+        let Self { worker, intake, ready, .. } = self;
+        self.control.before_packets(worker)?;
 
-        self.control.before_tunnel(&mut self.worker)?;
+        let start = now();
+        intake.note_stall(start.saturating_sub(unread_since), start);
+        ready.edge.retain(|&source| intake.read(source, worker));
+        if let Some(rings) = worker.role.rings() {
+            if mem::take(&mut ready.ring_socket) {
+                rings.on_socket_event();
+            }
+            // They are read on every turn, because their doorbell is rung only while the agent sleeps.
+            ready.rings = intake.read(Source::RingDoorbell, worker);
+        }
+        ready.control_socket = ready.control_socket && intake.read(Source::ControlSocket, worker);
+        ready.tunnel = ready.tunnel && intake.read(Source::Tunnel, worker);
+        self.moderation.count(mem::take(&mut intake.count));
 
-        let Worker { role, uplink } = &mut self.worker;
-        let now = now();
-        if self.ready.tunnel {
-            self.ready.tunnel = self.inbox.receive(&uplink.tunnel.socket(), |from, datagram| {
-                self.moderation.count(1);
-                role.read_tunnel(from, datagram, now, uplink);
-            });
+        if worker.role.next_deadline().is_some_and(|deadline| deadline <= start) {
+            worker.role.on_timer(now(), &mut worker.uplink);
         }
-        if role.next_deadline().is_some_and(|deadline| deadline <= now) {
-            role.on_timer(now, uplink);
-        }
-        self.worker.flush();
-        self.control.end_turn(&mut self.worker);
-        Ok(())
-    }
-
-    /// Reads the rings on every turn, because their doorbell is rung only while the agent sleeps.
-    fn read_rings(&mut self, now: Duration) {
-        let Worker { role, uplink } = &mut self.worker;
-        if mem::take(&mut self.ready.ring_socket)
-            && let Some(rings) = role.rings()
-        {
-            rings.on_socket_event();
-        }
-        self.ready.rings = true;
-        for _ in 0..RING_BATCH {
-            let Some(from) = role.rings().and_then(|rings| rings.receive(&mut self.datagram))
-            else {
-                self.ready.rings = false;
-                break;
-            };
-            self.moderation.count(1);
-            role.read_guest(from, &mut self.datagram, now, uplink);
-        }
+        worker.flush();
+        self.control.end_turn(worker);
+        Ok(start)
     }
 
     /// Returns the timeout for epoll. With `--moderation-us`, a busy agent first naps here, where no
     /// packet wakes it.
-    fn prepare_to_sleep(&mut self) -> Option<Duration> {
-        if self.ready.tunnel || self.ready.rings || !self.ready.edge.is_empty() {
+    fn prepare_to_sleep(&mut self, now: Duration) -> Option<Duration> {
+        let Ready { ref edge, rings, control_socket, tunnel, .. } = self.ready;
+        if tunnel || control_socket || rings || !edge.is_empty() {
             return Some(Duration::ZERO);
         }
-        let now = now();
         if let Some(nap) = self.moderation.on_idle(now) {
             std::thread::sleep(nap);
             return Some(Duration::ZERO);
@@ -142,6 +130,7 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
             source @ (Source::Relay | Source::Admin(_) | Source::OtherThread) => {
                 self.control.mark_ready(source)
             }
+            Source::ControlSocket => self.ready.control_socket = true,
             Source::Tunnel => self.ready.tunnel = true,
             Source::RingSocket => self.ready.ring_socket = true,
             Source::RingDoorbell => {}

@@ -36,6 +36,7 @@ impl Channel {
         token: Token,
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
+        meshgate_sys::mark_as_control(&socket);
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), outbox_sent: 0 })
     }

@@ -67,6 +67,7 @@ impl Server {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), FEED)?;
         let mut probes = UdpSocket::bind(address)?;
+        meshgate_sys::mark_as_control(&probes);
         // Room for a probe from every agent of a fleet that lost a relay; the kernel may cap it.
         let _ = socket2::SockRef::from(&probes).set_recv_buffer_size(4 << 20);
         poll.registry().register(&mut probes, PROBES, Interest::READABLE)?;

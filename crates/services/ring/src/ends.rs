@@ -8,7 +8,10 @@ use std::{
         unix::net::UnixStream,
     },
     sync::atomic::Ordering::SeqCst,
+    time::Duration,
 };
+
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::{
     board::{Board, Flag},
@@ -40,7 +43,8 @@ impl GuestEnd {
 
     /// Returns `false` if there is no room.
     pub fn send(&self, datagram: &[u8]) -> bool {
-        self.rings.push(Way::ToAgent, datagram)
+        let now = clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default();
+        self.rings.push_at(Way::ToAgent, datagram, now)
     }
 
     /// Wakes the agent if it sleeps.
@@ -95,9 +99,9 @@ impl AgentEnd {
         }
     }
 
-    /// Replaces `datagram` with the next one. Returns `false` if there is none.
-    pub fn receive(&self, datagram: &mut Vec<u8>) -> bool {
-        self.rings.pop(Way::ToAgent, datagram)
+    /// Replaces `datagram` with the next one, if any, and says when it was sent, on the monotonic clock.
+    pub fn receive(&self, datagram: &mut Vec<u8>) -> Option<Duration> {
+        self.rings.pop_with_time(Way::ToAgent, datagram)
     }
 
     /// Asks for the doorbell, and returns whether the agent may sleep until it rings.
@@ -138,7 +142,7 @@ mod tests {
         let send = || (guests.send(b"frame"), guests.flush());
         send();
         assert!(!rang(&agent) && !agent.arm());
-        assert!(agent.receive(&mut got) && agent.arm());
+        assert!(agent.receive(&mut got) > Some(Duration::ZERO) && agent.arm());
         send();
         assert!(rang(&agent));
         send();

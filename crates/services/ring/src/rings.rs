@@ -6,7 +6,7 @@
 //! ```text
 //! word 0, 1   each ring's cursors: the writer's in the high half, the reader's in the low
 //! word 2      not zero if the agent wants its doorbell rung
-//! word 8...   blocks; a datagram is a word with its length, then its bytes, padded to a word
+//! word 8...   blocks; a datagram is a word with its time and length, then its bytes, padded to a word
 //! ```
 
 use std::{
@@ -16,6 +16,7 @@ use std::{
         AtomicU64,
         Ordering::{Relaxed, SeqCst},
     },
+    time::Duration,
 };
 
 use meshgate_sys::MappedWords;
@@ -47,6 +48,11 @@ impl Rings {
 
     /// Returns `false` if there is no room.
     pub fn push(&self, way: Way, datagram: &[u8]) -> bool {
+        self.push_at(way, datagram, Duration::ZERO)
+    }
+
+    /// The same, with a time that the reader gets back to the microsecond.
+    pub fn push_at(&self, way: Way, datagram: &[u8], time: Duration) -> bool {
         let (mut head, mut tail) = self.cursors(way);
         if head == tail && head != 0 {
             // The reader does not move its cursor while the ring is empty.
@@ -61,7 +67,8 @@ impl Rings {
         let mut last = [0; WORD_BYTES];
         last[..rest.len()].copy_from_slice(rest);
         let words = whole.iter().chain((!rest.is_empty()).then_some(&last));
-        self.word(way, head).store(datagram.len() as u64, Relaxed);
+        self.word(way, head)
+            .store((time.as_micros() as u64) << u16::BITS | datagram.len() as u64, Relaxed);
         for (offset, &word) in (1..).zip(words) {
             self.word(way, head.wrapping_add(offset)).store(u64::from_ne_bytes(word), Relaxed);
         }
@@ -72,11 +79,17 @@ impl Rings {
 
     /// Replaces `datagram` with the oldest one. Returns `false` if there is none.
     pub fn pop(&self, way: Way, datagram: &mut Vec<u8>) -> bool {
+        self.pop_with_time(way, datagram).is_some()
+    }
+
+    /// The same, with the time that it was pushed with.
+    pub fn pop_with_time(&self, way: Way, datagram: &mut Vec<u8>) -> Option<Duration> {
         let (head, tail) = self.cursors(way);
         if head == tail {
-            return false;
+            return None;
         }
-        let length = usize::from(self.word(way, tail).load(Relaxed) as u16);
+        let first = self.word(way, tail).load(Relaxed);
+        let length = usize::from(first as u16);
         let (words, filled) = (record_words(length), head.wrapping_sub(tail));
         let is_sound = words <= filled && filled <= RING_WORDS;
         if is_sound {
@@ -88,7 +101,7 @@ impl Rings {
         }
         let next = if is_sound { tail.wrapping_add(words) } else { head };
         self.0[way as usize].fetch_xor(u64::from(tail ^ next), SeqCst);
-        is_sound
+        is_sound.then(|| Duration::from_micros(first >> u16::BITS))
     }
 
     pub fn is_empty(&self, way: Way) -> bool {

@@ -15,6 +15,7 @@ pub mod udp;
 use std::io;
 
 pub use mapped::MappedWords;
+pub use options::mark_as_control;
 pub use process::{die_with_parent, release_free_memory, wake_without_preempting};
 
 /// Turns C's "negative means see errno" into a result.

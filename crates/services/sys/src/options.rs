@@ -3,11 +3,27 @@
 use std::{
     io,
     os::fd::{AsFd, AsRawFd},
+    ptr,
 };
 
 use socket2::Socket;
 
 use crate::check;
+
+/// DSCP CS6, which is for network control (RFC 4594), in the place that it has in an IP header.
+const NETWORK_CONTROL: libc::c_int = 48 << 2;
+
+/// The highest priority in this machine's own queues that needs no privilege.
+const INTERACTIVE: libc::c_int = 6;
+
+/// Asks this machine and the network to send a socket's packets ahead of tenants' traffic. Either may
+/// ignore that, so a refusal is no error.
+pub fn mark_as_control(socket: &impl AsFd) {
+    _ = set_option(socket, libc::IPPROTO_IP, libc::IP_TOS, NETWORK_CONTROL);
+    _ = set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_TCLASS, NETWORK_CONTROL);
+    // Last, because the first sets it too.
+    _ = set_option(socket, libc::SOL_SOCKET, libc::SO_PRIORITY, INTERACTIVE);
+}
 
 pub(crate) fn set_buffers(socket: &Socket, buffer_bytes: usize) -> io::Result<()> {
     let bytes = libc::c_int::try_from(buffer_bytes).unwrap_or(libc::c_int::MAX);
@@ -27,7 +43,13 @@ pub(crate) fn set_option(
     name: i32,
     value: libc::c_int,
 ) -> io::Result<()> {
-    let (fd, length) = (socket.as_fd().as_raw_fd(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: the pointer and the length describe `value`, which outlives the call.
-    check(unsafe { libc::setsockopt(fd, level, name, (&raw const value).cast(), length) }).map(drop)
+    set_value(socket, level, name, &value)
+}
+
+pub(crate) fn set_value<T>(socket: &impl AsFd, level: i32, name: i32, value: &T) -> io::Result<()> {
+    let (fd, length) = (socket.as_fd().as_raw_fd(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the pointer and the length describe `value`, which outlives the call. The kernel only
+    // reads it, and checks any pointer that it holds.
+    check(unsafe { libc::setsockopt(fd, level, name, ptr::from_ref(value).cast(), length) })
+        .map(drop)
 }

@@ -19,6 +19,7 @@ use socket2::{Domain, Socket, Type};
 use crate::{
     check,
     options::{set_buffers, set_option},
+    udp::enable_timestamps,
 };
 
 /// From `linux/if_packet.h`.
@@ -61,6 +62,7 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
     let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
     set_option(&socket, libc::SOL_PACKET, PACKET_VNET_HDR, 1)?;
     set_option(&socket, libc::SOL_PACKET, PACKET_IGNORE_OUTGOING, 1)?;
+    enable_timestamps(&socket)?;
     set_buffers(&socket, LINK_BUFFER_BYTES)?;
     // SAFETY: `sockaddr_ll` is plain C data, for which zeros are valid.
     let mut address: libc::sockaddr_ll = unsafe { mem::zeroed() };

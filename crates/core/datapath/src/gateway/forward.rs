@@ -46,6 +46,9 @@ impl Gateway {
     ) -> Result<(), DropReason> {
         let Header { tenant, source, sender, version, .. } = origin.header;
         let port = ObjectRef { tenant, id: source.port };
+        if is_opening(packet) {
+            self.admission.check_new()?;
+        }
         let claim = self.check_sender(port, packet);
         if let Err(reason) = claim {
             // The grant may be on its way here.
@@ -162,6 +165,7 @@ impl Gateway {
             return self.hold_reply(end, packet, now);
         };
         self.config.hold_down.check(claim.address)?;
+        self.admit(owner, packet)?;
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.kind != ClaimKind::Floating {
             let datagram = Datagram::of(&packet.meta());
@@ -172,6 +176,16 @@ impl Gateway {
             }
         }
         Ok(())
+    }
+
+    /// Sheds a packet for a VM that this gateway, or the path to its host, has no room for.
+    fn admit(&mut self, owner: ObjectRef, packet: Ipv4<&[u8]>) -> Result<(), DropReason> {
+        let is_new = is_opening(packet);
+        if is_new {
+            self.admission.check_new()?;
+        }
+        let ends = || self.config.me().zip(Some(self.config.port(owner)?.binding?.host));
+        self.admission.check_path(ends, &packet, is_new)
     }
 
     /// A VM uses a new NAT range as soon as one gateway has it, and the reply may come to another.
@@ -260,6 +274,7 @@ impl Gateway {
             sender: self.serving_as()?,
             version,
             sequence: self.peers.next_sequence(host.id),
+            timestamps: self.peers.timestamps(host.id, self.admission.now()),
             ..Header::default()
         };
         // The VM's host knows the MAC addresses, and fills them in.
@@ -275,6 +290,11 @@ fn parse(bytes: &[u8]) -> Result<Ipv4<&[u8]>, DropReason> {
     let packet = Ipv4::parse(bytes).map_err(|_| DropReason::Malformed)?;
     // A source route would take a packet to an address that was never checked.
     if packet.has_source_route() { Err(DropReason::Unsupported) } else { Ok(packet) }
+}
+
+/// A gateway keeps no flows, so only TCP shows it that a connection is new.
+fn is_opening(packet: Ipv4<&[u8]>) -> bool {
+    matches!(packet.transport(), Transport::Tcp(tcp) if tcp.flags.is_opening())
 }
 
 /// The connection that a packet belongs to, in the direction in which the packet travels.

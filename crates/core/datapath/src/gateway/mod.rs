@@ -52,8 +52,9 @@ use self::{
     queues::{Outbound, Queues},
 };
 use crate::{
-    Counter, DropReason, PersistentMemory, Stats,
+    Arrival, Counter, DropReason, PersistentMemory, Stats,
     fragments::{Datagram, FragmentTable},
+    overload::Admission,
     pending::Waiting,
 };
 
@@ -109,6 +110,7 @@ pub struct Gateway {
     /// For the packets that it sends to hosts.
     marks: u8,
     peers: Peers,
+    admission: Admission,
     queues: Queues,
     /// On a shared address only a datagram's first fragment says which VM it is for. All its fragments
     /// must reach one gateway, which routers that hash on addresses ensure.
@@ -139,6 +141,7 @@ impl Gateway {
             health: Health::default(),
             marks: 0,
             peers,
+            admission: Admission::new(settings.seed),
             queues: Queues::default(),
             fragments: FragmentTable::default(),
             record: NatRecord::new(settings.seed),
@@ -234,9 +237,13 @@ impl Gateway {
         &mut self,
         from: SocketAddr,
         datagram: &[u8],
-        now: Duration,
+        arrival: impl Into<Arrival>,
         sink: &mut impl GatewaySink,
     ) {
+        let arrival @ Arrival { now, .. } = arrival.into();
+        if let Err(reason) = self.admission.arrive_by_tunnel(datagram, arrival) {
+            return self.stats.drops.count(reason);
+        }
         self.config.hold_down.expire(recovery::millis(now));
         self.lease.expire(now);
         let result = self.authenticate(from, datagram, sink).and_then(|header| {
@@ -270,7 +277,7 @@ impl Gateway {
                     Ok(())
                 }
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
-                Kind::Resync | Kind::ProbeReply => Ok(()),
+                Kind::Resync | Kind::ProbeReply | Kind::Timestamp => Ok(()),
                 Kind::State => self.handle_state_message(&header, from, payload, now, sink),
             }
         });
@@ -278,7 +285,17 @@ impl Gateway {
     }
 
     /// An IP packet from the outside.
-    pub fn from_outside(&mut self, packet: &[u8], now: Duration, sink: &mut impl GatewaySink) {
+    pub fn from_outside(
+        &mut self,
+        packet: &[u8],
+        arrival: impl Into<Arrival>,
+        sink: &mut impl GatewaySink,
+    ) {
+        let arrival @ Arrival { now, .. } = arrival.into();
+        self.admission.arrive(arrival);
+        if let Err(reason) = self.admission.check_wait() {
+            return self.stats.drops.count(reason);
+        }
         self.config.hold_down.expire(recovery::millis(now));
         self.update_marks(now);
         self.lease.expire(now);
@@ -310,6 +327,7 @@ impl Gateway {
     }
 
     fn expire(&mut self, now: Duration) {
+        self.admission.set_time(now);
         self.lease.expire(now);
         self.queues.expire(now, &mut self.stats.drops);
     }
@@ -352,6 +370,7 @@ impl Gateway {
             self.config.claims.len(),
         );
         gauge("tenants", "Tenants held", self.versions().count());
+        self.admission.report(&mut report, self.admission.now());
         report
     }
 
@@ -369,14 +388,16 @@ impl Gateway {
             BadTunnel::Malformed | BadTunnel::Format(_) => DropReason::MalformedTunnel,
             BadTunnel::Tag => DropReason::Forged,
         };
-        let id = self.id().ok_or(DropReason::OutOfService)?;
+        let me = self.config.me().ok_or(DropReason::OutOfService)?;
         let sealed = Sealed::parse(datagram).map_err(reason)?;
         let (secret, _) = self.config.secret(sealed.claimed().tenant)?;
-        let header = sealed.verify(&secret, id).map_err(reason)?;
-        let reply =
-            |resync: Header| sink.tunnel(from, &resync.seal(&secret, header.sender, &[]), &[]);
-        let fresh = self.peers.accept(&header, id, reply);
-        if fresh { Ok(header) } else { Err(DropReason::Replayed) }
+        let header = sealed.verify(&secret, me.id).map_err(reason)?;
+        let mut reply = |it: Header| sink.tunnel(from, &it.seal(&secret, header.sender, &[]), &[]);
+        if !self.peers.accept(&header, me.id, &mut reply) {
+            return Err(DropReason::Replayed);
+        }
+        self.admission.check_age(&mut self.peers, (&header, from.ip()), me, reply)?;
+        Ok(header)
     }
 
     fn answer_probe(

@@ -9,7 +9,9 @@ use meshgate_wire::{
 };
 
 use super::config::Config;
-use crate::{Counter, DropReason, Sink, Stats, conntrack::Millis, migration::Message};
+use crate::{
+    Counter, DropReason, Sink, Stats, conntrack::Millis, migration::Message, overload::Admission,
+};
 
 /// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it.
 const HINT_GAP: Millis = 100;
@@ -27,13 +29,15 @@ pub enum Hint {
 
 pub struct Output {
     pub peers: Peers,
+    pub admission: Admission,
     pub stats: Stats,
     recent_hints: VecDeque<(Hint, Millis)>,
 }
 
 impl Output {
-    pub fn new(peers: Peers) -> Self {
-        Self { peers, stats: Stats::default(), recent_hints: VecDeque::new() }
+    pub fn new(peers: Peers, seed: u64) -> Self {
+        let admission = Admission::new(seed);
+        Self { peers, admission, stats: Stats::default(), recent_hints: VecDeque::new() }
     }
 
     pub fn deliver(&mut self, port: ObjectRef, frame: &[u8], sink: &mut dyn Sink) {
@@ -50,7 +54,8 @@ impl Output {
         frame: &[u8],
         sink: &mut dyn Sink,
     ) {
-        match self.send(config, to, header, frame, sink) {
+        let timestamps = self.peers.timestamps(to.id, self.admission.now());
+        match self.send(config, to, &Header { timestamps, ..*header }, frame, sink) {
             Ok(()) => self.stats.count(Counter::TunnelSent),
             Err(reason) => self.stats.drops.count(reason),
         }

@@ -1,4 +1,4 @@
-//! The first step for a datagram from another agent: who sent it, and is it the first copy?
+//! The first step for a datagram from another agent: who sent it, is it the first copy, and how old is it?
 //!
 //! Unlike the stages after it, this one keeps state: the replay window, and what every authentic
 //! packet shows about its sender.
@@ -8,12 +8,13 @@ use std::net::SocketAddr;
 use meshgate_model::{ObjectRef, TenantId};
 use meshgate_wire::{
     stream::Wanted,
-    tunnel::{End, Header, Kind, Peers, Sealed},
+    tunnel::{End, Header, Kind, Sealed},
 };
 
 use super::{
     config::Config,
     gateways::Gateways,
+    output::Output,
     queue::Wait,
     verdict::{SideEffect, Verdict},
 };
@@ -22,18 +23,21 @@ use crate::{DropReason, Sink, conntrack::Millis};
 #[inline]
 pub fn authenticate(
     config: &Config,
-    peers: &mut Peers,
+    Output { peers, admission, .. }: &mut Output,
     from: SocketAddr,
     datagram: &[u8],
     sink: &mut dyn Sink,
 ) -> Result<Header, DropReason> {
     let sealed = Sealed::parse(datagram).map_err(|_| DropReason::MalformedTunnel)?;
     let secret = config.secret(sealed.claimed().tenant);
-    let (secret, me) = secret.zip(config.id()).ok_or(DropReason::UnknownTenant)?;
-    let header = sealed.verify(secret, me).map_err(|_| DropReason::Forged)?;
-    let reply = |resync: Header| sink.tunnel(from, &resync.seal(secret, header.sender, &[]), &[]);
-    let is_first_copy = peers.accept(&header, me, reply);
-    if is_first_copy { Ok(header) } else { Err(DropReason::Replayed) }
+    let (secret, me) = secret.zip(config.fleet.me).ok_or(DropReason::UnknownTenant)?;
+    let header = sealed.verify(secret, me.id).map_err(|_| DropReason::Forged)?;
+    let mut reply = |it: Header| sink.tunnel(from, &it.seal(secret, header.sender, &[]), &[]);
+    if !peers.accept(&header, me.id, &mut reply) {
+        return Err(DropReason::Replayed);
+    }
+    admission.check_age(peers, (&header, from.ip()), me, reply)?;
+    Ok(header)
 }
 
 /// The verdict on a datagram that was not authenticated, for `reason`.
@@ -67,7 +71,7 @@ pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now:
         Kind::Data if header.source != End::OUTSIDE => config.learn_location(header),
         Kind::Data if is_withdrawn => gateways.withdrawn(header.sender, now),
         Kind::Data => gateways.heard(header.sender, now),
-        Kind::State | Kind::Probe | Kind::Resync => {}
+        Kind::State | Kind::Probe | Kind::Resync | Kind::Timestamp => {}
     }
 }
 

@@ -10,6 +10,7 @@ mod hostile;
 mod inspection;
 mod moves;
 mod nat;
+mod overload;
 mod recovery;
 mod restarts;
 mod stale;

@@ -3,9 +3,10 @@
 //! ```text
 //!  0  Geneve: option length, flags, protocol, the tenant's low 24 bits as VNI
 //!  8  option: class, type, length
-//! 12  format, kind, forwarded, marks
-//! 16  tenant, source port and generation, destination port and generation,
-//!     sender, the sender's version, sequence             (eight big-endian u64)
+//! 12  format, kind, marks, the tenant's high 40 bits
+//! 20  one bit for "forwarded", and 31 of timestamps
+//! 24  source port and generation, destination port and generation,
+//!     sender, the sender's version, sequence             (seven big-endian u64)
 //! 80  tag, over the receiver's id, bytes 0 to 80 and the payload
 //! 88  an Ethernet frame, a state message or a probe
 //! ```
@@ -18,16 +19,18 @@
 
 mod peers;
 mod tag;
+mod timestamps;
 
 use std::net::SocketAddrV4;
 
 use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
 pub use peers::Peers;
+pub use timestamps::{PathSample, Timestamps};
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 
 /// Raise it when the header or the tag changes.
-pub const TUNNEL_FORMAT: u8 = 2;
+pub const TUNNEL_FORMAT: u8 = 3;
 
 /// The bytes before the payload.
 pub const HEADER_BYTES: usize = 88;
@@ -38,7 +41,12 @@ pub const OVERHEAD_BYTES: usize = IPV4_BYTES + UDP_BYTES + HEADER_BYTES + ETHERN
 /// The largest payload of one UDP datagram.
 pub const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize - IPV4_BYTES - UDP_BYTES - HEADER_BYTES;
 
-const WORDS_AT: usize = 16;
+/// The byte of Geneve's header with its control bit, and that bit. It is set unless the packet is
+/// [`Kind::Data`], so a socket filter or a switch can tell the two apart.
+pub const CONTROL_BIT: (usize, u8) = (1, 0x80);
+
+const FORWARDED: u32 = 1 << 31;
+const WORDS_AT: usize = 24;
 const TAG_AT: usize = 80;
 
 /// A class from the experimental range, and a type that a receiver must understand.
@@ -58,10 +66,13 @@ pub enum Kind {
     ProbeReply,
     /// "Go on from this sequence." [`Peers::accept`] makes these, and does all that they ask.
     Resync,
+    /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
+    Timestamp,
 }
 
 impl Kind {
-    const ALL: [Self; 5] = [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync];
+    const ALL: [Self; 6] =
+        [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync, Self::Timestamp];
 
     /// Geneve's first four bytes. All but data has the control bit and an experimental protocol.
     fn geneve(self) -> [u8; 4] {
@@ -135,6 +146,8 @@ pub struct Header {
     pub version: Version,
     /// From [`Peers::next_sequence`].
     pub sequence: u64,
+    /// From [`Peers::timestamps`], on [`Kind::Data`] and [`Kind::Timestamp`].
+    pub timestamps: Timestamps,
 }
 
 /// Why a datagram is not obeyed.
@@ -162,12 +175,14 @@ impl Header {
     pub fn seal(&self, secret: &Secret, receiver: HostId, payload: &[u8]) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         bytes[..4].copy_from_slice(&self.kind.geneve());
-        bytes[4..7].copy_from_slice(&self.tenant.0.to_be_bytes()[5..]);
+        let tenant = self.tenant.0.to_be_bytes();
+        bytes[4..7].copy_from_slice(&tenant[5..]);
         bytes[8..12].copy_from_slice(&OPTION);
-        let small = [TUNNEL_FORMAT, self.kind as u8, self.forwarded.into(), self.marks];
-        bytes[12..WORDS_AT].copy_from_slice(&small);
+        bytes[12..15].copy_from_slice(&[TUNNEL_FORMAT, self.kind as u8, self.marks]);
+        bytes[15..20].copy_from_slice(&tenant[..5]);
+        let bits = if self.forwarded { FORWARDED } else { 0 } | self.timestamps.to_bits();
+        bytes[20..WORDS_AT].copy_from_slice(&bits.to_be_bytes());
         let words = [
-            self.tenant.0,
             self.source.port.0,
             self.source.generation.0,
             self.destination.port.0,
@@ -181,6 +196,11 @@ impl Header {
         bytes[TAG_AT..].copy_from_slice(&tag.to_be_bytes());
         bytes
     }
+}
+
+/// Whether a datagram has the [`CONTROL_BIT`].
+pub fn is_control(datagram: &[u8]) -> bool {
+    datagram.get(CONTROL_BIT.0).is_some_and(|byte| byte & CONTROL_BIT.1 != 0)
 }
 
 /// A well-formed datagram that nobody has vouched for yet.
@@ -205,16 +225,19 @@ impl<'a> Sealed<'a> {
         let kind = Kind::ALL.get(usize::from(bytes[13]));
         let kind = *kind.filter(|kind| bytes[..4] == kind.geneve()).ok_or(BadTunnel::Malformed)?;
         let word = |index: usize| word(bytes, WORDS_AT + 8 * index);
+        let tenant = [15, 16, 17, 18, 19, 4, 5, 6].map(|at| bytes[at]);
+        let bits = u32::from_be_bytes([20, 21, 22, 23].map(|at| bytes[at]));
         let claimed = Header {
             kind,
-            forwarded: bytes[14] != 0,
-            marks: bytes[15],
-            tenant: TenantId(word(0)),
-            source: End { port: Id(word(1)), generation: Generation(word(2)) },
-            destination: End { port: Id(word(3)), generation: Generation(word(4)) },
-            sender: HostId(word(5)),
-            version: Version(word(6)),
-            sequence: word(7),
+            forwarded: bits & FORWARDED != 0,
+            marks: bytes[14],
+            tenant: TenantId(u64::from_be_bytes(tenant)),
+            source: End { port: Id(word(0)), generation: Generation(word(1)) },
+            destination: End { port: Id(word(2)), generation: Generation(word(3)) },
+            sender: HostId(word(4)),
+            version: Version(word(5)),
+            sequence: word(6),
+            timestamps: Timestamps::from_bits(bits),
         };
         Ok(Self { claimed, bytes, payload })
     }

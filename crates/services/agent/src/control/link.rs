@@ -67,6 +67,7 @@ impl Link {
             Ipv6Addr::UNSPECIFIED.into()
         };
         let mut probes = UdpSocket::bind(SocketAddr::new(any, 0))?;
+        meshgate_sys::mark_as_control(&probes);
         registry.register(&mut probes, token, Interest::READABLE)?;
         Ok(Self {
             started: Instant::now(),

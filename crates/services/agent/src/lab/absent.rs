@@ -101,7 +101,7 @@ impl Rings {
         match *self {}
     }
 
-    pub fn receive(&mut self, _: &mut Vec<u8>) -> Option<SocketAddr> {
+    pub fn receive(&mut self, _: &mut Vec<u8>, _: Duration) -> Option<(SocketAddr, Duration)> {
         match *self {}
     }
 

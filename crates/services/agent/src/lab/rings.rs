@@ -8,6 +8,7 @@ use std::{
         unix::net::{UnixListener, UnixStream},
     },
     path::Path,
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -84,13 +85,20 @@ impl Rings {
         Ok(end)
     }
 
-    /// Replaces `datagram` with the next one, from each peer in turn, and says who sent it.
-    pub fn receive(&mut self, datagram: &mut Vec<u8>) -> Option<SocketAddr> {
+    /// Replaces `datagram` with the next one, from each peer in turn, and says who sent it how
+    /// long ago.
+    pub fn receive(
+        &mut self,
+        datagram: &mut Vec<u8>,
+        now: Duration,
+    ) -> Option<(SocketAddr, Duration)> {
         for _ in 0..self.peers.len() {
             self.turn = if self.turn + 1 < self.peers.len() { self.turn + 1 } else { 0 };
             let end = &self.peers[self.turn].end;
-            if end.receive(datagram) {
-                return Some(end.address());
+            if let Some(sent) = end.receive(datagram) {
+                // Guests from before the rings had times leave them zero.
+                let waited = if sent.is_zero() { sent } else { now.saturating_sub(sent) };
+                return Some((end.address(), waited));
             }
         }
         None

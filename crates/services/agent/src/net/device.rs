@@ -3,15 +3,35 @@
 use std::{
     fs::File,
     io::{self, ErrorKind, Read, Write},
+    os::unix::fs::FileTypeExt,
+    sync::Arc,
+    time::Duration,
 };
 
+use meshgate_sys::udp::{Inbox, Received};
 use meshgate_wire::offload::{Framing, MAX_DEVICE_BYTES, expand};
 
 use super::Losses;
 
-/// How much one turn reads from one device. With segmentation offload, one read may be fifty packets.
-const MAX_READS: usize = 32;
+/// A batch ends with the read that reaches either. With segmentation offload, one read is many packets.
+const MAX_PACKETS: usize = 64;
 const MAX_BYTES: usize = 256 << 10;
+
+/// An open device.
+#[derive(Clone)]
+pub struct Device {
+    pub file: Arc<File>,
+    framing: Framing,
+    /// It is a packet socket on the device, and so has timestamps.
+    is_socket: bool,
+}
+
+impl Device {
+    pub fn new(file: File, framing: Framing) -> Self {
+        let is_socket = file.metadata().is_ok_and(|it| it.file_type().is_socket());
+        Self { file: Arc::new(file), framing, is_socket }
+    }
+}
 
 /// Buffers for reading devices, made on first use.
 #[derive(Default)]
@@ -23,30 +43,40 @@ pub struct DeviceReader {
 }
 
 impl DeviceReader {
-    /// Gives `each` one batch of ordinary packets, and returns whether more may be waiting.
-    /// An error means that the device is gone.
+    /// Gives `each` one batch of ordinary packets, with how long they have waited if that is known, and
+    /// returns whether more may be waiting. An error means that the device is gone.
     pub fn read(
         &mut self,
-        mut device: &File,
-        framing: Framing,
-        mut each: impl FnMut(&mut [u8]),
+        device: &Device,
+        inbox: &mut Inbox,
+        mut each: impl FnMut(&mut [u8], Option<Duration>),
     ) -> io::Result<bool> {
-        self.buffer.resize(MAX_DEVICE_BYTES, 0);
-        let mut total = 0;
-        for _ in 0..MAX_READS {
-            let length = match device.read(&mut self.buffer) {
-                Ok(length) => length.min(self.buffer.len()),
+        let Self { buffer, segment, malformed } = self;
+        let (mut packets, mut total) = (0, 0);
+        while packets < MAX_PACKETS && total < MAX_BYTES {
+            let mut take = |read: &mut [u8], waited| {
+                total += read.len();
+                let mut segments = 0;
+                let each = |packet: &mut [u8]| {
+                    segments += 1;
+                    each(packet, waited);
+                };
+                *malformed += u64::from(expand(read, device.framing, segment, each).is_err());
+                packets += segments.max(1);
+            };
+            let result = if device.is_socket {
+                let each = |Received { bytes, waited, .. }: Received| take(bytes, Some(waited));
+                inbox.try_receive(&device.file, each).map(drop)
+            } else {
+                buffer.resize(MAX_DEVICE_BYTES, 0);
+                let read = (&*device.file).read(buffer);
+                read.map(|length| take(&mut buffer[..length.min(MAX_DEVICE_BYTES)], None))
+            };
+            match result {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 // An offload that the virtio header cannot express. The kernel has dropped that packet.
-                Err(error) if error.kind() == ErrorKind::InvalidInput => 0,
-                Err(error) => return Err(error),
-            };
-            if expand(&mut self.buffer[..length], framing, &mut self.segment, &mut each).is_err() {
-                self.malformed += 1;
-            }
-            total += length;
-            if total >= MAX_BYTES {
-                break;
+                Err(error) if error.kind() == ErrorKind::InvalidInput => take(&mut [], None),
+                result => result?,
             }
         }
         Ok(true)

@@ -15,7 +15,7 @@ use std::{io, os::fd::AsRawFd};
 use meshgate_wire::admin::Counters;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 
-pub use device::DeviceReader;
+pub use device::{Device, DeviceReader};
 pub use outside::Outside;
 #[cfg(feature = "lab")]
 pub use socket::Socket;
@@ -31,8 +31,10 @@ pub enum Source {
     Relay,
     /// A wake-up between the control thread and the packet thread.
     OtherThread,
-    /// The socket for other agents.
+    /// The socket for tenants' packets from other agents.
     Tunnel,
+    /// The socket for their probes and state messages, on the same port.
+    ControlSocket,
     /// The socket for emulated VMs, or for an emulated outside.
     EdgeSocket,
     /// The socket on which rings are offered, or one of its connections.
@@ -53,6 +55,7 @@ impl From<Source> for Token {
     fn from(source: Source) -> Self {
         Self(match source {
             Source::OtherThread => 8,
+            Source::ControlSocket => 9,
             Source::Relay => 0,
             Source::Tunnel => 1,
             Source::EdgeSocket => 2,
@@ -76,6 +79,7 @@ impl From<Token> for Source {
             6 => Self::RingSocket,
             7 => Self::RingDoorbell,
             8 => Self::OtherThread,
+            9 => Self::ControlSocket,
             _ => Self::Admin(token / KINDS),
         }
     }

@@ -1,10 +1,6 @@
 //! A gateway's way to the outside: a TUN device, or a socket for an emulated one.
 
-use std::{
-    fs::File,
-    net::{Ipv4Addr, SocketAddr},
-    rc::Rc,
-};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::Context;
 use meshgate_sys::tun::{self, Kind};
@@ -14,7 +10,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use super::{Losses, Source, device::write};
+use super::{Device, Losses, Source, device::write};
 use crate::{
     Args,
     folders::Folders,
@@ -28,7 +24,7 @@ pub enum Outside {
 }
 
 pub struct OutsideTun {
-    file: Rc<File>,
+    pub device: Device,
     coalescer: Coalescer,
     losses: Losses,
     last_destination: Option<Ipv4Addr>,
@@ -44,9 +40,9 @@ impl Outside {
             format!("cannot open the TUN device {name}; it needs CAP_NET_ADMIN and a free name")
         })?;
         Source::Device(0).watch(&file, registry)?;
-        let (file, coalescer) = (Rc::new(file), Coalescer::new(Framing::Ip));
+        let (device, coalescer) = (Device::new(file, Framing::Ip), Coalescer::new(Framing::Ip));
         Ok(Self::Tun(OutsideTun {
-            file,
+            device,
             coalescer,
             losses: Losses::default(),
             last_destination: None,
@@ -55,9 +51,9 @@ impl Outside {
 
     pub fn send(&mut self, packet: Ipv4<&[u8]>) {
         match self {
-            Self::Tun(OutsideTun { file, coalescer, losses, last_destination }) => {
+            Self::Tun(OutsideTun { device, coalescer, losses, last_destination }) => {
                 *last_destination = Some(packet.destination());
-                coalescer.push(packet.bytes(), |bytes| write(file, bytes, losses));
+                coalescer.push(packet.bytes(), |bytes| write(&device.file, bytes, losses));
             }
             Self::Socket(outside) => outside.send(packet),
         }
@@ -65,8 +61,8 @@ impl Outside {
 
     pub fn flush(&mut self) {
         match self {
-            Self::Tun(OutsideTun { file, coalescer, losses, .. }) => {
-                coalescer.flush(|bytes| write(file, bytes, losses));
+            Self::Tun(OutsideTun { device, coalescer, losses, .. }) => {
+                coalescer.flush(|bytes| write(&device.file, bytes, losses));
             }
             Self::Socket(outside) => outside.flush(),
         }
@@ -93,12 +89,5 @@ impl Outside {
             Self::Tun(outside) => outside.losses,
             Self::Socket(outside) => outside.losses(),
         }
-    }
-}
-
-impl OutsideTun {
-    /// For reading.
-    pub fn handle(&self) -> Rc<File> {
-        Rc::clone(&self.file)
     }
 }

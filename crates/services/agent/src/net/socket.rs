@@ -34,6 +34,25 @@ impl Socket {
         if let Err(error) = udp::enable_gro(&socket) {
             tracing::debug!(%error, "this kernel has no UDP GRO");
         }
+        Self::watch(socket, source, registry)
+    }
+
+    /// A second socket on the same port, which takes the datagrams that have this bit set in this byte.
+    /// What it sends is marked for priority.
+    pub fn open_beside(
+        &self,
+        bit: (usize, u8),
+        source: Source,
+        registry: &Registry,
+    ) -> anyhow::Result<Self> {
+        let socket = udp::bind_beside(&self.socket, bit, BUFFER_BYTES)
+            .context("cannot open the socket for control messages; it needs Linux 4.5 or later")?;
+        meshgate_sys::mark_as_control(&socket);
+        Self::watch(socket, source, registry)
+    }
+
+    fn watch(socket: UdpSocket, source: Source, registry: &Registry) -> anyhow::Result<Self> {
+        udp::enable_timestamps(&socket).context("cannot have datagrams timestamped")?;
         source.watch(&socket, registry)?;
         let (outbox, losses) = Default::default();
         Ok(Self { socket: Rc::new(socket), outbox, losses })

@@ -1,18 +1,25 @@
-//! The socket for other agents.
+//! The sockets for other agents.
+//!
+//! Probes and state messages have a socket of their own, so that they queue behind no tenant's
+//! packets. The kernel sorts them by Geneve's control bit.
 
 use std::{
     net::{SocketAddr, UdpSocket},
     rc::Rc,
 };
 
-use meshgate_wire::admin::Counters;
+use meshgate_wire::{
+    admin::Counters,
+    tunnel::{CONTROL_BIT, is_control},
+};
 use mio::Registry;
 
 use super::{Source, pcap::TunnelCapture, socket::Socket};
 use crate::{Args, lab::PacketLoss};
 
 pub struct Tunnel {
-    socket: Socket,
+    data: Socket,
+    control: Socket,
     capture: Option<TunnelCapture>,
     pub loss: PacketLoss,
     sent: u64,
@@ -21,15 +28,16 @@ pub struct Tunnel {
 
 impl Tunnel {
     pub fn open(args: &Args, registry: &Registry) -> anyhow::Result<Self> {
-        let socket = Socket::open(args.tunnel, "--tunnel", Source::Tunnel, registry)?;
+        let data = Socket::open(args.tunnel, "--tunnel", Source::Tunnel, registry)?;
+        let control = data.open_beside(CONTROL_BIT, Source::ControlSocket, registry)?;
         let open = |path| TunnelCapture::open(path, args.tunnel, args.capture_sample);
         let capture = args.tunnel_capture.as_deref().map(open).transpose()?;
-        Ok(Self { socket, capture, loss: PacketLoss::default(), sent: 0, sent_bytes: 0 })
+        Ok(Self { data, control, capture, loss: PacketLoss::default(), sent: 0, sent_bytes: 0 })
     }
 
-    /// The socket itself, to receive from.
-    pub fn socket(&self) -> Rc<UdpSocket> {
-        self.socket.handle()
+    /// One of the sockets, to receive from.
+    pub fn socket(&self, source: Source) -> Rc<UdpSocket> {
+        if source == Source::ControlSocket { &self.control } else { &self.data }.handle()
     }
 
     pub fn send(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
@@ -41,11 +49,13 @@ impl Tunnel {
         if let Some(capture) = &mut self.capture {
             capture.offer(to, header, payload);
         }
-        self.socket.send(to, &[header, payload]);
+        let socket = if is_control(header) { &mut self.control } else { &mut self.data };
+        socket.send(to, &[header, payload]);
     }
 
     pub fn flush(&mut self) {
-        self.socket.flush();
+        self.control.flush();
+        self.data.flush();
         if let Some(Err(error)) = self.capture.as_mut().map(TunnelCapture::flush) {
             tracing::error!(%error, "cannot write the tunnel capture; giving it up");
             self.capture = None;
@@ -60,6 +70,7 @@ impl Tunnel {
         );
         counters.counter("underlay_sent_bytes", "Bytes sent to other agents", self.sent_bytes);
         self.loss.report(counters);
-        self.socket.losses.report(counters);
+        self.data.losses.report(counters);
+        self.control.losses.report(counters);
     }
 }

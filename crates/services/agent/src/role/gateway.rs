@@ -1,29 +1,31 @@
 //! A gateway: the datapath between the outside and the tunnel.
 
 use std::{
+    io,
     net::{Ipv4Addr, SocketAddr},
     time::Duration,
 };
 
 use anyhow::Context;
 use ipnet::{IpNet, Ipv4Net};
-use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal};
+use meshgate_datapath::{
+    Arrival,
+    gateway::{Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal},
+};
 use meshgate_model::{HostId, TenantId, Trust, Version};
-use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
-    offload::Framing,
     packet::Ipv4,
     stream::{FromAgent, Update, Want},
 };
 use mio::Registry;
 
-use super::{Inspect, Role, Uplink};
+use super::{Edge, Inspect, Origin, Role, Uplink};
 use crate::{
     Args,
     folders::Folders,
     lab::Rings,
-    net::{DeviceReader, Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
+    net::{Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
     worker::Freshness,
 };
 
@@ -41,7 +43,7 @@ const UPLINK_POLL: Duration = Duration::from_millis(50);
 pub struct GatewayShell {
     gateway: Gateway,
     outside: Outside,
-    reader: DeviceReader,
+    read_losses: Losses,
     trust: Trust,
     tun_gone: bool,
     /// The check, and when its verdict is next fetched.
@@ -73,7 +75,7 @@ impl GatewayShell {
                 .with_fences(folders.fences()?)
                 .with_saved_record(folders.nat_record()?),
             outside,
-            reader: DeviceReader::default(),
+            read_losses: Losses::default(),
             trust: Trust::Empty,
             tun_gone: false,
             uplink_check: check.map(|check| (check, Duration::ZERO)),
@@ -142,57 +144,40 @@ impl Role for GatewayShell {
         self.log_withdrawal(now);
     }
 
-    fn read_edge(
-        &mut self,
-        _: Source,
-        inbox: &mut Inbox,
-        now: Duration,
-        uplink: &mut Uplink,
-    ) -> bool {
-        let read = match &self.outside {
-            Outside::Socket(socket) => Ok(inbox.receive(&socket.handle(), |from, datagram| {
-                self.read_guest(from, datagram, now, uplink);
-            })),
-            Outside::Tun(tun) => self.reader.read(&tun.handle(), Framing::Ip, |packet| {
-                let mut out = Outputs { outside: &mut self.outside, uplink };
-                self.gateway.from_outside(packet, now, &mut out);
-            }),
-        };
-        read.unwrap_or_else(|error| {
-            // Hosts stop choosing a gateway that does not answer their probes.
-            tracing::error!(%error, "the TUN device is gone; out of service until restarted");
-            self.tun_gone = true;
-            self.set_trust(self.trust);
-            false
+    fn edge(&mut self, _: Source, _: Duration) -> Option<Edge> {
+        Some(match &self.outside {
+            Outside::Socket(socket) => Edge::Socket(socket.handle()),
+            Outside::Tun(tun) => Edge::Device(0, tun.device.clone()),
         })
+    }
+
+    fn on_device_failure(&mut self, _: usize, error: &io::Error, _: Duration) {
+        // Hosts stop choosing a gateway that does not answer their probes.
+        tracing::error!(%error, "the TUN device is gone; out of service until restarted");
+        self.tun_gone = true;
+        self.set_trust(self.trust);
     }
 
     fn rings(&mut self) -> Option<&mut Rings> {
         self.outside.rings()
     }
 
-    fn read_guest(
-        &mut self,
-        from: SocketAddr,
-        datagram: &mut [u8],
-        now: Duration,
-        uplink: &mut Uplink,
-    ) {
-        if self.outside.accept(from, datagram, self.gateway.invites_traffic(now)) {
-            let mut out = Outputs { outside: &mut self.outside, uplink };
-            self.gateway.from_outside(datagram, now, &mut out);
+    fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink) {
+        let Self { gateway, outside, .. } = self;
+        if let Origin::Guests(from) = origin
+            && !outside.accept(from, bytes, gateway.invites_traffic(arrival.now))
+        {
+            return;
+        }
+        let mut out = Outputs { outside, uplink };
+        match origin {
+            Origin::Tunnel(from) => gateway.from_tunnel(from, bytes, arrival, &mut out),
+            Origin::Guests(_) | Origin::Device(_) => gateway.from_outside(bytes, arrival, &mut out),
         }
     }
 
-    fn read_tunnel(
-        &mut self,
-        from: SocketAddr,
-        datagram: &mut [u8],
-        now: Duration,
-        uplink: &mut Uplink,
-    ) {
-        let mut out = Outputs { outside: &mut self.outside, uplink };
-        self.gateway.from_tunnel(from, datagram, now, &mut out);
+    fn read_losses(&mut self) -> &mut Losses {
+        &mut self.read_losses
     }
 
     fn next_deadline(&self) -> Option<Duration> {
@@ -243,7 +228,7 @@ impl Inspect for GatewayShell {
     fn counters(&mut self, _: Duration) -> Counters {
         let mut counters = self.gateway.counters();
         self.outside.losses().report(&mut counters);
-        Losses { malformed: self.reader.malformed, ..Losses::default() }.report(&mut counters);
+        self.read_losses.report(&mut counters);
         counters
     }
 

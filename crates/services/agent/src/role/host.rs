@@ -1,31 +1,29 @@
 //! A host: the datapath between its VMs and the tunnel.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
-use meshgate_datapath::{FlowCursor, FlowPage, Host, Settings, Sink};
+use meshgate_datapath::{Arrival, FlowCursor, FlowPage, Host, Settings, Sink};
 use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
-use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
-    offload::Framing,
     stream::{Devices, FromAgent, Update, Want},
     vm::TAG_BYTES,
 };
 use mio::Registry;
 
-use super::{Inspect, Role, Uplink, vms::Vms};
+use super::{Edge, Inspect, Origin, Role, Uplink, vms::Vms};
 use crate::{
     Args, clock,
     folders::Folders,
     lab::{Rings, VmSocket},
-    net::{DeviceReader, Losses, Source, Taps},
+    net::{Losses, Source, Taps},
     worker::Freshness,
 };
 
 pub struct HostShell {
     host: Host,
     vms: Vms,
-    reader: DeviceReader,
+    read_losses: Losses,
 }
 
 struct Outputs<'a> {
@@ -40,24 +38,7 @@ impl HostShell {
         let settings = Settings { name: args.name.clone(), seed: rand::random() };
         let memory = folders.flow_memory(args.flow_table_mib << 20)?;
         let host = Host::new(settings, memory, folders.peers()?, clock::now());
-        Ok(Self { host, vms, reader: DeviceReader::default() })
-    }
-
-    fn read_socket(&mut self, inbox: &mut Inbox, now: Duration, uplink: &mut Uplink) -> bool {
-        let Some(socket) = self.vms.socket.as_ref().map(VmSocket::handle) else { return false };
-        inbox.receive(&socket, |from, datagram| self.read_guest(from, datagram, now, uplink))
-    }
-
-    fn read_device(&mut self, number: usize, now: Duration, uplink: &mut Uplink) -> bool {
-        let Some((port, file)) = self.vms.taps.as_ref().and_then(|taps| taps.device(number)) else {
-            return false;
-        };
-        let mut out = Outputs { vms: &mut self.vms, uplink, now };
-        let forward = |frame: &mut [u8]| out.forward(&mut self.host, port, frame);
-        self.reader.read(&file, Framing::Ethernet, forward).unwrap_or_else(|error| {
-            self.vms.taps.iter_mut().for_each(|taps| taps.on_failure(port, &error, now));
-            false
-        })
+        Ok(Self { host, vms, read_losses: Losses::default() })
     }
 }
 
@@ -82,20 +63,23 @@ impl Role for HostShell {
         }
     }
 
-    fn read_edge(
-        &mut self,
-        source: Source,
-        inbox: &mut Inbox,
-        now: Duration,
-        uplink: &mut Uplink,
-    ) -> bool {
+    fn edge(&mut self, source: Source, now: Duration) -> Option<Edge> {
         match source {
-            Source::EdgeSocket => self.read_socket(inbox, now, uplink),
-            Source::Device(number) => self.read_device(number, now, uplink),
-            _ => {
-                self.vms.taps.iter_mut().for_each(|taps| taps.on_link_event(now));
-                false
+            Source::EdgeSocket => Some(Edge::Socket(self.vms.socket.as_ref()?.handle())),
+            Source::Device(number) => {
+                let (_, device) = self.vms.taps.as_ref()?.device(number)?;
+                Some(Edge::Device(number, device.clone()))
             }
+            _ => {
+                self.vms.taps.as_mut()?.on_link_event(now);
+                None
+            }
+        }
+    }
+
+    fn on_device_failure(&mut self, number: usize, error: &io::Error, now: Duration) {
+        if let Some((port, taps)) = self.vms.port_of(number).zip(self.vms.taps.as_mut()) {
+            taps.on_failure(port, error, now);
         }
     }
 
@@ -103,28 +87,23 @@ impl Role for HostShell {
         self.vms.socket.as_mut()?.rings()
     }
 
-    fn read_guest(
-        &mut self,
-        from: SocketAddr,
-        datagram: &mut [u8],
-        now: Duration,
-        uplink: &mut Uplink,
-    ) {
-        if let Some(port) = self.vms.socket.as_mut().and_then(|vms| vms.accept(from, datagram)) {
-            let mut out = Outputs { vms: &mut self.vms, uplink, now };
-            out.forward(&mut self.host, port, &mut datagram[TAG_BYTES..]);
+    fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink) {
+        let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
+        let (port, skip) = match origin {
+            Origin::Tunnel(from) => return self.host.from_tunnel(from, bytes, arrival, &mut out),
+            Origin::Guests(from) => {
+                (out.vms.socket.as_mut().and_then(|vms| vms.accept(from, bytes)), TAG_BYTES)
+            }
+            Origin::Device(number) => (out.vms.port_of(number), 0),
+        };
+        if let Some(port) = port {
+            out.vms.captures.offer(port, &bytes[skip..], arrival.now);
+            self.host.from_vm(port, &mut bytes[skip..], arrival, &mut out);
         }
     }
 
-    fn read_tunnel(
-        &mut self,
-        from: SocketAddr,
-        datagram: &mut [u8],
-        now: Duration,
-        uplink: &mut Uplink,
-    ) {
-        let mut out = Outputs { vms: &mut self.vms, uplink, now };
-        self.host.from_tunnel(from, datagram, now, &mut out);
+    fn read_losses(&mut self) -> &mut Losses {
+        &mut self.read_losses
     }
 
     fn next_deadline(&self) -> Option<Duration> {
@@ -167,8 +146,7 @@ impl Inspect for HostShell {
 
     fn counters(&mut self, now: Duration) -> Counters {
         let mut counters = self.host.counters(now);
-        let (not_attached, malformed) = (self.vms.not_attached, self.reader.malformed);
-        Losses { not_attached, malformed, send_failed: 0 }.report(&mut counters);
+        Losses { not_attached: self.vms.not_attached, ..self.read_losses }.report(&mut counters);
         let (attached, missing) = self.vms.count_devices();
         counters.gauge(
             "devices_attached",
@@ -205,13 +183,6 @@ impl Inspect for HostShell {
 
     fn capture(&mut self, port: ObjectRef, from: u64, now: Duration) -> Option<Capture> {
         Some(self.vms.captures.collect(port, from, now))
-    }
-}
-
-impl Outputs<'_> {
-    fn forward(&mut self, host: &mut Host, port: ObjectRef, frame: &mut [u8]) {
-        self.vms.captures.offer(port, frame, self.now);
-        host.from_vm(port, frame, self.now, self);
     }
 }
 

@@ -5,13 +5,17 @@ mod gateway;
 mod host;
 mod vms;
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, UdpSocket},
+    rc::Rc,
+    time::Duration,
+};
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
-use meshgate_datapath::{FlowCursor, FlowPage};
+use meshgate_datapath::{Arrival, FlowCursor, FlowPage};
 use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
-use meshgate_sys::udp::Inbox;
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     stream::{Devices, FromAgent, Update},
@@ -19,9 +23,26 @@ use meshgate_wire::{
 
 use crate::{
     lab::Rings,
-    net::{Source, Tunnel},
+    net::{Device, Losses, Source, Tunnel},
     worker::Freshness,
 };
+
+/// Where a packet was read.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    /// From another agent.
+    Tunnel(SocketAddr),
+    /// From emulated guests, by a socket or a ring.
+    Guests(SocketAddr),
+    /// From the TAP or TUN of this number.
+    Device(usize),
+}
+
+/// Something to read that leads to VMs or to the outside.
+pub enum Edge {
+    Socket(Rc<UdpSocket>),
+    Device(usize, Device),
+}
 
 /// What the packet loop drives.
 pub trait Role: Inspect {
@@ -34,35 +55,20 @@ pub trait Role: Inspect {
     /// A relay has spoken, and what it sent has been applied.
     fn heard_relay(&mut self, freshness: Freshness, now: Duration);
 
-    /// Takes one batch from the VMs or the outside, and returns whether more may be waiting.
-    fn read_edge(
-        &mut self,
-        source: Source,
-        inbox: &mut Inbox,
-        now: Duration,
-        uplink: &mut Uplink,
-    ) -> bool;
+    /// What to read now that `source` has signalled, if anything.
+    fn edge(&mut self, source: Source, now: Duration) -> Option<Edge>;
+
+    /// A device could not be read, so it is gone.
+    fn on_device_failure(&mut self, number: usize, error: &io::Error, now: Duration);
 
     /// The shared-memory rings to emulated guests, if any are in use.
     fn rings(&mut self) -> Option<&mut Rings>;
 
-    /// Takes a datagram from emulated guests.
-    fn read_guest(
-        &mut self,
-        from: SocketAddr,
-        datagram: &mut [u8],
-        now: Duration,
-        uplink: &mut Uplink,
-    );
+    /// Takes one packet.
+    fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink);
 
-    /// Takes a datagram from another agent.
-    fn read_tunnel(
-        &mut self,
-        from: SocketAddr,
-        datagram: &mut [u8],
-        now: Duration,
-        uplink: &mut Uplink,
-    );
+    /// Where to count what was read, and never given to [`receive`](Self::receive).
+    fn read_losses(&mut self) -> &mut Losses;
 
     fn next_deadline(&self) -> Option<Duration>;
 

@@ -51,6 +51,11 @@ impl Vms {
         }
     }
 
+    /// The port of a device that is still attached.
+    pub fn port_of(&self, device: usize) -> Option<ObjectRef> {
+        self.taps.as_ref()?.device(device).map(|&(port, _)| port)
+    }
+
     /// An emulated VM that has attached counts as a device.
     fn device(&self, port: ObjectRef) -> Option<Device> {
         let is_emulated = || self.socket.as_ref().is_some_and(|socket| socket.is_attached(port));

@@ -1,9 +1,11 @@
 //! Receiving with `recvmmsg`.
 
 use std::{
+    io,
     net::SocketAddr,
     os::fd::{AsFd, AsRawFd},
     ptr,
+    time::{Duration, SystemTime},
 };
 
 use super::{Control, address::RawAddress};
@@ -34,7 +36,22 @@ struct Batch {
 struct Slot {
     from: RawAddress,
     buffer: libc::iovec,
-    control: Control<libc::c_int>,
+    controls: Controls,
+}
+
+/// Room for a timestamp and a segment size, in either order.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Controls(Control<libc::timespec>, Control<libc::c_int>);
+
+/// One datagram, or one frame from a packet socket.
+pub struct Received<'a> {
+    /// Its sender, on a UDP socket.
+    pub from: SocketAddr,
+    /// All of it.
+    pub bytes: &'a mut [u8],
+    /// Its time in the kernel, if the socket has [timestamps](super::enable_timestamps).
+    pub waited: Duration,
 }
 
 // SAFETY: its pointers lead only into its own allocation, which moves with it.
@@ -55,11 +72,27 @@ impl Inbox {
         socket: &impl AsFd,
         mut each: impl FnMut(SocketAddr, &mut [u8]),
     ) -> bool {
+        let received = self.try_receive(socket, |Received { from, bytes, .. }| each(from, bytes));
+        received.unwrap_or_else(|error| Self::may_have_more(&error))
+    }
+
+    /// Whether a UDP socket should be read again after this error. It may be a past send's, which is
+    /// reported once.
+    pub fn may_have_more(error: &io::Error) -> bool {
+        error.kind() == io::ErrorKind::ConnectionRefused
+    }
+
+    /// As [`receive`](Self::receive), with more about each datagram, and with the error.
+    pub fn try_receive(
+        &mut self,
+        socket: &impl AsFd,
+        mut each: impl FnMut(Received<'_>),
+    ) -> io::Result<bool> {
         self.arm();
         let (fd, headers) = (socket.as_fd().as_raw_fd(), self.batch.headers.as_mut_ptr());
         // SAFETY: `arm` pointed each header at its own slot and buffer, with their true lengths.
         // They are on the heap, are never resized, and nothing else refers to them now.
-        let result = check(unsafe {
+        self.used = check(unsafe {
             libc::recvmmsg(
                 fd,
                 headers,
@@ -67,22 +100,22 @@ impl Inbox {
                 libc::MSG_DONTWAIT as _,
                 ptr::null_mut(),
             )
-        });
-        self.used = match result {
-            Ok(count) => count,
-            // Any other error is a past send's, reported once, and datagrams may be behind it.
-            Err(error) => return error.kind() == std::io::ErrorKind::ConnectionRefused,
-        };
+        })?;
+        // The kernel's timestamps are from the wall clock. A step of that misjudges only this queue.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Batch { headers, slots, bytes } = &mut *self.batch;
         let buffers = bytes.chunks_mut(SLOT_BYTES).take(self.used);
         for ((buffer, slot), header) in buffers.zip(slots).zip(headers) {
             let (from, message) = (slot.from.into(), &mut buffer[..header.msg_len as usize]);
-            match slot.segment_bytes(header) {
-                Some(bytes) => message.chunks_mut(bytes).for_each(|datagram| each(from, datagram)),
-                None => each(from, message),
+            let (came, segment_bytes) = read_controls(&header.msg_hdr);
+            let waited = came.map_or(Duration::ZERO, |came| now.saturating_sub(came));
+            let mut each = |bytes| each(Received { from, bytes, waited });
+            match segment_bytes {
+                Some(bytes) => message.chunks_mut(bytes).for_each(each),
+                None => each(message),
             }
         }
-        self.used == BATCH_MESSAGES
+        Ok(self.used == BATCH_MESSAGES)
     }
 
     fn arm(&mut self) {
@@ -97,19 +130,36 @@ impl Inbox {
             header.msg_namelen = RawAddress::LENGTH;
             header.msg_iov = &raw mut slot.buffer;
             header.msg_iovlen = 1;
-            header.msg_control = (&raw mut slot.control).cast();
-            header.msg_controllen = size_of_val(&slot.control) as _;
+            header.msg_control = (&raw mut slot.controls).cast();
+            header.msg_controllen = size_of_val(&slot.controls) as _;
         }
         self.used = 0;
     }
 }
 
-impl Slot {
-    /// The size of each datagram but the last, if the message is a run of them.
-    fn segment_bytes(&self, header: &libc::mmsghdr) -> Option<usize> {
-        let Control { header: control, value } = self.control;
-        let is_run = header.msg_hdr.msg_controllen != 0
-            && (control.cmsg_level, control.cmsg_type) == (libc::SOL_UDP, libc::UDP_GRO);
-        usize::try_from(value).ok().filter(|&bytes| is_run && bytes > 0)
+/// When a message came, and the size of each datagram but the last if it is a run of them.
+fn read_controls(header: &libc::msghdr) -> (Option<Duration>, Option<usize>) {
+    let (mut came, mut segment_bytes) = (None, None);
+    // SAFETY: the kernel has just written whole control messages to the aligned buffer that `header`
+    // points at, and their length to `header`. Each value is read only if its message is long enough.
+    unsafe {
+        let mut control = libc::CMSG_FIRSTHDR(header);
+        while let Some(&libc::cmsghdr { cmsg_len, cmsg_level, cmsg_type, .. }) = control.as_ref() {
+            let holds = |bytes| cmsg_len >= libc::CMSG_LEN(bytes as _) as _;
+            let value = libc::CMSG_DATA(control);
+            match (cmsg_level, cmsg_type) {
+                (libc::SOL_UDP, libc::UDP_GRO) if holds(size_of::<libc::c_int>()) => {
+                    segment_bytes = usize::try_from(value.cast::<libc::c_int>().read()).ok();
+                }
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) if holds(size_of::<libc::timespec>()) => {
+                    let time = value.cast::<libc::timespec>().read();
+                    let seconds = Duration::from_secs(time.tv_sec as u64);
+                    came = seconds.checked_add(Duration::from_nanos(time.tv_nsec as u64));
+                }
+                _ => {}
+            }
+            control = libc::CMSG_NXTHDR(header, control);
+        }
     }
+    (came, segment_bytes.filter(|&bytes| bytes > 0))
 }

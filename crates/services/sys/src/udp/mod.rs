@@ -11,11 +11,11 @@ use std::{
     os::fd::AsFd,
 };
 
-pub use inbox::Inbox;
+pub use inbox::{Inbox, Received};
 pub use outbox::Outbox;
 use socket2::{Domain, Socket, Type};
 
-use crate::options::{set_buffers, set_option};
+use crate::options::{set_buffers, set_option, set_value};
 
 /// A socket that does not block, and queues about `buffer_bytes` each way if the system allows.
 pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
@@ -23,6 +23,38 @@ pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
     set_buffers(&socket, buffer_bytes)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
+}
+
+/// Binds a second socket to the address of `first`. It gets the datagrams whose byte `at` has a bit
+/// of `mask` set, and `first` gets all others.
+pub fn bind_beside(
+    first: &UdpSocket,
+    (at, mask): (usize, u8),
+    buffer_bytes: usize,
+) -> io::Result<UdpSocket> {
+    // `first` was bound without this option, so no other process can have the address too.
+    set_option(first, libc::SOL_SOCKET, libc::SO_REUSEPORT, 1)?;
+    let address = first.local_addr()?;
+    let second = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    set_buffers(&second, buffer_bytes)?;
+    second.set_reuse_port(true)?;
+    second.bind(&address.into())?;
+    // Classic BPF, which needs no privilege. It returns the socket's place in the order of binding.
+    let step = |code: u32, jt, k| libc::sock_filter { code: code as u16, jt, jf: 0, k };
+    let mut steps = [
+        step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, at as u32),
+        step(libc::BPF_JMP | libc::BPF_JSET | libc::BPF_K, 1, mask.into()),
+        step(libc::BPF_RET | libc::BPF_K, 0, 0),
+        step(libc::BPF_RET | libc::BPF_K, 0, 1),
+    ];
+    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+    set_value(&second, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)?;
+    Ok(second.into())
+}
+
+/// Has the kernel note when each datagram or frame arrives. See [`Received::waited`].
+pub fn enable_timestamps(socket: &impl AsFd) -> io::Result<()> {
+    set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
 }
 
 /// Lets the kernel deliver a run of datagrams as one. Only an [`Inbox`] may read the socket then.
@@ -82,6 +114,43 @@ mod tests {
                 });
             }
             assert_eq!(received, sent);
+        }
+    }
+
+    #[test]
+    fn a_second_socket_takes_the_marked_datagrams_and_no_third_can_bind() {
+        let first = bind(([127, 0, 0, 1], 0).into(), 1 << 20).unwrap();
+        let (second, address) =
+            (bind_beside(&first, (1, 0x80), 1 << 20).unwrap(), first.local_addr().unwrap());
+        assert!(bind(address, 1 << 20).is_err());
+        for _ in 0..20 {
+            let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+            for (socket, datagram) in [(&first, [0xff, 0x7f]), (&second, [0, 0xc0])] {
+                sender.send_to(&datagram, address).unwrap();
+                socket.set_nonblocking(false).unwrap();
+                socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+                let mut received = [0; 2];
+                socket.recv(&mut received).unwrap();
+                assert_eq!(received, datagram);
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_of_datagrams_has_its_time_in_the_queue() {
+        let socket = bind(([127, 0, 0, 1], 0).into(), 1 << 20).unwrap();
+        enable_gro(&socket).and_then(|()| enable_timestamps(&socket)).unwrap();
+        let (pause, deadline) =
+            (Duration::from_millis(20), Instant::now() + Duration::from_secs(10));
+        let (mut outbox, mut inbox, mut waits) = (Outbox::default(), Inbox::default(), Vec::new());
+        // The kernel turns its timestamps on a moment after the first socket asks for them.
+        while waits.len() != 3 || waits.iter().any(|&waited| waited < pause) {
+            assert!(Instant::now() < deadline, "{waits:?}");
+            (0..3).for_each(|_| outbox.push(socket.local_addr().unwrap(), &[b"same"]));
+            outbox.flush(&socket);
+            std::thread::sleep(pause);
+            waits.clear();
+            _ = inbox.try_receive(&socket, |datagram| waits.push(datagram.waited));
         }
     }
 

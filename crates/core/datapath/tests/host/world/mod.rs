@@ -7,7 +7,7 @@ mod traffic;
 use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 pub use cloud::{Cloud, GROUP, ROUTER, ip, net};
-use meshgate_datapath::DropReason;
+use meshgate_datapath::{Arrival, DropReason};
 use meshgate_model::ObjectRef;
 pub use meshgate_testkit::{Kind, Output, Packet, Party};
 use meshgate_wire::stream::Want;
@@ -41,6 +41,8 @@ pub struct World {
     pub wants: Vec<(usize, Want)>,
     /// Requests for ranges are lost while it is set.
     pub store_down: bool,
+    /// How long each packet has waited for its agent.
+    pub waited: Duration,
     in_flight: VecDeque<Datagram>,
     last_port: u16,
 }
@@ -72,6 +74,7 @@ impl World {
             arrived: Vec::new(),
             wants: Vec::new(),
             store_down: false,
+            waited: Duration::ZERO,
             in_flight: VecDeque::new(),
             last_port: 1023,
         };
@@ -134,11 +137,15 @@ impl World {
     }
 
     pub fn receive(&mut self, Datagram { from, to, bytes }: Datagram) {
-        let from = host_ref(from).tunnel;
+        let (from, arrival) = (host_ref(from).tunnel, self.arrival_now());
         match to.checked_sub(HOSTS) {
-            Some(gateway) => self.gateways[gateway].receive(from, &bytes, self.now),
-            None => self.hosts[to].receive(from, bytes, self.now),
+            Some(gateway) => self.gateways[gateway].receive(from, &bytes, arrival),
+            None => self.hosts[to].receive(from, bytes, arrival),
         }
+    }
+
+    fn arrival_now(&self) -> Arrival {
+        Arrival { now: self.now, waited: self.waited }
     }
 
     /// Over all hosts, since each last started.

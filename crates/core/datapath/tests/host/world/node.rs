@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    Host, Settings,
+    Arrival, Host, Settings,
     gateway::{Gateway, GatewaySettings},
 };
 use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, TenantId, Version};
@@ -17,7 +17,7 @@ use meshgate_wire::{
 use super::Cloud;
 
 pub fn host_ref(index: usize) -> HostRef {
-    let tunnel = SocketAddr::from(([127, 0, 0, 1], 6000 + index as u16));
+    let tunnel = SocketAddr::from(([127, 0, 0, 1 + index as u8], 6000 + index as u16));
     HostRef { id: HostId(index as u64 + 1), tunnel }
 }
 
@@ -169,13 +169,13 @@ impl Node {
         }
     }
 
-    pub fn send(&mut self, port: ObjectRef, mut frame: Vec<u8>, now: Duration) {
+    pub fn send(&mut self, port: ObjectRef, mut frame: Vec<u8>, now: impl Into<Arrival>) {
         if self.is_running() {
             self.host.as_mut().unwrap().from_vm(port, &mut frame, now, &mut self.outputs);
         }
     }
 
-    pub fn receive(&mut self, from: SocketAddr, mut bytes: Vec<u8>, now: Duration) {
+    pub fn receive(&mut self, from: SocketAddr, mut bytes: Vec<u8>, now: impl Into<Arrival>) {
         match (&mut self.backlog, &mut self.host) {
             (Some(backlog), _) => backlog.push((from, bytes)),
             (None, Some(host)) => host.from_tunnel(from, &mut bytes, now, &mut self.outputs),
@@ -254,7 +254,7 @@ impl GatewayNode {
         files.start(settings, Peers::in_memory(16, lives << 32 | 1))
     }
 
-    pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: Duration) {
+    pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: impl Into<Arrival>) {
         let is_query = Sealed::parse(bytes)
             .is_ok_and(|it| it.claimed().kind == Kind::State && it.payload()[0] == QUERY);
         if !(self.is_dead || self.ignores_queries && is_query) {
@@ -262,7 +262,7 @@ impl GatewayNode {
         }
     }
 
-    pub fn take_from_outside(&mut self, packet: &[u8], now: Duration) {
+    pub fn take_from_outside(&mut self, packet: &[u8], now: impl Into<Arrival>) {
         self.gateway.from_outside(packet, now, &mut self.outputs);
     }
 

@@ -53,15 +53,16 @@ impl World {
         match from.into() {
             Party::Vm(vm) => self.inject_at(self.cloud.runs_on[&vm], vm, packet),
             Party::Outside => {
+                let arrival = self.arrival_now();
                 let gateway = self.gateways.iter_mut().rfind(|node| !node.is_dead).unwrap();
-                gateway.take_from_outside(packet, self.now);
+                gateway.take_from_outside(packet, arrival);
             }
         }
     }
 
     pub fn inject_at(&mut self, host: usize, vm: ObjectRef, packet: &[u8]) {
-        let frame = self.frame(vm, packet);
-        self.hosts[host].send(vm, frame, self.now);
+        let (frame, arrival) = (self.frame(vm, packet), self.arrival_now());
+        self.hosts[host].send(vm, frame, arrival);
     }
 
     /// The VM's host attaches to the device with that number.

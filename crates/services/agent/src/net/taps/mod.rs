@@ -12,14 +12,13 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
     io,
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::Context;
 use meshgate_model::ObjectRef;
 use meshgate_sys::links::{Link, LinkEvent, Links};
-use meshgate_wire::stream::Device;
+use meshgate_wire::{offload::Framing, stream::Device};
 use mio::Registry;
 
 use self::{search::Search, writer::Writer};
@@ -38,7 +37,7 @@ pub struct Taps {
     registry: Registry,
     links: Links,
     /// By a number that is never used again, so a late event cannot name another port's device.
-    devices: BTreeMap<usize, (ObjectRef, Arc<File>)>,
+    devices: BTreeMap<usize, (ObjectRef, super::Device)>,
     numbers: BTreeMap<ObjectRef, usize>,
     /// The state of each attached device, as the API servers are told it.
     states: BTreeMap<ObjectRef, Device>,
@@ -142,8 +141,8 @@ impl Taps {
     }
 
     /// The port and the file of a device that is still attached.
-    pub fn device(&self, number: usize) -> Option<(ObjectRef, Arc<File>)> {
-        self.devices.get(&number).cloned()
+    pub fn device(&self, number: usize) -> Option<&(ObjectRef, super::Device)> {
+        self.devices.get(&number)
     }
 
     /// `None` if the port has no device.
@@ -159,7 +158,7 @@ impl Taps {
     /// Returns `false` if the port has no device.
     pub fn send(&mut self, port: ObjectRef, frame: &[u8]) -> bool {
         let device = self.numbers.get(&port).and_then(|number| self.devices.get(number));
-        device.map(|(_, file)| self.writer.push(file, frame)).is_some()
+        device.map(|(_, device)| self.writer.push(&device.file, frame)).is_some()
     }
 
     pub fn flush(&mut self) {
@@ -188,7 +187,7 @@ impl Taps {
         let Link { ifindex, carrier } = self.links.query(&port.tap_name()).unwrap_or(elsewhere);
         self.states.insert(port, Device { port, ifindex, carrier, since: clock::unix_seconds() });
         self.changed = true;
-        self.devices.insert(number, (port, Arc::new(file)));
+        self.devices.insert(number, (port, super::Device::new(file, Framing::Ethernet)));
     }
 
     fn detach(&mut self, port: ObjectRef) {

@@ -1,0 +1,152 @@
+//! Many agents on one link with an endless buffer, a millisecond at a time.
+
+use meshgate_testkit::{Kind, Packet};
+
+use super::*;
+
+const AGENTS: usize = 60;
+
+/// In packets for each millisecond. A connection is [`PACKETS`], one in each round trip.
+const CAPACITY: u64 = 20;
+const PACKETS: u64 = 4;
+
+fn address(number: u64) -> IpAddr {
+    [192, 0, 2, number as u8].into()
+}
+
+fn datagram(port: u16, bytes: usize) -> Vec<u8> {
+    let from = std::net::SocketAddrV4::new([10, 0, 0, 1].into(), port);
+    let mut packet = Packet::new(from, "10.0.0.2:80".parse().unwrap(), Kind::Udp);
+    packet.data = vec![0; bytes];
+    packet.bytes()
+}
+
+fn sheds(agent: &mut Congestion, to: u64, packet: &[u8], is_new: bool, ms: u64) -> bool {
+    agent.sheds(address(to), &Ipv4::parse(packet).unwrap(), is_new, Duration::from_millis(ms))
+}
+
+fn note(agent: &mut Congestion, from: u64, round_trip_ms: u64, follows_gap: bool, ms: u64) {
+    let [round_trip, now] = [round_trip_ms, ms].map(Duration::from_millis);
+    agent.note(address(from), round_trip, follows_gap, now);
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Second {
+    longest_ms: u64,
+    completed: u64,
+    shed: u64,
+}
+
+enum Event {
+    /// A guest sends a SYN, and again after this long if it is shed.
+    Try { timeout: u64 },
+    /// A packet's answer comes, and this many are still to be sent.
+    Answer { round_trip: u64, left: u64 },
+}
+
+/// `load` gives the offered load in each second, in percent of the capacity.
+fn run(seconds: u64, load: impl Fn(u64) -> u64) -> Vec<Second> {
+    let mut agents: Vec<_> = (0..AGENTS as u64).map(Congestion::new).collect();
+    let (mut random, packet) = (SplitMix::new(1), datagram(1, 0));
+    let (mut events, mut queued) = (BTreeMap::<u64, Vec<(usize, Event)>>::new(), 0u64);
+    let mut results = vec![Second::default(); seconds as usize];
+    for ms in 0..seconds * 1_000 {
+        queued = queued.saturating_sub(CAPACITY);
+        let mut due = events.remove(&ms).unwrap_or_default();
+        for _ in 0..(load(ms / 1_000) * CAPACITY / PACKETS + random.next_u64() % 100) / 100 {
+            // A few hosts are far busier than the rest.
+            let agent = (0..2).map(|_| random.next_u64() as usize % AGENTS).product::<usize>();
+            due.push((agent / AGENTS, Event::Try { timeout: 200 }));
+        }
+        let second = &mut results[ms as usize / 1_000];
+        for (agent, event) in due {
+            let peer = random.next_u64() % 64;
+            let mut later = |wait, event| events.entry(ms + wait).or_default().push((agent, event));
+            let left = match event {
+                Event::Try { timeout } if sheds(&mut agents[agent], peer, &packet, true, ms) => {
+                    second.shed += 1;
+                    if timeout <= 3_200 {
+                        later(timeout, Event::Try { timeout: 2 * timeout });
+                    }
+                    continue;
+                }
+                Event::Try { .. } => PACKETS,
+                Event::Answer { round_trip, left } => {
+                    note(&mut agents[agent], peer, round_trip, false, ms);
+                    second.completed += u64::from(left == 0);
+                    left
+                }
+            };
+            if left > 0 {
+                queued += 1;
+                let round_trip = 1 + queued / CAPACITY;
+                second.longest_ms = second.longest_ms.max(round_trip);
+                later(round_trip, Event::Answer { round_trip, left: left - 1 });
+            }
+        }
+    }
+    results
+}
+
+#[test]
+fn a_full_link_stays_short_and_busy_and_recovers() {
+    for percent in [150, 300] {
+        let seconds = run(45, |second| if second < 30 { percent } else { 70 });
+        let longest = |seconds: &[Second]| seconds.iter().map(|it| it.longest_ms).max().unwrap();
+        assert!(longest(&seconds) < 1_500 && longest(&seconds[8..]) < 200, "{seconds:?}");
+        let completed: u64 = seconds[..30].iter().map(|it| it.completed).sum();
+        assert!(completed > 30_000 * CAPACITY / PACKETS * 9 / 10, "{seconds:?}");
+        // Guests try again for 6 s, and the link stays full until that backlog has gone.
+        assert!(seconds[42..].iter().all(|it| it.shed == 0), "{seconds:?}");
+    }
+}
+
+#[test]
+fn a_link_that_is_nearly_full_sheds_nothing() {
+    assert!(run(20, |_| 95).iter().all(|it| it.shed == 0));
+}
+
+/// The share of new connections that is shed on each of four paths, in percent, over 5 s.
+fn shed_by_path(sample: impl Fn(u64, u64) -> (u64, bool)) -> [u64; 4] {
+    let (mut agent, packet, mut shed) = (Congestion::new(1), datagram(1, 0), [0; 4]);
+    for ms in 0..5_000 {
+        let (path, (round_trip, follows_gap)) = (ms % 4, sample(ms % 4, ms));
+        note(&mut agent, path, round_trip, follows_gap, ms);
+        shed[path as usize] += u64::from(sheds(&mut agent, path, &packet, true, ms));
+    }
+    shed.map(|count: u64| (count * 100).div_ceil(1_250))
+}
+
+#[test]
+fn jitter_a_stall_and_random_loss_shed_nothing() {
+    assert_eq!(shed_by_path(|_, ms| (20 + ms * 7 % 79, false)), [0; 4]);
+    assert_eq!(shed_by_path(|_, ms| (if ms % 1_000 < 150 { 900 } else { 2 }, false)), [0; 4]);
+    assert_eq!(shed_by_path(|_, ms| (2, ms % 3 == 0)), [0; 4]);
+}
+
+#[test]
+fn a_late_path_costs_only_its_own_connections() {
+    let shed = shed_by_path(|path, _| (if path == 2 { 400 } else { 2 }, false));
+    assert!(matches!(shed, [0, 0, 80..=100, 0]), "{shed:?}");
+}
+
+#[test]
+fn a_small_buffer_that_overflows_counts_as_full() {
+    let shed = shed_by_path(|_, ms| (40, ms % 5 == 0));
+    assert!(shed.iter().all(|&percent| percent > 70), "{shed:?}");
+}
+
+#[test]
+fn bulk_is_shed_and_other_established_flows_only_when_config_is_in_danger() {
+    for (round_trip, is_spared) in [(500, true), (3_000, false)] {
+        let (mut agent, mut shed) = (Congestion::new(1), [0; 2]);
+        let (bulk, light) = (datagram(1, 1_300), datagram(2, 100));
+        for ms in 0..2_000 {
+            note(&mut agent, 1, round_trip, false, ms);
+            shed[0] += (0..10).filter(|_| sheds(&mut agent, 1, &bulk, false, ms)).count();
+            shed[1] += usize::from(ms % 10 == 0 && sheds(&mut agent, 1, &light, false, ms));
+        }
+        assert!((15_000..19_500).contains(&shed[0]) && shed[1] < 160, "{shed:?}");
+        assert_eq!(shed[1] == 0, is_spared);
+    }
+}

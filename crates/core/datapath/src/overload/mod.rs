@@ -1,0 +1,172 @@
+//! What an agent does when it, or the network, is given more than it can carry.
+//!
+//! Queues are bounded in time. What must be dropped is dropped early, and new connections go first,
+//! because refusing one packet there saves all that would have followed it.
+//!
+//! ```text
+//! backlog.rs      whether this agent has fallen behind, from how long its packets wait
+//! congestion.rs   whether a path is full, from the round trips that the tunnel measures
+//! controller.rs   how much to shed, to hold one path's delay at its target
+//! ```
+
+mod backlog;
+mod congestion;
+mod controller;
+
+use std::{net::IpAddr, time::Duration};
+
+use meshgate_model::HostRef;
+use meshgate_wire::{
+    admin::Counters,
+    packet::Ipv4,
+    tunnel::{End, Header, Kind, Peers, is_control},
+};
+
+use self::{backlog::Backlog, congestion::Congestion};
+use crate::DropReason;
+
+/// A tenant's packet that has waited longer than this for the agent is dropped.
+pub const MAX_WAIT: Duration = Duration::from_millis(100);
+
+/// When a packet is given to the datapath. A plain time converts to one that has not waited.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Arrival {
+    /// The present time.
+    pub now: Duration,
+    /// How long the packet has been in this machine's queues.
+    pub waited: Duration,
+}
+
+impl From<Duration> for Arrival {
+    fn from(now: Duration) -> Self {
+        Self { now, waited: Duration::ZERO }
+    }
+}
+
+/// Decides which of the tenants' packets an agent takes on. Hosts and gateways both use it.
+pub(crate) struct Admission {
+    /// Of the packet in hand. One that was held on purpose, as for a move, has not waited.
+    arrival: Arrival,
+    backlog: Backlog,
+    /// `None` until some path has been slow.
+    congestion: Option<Box<Congestion>>,
+    seed: u64,
+}
+
+impl Admission {
+    pub fn new(seed: u64) -> Self {
+        Self { arrival: Arrival::default(), backlog: Backlog::default(), congestion: None, seed }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.arrival.now
+    }
+
+    /// What follows is not about a packet that has just come.
+    pub fn set_time(&mut self, now: Duration) {
+        self.arrival = now.into();
+    }
+
+    /// A tenant's packet has come.
+    #[inline]
+    pub fn arrive(&mut self, arrival: Arrival) {
+        self.arrival = arrival;
+        self.backlog.note(arrival);
+    }
+
+    /// A datagram has come from another agent. A control message is taken however long it has waited.
+    #[inline]
+    pub fn arrive_by_tunnel(
+        &mut self,
+        datagram: &[u8],
+        arrival: Arrival,
+    ) -> Result<(), DropReason> {
+        if is_control(datagram) {
+            self.arrival = arrival;
+            return Ok(());
+        }
+        self.arrive(arrival);
+        self.check_wait()
+    }
+
+    pub fn report(&self, counters: &mut Counters, now: Duration) {
+        let help = "1 while this agent has fallen behind, and sheds new connections";
+        counters.gauge("overloaded", help, self.backlog.is_overloaded(now).into());
+        let is_congested = self.congestion.as_ref().is_some_and(|it| it.is_shedding(now));
+        let help = "1 while a path through the underlay is full, and packets for it are shed";
+        counters.gauge("congested", help, is_congested.into());
+    }
+
+    /// For every packet of a tenant's.
+    #[inline]
+    pub fn check_wait(&self) -> Result<(), DropReason> {
+        if self.arrival.waited > MAX_WAIT { Err(DropReason::Overdue) } else { Ok(()) }
+    }
+
+    /// For a packet that would open a connection.
+    #[inline]
+    pub fn check_new(&self) -> Result<(), DropReason> {
+        if self.backlog.sheds(self.arrival) { Err(DropReason::Overloaded) } else { Ok(()) }
+    }
+
+    /// For a packet that is about to be tunnelled. `ends` gives this agent and the receiver.
+    #[inline]
+    pub fn check_path(
+        &mut self,
+        ends: impl FnOnce() -> Option<(HostRef, HostRef)>,
+        packet: &Ipv4<&[u8]>,
+        is_new: bool,
+    ) -> Result<(), DropReason> {
+        let Some(congestion) = &mut self.congestion else { return Ok(()) };
+        let is_shed = ends().is_some_and(|(from, to)| {
+            from.tunnel.ip() != to.tunnel.ip()
+                && congestion.sheds(to.tunnel.ip(), packet, is_new, self.arrival.now)
+        });
+        if is_shed { Err(DropReason::Congested) } else { Ok(()) }
+    }
+
+    /// Learns from the timestamps of an authentic tunnel packet, and refuses it if it is too old.
+    /// `reply` may get a [`Kind::Timestamp`] to seal and send back.
+    #[inline]
+    pub fn check_age(
+        &mut self,
+        peers: &mut Peers,
+        (header, from): (&Header, IpAddr),
+        me: HostRef,
+        reply: impl FnOnce(Header),
+    ) -> Result<(), DropReason> {
+        if !matches!(header.kind, Kind::Data | Kind::Timestamp) {
+            return Ok(());
+        }
+        let Arrival { now, waited } = self.arrival;
+        let came = now.saturating_sub(waited);
+        let sample = peers.measure(header, came);
+        if header.kind == Kind::Timestamp {
+            return Ok(());
+        }
+        // Packets between two agents on one machine cross no link.
+        if let Some(round_trip) = sample.round_trip.filter(|_| sample.is_recent)
+            && from != me.tunnel.ip()
+            && (self.congestion.is_some() || round_trip >= congestion::NOTABLE_DELAY)
+        {
+            let congestion =
+                self.congestion.get_or_insert_with(|| Congestion::new(self.seed).into());
+            congestion.note(from, round_trip, peers.follows_gap(header), now);
+        }
+        // A packet also seems too old if one of the two clocks has jumped. And a gateway that
+        // carries only a host's inbound packets would never have had one of its timestamps.
+        let is_too_old = sample.is_too_old();
+        let lacks_echo = sample.round_trip.is_none() && header.source == End::OUTSIDE;
+        if (is_too_old || lacks_echo) && sample.is_first_this_second {
+            reply(Header {
+                kind: Kind::Timestamp,
+                tenant: header.tenant,
+                sender: me.id,
+                sequence: peers.next_sequence(header.sender),
+                timestamps: peers.answer(header, came, now),
+                ..Header::default()
+            });
+        }
+        if is_too_old { Err(DropReason::TooOld) } else { Ok(()) }
+    }
+}

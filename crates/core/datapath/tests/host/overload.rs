@@ -1,0 +1,127 @@
+//! Agents that have fallen behind, and links that are full.
+
+use std::time::Duration;
+
+use meshgate_datapath::DropReason;
+
+use crate::world::{Connection, Datagram, Kind, Party, SERVER, TCP, UDP, World};
+
+const MS: Duration = Duration::from_millis(1);
+
+fn two_vms() -> (World, Connection) {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.1.5"), world.vm(1, "10.0.1.6"));
+    let connection = world.connect(client, "10.0.1.6:80", TCP).unwrap();
+    (world, connection)
+}
+
+/// The tunnel packet that `send` causes, which has not arrived.
+fn intercept(world: &mut World, send: impl FnOnce(&mut World)) -> Datagram {
+    let network = std::mem::replace(&mut world.network, Box::new(|_| (0, false)));
+    send(world);
+    world.settle();
+    world.network = network;
+    world.capture.last().unwrap().clone()
+}
+
+fn arrives_after(world: &mut World, datagram: Datagram, millis: u64) -> bool {
+    world.wait(millis);
+    world.receive(datagram);
+    world.arrival().is_some()
+}
+
+#[test]
+fn no_packet_passes_that_has_waited_for_over_100_ms() {
+    let (mut world, inside) = two_vms();
+    let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
+    for (waited, passes) in [(100, true), (101, false)] {
+        world.waited = waited * MS;
+        assert_eq!(world.client_speaks(&inside), passes, "from a VM");
+        world.waited = Duration::ZERO;
+        for (from, packet) in [
+            (inside.client, &inside.request),
+            (outbound.client, &outbound.request),
+            (Party::Outside, &outbound.response),
+        ] {
+            let datagram = intercept(&mut world, |world| world.inject(from, &packet.bytes()));
+            world.waited = waited * MS;
+            assert_eq!(arrives_after(&mut world, datagram, 0), passes, "by the tunnel: {packet:?}");
+            world.waited = Duration::ZERO;
+        }
+        let before = world.capture.len();
+        world.waited = waited * MS;
+        world.server_speaks(&outbound);
+        assert_eq!(world.capture.len() > before, passes, "from the outside");
+    }
+}
+
+#[test]
+fn an_agent_that_is_behind_sheds_new_connections_and_keeps_established_ones() {
+    let (mut world, inside) = two_vms();
+    let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
+    world.waited = 80 * MS;
+    assert!(
+        world.connect(inside.client, "10.0.1.6:80", TCP).is_some(),
+        "one long wait is no overload"
+    );
+    for _ in 0..20 {
+        world.wait(50);
+        assert!(world.works(&inside) && world.works(&outbound));
+    }
+    assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_none());
+    assert_eq!((world.drops(DropReason::Overloaded), world.count("overloaded")), (1, 2));
+    let syn = world.packet(Party::Outside, &outbound.response.to.to_string(), Kind::tcp("S", 1, 0));
+    world.send(Party::Outside, &syn);
+    assert_eq!(world.gateways[1].counters().drops["overloaded"], 1);
+    world.waited = 5 * MS;
+    assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_some());
+}
+
+#[test]
+fn a_reply_that_is_seconds_late_is_not_delivered_by_any_gateway() {
+    let (mut world, inside) = two_vms();
+    let dns = world.connect(inside.client, "203.0.113.9:53", UDP).unwrap();
+    // The host sends by the other gateway.
+    let reply = |world: &mut World| world.inject(Party::Outside, &dns.response.bytes());
+    for is_dead in [false, true] {
+        world.gateways[1].is_dead = is_dead;
+        assert!(world.server_speaks(&dns));
+        for (late_ms, passes) in [(1_900, true), (2_100, false), (15_000, false)] {
+            let datagram = intercept(&mut world, reply);
+            assert_eq!(arrives_after(&mut world, datagram, late_ms), passes, "{late_ms}");
+            assert!(world.server_speaks(&dns));
+        }
+    }
+    assert_eq!(world.drops(DropReason::TooOld), 4);
+}
+
+#[test]
+fn one_late_packet_costs_the_other_direction_nothing() {
+    let (mut world, inside) = two_vms();
+    let datagram =
+        intercept(&mut world, |world| world.inject(inside.client, &inside.request.bytes()));
+    assert!(!arrives_after(&mut world, datagram, 9_000));
+    assert!(world.works(&inside));
+}
+
+#[test]
+fn a_full_path_sheds_new_connections_and_a_slow_peer_does_not() {
+    for is_path in [true, false] {
+        let (mut world, inside) = two_vms();
+        world.vm(2, "10.0.1.7");
+        for _ in 0..20 {
+            for (from, packet) in
+                [(inside.client, &inside.request), (inside.server, &inside.response)]
+            {
+                let datagram = intercept(&mut world, |world| world.inject(from, &packet.bytes()));
+                world.waited = if is_path { Duration::ZERO } else { 90 * MS };
+                assert!(arrives_after(&mut world, datagram, 90));
+                world.waited = Duration::ZERO;
+            }
+        }
+        let mut shed =
+            |to| (0..20).filter(|_| world.connect(inside.client, to, TCP).is_none()).count();
+        assert_eq!((shed("10.0.1.7:80"), shed("10.0.1.6:80") > 15), (0, is_path));
+        assert_eq!(world.drops(DropReason::Congested) > 15, is_path);
+    }
+}
