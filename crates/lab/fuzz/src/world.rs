@@ -7,7 +7,7 @@ use std::{
     collections::VecDeque, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
 };
 
-use meshgate_datapath::{Settings, gateway::GatewaySettings};
+use meshgate_datapath::{Arrival, Settings, gateway::GatewaySettings};
 use meshgate_model::{Generation, ObjectRef, TenantId, Trust, Version};
 use meshgate_testkit::{Agent, GatewayFiles, HostFiles, Output, Outputs, Party, snapshot};
 use meshgate_wire::{
@@ -48,11 +48,13 @@ pub enum Action {
     /// The bytes are the entries of a frame.
     Configure,
     Trace,
+    /// From now on, each packet has waited for as many milliseconds as the choice byte says.
+    Backlog,
 }
 
-const ACTIONS: [Action; 10] = {
+const ACTIONS: [Action; 11] = {
     use Action::*;
-    [FromVm, FromOutside, Data, State, Tamper, Wait, Move, Restart, Configure, Trace]
+    [FromVm, FromOutside, Data, State, Tamper, Wait, Move, Restart, Configure, Trace, Backlog]
 };
 
 pub fn play(mut script: &[u8]) {
@@ -75,6 +77,7 @@ struct World {
     outputs: Outputs,
     in_flight: VecDeque<(SocketAddr, Vec<u8>)>,
     now: Duration,
+    waited: Duration,
     generation: u64,
     version: Version,
     forged: u64,
@@ -90,6 +93,7 @@ impl World {
             outputs: Outputs::default(),
             in_flight: VecDeque::new(),
             now: Duration::ZERO,
+            waited: Duration::ZERO,
             generation: 1,
             version: Version(1),
             forged: 0,
@@ -132,6 +136,7 @@ impl World {
     fn act(&mut self, action: Action, choice: u8, mut bytes: Vec<u8>) {
         self.now += Duration::from_millis(1);
         let (index, now) = (usize::from(choice & 1), self.now);
+        let arrival = Arrival { now, waited: self.waited };
         let port = ObjectRef { tenant: TENANT, id: if choice & 2 == 0 { MOVER } else { STAYER } };
         let Ok([Agent::Host(host), Agent::Gateway(gateway)]) =
             self.agents.get_disjoint_mut([index, 2])
@@ -141,11 +146,11 @@ impl World {
         match action {
             Action::FromVm => {
                 mend_frame(&mut bytes);
-                host.from_vm(port, &mut bytes, now, &mut self.outputs);
+                host.from_vm(port, &mut bytes, arrival, &mut self.outputs);
             }
             Action::FromOutside => {
                 mend(&mut bytes);
-                gateway.from_outside(&bytes, now, &mut self.outputs);
+                gateway.from_outside(&bytes, arrival, &mut self.outputs);
             }
             Action::Data => {
                 mend_frame(&mut bytes);
@@ -154,6 +159,7 @@ impl World {
             Action::State => self.forge(Kind::State, choice, &bytes),
             Action::Tamper => self.tampering = bytes,
             Action::Wait => self.wait(Duration::from_millis(1 << (choice % 24))),
+            Action::Backlog => self.waited = Duration::from_millis(choice.into()),
             Action::Move => {
                 self.generation += 1;
                 self.configure(UpdateKind::Snapshot, &config::tenant(TENANT, self.generation));
@@ -235,7 +241,8 @@ impl World {
             }
             let from = agent(header.sender.0 as u8).tunnel;
             let receiver = &mut self.agents[usize::from(number) - 1];
-            receiver.receive(from, &mut datagram, self.now, &mut self.outputs);
+            let arrival = Arrival { now: self.now, waited: self.waited };
+            receiver.receive(from, &mut datagram, arrival, &mut self.outputs);
         }
         self.collect();
         assert!(self.in_flight.is_empty(), "datagrams go round in a circle");

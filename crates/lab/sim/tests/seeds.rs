@@ -39,6 +39,8 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "guest: reboots on its device",
         "guest: reboots on a new device",
         "fault: stragglers",
+        "fault: full links",
+        "fault: backlog",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    Host, Sink,
+    Arrival, Host, Sink,
     gateway::{Gateway, GatewaySink},
 };
 use meshgate_model::Trust;
@@ -45,12 +45,12 @@ impl Agent {
         &mut self,
         from: SocketAddr,
         datagram: &mut [u8],
-        now: Duration,
+        arrival: impl Into<Arrival>,
         out: &mut (impl Sink + GatewaySink),
     ) {
         match self {
-            Self::Host(host) => host.from_tunnel(from, datagram, now, out),
-            Self::Gateway(gateway) => gateway.from_tunnel(from, datagram, now, out),
+            Self::Host(host) => host.from_tunnel(from, datagram, arrival, out),
+            Self::Gateway(gateway) => gateway.from_tunnel(from, datagram, arrival, out),
         }
     }
 

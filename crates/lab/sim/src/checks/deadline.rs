@@ -58,6 +58,8 @@ fn hinders(fault: &Fault, agent: usize, relay: usize) -> bool {
         | Fault::LostReplies
         | Fault::NoUplink(_)
         | Fault::Disk(..)
+        | Fault::FullLinks(_)
+        | Fault::Backlog(_)
         | Fault::Restore => false,
     }
 }

@@ -45,6 +45,8 @@ pub trait Process {
 /// All that a process can touch.
 pub struct Io {
     pub now: Now,
+    /// How long the message in hand has waited for its receiver.
+    pub waited: Now,
     pub random: SmallRng,
     pub outputs: Vec<Output>,
 }

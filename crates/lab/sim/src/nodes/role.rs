@@ -3,7 +3,7 @@
 use std::{cell::RefCell, net::SocketAddr, rc::Rc};
 
 use meshgate_datapath::{
-    Settings, Sink,
+    Arrival, Settings, Sink,
     gateway::{GatewaySettings, GatewaySink},
     timeouts,
 };
@@ -67,6 +67,7 @@ pub fn in_service_until(role: &Role) -> Option<Now> {
 
 pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
     let now = out.io.now;
+    let arrival = Arrival { now, waited: out.io.waited };
     match (role, from, packet) {
         (Role::Host(host), _, Message::FromVm(port, mut frame, device)) => {
             let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));
@@ -79,14 +80,14 @@ pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
                 _ => {}
             }
             if !frame.is_empty() {
-                host.from_vm(port, &mut frame, now, out);
+                host.from_vm(port, &mut frame, arrival, out);
             }
         }
         (role, Node::Agent(from), Message::Tunnel(mut bytes)) => {
-            role.receive(Fleet::tunnel(from), &mut bytes, now, out);
+            role.receive(Fleet::tunnel(from), &mut bytes, arrival, out);
         }
         (Role::Gateway(gateway), _, Message::FromOutside(packet)) => {
-            gateway.from_outside(&packet, now, out);
+            gateway.from_outside(&packet, arrival, out);
         }
         _ => {}
     }

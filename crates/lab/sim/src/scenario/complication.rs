@@ -24,11 +24,13 @@ pub enum Complication {
     Stragglers,
     /// Agents' config disks are full, read-only or stalled for a while
     FailingDisks,
+    /// Agents fall behind and links fill, and a paused agent knows how long its packets have waited
+    Overload,
 }
 
 /// Those that one run has.
 #[derive(Clone, Copy, Debug)]
-pub struct Complications([Option<Complication>; 7]);
+pub struct Complications([Option<Complication>; 8]);
 
 impl Complications {
     pub fn draw(without: &[Complication], random: &mut SmallRng) -> Self {
@@ -97,5 +99,25 @@ pub fn add_failing_disks(
         let start = middle.saturating_sub(random.millis(1..4_000));
         let during = start..storm_ends.min(middle + random.millis(1..4_000));
         faults.push(Episode { fault: Fault::Disk(agent, random.among(kinds)), during });
+    }
+}
+
+/// Makes agents shed new connections, and drop packets by age.
+pub fn add_overload(
+    fleet: Fleet,
+    faults: &mut Vec<Episode>,
+    storm_ends: Now,
+    random: &mut SmallRng,
+) {
+    for _ in 0..random.random_range(1..4) {
+        let fault = match random.random() {
+            true => Fault::Backlog(Node::Agent(random.random_range(fleet.agents()))),
+            false => Fault::FullLinks(random.among([80, 300, 1_200])),
+        };
+        let start = random.random_range(STORM_BEGINS..storm_ends);
+        faults.push(Episode {
+            fault,
+            during: start..storm_ends.min(start + random.millis(500..3_000)),
+        });
     }
 }

@@ -119,7 +119,7 @@ impl Machines {
 
     pub fn receive(&mut self, envelope: Envelope, io: &mut Io) {
         let is_datagram = envelope.is_datagram();
-        let Envelope { from, to, life, message } = envelope;
+        let Envelope { from, to, life, message, .. } = envelope;
         let Some(machine) = self.machines.get_mut(&to) else {
             return self.store.receive(from, message, io);
         };

@@ -21,6 +21,8 @@ pub struct Envelope {
     /// Which of the receiver's processes was running when it was sent.
     pub life: u32,
     pub message: Message,
+    /// Since when it has waited for a receiver that is paused.
+    pub stalled_at: Option<Now>,
 }
 
 impl Envelope {
@@ -53,7 +55,7 @@ impl Network {
 
     /// When each copy of a message arrives.
     pub fn route(&mut self, envelope: Envelope, io: &mut Io) -> [Option<(Now, Envelope)>; 2] {
-        let Envelope { from, to, life, ref message } = envelope;
+        let Envelope { from, to, life, ref message, .. } = envelope;
         if from == Node::Users {
             return [Some((io.now, envelope)), None];
         }
@@ -68,13 +70,21 @@ impl Network {
             return [Some((*tail, envelope)), None];
         }
         let at = at + self.straggle(message, io);
+        let queued = self.faults.iter().filter_map(|fault| match (fault, message) {
+            (Fault::FullLinks(millis), Message::Tunnel(_)) => Some(*millis),
+            _ => None,
+        });
+        let at = at + Duration::from_millis(queued.max().unwrap_or(0));
         let percent = self.faults.iter().filter_map(|fault| match (fault, message) {
             (Fault::Lose(percent), Message::Tunnel(_)) => Some(*percent),
             _ => None,
         });
         let percent = percent.max().unwrap_or(0);
         let copy = io.random.random_ratio(percent, 100).then(|| {
-            (at + io.random.millis(0..300), Envelope { from, to, life, message: message.clone() })
+            (
+                at + io.random.millis(0..300),
+                Envelope { from, to, life, message: message.clone(), stalled_at: None },
+            )
         });
         [(!io.random.random_ratio(percent, 100)).then_some((at, envelope)), copy]
     }
@@ -89,7 +99,7 @@ impl Network {
     }
 
     /// Gives a message back if its receiver can have it now.
-    pub fn admit(&mut self, envelope: Envelope, is_paused: bool) -> Option<Envelope> {
+    pub fn admit(&mut self, mut envelope: Envelope, is_paused: bool, now: Now) -> Option<Envelope> {
         let pair = (envelope.from, envelope.to);
         let is_cut =
             self.faults.iter().any(|f| matches!(f, Fault::Cut(cut) if cut.contains(&pair)));
@@ -97,8 +107,18 @@ impl Network {
             return Some(envelope);
         }
         if !(is_cut && envelope.is_datagram()) {
+            envelope.stalled_at.get_or_insert(now);
             self.stalled.push(envelope);
         }
         None
+    }
+
+    /// How long an agent is told that a packet has waited for it.
+    pub fn waited(&self, envelope: &Envelope, io: &mut Io) -> Duration {
+        match envelope.stalled_at {
+            Some(since) => io.now - since,
+            None if self.faults.contains(&Fault::Backlog(envelope.to)) => io.random.millis(50..110),
+            None => Duration::ZERO,
+        }
     }
 }
