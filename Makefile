@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore mutants planted schema linearizability promises clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore mutants planted schema formats linearizability promises clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
@@ -70,6 +70,16 @@ planted: bin/etcd ## The part of `mutants` that tests the benchmark; ARGS='NAME.
 
 schema: ## Write docs/schema.proto again, after adding a field or a kind
 	MESHGATE_WRITE_SCHEMA=1 $(CARGO) test --profile $(PROFILE) -p meshgate-tidy the_schema_only_grows
+
+VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
+TEST := $(CARGO) test --profile $(PROFILE) --workspace
+formats: bin/etcd ## Write this release's fixtures again; before the first release, also accept any change of schema
+	@! git tag | grep -qx 'v$(VERSION)' || { echo "$(VERSION) is released; raise the version first"; exit 1; }
+	git tag | grep -q '^v[0-9]' || rm -f docs/schema.proto
+	$(CARGO) build --profile $(PROFILE) --workspace --all-targets
+	MESHGATE_WRITE_SCHEMA=1 MESHGATE_WRITE_FIXTURES=1 $(TEST) --test tidy -- the_schema_only the_messages_of
+	@# These two differ at every writing, so they are written only if they are missing or unreadable.
+	$(TEST) --test tidy --test commands _of_every_release || MESHGATE_WRITE_FIXTURES=1 $(TEST) --test commands _of_every_release
 
 SEEDS ?= 1 2 3
 linearizability: build ## Record API histories under faults, and check them with Porcupine

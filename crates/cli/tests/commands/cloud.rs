@@ -108,6 +108,13 @@ impl Cloud {
             .clone()
     }
 
+    /// The value of a flag that a process was started with.
+    pub fn flag(&self, process: &str, flag: &str) -> String {
+        let command: Vec<String> =
+            serde_json::from_value(self.process(process)["command"].take()).unwrap();
+        command.into_iter().skip_while(|word| word != flag).nth(1).unwrap()
+    }
+
     pub fn signal(&self, name: &str, signal: Signal) {
         let pid = self.process(name)["pid"].as_i64().unwrap();
         kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();

@@ -4,6 +4,7 @@
 
 mod alerts;
 mod cloud;
+mod earlier_release;
 mod faults;
 mod lifecycle;
 mod newer_release;

@@ -12,11 +12,12 @@ use crate::tools::build_network;
 /// The number of a field, and of a kind, that this release lacks.
 const NEW: u32 = 99;
 
+/// The number of the field that holds a resource's name, description and tags.
+const COMMON: u32 = 1;
+
 /// The store, as the first relay is told to reach it.
 async fn store_of(cloud: &Cloud) -> Store {
-    let command: Vec<String> =
-        serde_json::from_value(cloud.process("relay-0")["command"].clone()).unwrap();
-    let flag = |name: &str| &command[command.iter().position(|word| word == name).unwrap() + 1];
+    let flag = |name| cloud.flag("relay-0", name);
     let args = StoreArgs {
         store: flag("--store").split(',').map(Into::into).collect(),
         store_credentials: Some(flag("--store-credentials").into()),
@@ -25,14 +26,27 @@ async fn store_of(cloud: &Cloud) -> Store {
     Store::connect(&args).await.unwrap()
 }
 
-/// The encoding of an enum, with a new field in the variant that it holds.
-fn with_new_field(encoded: &[u8]) -> Vec<u8> {
-    let (variant, mut grown) = (Fields(encoded).next().unwrap().unwrap(), Vec::new());
-    put_delimited(variant.number, &mut grown, |out| {
-        out.extend(variant.value.bytes().unwrap());
-        "new field".put(NEW, out);
-    });
+/// A message with a new field at the end of each message on a `path` of field numbers below it.
+fn with_new_fields(encoded: &[u8], path: &[u32]) -> Vec<u8> {
+    let mut grown = Vec::new();
+    for field in Fields(encoded).map(Result::unwrap) {
+        match (path.split_first(), field.value.bytes()) {
+            (Some((&number, rest)), Ok(inner)) if number == field.number => {
+                put_delimited(number, &mut grown, |out| {
+                    out.extend(with_new_fields(inner, rest));
+                    "new field".put(NEW, out);
+                });
+            }
+            _ => grown.extend(field.encoded),
+        }
+    }
     grown
+}
+
+/// The encoding of an enum, with a new field in the variant that it holds, and in its field `inner`.
+fn with_new_field(encoded: &[u8], inner: Option<u32>) -> Vec<u8> {
+    let variant = Fields(encoded).next().unwrap().unwrap().number;
+    with_new_fields(encoded, &Vec::from_iter([variant].into_iter().chain(inner)))
 }
 
 fn new_kind() -> Vec<u8> {
@@ -55,8 +69,8 @@ async fn write_as_a_newer_release(store: &Store) -> usize {
     change.head.version = change.head.version.next(epoch);
     change.records.retain(|(_, record)| record.as_ref().is_some_and(|it| !it.meta.is_empty()));
     for record in change.records.iter_mut().filter_map(|(_, record)| record.as_mut()) {
-        record.meta = with_new_field(&record.meta);
-        let object = record.object.as_ref().map(|object| with_new_field(&object.encode()));
+        record.meta = with_new_field(&record.meta, Some(COMMON));
+        let object = record.object.as_ref().map(|object| with_new_field(&object.encode(), None));
         record.object = object.map(|bytes| Object::decode(&bytes).unwrap());
         record.written = change.head.version;
     }

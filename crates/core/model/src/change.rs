@@ -12,12 +12,16 @@ pub const STORE_FORMAT: u8 = 3;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Head {
     /// The version of the tenant's latest change.
+    #[schema(1)]
     pub version: Version,
     /// The highest id handed out.
+    #[schema(2)]
     pub last_id: Id,
     /// The OpenStack project that the tenant is.
+    #[schema(3)]
     pub project: String,
     /// The API server that wrote it. Servers that compete for a tenant take turns by this.
+    #[schema(4)]
     pub writer: u64,
     /// What a newer release added.
     #[schema(unknown)]
@@ -34,24 +38,32 @@ impl Head {
 
 /// One stored object.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct Record {
     /// The part that hosts need, if there is one.
+    #[schema(1)]
     pub object: Option<Object>,
     /// The rest, which only API servers read.
+    #[schema(2)]
     pub meta: Vec<u8>,
     /// The version that wrote it, or zero if that is not known. With this, a relay that has just
     /// started can tell which records an agent lacks.
+    #[schema(3)]
     pub written: Version,
 }
 
 /// One step in a tenant's history: all of it happens, or none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct Change {
     /// Whose.
+    #[schema(1)]
     pub tenant: TenantId,
     /// The head after it.
+    #[schema(2)]
     pub head: Head,
     /// What it writes, each id at most once. `None` deletes.
+    #[schema(3)]
     pub records: Vec<(Id, Option<Record>)>,
 }
 

@@ -25,10 +25,13 @@ impl fmt::Display for Format {
 
 /// The formats that one process can speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct Formats {
     /// It cannot work with a peer that knows only older ones.
+    #[schema(1)]
     pub oldest: Format,
     /// It supports every feature up to this one.
+    #[schema(2)]
     pub newest: Format,
 }
 

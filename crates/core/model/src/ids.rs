@@ -109,10 +109,13 @@ impl From<Id> for HostId {
     Serialize,
     Deserialize,
 )]
+#[schema(closed)]
 pub struct ObjectRef {
     /// The owner.
+    #[schema(1)]
     pub tenant: TenantId,
     /// The object within it.
+    #[schema(2)]
     pub id: Id,
 }
 

@@ -11,16 +11,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Id, Port};
 
-/// One piece of a tenant's configuration. Add variants at the end: they are numbered in order.
+/// One piece of a tenant's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[allow(missing_docs, reason = "each variant is its type")]
 pub enum Object {
+    #[schema(1)]
     Port(Port),
+    #[schema(2)]
     Network(Network),
+    #[schema(3)]
     Subnet(Subnet),
+    #[schema(4)]
     Router(Router),
+    #[schema(5)]
     Rule(Rule),
+    #[schema(6)]
     Secret(Secret),
+    #[schema(7)]
     Host(Host),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
     #[schema(unknown)]
@@ -59,8 +66,10 @@ impl Object {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Network {
     /// A network that is down carries nothing.
+    #[schema(1)]
     pub up: bool,
     /// The largest IP packet, which DHCP announces and routers enforce.
+    #[schema(2)]
     pub mtu: u16,
     /// What a newer release added.
     #[schema(unknown)]
@@ -71,19 +80,26 @@ pub struct Network {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Subnet {
     /// The network that it is on.
+    #[schema(1)]
     pub network: Id,
     /// The range.
+    #[schema(2)]
     pub cidr: IpNet,
     /// The default route that DHCP announces.
+    #[schema(3)]
     pub gateway: Option<IpAddr>,
     /// Whether agents answer DHCP.
+    #[schema(4)]
     pub dhcp: bool,
     /// The name servers that DHCP announces.
+    #[schema(5)]
     pub dns: Vec<IpAddr>,
     /// Further routes that DHCP announces.
+    #[schema(6)]
     pub host_routes: Vec<Route>,
     /// On an external network, the first and last address of each allocation pool. Gateways are
     /// sent such a subnet, and take no packet from the outside with a source in one of those.
+    #[schema(7)]
     pub public_pools: Option<PublicPools>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -92,8 +108,10 @@ pub struct Subnet {
 
 /// The allocation pools of an external subnet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct PublicPools {
     /// The first and last address of each.
+    #[schema(1)]
     pub ranges: Vec<(IpAddr, IpAddr)>,
 }
 
@@ -101,12 +119,16 @@ pub struct PublicPools {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Router {
     /// A router that is down forwards nothing.
+    #[schema(1)]
     pub up: bool,
     /// Whether what matches no other route goes outside, through a gateway.
+    #[schema(2)]
     pub external: bool,
     /// Whether a VM without a floating IP may go outside, by source NAT.
+    #[schema(3)]
     pub snat: bool,
     /// Static routes. A next hop is a VM or another router, on a connected subnet.
+    #[schema(4)]
     pub routes: Vec<Route>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -115,10 +137,13 @@ pub struct Router {
 
 /// A static route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema, Serialize)]
+#[schema(closed)]
 pub struct Route {
     /// What it matches.
+    #[schema(1)]
     pub destination: IpNet,
     /// Where it sends that.
+    #[schema(2)]
     pub nexthop: IpAddr,
 }
 
@@ -126,16 +151,22 @@ pub struct Route {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Rule {
     /// The group whose ports it applies to.
+    #[schema(1)]
     pub group: Id,
     /// Which way the connection is opened.
+    #[schema(2)]
     pub direction: Direction,
     /// The IP protocol number, or any.
+    #[schema(3)]
     pub protocol: Option<u8>,
     /// The lowest destination port; for ICMP, the type.
+    #[schema(4)]
     pub port_min: Option<u16>,
     /// The highest destination port; for ICMP, the code.
+    #[schema(5)]
     pub port_max: Option<u16>,
     /// The other end.
+    #[schema(6)]
     pub remote: Remote,
     /// What a newer release added.
     #[schema(unknown)]
@@ -144,20 +175,26 @@ pub struct Rule {
 
 /// Which way a connection is opened, seen from a VM.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
+#[schema(closed)]
 pub enum Direction {
     /// Towards the VM.
     #[default]
+    #[schema(1)]
     Ingress,
     /// By the VM.
+    #[schema(2)]
     Egress,
 }
 
 /// The other end of a connection that a rule allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
+#[schema(closed)]
 pub enum Remote {
     /// Any address in this range; `0.0.0.0/0` for anyone.
+    #[schema(1)]
     Cidr(IpNet),
     /// Any port in this group. Membership goes by port id, because addresses are reused.
+    #[schema(2)]
     Group(Id),
 }
 
@@ -182,10 +219,13 @@ impl fmt::Debug for Secret {
 #[derive(Clone, Debug, PartialEq, Eq, Schema, Deserialize)]
 pub struct Host {
     /// The name in its certificate and in `binding:host_id`.
+    #[schema(1)]
     pub name: String,
     /// Where it receives tunnel packets. Fixed for the life of its id.
+    #[schema(2)]
     pub tunnel: SocketAddr,
     /// What it does.
+    #[schema(3)]
     pub role: HostRole,
     /// What a newer release added.
     #[schema(unknown)]
@@ -195,10 +235,13 @@ pub struct Host {
 
 /// What an agent does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema, Serialize, Deserialize)]
+#[schema(closed)]
 #[serde(rename_all = "lowercase")]
 pub enum HostRole {
     /// Runs VMs.
+    #[schema(1)]
     Host,
     /// Joins the fleet to the outside.
+    #[schema(2)]
     Gateway,
 }

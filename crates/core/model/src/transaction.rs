@@ -78,12 +78,16 @@ pub struct StoreSize {
 
 /// The whole store at one revision.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct Snapshot {
     /// The revision of the last transaction in it.
+    #[schema(1)]
     pub revision: Revision,
     /// Each tenant as one change from nothing, by tenant and then by id.
+    #[schema(2)]
     pub tenants: Vec<Change>,
     /// Every global key, in order.
+    #[schema(3)]
     pub globals: Vec<(String, Vec<u8>)>,
 }
 

@@ -7,15 +7,20 @@ use meshgate_schema::Schema;
 /// A reboot loses the proof of that. Until it is back, the config may be from a relay that is
 /// behind, or from a disk that was rolled back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(closed)]
 pub enum Trust {
     /// It has no config.
     #[default]
+    #[schema(1)]
     Empty,
     /// Its config comes from a relay that may be behind, and it remembers nothing from before.
+    #[schema(2)]
     Unconfirmed,
     /// It has at least what its disk held, which was confirmed before the reboot.
+    #[schema(3)]
     Saved,
     /// The store's leader, or all the relays together, have confirmed it since the reboot.
+    #[schema(4)]
     Confirmed,
 }
 

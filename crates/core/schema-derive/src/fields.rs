@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use quote::{format_ident, quote};
 use syn::{Ident, Result, Type};
 
-use crate::Role;
+use crate::attributes::{Growth, Role, roles};
 
 struct Member {
     /// Its name, or its index in a tuple.
@@ -15,22 +15,34 @@ struct Member {
     role: Role,
 }
 
-pub struct Members(Vec<Member>);
+pub struct Members {
+    all: Vec<Member>,
+    pub growth: Growth,
+    reserved: Vec<u32>,
+}
 
 impl Members {
-    pub fn of(fields: &syn::Fields) -> Result<Self> {
-        let mut position = 0;
-        let members = fields.iter().zip(fields.members()).map(|(field, member)| {
-            let role = Role::next(&field.attrs, &mut position)?;
+    /// `otherwise` applies unless they have an `unknown` field. A tuple's are numbered by position.
+    pub fn of(fields: &syn::Fields, otherwise: Growth, reserved: Vec<u32>) -> Result<Self> {
+        let roles = match fields {
+            syn::Fields::Unnamed(_) => (1..).take(fields.len()).map(Role::Numbered).collect(),
+            _ => {
+                let named =
+                    fields.iter().filter_map(|it| Some((it.ident.as_ref()?, &it.attrs[..])));
+                roles(named, &reserved)?
+            }
+        };
+        let growth = if roles.contains(&Role::Unknown) { Growth::Keeps } else { otherwise };
+        let all = fields.iter().zip(fields.members()).zip(roles).map(|((field, member), role)| {
             let variable = format_ident!("field_{}", member);
-            Ok(Member { member, variable, kind: field.ty.clone(), role })
+            Member { member, variable, kind: field.ty.clone(), role }
         });
-        members.collect::<Result<_>>().map(Self)
+        Ok(Self { all: all.collect(), growth, reserved })
     }
 
     /// A pattern that binds each field that is written to its variable.
     pub fn pattern(&self, path: &TokenStream) -> TokenStream {
-        let written = self.0.iter().filter(|it| it.role != Role::Skipped);
+        let written = self.all.iter().filter(|it| it.role != Role::Skipped);
         let bindings = written.map(|Member { member, variable, .. }| quote!(#member: #variable,));
         quote!(#path { #(#bindings)* .. })
     }
@@ -42,14 +54,21 @@ impl Members {
             Role::Unknown => quote!(out.extend_from_slice(#variable.bytes());),
             Role::Skipped => quote!(),
         };
-        self.0.iter().map(put).collect()
+        self.all.iter().map(put).collect()
     }
 
     /// An expression that reads `path` from `bytes`.
     pub fn decode(&self, path: &TokenStream, name: &str) -> TokenStream {
         let (mut variables, mut arms, mut values) = (quote!(), quote!(), quote!());
-        let mut other = quote!(schema::may_ignore(#name, field.number)?);
-        for Member { member, variable, kind, role } in &self.0 {
+        let mut other = match self.growth {
+            Growth::Closed => quote! {
+                return Err(schema::Error::NotUnderstood { message: #name, number: field.number })
+            },
+            Growth::Keeps | Growth::Skips => quote!(schema::may_ignore(#name, field.number)?),
+        };
+        let reserved = &self.reserved;
+        arms.extend(quote!(#(#reserved => {})*));
+        for Member { member, variable, kind, role } in &self.all {
             match role {
                 Role::Numbered(number) => {
                     variables.extend(quote!(let mut #variable: Option<#kind> = None;));
@@ -83,17 +102,18 @@ impl Members {
 
     /// An expression that defines the message `name` in `proto`.
     pub fn describe(&self, name: &TokenStream) -> TokenStream {
-        let fields = self.0.iter().filter_map(|Member { member, kind, role, .. }| {
+        let fields = self.all.iter().filter_map(|Member { member, kind, role, .. }| {
             let Role::Numbered(number) = role else { return None };
             let name = match member {
                 syn::Member::Named(name) => name.to_string(),
                 syn::Member::Unnamed(_) => format!("field_{number}"),
             };
-            Some(quote!((<#kind as schema::Field>::describe_field(proto), #name, #number)))
+            Some(quote!(proto.field::<#kind>(#name, #number)))
         });
+        let Self { growth, reserved, .. } = self;
         quote!({
             let fields = [#(#fields),*];
-            proto.message(#name, &fields)
+            proto.message(#name, #growth, &[#(#reserved),*], &fields)
         })
     }
 }

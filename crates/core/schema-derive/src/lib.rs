@@ -1,13 +1,17 @@
 //! `#[derive(Schema)]`. See `meshgate_schema` for what it means.
 
+mod attributes;
 mod enums;
 mod fields;
 
 use proc_macro2::TokenStream;
 use quote::quote;
-use syn::{Attribute, Data, DeriveInput, Error, Lifetime, Result, parse_quote};
+use syn::{Data, DeriveInput, Error, Lifetime, Result, parse_quote};
 
-use self::fields::Members;
+use self::{
+    attributes::{Attributes, Growth, growth_is_unsaid},
+    fields::Members,
+};
 
 /// Implements `Value`, and `Message` too unless the type is a wrapper or an enum without data.
 #[proc_macro_derive(Schema, attributes(schema))]
@@ -34,10 +38,11 @@ fn expand(input: DeriveInput) -> Result<TokenStream> {
     let name = input.ident.to_string();
     let life: Lifetime =
         input.generics.lifetimes().next().map_or(parse_quote!('bytes), |it| it.lifetime.clone());
+    let attributes = Attributes::of_type(&input.attrs, &input.ident)?;
     let made = match &input.data {
         Data::Struct(data) if is_wrapper(&data.fields) => wrapper(&data.fields, &life),
-        Data::Struct(data) => structure(&Members::of(&data.fields)?, &name),
-        Data::Enum(data) => enums::expand(data, &name, &life)?,
+        Data::Struct(data) => structure(&data.fields, &input.ident, attributes)?,
+        Data::Enum(data) => enums::expand(data, &input.ident, attributes, &life)?,
         Data::Union(_) => return Err(Error::new_spanned(input, "use a struct or an enum")),
     };
     let (ident, (_, generics, _)) = (&input.ident, input.generics.split_for_impl());
@@ -95,45 +100,22 @@ fn wrapper(fields: &syn::Fields, life: &Lifetime) -> Impl {
     })
 }
 
-fn structure(members: &Members, name: &str) -> Impl {
+fn structure(fields: &syn::Fields, name: &syn::Ident, attributes: Attributes) -> Result<Impl> {
+    let Attributes { growth, reserved, .. } = attributes;
+    let members = Members::of(fields, growth.unwrap_or(Growth::Closed), reserved)?;
+    match (members.growth == Growth::Keeps, growth) {
+        (false, None) => return Err(growth_is_unsaid(name, false)),
+        (true, Some(_)) => {
+            let text = "it has an `unknown` field, so remove `closed` or `skip_unknown`";
+            return Err(Error::new_spanned(name, text));
+        }
+        _ => {}
+    }
     let (pattern, encode) = (members.pattern(&quote!(Self)), members.encode());
-    Impl::Message(MessageImpl {
+    Ok(Impl::Message(MessageImpl {
         encode: quote!(let #pattern = self; #encode),
-        decode: members.decode(&quote!(Self), name),
+        decode: members.decode(&quote!(Self), &name.to_string()),
         describe: members.describe(&quote!(name)),
         zero: quote!(schema::Message::decode(&[]).ok()),
-    })
-}
-
-/// What a field or variant is, by its attributes and position.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
-    Numbered(u32),
-    Unknown,
-    Skipped,
-}
-
-impl Role {
-    /// As `meshgate_schema::MUST_UNDERSTAND`, which a macro cannot name in a pattern.
-    const MUST_UNDERSTAND: u32 = 1000;
-
-    /// `position` counts the members that have taken a number so far.
-    fn next(attributes: &[Attribute], position: &mut u32) -> Result<Self> {
-        let mut offset = 0;
-        for attribute in attributes.iter().filter(|it| it.path().is_ident("schema")) {
-            match attribute.parse_args::<syn::Ident>()?.to_string().as_str() {
-                "unknown" => return Ok(Self::Unknown),
-                "skip" => return Ok(Self::Skipped),
-                "must_understand" => offset = Self::MUST_UNDERSTAND,
-                _ => {
-                    return Err(Error::new_spanned(
-                        attribute,
-                        "use must_understand, unknown or skip",
-                    ));
-                }
-            }
-        }
-        *position += 1;
-        Ok(Self::Numbered(*position + offset))
-    }
+    }))
 }

@@ -4,33 +4,46 @@
 //! from. A struct is a message, an enum with data is a message with a `oneof`, an enum without data
 //! is an enum, and a tuple struct of one field is that field. [`Proto`] prints the `.proto` file.
 //!
-//! **Fields and variants are numbered by position, from 1, so add new ones at the end.** A test
-//! compares the result with `docs/schema.proto`, and fails if an existing number changes its meaning.
+//! Every field and variant has a number, and every type says what its readers do with members that a
+//! newer release adds. A test compares the result with `docs/schema.proto`, and refuses a change that
+//! an older or a newer reader could not take.
 //!
-//! | attribute | effect |
+//! | on a field or variant | effect |
 //! |---|---|
-//! | `#[schema(must_understand)]` | Adds 1000 to the number. A reader that does not know such a field refuses the whole value. |
-//! | `#[schema(unknown)]` | Marks the field or variant that keeps what a newer release added, and writes it back. Without one, a struct drops unknown fields and an enum refuses unknown variants. |
+//! | `#[schema(3)]` | Its number on the wire. The fields of a tuple variant are numbered by position. |
+//! | `#[schema(1001, must_understand)]` | A reader that does not know a number above 1000 refuses the whole value. |
+//! | `#[schema(unknown)]` | It keeps what a newer release added, and writes it back. A variant without data only stands for it. |
 //! | `#[schema(skip)]` | The field is not written, and is read as its default. |
 //!
-//! Neither of the last two takes a number. A field at its zero value is not written, so a
-//! must-understand field troubles no reader until it is used.
+//! | on a type | effect |
+//! |---|---|
+//! | `#[schema(skip_unknown)]` | Readers drop fields that they do not know, so it must never be stored. On an enum, this is about the fields inside its variants. |
+//! | `#[schema(closed)]` | Readers refuse what they do not know, so it may gain only must-understand members. |
+//! | `#[schema(reserved(4, 7))]` | These numbers belonged to members that were removed. It also goes on a variant, for that variant's fields. |
+//!
+//! A field at its zero value is not written, so a must-understand field troubles no reader until it is
+//! used. Addresses, UUIDs, durations and enums without a `#[default]` have no zero value. They are
+//! *required*, and can join an existing type only inside an `Option`.
 //!
 //! ```
 //! use meshgate_schema::{Error, Message, Schema, Unknown};
 //!
 //! #[derive(Schema)]
 //! struct Old {
+//!     #[schema(1)]
 //!     mtu: u16,
 //!     #[schema(unknown)]
 //!     unknown: Unknown,
 //! }
 //!
 //! #[derive(Debug, PartialEq, Schema)]
+//! #[schema(skip_unknown)]
 //! struct New {
+//!     #[schema(1)]
 //!     mtu: u16,
+//!     #[schema(2)]
 //!     dns_name: String,
-//!     #[schema(must_understand)]
+//!     #[schema(1001, must_understand)]
 //!     rate_limit: Option<u32>,
 //! }
 //!
@@ -51,7 +64,7 @@ mod wire;
 
 pub use field::Field;
 pub use meshgate_schema_derive::Schema;
-pub use proto::Proto;
+pub use proto::{Growth, Member, Proto, Rewrite};
 pub use wire::{Fields, Raw, RawField, put_delimited, put_key, put_varint};
 
 /// Field numbers above this one must be understood.

@@ -233,7 +233,7 @@ macro_rules! tuple {
             }
 
             fn describe(proto: &mut Proto) -> String {
-                let parts = [$(($type::describe_field(proto), stringify!($part), $number)),+];
+                let parts = [$(proto.field::<$type>(stringify!($part), $number)),+];
                 proto.tuple(&parts)
             }
         }

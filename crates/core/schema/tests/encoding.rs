@@ -10,29 +10,50 @@ use meshgate_schema::{Error, Message, Schema, Unknown};
 struct Id(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Schema)]
+#[schema(closed)]
 enum Direction {
+    #[schema(1)]
     Ingress,
+    #[schema(2)]
     Egress,
 }
 
 #[derive(Clone, Debug, PartialEq, Schema)]
+#[schema(skip_unknown)]
 enum Remote {
+    #[schema(1)]
     Anyone,
+    #[schema(2)]
     Group(Id),
-    Range { first: u16, last: u16 },
+    #[schema(3)]
+    Range {
+        #[schema(1)]
+        first: u16,
+        #[schema(2)]
+        last: u16,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Schema)]
+#[schema(skip_unknown)]
 struct Rule<'a> {
+    #[schema(1)]
     id: Id,
     #[schema(skip)]
     cached: u32,
+    #[schema(2)]
     direction: Direction,
+    #[schema(3)]
     protocol: Option<u8>,
+    #[schema(4)]
     priority: i64,
+    #[schema(5)]
     name: &'a str,
+    #[schema(6)]
     address: IpAddr,
+    #[schema(7)]
     groups: Vec<Id>,
+    #[schema(8)]
     remotes: Vec<Remote>,
 }
 
@@ -125,26 +146,35 @@ fn damaged_bytes_never_panic_and_a_missing_address_is_refused() {
 #[test]
 fn a_new_variant_is_kept_ignored_or_refused_as_the_reader_chose() {
     #[derive(Debug, PartialEq, Schema)]
+    #[schema(skip_unknown)]
     enum New {
+        #[schema(1)]
         First(u32),
+        #[schema(2)]
         Second(String),
-        #[schema(must_understand)]
+        #[schema(1003, must_understand)]
         Third,
     }
     #[derive(Debug, PartialEq, Schema)]
+    #[schema(skip_unknown)]
     enum Keeps {
+        #[schema(1)]
         First(u32),
         #[schema(unknown)]
         Unknown(Unknown),
     }
     #[derive(Debug, PartialEq, Schema)]
+    #[schema(skip_unknown)]
     enum Ignores {
+        #[schema(1)]
         First(u32),
         #[schema(unknown)]
         Unknown,
     }
     #[derive(Debug, PartialEq, Schema)]
+    #[schema(skip_unknown)]
     enum Refuses {
+        #[schema(1)]
         First(u32),
     }
     let (second, third) = (New::Second("a".into()).encode(), New::Third.encode());
@@ -155,4 +185,27 @@ fn a_new_variant_is_kept_ignored_or_refused_as_the_reader_chose() {
     assert_eq!(Refuses::decode(&second).err(), refusal("Refuses", 2));
     assert_eq!(Keeps::decode(&third).err(), refusal("Keeps", 1003));
     assert_eq!(Ignores::decode(&third).err(), refusal("Ignores", 1003));
+}
+
+#[test]
+fn a_new_field_is_refused_if_closed_and_a_removed_one_or_a_missing_enum_is_no_error() {
+    #[derive(Debug, Default, PartialEq, Schema)]
+    #[schema(closed)]
+    enum Family {
+        #[schema(6)]
+        Six,
+        #[default]
+        #[schema(4)]
+        Four,
+    }
+    #[derive(Debug, PartialEq, Schema)]
+    #[schema(closed, reserved(1))]
+    struct Later {
+        #[schema(3)]
+        family: Family,
+    }
+    assert_eq!(Later { family: Family::Six }.encode(), [3 << 3, 6]);
+    assert_eq!(Later::decode(&(7u32,).encode()), Ok(Later { family: Family::Four }));
+    let refusal = Error::NotUnderstood { message: "Later", number: 2 };
+    assert_eq!(Later::decode(&(7u32, 8u32).encode()), Err(refusal));
 }

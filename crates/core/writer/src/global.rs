@@ -94,12 +94,16 @@ pub(crate) fn decode<T: for<'a> Field<'a>>(value: Option<&[u8]>) -> Result<Optio
 
 /// The state of a public address that has been used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub(crate) enum Claim {
     /// This router or floating IP has it.
+    #[schema(1)]
     Held(ObjectRef),
     /// This change gave it up. A gateway may not know yet, and replies may still be on their way.
+    #[schema(2)]
     Released(TenantId, Version),
     /// Its hold-down was over at this revision, and any tenant may have it.
+    #[schema(3)]
     Rested(Revision),
 }
 
@@ -115,10 +119,14 @@ impl Claim {
 
 /// A server's request for the next turn at a tenant that others are writing too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub(crate) struct Ticket {
+    #[schema(1)]
     pub tenant: TenantId,
+    #[schema(2)]
     pub server: u64,
     /// Any later change by that server uses the ticket up.
+    #[schema(3)]
     pub since: Version,
 }
 
@@ -130,11 +138,16 @@ pub(crate) type StoredReply = (Position, SavedReply);
 
 /// The answer that a request with an `Idempotency-Key` got.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub(crate) struct SavedReply {
+    #[schema(1)]
     pub key: KeyDigest,
     /// A digest of the request, to catch a key that is used for another.
+    #[schema(2)]
     pub request: [u8; 8],
+    #[schema(3)]
     pub status: u16,
+    #[schema(4)]
     pub body: KeptBody,
 }
 
@@ -152,11 +165,15 @@ impl SavedReply {
 
 /// A resource's JSON is up to 50 times the size of its id, so a long body is kept as ids.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub(crate) enum KeptBody {
+    #[schema(1)]
     Whole(Vec<u8>),
     /// The body's one member, and the resource in it.
+    #[schema(2)]
     One(String, uuid::Uuid),
     /// The body's one member, and the resources in it.
+    #[schema(3)]
     Many(String, Vec<uuid::Uuid>),
 }
 

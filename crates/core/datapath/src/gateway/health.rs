@@ -38,17 +38,23 @@ const NOTICE_SLOTS: usize = 8_192;
 
 /// What the gateway's machine shows of its way to the outside.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub enum UplinkState {
     /// Nothing is checked.
     #[default]
+    #[schema(1)]
     Unchecked,
     /// It has a route to the outside, and its next hop answers.
+    #[schema(2)]
     Up,
     /// It has had no default route since it started, which may be by design.
+    #[schema(3)]
     NoDefaultRoute,
     /// Its next hop does not answer ARP. A router that is merely busy may do that to all gateways.
+    #[schema(4)]
     NextHopSilent,
     /// It certainly cannot carry traffic.
+    #[schema(5)]
     Down,
 }
 
@@ -65,13 +71,18 @@ pub enum Withdrawal {
 
 /// What a gateway says of itself in reply to a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub(super) struct HealthReport {
+    #[schema(1)]
     uplink: UplinkState,
     /// Rises with every change that it applies.
+    #[schema(2)]
     progress: u128,
     /// Since its relay last spoke.
+    #[schema(3)]
     silence: Duration,
     /// Since its config was last known to be current.
+    #[schema(4)]
     age: Duration,
 }
 

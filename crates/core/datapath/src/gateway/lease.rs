@@ -24,8 +24,11 @@ const _: () = assert!(LEASE_TIME.as_millis() < MIN_HOLD_DOWN.as_millis());
 
 /// Orders gateways' configs. Each holds every tenant, so every change raises the sum by one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(skip_unknown)]
 pub(super) struct Position {
+    #[schema(1)]
     epoch: Epoch,
+    #[schema(2)]
     changes: u64,
 }
 
@@ -39,16 +42,23 @@ impl Position {
 }
 
 #[derive(Clone, Copy, Debug, Schema)]
+#[schema(skip_unknown)]
 pub(super) struct LeaseRequest {
     /// Tells this process's requests from those of an earlier one, which had another clock.
+    #[schema(1)]
     nonce: u64,
+    #[schema(2)]
     sent: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Schema)]
+#[schema(skip_unknown)]
 pub(super) struct LeaseReply {
+    #[schema(1)]
     request: LeaseRequest,
+    #[schema(2)]
     trust: Trust,
+    #[schema(3)]
     position: Position,
 }
 

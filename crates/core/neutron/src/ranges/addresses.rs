@@ -45,7 +45,7 @@ pub(super) fn take_another(edit: &mut Edit<'_>, router: Id, is_growth: bool) -> 
         Some(PublicAddress { network, subnet: subnet.id, address })
     })?;
     let id = edit.take_id();
-    edit.put(id, NatAddress { router, public });
+    edit.put(id, NatAddress { router, public, unknown: Default::default() });
     Some(())
 }
 
@@ -109,6 +109,6 @@ pub(crate) fn gateway_cleared(edit: &mut Edit<'_>, router: Id, taken: Vec<NatRan
     covered.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| edit.remove(id));
     if !taken.is_empty() {
         let (id, released) = (edit.take_id(), edit.version());
-        edit.put(id, RetiredRanges { released, ranges: taken });
+        edit.put(id, RetiredRanges { released, ranges: taken, unknown: Default::default() });
     }
 }

@@ -109,7 +109,7 @@ pub(super) fn keys(resource: &Resource) -> Keys {
         Resource::PortForwarding(f) => {
             keys.extend([f.floating_ip, f.port, f.forward.via.router].map(names));
         }
-        Resource::NatAddress(NatAddress { router, public }) => {
+        Resource::NatAddress(NatAddress { router, public, .. }) => {
             keys.extend([names(*router), Key::NatAddress(*router, public.address.into())]);
         }
         Resource::RetiredRanges(retired) => keys.extend(retired.ranges.iter().map(nat_ports)),

@@ -18,13 +18,13 @@ pub trait Stored: Clone + Into<Resource> {
 }
 
 macro_rules! resources {
-    ($($variant:ident($type:ty),)*) => {
+    ($($(#[$number:meta])* $variant:ident($type:ty),)*) => {
         /// Whatever a tenant holds under an id.
         #[derive(Clone, Debug, PartialEq, Eq, Schema)]
         #[allow(missing_docs, reason = "each variant is its type")]
         #[allow(clippy::large_enum_variant, reason = "most resources are the largest kind, ports")]
         pub enum Resource {
-            $($variant($type),)*
+            $($(#[$number])* $variant($type),)*
             /// A kind from a newer release. It is left as it is, and no request finds it.
             #[schema(unknown)]
             Unknown(Unknown),
@@ -65,21 +65,21 @@ macro_rules! resources {
     };
 }
 
-// Add variants at the end: they are numbered in order. `Bare` is an object with no `meta`.
+// `Bare` is an object with no `meta`.
 resources! {
-    Bare(Object),
-    Network(Network),
-    Subnet(Subnet),
-    Port(Port),
-    Router(Router),
-    Group(Group),
-    Rule(Rule),
-    FloatingIp(FloatingIp),
-    PortForwarding(PortForwarding),
-    Quota(QuotaOverrides),
-    NatAddress(NatAddress),
-    RetiredRanges(RetiredRanges),
-    SubnetPool(SubnetPool),
+    #[schema(1)] Bare(Object),
+    #[schema(2)] Network(Network),
+    #[schema(3)] Subnet(Subnet),
+    #[schema(4)] Port(Port),
+    #[schema(5)] Router(Router),
+    #[schema(6)] Group(Group),
+    #[schema(7)] Rule(Rule),
+    #[schema(8)] FloatingIp(FloatingIp),
+    #[schema(9)] PortForwarding(PortForwarding),
+    #[schema(10)] Quota(QuotaOverrides),
+    #[schema(11)] NatAddress(NatAddress),
+    #[schema(12)] RetiredRanges(RetiredRanges),
+    #[schema(13)] SubnetPool(SubnetPool),
 }
 
 impl Kind {

@@ -10,17 +10,26 @@ use serde::Serialize;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Common {
     /// Need not be unique.
+    #[schema(1)]
     pub name: String,
     /// Free text.
+    #[schema(2)]
     pub description: String,
     /// Sorted, each once.
+    #[schema(3)]
     pub tags: Vec<String>,
     /// Seconds since 1970.
+    #[schema(4)]
     pub created_at: u64,
     /// Seconds since 1970.
+    #[schema(5)]
     pub updated_at: u64,
     /// Rises with each edit through the API. `If-Match` compares it.
+    #[schema(6)]
     pub revision: u64,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 impl Common {
@@ -34,13 +43,16 @@ impl Common {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Network {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// What hosts are sent.
     #[schema(skip)]
     pub object: model::Network,
     /// Whether it is a pool of public addresses, which every tenant may see.
+    #[schema(2)]
     pub external: bool,
     /// What its new ports start with.
+    #[schema(3)]
     pub port_security: bool,
     /// What a newer release added.
     #[schema(unknown)]
@@ -51,13 +63,16 @@ pub struct Network {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Subnet {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// What hosts are sent.
     #[schema(skip)]
     pub object: model::Subnet,
     /// The addresses that are handed out unasked. They do not overlap.
+    #[schema(2)]
     pub pools: Vec<Pool>,
     /// The subnet pool that its range was cut from.
+    #[schema(3)]
     pub origin: Option<Id>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -76,14 +91,19 @@ impl Subnet {
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct SubnetPool {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// The ranges, merged and in order.
+    #[schema(2)]
     pub prefixes: Vec<ipnet::Ipv4Net>,
     /// The prefix length of a subnet that asks for none.
+    #[schema(3)]
     pub default_length: u8,
     /// The shortest prefix that a subnet may have.
+    #[schema(4)]
     pub min_length: u8,
     /// The longest.
+    #[schema(5)]
     pub max_length: u8,
     /// What a newer release added.
     #[schema(unknown)]
@@ -92,10 +112,13 @@ pub struct SubnetPool {
 
 /// A run of addresses, both ends included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Schema, Serialize)]
+#[schema(closed)]
 pub struct Pool {
     /// The lowest.
+    #[schema(1)]
     pub start: Ipv4Addr,
     /// The highest.
+    #[schema(2)]
     pub end: Ipv4Addr,
 }
 
@@ -110,24 +133,32 @@ impl Pool {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Port {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// What hosts are sent.
     #[schema(skip)]
     pub object: model::Port,
     /// The VM or router that uses it.
+    #[schema(2)]
     pub device_id: String,
     /// What kind of thing that is.
+    #[schema(3)]
     pub device_owner: String,
     /// The active binding. Its host is empty while the port is unbound.
+    #[schema(4)]
     pub active: HostBinding,
     /// The bindings that were prepared or left behind, oldest first. While a move is prepared,
     /// its binding is the last.
+    #[schema(5)]
     pub inactive: Vec<HostBinding>,
     /// The version that last bound it or brought it up.
+    #[schema(6)]
     pub placed_at: Version,
     /// The addresses of its address pairs as they were given, which clients expect back.
+    #[schema(7)]
     pub pair_addresses: Vec<String>,
     /// Its DHCP options as they were given.
+    #[schema(8)]
     pub dhcp_options: Vec<DhcpOption>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -150,17 +181,25 @@ impl Port {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct HostBinding {
     /// The host's name.
+    #[schema(1)]
     pub host: String,
     /// Nova's notes: a JSON object, or empty.
+    #[schema(2)]
     pub profile: String,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// An extra DHCP option as it was given.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct DhcpOption {
     /// Its name or number.
+    #[schema(1)]
     pub name: String,
     /// Its value in dnsmasq's notation.
+    #[schema(2)]
     pub value: String,
 }
 
@@ -168,11 +207,13 @@ pub struct DhcpOption {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Router {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// What hosts are sent.
     #[schema(skip)]
     pub object: model::Router,
     /// Its address on an external network.
+    #[schema(2)]
     pub gateway: Option<PublicAddress>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -181,12 +222,16 @@ pub struct Router {
 
 /// A claimed address on an external network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct PublicAddress {
     /// The external network.
+    #[schema(1)]
     pub network: ObjectRef,
     /// Its subnet.
+    #[schema(2)]
     pub subnet: ObjectRef,
     /// The address.
+    #[schema(3)]
     pub address: Ipv4Addr,
 }
 
@@ -194,8 +239,10 @@ pub struct PublicAddress {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Group {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// Whether ports that name no group join it.
+    #[schema(2)]
     pub is_default: bool,
     /// What a newer release added.
     #[schema(unknown)]
@@ -206,13 +253,16 @@ pub struct Group {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Rule {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// What hosts are sent.
     #[schema(skip)]
     pub object: model::Rule,
     /// The protocol as it was given, which clients expect back.
+    #[schema(2)]
     pub protocol: Option<String>,
     /// The prefix as it was given.
+    #[schema(3)]
     pub prefix: Option<String>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -223,10 +273,13 @@ pub struct Rule {
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct FloatingIp {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// Its address.
+    #[schema(2)]
     pub public: PublicAddress,
     /// Where it leads.
+    #[schema(3)]
     pub association: Option<Association>,
     /// What a newer release added.
     #[schema(unknown)]
@@ -235,12 +288,16 @@ pub struct FloatingIp {
 
 /// The private side of a floating IP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub struct Association {
     /// The port.
+    #[schema(1)]
     pub port: Id,
     /// One of its addresses.
+    #[schema(2)]
     pub address: IpAddr,
     /// The router between them.
+    #[schema(3)]
     pub router: Id,
 }
 
@@ -248,12 +305,16 @@ pub struct Association {
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct PortForwarding {
     /// The standard attributes.
+    #[schema(1)]
     pub common: Common,
     /// The floating IP.
+    #[schema(2)]
     pub floating_ip: Id,
     /// The VM's port, which holds a copy of `forward`.
+    #[schema(3)]
     pub port: Id,
     /// The translation.
+    #[schema(4)]
     pub forward: model::Forward,
     /// What a newer release added.
     #[schema(unknown)]
@@ -264,23 +325,37 @@ pub struct PortForwarding {
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct NatAddress {
     /// The router.
+    #[schema(1)]
     pub router: Id,
     /// The address.
+    #[schema(2)]
     pub public: PublicAddress,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// NAT ranges that a port gave up, and that a gateway may still send to it.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 pub struct RetiredRanges {
     /// The version that took them from the port.
+    #[schema(1)]
     pub released: Version,
     /// The ranges.
+    #[schema(2)]
     pub ranges: Vec<model::NatRange>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }
 
 /// The limits that an admin set for this tenant. A negative one is no limit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct QuotaOverrides {
     /// Each by its name in `/quotas`, so that one for a newer kind is kept too.
+    #[schema(1)]
     pub limits: Vec<(String, i64)>,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
 }

@@ -10,32 +10,45 @@ use super::{Devices, IdSet, Update};
 
 /// From an agent, which its certificate names.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub enum FromAgent {
     /// Opens the stream, saying where to resume.
+    #[schema(1)]
     Hello {
         /// What the client can speak. The relay refuses it if they share none.
+        #[schema(1)]
         formats: Formats,
         /// What it has.
+        #[schema(2)]
         resume: Resume,
     },
     /// The oldest batch that asked for this is logged and in use.
+    #[schema(2)]
     Applied,
     /// Traffic here is waiting for something.
+    #[schema(3)]
     Want(Want),
     /// For an API server.
+    #[schema(4)]
     Ranges(RangeRequest),
     /// The reply to a [`ToAgent::Query`].
+    #[schema(5)]
     Answer {
         /// The query's.
+        #[schema(1)]
         id: u64,
         /// JSON.
+        #[schema(2)]
         body: String,
     },
     /// All of this host's devices. It is sent once on each stream, and again when they change.
+    #[schema(6)]
     Devices(Devices),
     /// From a gateway: its config as of this revision would survive a power loss.
+    #[schema(7)]
     Synced(Revision),
     /// Sent when they change. A stream begins with none.
+    #[schema(8)]
     Warnings(Warnings),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
@@ -44,31 +57,41 @@ pub enum FromAgent {
 
 /// What an operator should mend on an agent that goes on working.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema, Serialize, Deserialize)]
+#[schema(skip_unknown)]
 #[serde(default)]
 pub struct Warnings {
     /// The config disk refuses writes, as when it is full or read-only.
+    #[schema(1)]
     pub config_disk_failed: bool,
     /// It has been busy with one write for seconds.
+    #[schema(2)]
     pub config_disk_stalled: bool,
     /// The data or runtime folder cannot hold some state, which a restart would therefore lose.
+    #[schema(3)]
     pub state_unsaved: bool,
     /// It drops a tenant's packets, because a newer release wrote some of that tenant's config.
+    #[schema(4)]
     pub unreadable_config: bool,
 }
 
 /// What an agent has when it opens a stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct Resume {
     /// The last batch applied, even if it has since been lost. A relay that is behind it sends
     /// nothing until it has caught up.
+    #[schema(1)]
     pub revision: Revision,
     /// The tenants held.
+    #[schema(2)]
     pub held: Vec<(TenantId, Version)>,
     /// The ids of their objects. From these a relay works out what was deleted before it started.
     /// A tenant may be left out, at the risk of a snapshot.
+    #[schema(3)]
     pub objects: Vec<(TenantId, IdSet)>,
     /// For an agent that cannot prove that it never held more than this, as after a reboot: how long
     /// ago it started. See [`Batch::current`].
+    #[schema(4)]
     pub unconfirmed_ms: Option<u32>,
 }
 
@@ -78,25 +101,33 @@ pub const WANT_LIFE: Duration = Duration::from_secs(1);
 /// A priority hint: it asks the relay to send one thing at once, instead of merging it with later
 /// changes. It only saves time, so it needs no answer and may be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
+#[schema(skip_unknown)]
 pub struct Want {
     /// In which tenant.
+    #[schema(1)]
     pub tenant: TenantId,
     /// What.
+    #[schema(2)]
     pub what: Wanted,
 }
 
 /// What traffic is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
+#[schema(skip_unknown)]
 pub enum Wanted {
     /// A VM here called this private address, and no bound port has it.
+    #[schema(1)]
     Address(IpAddr),
     /// A peer holds this version, and the difference mattered to a packet.
+    #[schema(2)]
     Version(Version),
     /// This host is judging the tenant's new connections in quick succession, so an old rule or
     /// route does more harm here than elsewhere.
+    #[schema(3)]
     Policy,
     /// Another host asks for a VM's flows, and this one does not hold the tenant. It may have missed
     /// the VM's whole stay, but cannot say so without the tenant's secret.
+    #[schema(4)]
     Tenant,
     /// A hint from a newer release, which may be ignored.
     #[schema(unknown)]
@@ -105,17 +136,23 @@ pub enum Wanted {
 
 /// From a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub enum ToAgent<'a> {
     /// Changes; with no updates, a heartbeat.
+    #[schema(1)]
     Batch(Batch<'a>),
     /// An operator's question.
+    #[schema(2)]
     Query {
         /// To put in the answer.
+        #[schema(1)]
         id: u64,
         /// JSON.
+        #[schema(2)]
         body: &'a str,
     },
     /// Why the relay is closing the stream.
+    #[schema(3)]
     Refused(&'a str),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
@@ -124,16 +161,22 @@ pub enum ToAgent<'a> {
 
 /// Everything that a host lacks, so that afterwards it is current as of one store revision.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct Batch<'a> {
     /// That revision.
+    #[schema(1)]
     pub revision: Revision,
     /// How long ago the store's leader last confirmed that the relay lacked nothing.
+    #[schema(2)]
     pub stale_ms: u32,
     /// Whether the relay waits for [`FromAgent::Applied`].
+    #[schema(3)]
     pub confirm: bool,
     /// Whether the agent then has all that it needs, and nothing older than it ever held. For one that
     /// said it was unconfirmed, the leader has confirmed the relay's copy since that agent started.
+    #[schema(4)]
     pub current: bool,
     /// At most one for each tenant.
+    #[schema(5)]
     pub updates: Vec<Update<'a>>,
 }

@@ -7,24 +7,33 @@ use super::{Devices, Warnings};
 
 /// From an API server.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub enum FromApi {
     /// Opens the stream.
+    #[schema(1)]
     Hello {
         /// What the client can speak. The relay refuses it if they share none.
+        #[schema(1)]
         formats: Formats,
     },
     /// Asks for [`ToApi::Lags`].
+    #[schema(2)]
     Lags {
         /// To put in the reply.
+        #[schema(1)]
         id: u64,
     },
     /// Passes an operator's question to an agent.
+    #[schema(3)]
     Query {
         /// To put in the reply.
+        #[schema(1)]
         id: u64,
         /// Whom to ask.
+        #[schema(2)]
         host: HostId,
         /// JSON.
+        #[schema(3)]
         body: String,
     },
     /// A message from a newer release, which may be ignored.
@@ -34,23 +43,32 @@ pub enum FromApi {
 
 /// From a relay.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub enum ToApi {
     /// Sent when anything in it changes, and at least twice a second.
+    #[schema(1)]
     Progress(Progress),
     /// An agent's request. One API server gets each; the agent repeats it if it is lost.
+    #[schema(2)]
     Ranges(HostId, RangeRequest),
     /// Every agent on this relay.
+    #[schema(3)]
     Lags {
         /// The request's.
+        #[schema(1)]
         id: u64,
         /// The agents.
+        #[schema(2)]
         hosts: Vec<HostLag>,
     },
     /// An agent's answer.
+    #[schema(4)]
     Answer {
         /// The query's.
+        #[schema(1)]
         id: u64,
         /// JSON, or `None` if that agent is not on this relay.
+        #[schema(2)]
         body: Option<String>,
     },
     /// A message from a newer release, which may be ignored.
@@ -60,34 +78,48 @@ pub enum ToApi {
 
 /// How far a relay and its agents have got.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct Progress {
     /// What the relay holds.
+    #[schema(1)]
     pub revision: Revision,
     /// How long ago the store's leader last confirmed that.
+    #[schema(2)]
     pub stale_ms: u32,
     /// Every agent here that is not silent has applied all that it needs up to this.
+    #[schema(3)]
     pub applied: Revision,
     /// Each gateway here, with the revision up to which it has all that it needs in use and on disk.
+    #[schema(4)]
     pub gateways: Vec<(HostId, Revision)>,
     /// Agents that came (`true`) or went or fell silent since the last message; in the first, all.
+    #[schema(5)]
     pub presence: Vec<(HostId, bool)>,
     /// The devices of each host that came since the last message, or whose devices changed.
+    #[schema(6)]
     pub devices: Vec<(HostId, Devices)>,
     /// The newest format that the relay, its agents and its API servers all support.
+    #[schema(7)]
     pub format: Format,
 }
 
 /// How far one agent has got.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct HostLag {
     /// Which.
+    #[schema(1)]
     pub host: HostId,
     /// It has applied all that it needs up to this.
+    #[schema(2)]
     pub applied: Revision,
     /// The age of the oldest change that it has yet to confirm.
+    #[schema(3)]
     pub lag_ms: u32,
     /// How many tenants it holds.
+    #[schema(4)]
     pub tenants: u32,
     /// What it says an operator should mend.
+    #[schema(5)]
     pub warnings: Warnings,
 }

@@ -10,15 +10,20 @@ pub const MAX_DEVICES: usize = 16_384;
 
 /// The device of a port that is bound to a host, or prepared for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct Device {
     /// Whose.
+    #[schema(1)]
     pub port: ObjectRef,
     /// The kernel's interface index, which tells a device that was made again from the one before.
     /// It is zero for an emulated VM.
+    #[schema(2)]
     pub ifindex: u32,
     /// Whether a VM is at the other end. A TAP has no carrier until a hypervisor opens it.
+    #[schema(3)]
     pub carrier: bool,
     /// When the agent found it in this state, in seconds since 1970. Zero for an emulated VM.
+    #[schema(4)]
     pub since: u64,
 }
 
@@ -54,7 +59,9 @@ impl From<Vec<Device>> for Devices {
 
 /// The form in which [`Devices`] are sent.
 #[derive(Schema)]
+#[schema(skip_unknown)]
 struct DeviceList {
+    #[schema(1)]
     devices: Vec<Device>,
 }
 

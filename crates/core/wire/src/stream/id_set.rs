@@ -7,7 +7,9 @@ use meshgate_schema::Schema;
 
 /// A sparse bitmap. A tenant hands out ids in sequence, so an object takes about a byte.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct IdSet {
+    #[schema(1)]
     words: BTreeMap<u64, u64>,
 }
 

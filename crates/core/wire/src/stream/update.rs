@@ -10,25 +10,34 @@ use super::Malformed;
 
 /// One tenant's step, applied whole: no packet sees the state between two entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub struct Update<'a> {
     /// Whose.
+    #[schema(1)]
     pub tenant: TenantId,
     /// What it builds on.
+    #[schema(2)]
     pub kind: UpdateKind,
     /// The tenant's version after it.
+    #[schema(3)]
     pub version: Version,
     /// Entries, as [`put_entry`] writes them.
+    #[schema(4)]
     pub entries: &'a [u8],
 }
 
 /// What an update builds on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
 pub enum UpdateKind {
     /// Nothing: the entries replace all that the host holds of the tenant.
+    #[schema(1)]
     Snapshot,
     /// Exactly this version.
+    #[schema(2)]
     Delta(Version),
     /// The host has no more use for the tenant, and forgets it.
+    #[schema(3)]
     Leave,
 }
 
@@ -47,8 +56,10 @@ impl<'a> Update<'a> {
 /// How the entries of an update are encoded: as the fields of this message. Its entries are written
 /// one by one, and read without decoding their objects, so it serves only to describe them.
 #[derive(Debug, Schema)]
+#[schema(skip_unknown)]
 pub struct EntryList {
     /// Each id with its object, or with none to delete it.
+    #[schema(1)]
     pub entries: Vec<(Id, Option<Object>)>,
 }
 

@@ -32,14 +32,19 @@ const TAKEOVER_TIME: Duration = Duration::from_secs(2);
 
 /// The kinds of event that Nova takes from the network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub enum EventName {
     /// The VM may start, or its migration may.
+    #[schema(1)]
     Plugged,
     /// The VM has stopped using the port.
+    #[schema(2)]
     Unplugged,
     /// What Nova has cached about the port is out of date.
+    #[schema(3)]
     Changed,
     /// The port is gone, and Nova should take the NIC out.
+    #[schema(4)]
     Deleted,
 }
 

@@ -24,11 +24,15 @@ const MAX_DELETED: usize = 1000;
 pub(crate) type SavedKey = (ObjectRef, Uuid);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
 pub(crate) struct SavedEvent {
+    #[schema(1)]
     pub name: EventName,
     /// Tells it from a later event of the same port, which must not be deleted in its place.
+    #[schema(2)]
     pub version: Version,
     /// The API server that saved it.
+    #[schema(3)]
     pub writer: u64,
 }
 

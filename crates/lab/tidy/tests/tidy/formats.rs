@@ -1,10 +1,9 @@
 //! Stored records and streams may grow, but what they hold already may not change its meaning.
 //!
 //! `docs/schema.proto` is generated from the Rust types. `make schema` writes it again, and refuses
-//! unless the old file's fields all keep their numbers and types.
+//! a change that the release before or after could not read.
 
 use std::{
-    collections::BTreeSet,
     io::Write,
     process::{Command, Stdio},
 };
@@ -13,44 +12,90 @@ use meshgate_model::{
     Host, HostRole, Id, Object, ObjectRef, Revision, Snapshot, TenantId, Unknown,
 };
 use meshgate_neutron::Resource;
-use meshgate_schema::{Message, Proto};
+use meshgate_schema::{MUST_UNDERSTAND, Message, Proto};
 use meshgate_sync::follow::log;
 use meshgate_wire::stream::{Batch, EntryList, FromAgent, FromApi, RelayProbe, ToAgent, ToApi};
 
-use crate::tree::root;
+use crate::{
+    proto::{parse, parts},
+    tree::root,
+};
 
 const FILE: &str = "docs/schema.proto";
 const HEADING: &str = "\
 // What Meshgate stores and streams. `make schema` generates this from the Rust types.
-// A reader that does not know a field above 1000 must refuse the message. It keeps or skips any other.
+// A reader that does not know a field above 1000 must refuse the message. The comment after each name
+// says what it does with any other. It refuses a message that lacks a `required` field.
 
 ";
 
-fn generated() -> String {
+fn stored() -> Proto {
     let mut proto = Proto::default();
-    proto.add::<Snapshot>().add::<Resource>().add::<EntryList>();
-    proto.add::<FromAgent>().add::<ToAgent>().add::<FromApi>().add::<ToApi>();
+    proto.add::<Snapshot>().add::<Resource>();
     meshgate_writer::describe_global_keys(&mut proto);
-    meshgate_datapath::describe_formats(&mut proto);
-    format!("{HEADING}{proto}")
+    proto
 }
 
-/// Each field or variant, after the first line of its message or enum.
-fn members(schema: &str) -> BTreeSet<(&str, &str)> {
-    let definitions = schema.split("\n\n").filter_map(|text| text.split_once('\n'));
-    let members = definitions.flat_map(|(name, body)| body.lines().map(move |line| (name, line)));
-    members.filter(|(_, line)| line.contains(" = ")).collect()
+pub fn described() -> Proto {
+    let mut proto = stored();
+    proto.add::<EntryList>().add::<FromAgent>().add::<ToAgent>().add::<FromApi>().add::<ToApi>();
+    meshgate_datapath::describe_formats(&mut proto);
+    proto
+}
+
+/// Each reason why releases with these two schemas could not work together, with its cure.
+fn breaks(old: &str, new: &str) -> Vec<String> {
+    let (old, new, mut found) = (parse(old), parse(new), Vec::new());
+    // A definition may go, because whatever referred to it must have been reserved or changed.
+    for (name, old, new) in old.iter().filter_map(|(name, old)| Some((name, old, new.get(name)?))) {
+        let mut say = |what: String| found.push(format!("{name}: {what}"));
+        if old.growth == "closed" && new.growth != "closed" {
+            say("it must stay closed".into());
+        }
+        for number in old.reserved.difference(&new.reserved) {
+            say(format!("{number} must stay reserved"));
+        }
+        for (number, was) in &old.members {
+            let (text, is_reserved) = (was.text, new.reserved.contains(number));
+            match new.members.get(number) {
+                Some(now) if now == was => {}
+                Some(_) => say(format!(
+                    "`{text} = {number}` has changed. Give the new one a new number. \
+                     If you only renamed it, rename it in {FILE} too"
+                )),
+                None if was.note == "required" => say(format!("older readers require `{text}`")),
+                None if is_reserved => {}
+                None => say(format!("`{text}` is gone; write #[schema(reserved({number}))]")),
+            }
+        }
+        for (&number, new) in new.members.iter().filter(|(it, _)| !old.members.contains_key(it)) {
+            if new.note == "required" {
+                say(format!(
+                    "what is written already lacks `{}`. Put it in an Option, \
+                     or use a new enum that has a #[default]",
+                    new.text
+                ));
+            } else if old.growth == "closed" && number <= MUST_UNDERSTAND {
+                say(format!(
+                    "it is closed, so older readers refuse `{}`. Number it from \
+                     #[schema(1001, must_understand)], and raise Formats::SUPPORTED",
+                    new.text
+                ));
+            }
+        }
+    }
+    found
 }
 
 #[test]
 fn the_schema_only_grows() {
-    let (path, new) = (root().join(FILE), generated());
+    let (path, new) = (root().join(FILE), format!("{HEADING}{}", described()));
     let old = std::fs::read_to_string(&path).unwrap_or_default();
-    let lost: Vec<_> = members(&old).difference(&members(&new)).copied().collect();
+    let breaks = breaks(&old, &new);
     assert!(
-        lost.is_empty(),
-        "these would no longer be read as they were written: {lost:#?}\n\
-         Add fields and variants at the end. If you only renamed one, rename it in {FILE} too."
+        breaks.is_empty(),
+        "{}\nUntil the first release is tagged, `make formats` accepts such changes.",
+        breaks.join("\n")
     );
     if std::env::var_os("MESHGATE_WRITE_SCHEMA").is_some() {
         return std::fs::write(path, new).unwrap();
@@ -59,10 +104,39 @@ fn the_schema_only_grows() {
 }
 
 #[test]
-fn a_field_that_moves_is_noticed() {
-    let (old, moved) = ("message A {\n  bool up = 1;\n}\n", "message A {\n  bool up = 2;\n}\n");
-    assert!(!members(old).is_subset(&members(moved)));
-    assert!(members(&generated()).contains(&("message ModelNetwork {", "  uint32 mtu = 2;")));
+fn each_way_to_break_the_schema_is_noticed() {
+    let schema =
+        |growth: &str, body: &str| format!("package a;\nmessage A {{ // {growth}\n{body}\n}}");
+    let (keeps, up, address) = ("keeps unknown", "bool up = 1;", "bytes at = 1; // required");
+    for (growth, old, new, is_allowed) in [
+        (keeps, up, "bool up = 1;\nbool on = 2;", true),
+        (keeps, up, "bool up = 2;", false),
+        (keeps, up, "uint32 up = 1;", false),
+        (keeps, up, "bool up = 1;\nFamily family = 2; // required", false),
+        (keeps, up, "", false),
+        (keeps, up, "reserved 1;", true),
+        (keeps, "reserved 1;", up, false),
+        (keeps, address, "reserved 1;", false),
+        ("closed", up, "bool up = 1;\nbool on = 2;", false),
+        ("closed", up, "bool up = 1;\nbool on = 1001;", true),
+    ] {
+        let breaks = breaks(&schema(growth, old), &schema(growth, new));
+        assert_eq!(breaks.is_empty(), is_allowed, "{growth}: {old} to {new}");
+    }
+    assert!(!breaks(&schema("closed", up), &schema(keeps, up)).is_empty());
+}
+
+/// An API server reads a record, edits it and writes it back. A relay passes objects on.
+#[test]
+fn nothing_that_is_stored_drops_what_a_newer_release_added() {
+    let proto = stored();
+    let text = proto.to_string();
+    let schema = parse(&text);
+    let all: Vec<_> = proto.roots().keys().flat_map(|root| parts(&schema, root)).collect();
+    assert!(all.contains(&"NeutronCommon") && all.contains(&"ModelBinding"));
+    for name in all {
+        assert_ne!(schema[name].growth, "skips unknown", "give {name} an `unknown`, or close it");
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 #![cfg(test)]
 
 mod documents;
+mod fixtures;
 mod formats;
 mod layering;
+mod proto;
 mod tree;

@@ -35,7 +35,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
         placement::bind(edit, &mut port, name.clone(), host);
     } else {
         placement::take_inactive(&mut port, &name);
-        push_inactive(&mut port, HostBinding { host: name.clone(), profile });
+        push_inactive(&mut port, HostBinding { host: name.clone(), profile, ..Default::default() });
         placement::prepare(edit, &mut port, host);
     }
     settle(edit, id, port);
