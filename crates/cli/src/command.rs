@@ -56,6 +56,8 @@ pub enum Command {
     Retire(operator::retire::Args),
     /// Make a process's certificates, and register a host or gateway
     Enrol(operator::enrol::Args),
+    /// Print a password's hash, for `password_hash` in the users file
+    HashPassword,
 
     /// Save the whole store to a file
     #[command(after_help = "Example:\n  meshgate backup today.backup --store 10.0.0.1:2379 \
@@ -101,6 +103,7 @@ impl Command {
             Self::Evacuate(args) => operator::evacuate::run(args).await?.into(),
             Self::Retire(args) => operator::retire::run(args).await?.into(),
             Self::Enrol(args) => operator::enrol::run(args).await?.into(),
+            Self::HashPassword => operator::hash_password::run()?.into(),
             Self::Backup(args) => meshgate_store::backup(args).await?.into(),
             Self::Restore(args) => meshgate_store::restore(args).await?.into(),
             Self::ForceStart(args) => meshgate_store::force_start(args).await?.into(),

@@ -1,10 +1,11 @@
-//! The operator's tools. All of them go through the API, so they work from anywhere.
+//! The operator's tools. Those that need a cluster go through the API, so they work from anywhere.
 
 pub mod capture;
 mod connection;
 pub mod enrol;
 pub mod evacuate;
 pub mod flows;
+pub mod hash_password;
 pub mod lookup;
 mod output;
 pub mod retire;

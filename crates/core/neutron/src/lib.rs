@@ -22,5 +22,5 @@ pub mod state;
 pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet};
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
-pub use serve::{Request, Target, read};
+pub use serve::{Request, Target, is_costly, read};
 pub use state::{Quotas, Resource, Tenant};

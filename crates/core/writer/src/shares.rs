@@ -28,9 +28,9 @@ impl<K: Ord> Shares<K> {
         self.total
     }
 
-    /// Whether `user` may take more.
-    pub fn has_room(&self, user: &K) -> bool {
-        self.held_by(user) < self.capacity.saturating_sub(self.total)
+    /// Whether `user` may take `amount` more.
+    pub fn has_room(&self, user: &K, amount: usize) -> bool {
+        self.held_by(user) + amount <= self.capacity.saturating_sub(self.total)
     }
 
     /// Takes `amount`, whether or not there is room.

@@ -6,6 +6,7 @@ use meshgate_neutron::{Quotas, ranges::RangeSizes};
 use meshgate_store::StoreArgs;
 use meshgate_telemetry::MetricsArgs;
 use meshgate_writer::Settings;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Serve the OpenStack Networking API
 #[derive(Clone, Debug, clap::Args)]
@@ -43,12 +44,51 @@ pub struct Args {
     /// TOML file with a `token` for Nova, or `auth_url`, `name`, `password` and `project`
     #[arg(long, value_name = "FILE", requires = "nova_url")]
     pub nova_auth: Option<PathBuf>,
+    /// Append the audit log to this file, instead of writing it to standard error
+    #[arg(long, value_name = "FILE")]
+    pub audit_log: Option<PathBuf>,
+    /// What clients may take of this server.
+    #[command(flatten)]
+    pub clients: Clients,
     /// What tenants may use.
     #[command(flatten)]
     pub limits: Limits,
     /// Where metrics are served.
     #[command(flatten)]
     pub metrics: MetricsArgs,
+}
+
+/// What clients may take of one server.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Clients")]
+pub struct Clients {
+    /// Beyond this many, those of the project with the most are closed. Each request that runs beside
+    /// another on an HTTP/2 connection counts as one
+    #[arg(long, value_name = "N", default_value_t = 20_000,
+          value_parser = clap::value_parser!(u32).range(16..))]
+    pub max_connections: u32,
+    /// Memory for members' large requests and unread replies; one project gets half, and admins twice as much apart
+    #[arg(long, value_name = "MIB", default_value_t = 512)]
+    pub client_memory_mib: u32,
+    /// Close a connection whose reply is not read in this time, plus a second for each MiB
+    #[arg(long, value_name = "S", default_value_t = 30)]
+    pub reply_timeout_s: u32,
+    /// Believe X-Forwarded-For from these proxies, for the audit log and the login throttle
+    #[arg(long, value_name = "CIDR,...", value_delimiter = ',')]
+    pub trusted_proxies: Vec<ipnet::IpNet>,
+}
+
+/// Files that a server needs beside its clients' connections.
+const RESERVED_FILES: u64 = 256;
+
+impl Clients {
+    /// `--max-connections`, or fewer if the process may not open that many files.
+    pub(crate) fn connection_limit(&self) -> usize {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        files.saturating_sub(RESERVED_FILES).clamp(16, self.max_connections.into()) as usize
+    }
 }
 
 /// What tenants may use. Give every API server the same.

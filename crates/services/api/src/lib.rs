@@ -4,19 +4,25 @@
 //! ```text
 //! http       /v2.0, /identity and /meshgate/v1
 //! identity   who is calling        relays   links to them        nova   sends it events
-//! engine     follows the store, and carries out writes
+//! engine     follows the store, and carries out writes       audit  who did what
 //! ```
 
 mod args;
+mod audit;
+mod background;
 mod engine;
+mod gate;
 mod http;
 mod identity;
 mod metrics;
 mod nova;
 mod relays;
 
+use std::{sync::Arc, time::Duration};
+
 use anyhow::Context;
-pub use args::{Args, Limits};
+pub use args::{Args, Clients, Limits};
+pub use identity::hash_password;
 use meshgate_pki::Credentials;
 use meshgate_store::Store;
 use meshgate_telemetry::{Health, registry};
@@ -27,7 +33,13 @@ use tokio::{
 };
 
 use crate::{
-    engine::Engine, http::Server, identity::Identity, metrics::Metrics, nova::Nova, relays::Links,
+    audit::Audit,
+    engine::Engine,
+    http::{Connections, Server},
+    identity::Identity,
+    metrics::Metrics,
+    nova::Nova,
+    relays::Links,
 };
 
 /// Runs an API server until SIGTERM or SIGINT. It needs a multi-threaded runtime.
@@ -58,6 +70,9 @@ pub async fn serve(
     let (mut registry, health) = (registry("api"), Health::default());
     let metrics = Metrics::new(&mut registry);
     args.metrics.serve(registry, health.clone()).await?;
+    let audit = Arc::new(Audit::open(args.audit_log.as_deref(), &metrics)?);
+    let reply_time = Duration::from_secs(args.clients.reply_timeout_s.into());
+    let connections = Connections::new(args.clients.connection_limit(), reply_time, &metrics);
 
     // Dropping the set ends every task, and each of them runs for ever unless it fails.
     let mut tasks = JoinSet::new();
@@ -68,12 +83,13 @@ pub async fn serve(
     }
     tracing::info!(address = %listener.local_addr()?, tls = !args.no_tls, "serving the API");
     let tls = (!args.no_tls).then_some(tls);
-    let server = Server::new(args, identity, engine.clone(), links);
+    let server = Server::new(args, identity, engine.clone(), links, audit.clone());
     tokio::select! {
-        () = http::serve(listener, tls, server.routes()) => {}
+        () = http::serve(listener, tls, connections, server.routes()) => {}
         () = stop => {}
         Some(ended) = tasks.join_next() => ended??,
     }
     engine.drain().await;
+    audit.flush().await;
     Ok(())
 }

@@ -11,5 +11,6 @@ pub use error::Error;
 pub(crate) use fields::{Field, Fields, MAX_TEXT_CHARS, excerpt};
 pub(crate) use query::Query;
 pub use response::Response;
+pub(crate) use response::to_json;
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;

@@ -16,8 +16,7 @@ pub struct Response {
 impl Response {
     /// An answer with a body.
     pub fn json(status: u16, body: &Value) -> Self {
-        // A `Value` has only text for keys, so writing it has no way to fail.
-        Self { status, body: serde_json::to_vec(body).unwrap_or_default() }
+        Self { status, body: to_json(body) }
     }
 
     /// `{name: inner}`.
@@ -25,18 +24,17 @@ impl Response {
         Self::json(status, &Value::from_iter([(name, inner)]))
     }
 
-    /// `{name: [items], name_links: links}`. Each item is written and dropped before the next is
-    /// made, because a list can have 90,000.
+    /// `{name: [items], name_links: links}`. Each item is JSON already, because a list can have 90,000.
     pub(crate) fn list(
         status: u16,
         name: &str,
-        items: impl Iterator<Item = Value>,
+        items: impl Iterator<Item = Vec<u8>>,
         links: Option<Value>,
     ) -> Self {
         let mut body = format!("{{\"{name}\":[").into_bytes();
         for (index, item) in items.enumerate() {
             body.extend((index > 0).then_some(b','));
-            serde_json::to_writer(&mut body, &item).unwrap_or_default();
+            body.extend(item);
         }
         let links = links.map(|links| format!(",\"{name}_links\":{links}")).unwrap_or_default();
         body.extend(format!("]{links}}}").bytes());
@@ -52,6 +50,11 @@ impl Response {
     pub fn is_success(&self) -> bool {
         self.status < 300
     }
+}
+
+pub fn to_json(value: &Value) -> Vec<u8> {
+    // A `Value` has only text for keys, so writing it has no way to fail.
+    serde_json::to_vec(value).unwrap_or_default()
 }
 
 impl From<Error> for Response {

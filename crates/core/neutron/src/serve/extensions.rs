@@ -56,7 +56,7 @@ const EXTENSIONS: &[(&str, &str)] = &[
 
 pub fn read(alias: Option<&str>) -> Result<Response> {
     let Some(alias) = alias else {
-        return Ok(Response::list(200, "extensions", EXTENSIONS.iter().map(show), None));
+        return Ok(Response::wrapping(200, "extensions", EXTENSIONS.iter().map(show).collect()));
     };
     let found = EXTENSIONS.iter().find(|extension| extension.0 == alias).ok_or_else(|| {
         let message = format!("Extension with alias {} does not exist.", excerpt(alias));

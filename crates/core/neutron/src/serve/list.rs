@@ -1,24 +1,32 @@
 //! Lists: which resources to look at, in what order, and which page of them.
 
-use std::{cmp::Ordering, collections::BTreeMap};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use meshgate_model::{Id, ObjectRef, TenantId};
 use serde_json::{Value, json};
 
 use super::{
     filter::{self, Filters},
-    read::Reader,
+    read::{Reader, weight},
     route::{Item, Route},
 };
 use crate::{
     Error, Response, Tenant,
-    http::{Query, Result, excerpt},
+    http::{Query, Result, excerpt, to_json},
     resources::{Collection, public},
     state::{Key, Kind},
 };
 
 /// Filters whose values are ids within the listed resource's own tenant.
 const NEIGHBOURS: [&str; 5] = ["id", "network_id", "security_group_id", "port_id", "router_id"];
+
+/// A list ends after this many bytes, with a link to the rest, as it does at Neutron's
+/// `pagination_max_limit`. A member's is about 50,000 ports.
+const MEMBERS_PAGE_BYTES: usize = 64 << 20;
+const ADMINS_PAGE_BYTES: usize = 256 << 20;
 
 /// One resource that passed the filters, with its place in the default order.
 type Row = (ObjectRef, Value);
@@ -34,10 +42,12 @@ pub fn read(
     let page = Page::parse(reader, of)?;
     let (tenants, under) = match under {
         Some((tenant, id)) => (vec![tenant], Some(id)),
-        None => (sources(reader, of), None),
+        None => (sources(reader, of).unwrap_or_else(|| every_tenant(reader)), None),
     };
     let mut candidates: Vec<(&Tenant, Id)> = (tenants.iter())
-        .flat_map(|tenant| ids(reader, of, tenant, under).into_iter().map(move |id| (tenant, id)))
+        .flat_map(|tenant| {
+            ids(reader, of, tenant, under, usize::MAX).into_iter().map(move |id| (tenant, id))
+        })
         .collect();
     if page.order.is_empty() {
         // The default order needs no attributes, so only one page has to be rendered.
@@ -48,21 +58,46 @@ pub fn read(
             candidates.reverse();
         }
     }
-    let rows = (candidates.into_iter())
-        .filter_map(|(t, id)| Some((t.object_ref(id), of.render(reader.view(t), id)?)))
-        .filter(|(_, shown)| filters.accept(shown));
-    Ok(if page.order.is_empty() {
-        page.respond(reader, of, rows)
-    } else {
-        page.respond(reader, of, page.sorted(rows.collect()).into_iter())
-    })
+    let row = |&(tenant, id): &(&Tenant, Id)| {
+        let shown = of.render(reader.view(tenant), id).filter(|shown| filters.accept(shown))?;
+        Some((tenant.object_ref(id), shown))
+    };
+    if !page.order.is_empty() {
+        candidates = page.sorted(candidates, row);
+    }
+    Ok(page.respond(reader, of, candidates.iter().filter_map(row)))
+}
+
+/// The [`weight`] of all that a list looks at. It stops counting at `most`.
+pub fn cost(
+    reader: Reader<'_>,
+    of: &Collection,
+    under: Option<(Tenant, Id)>,
+    most: usize,
+) -> usize {
+    let (tenants, under) = match under {
+        Some((tenant, id)) => (Some(vec![tenant]), Some(id)),
+        None => (sources(reader, of), None),
+    };
+    let is_sorted = !reader.request.query.all("sort_key").is_empty();
+    let Some(tenants) = tenants.filter(|_| !is_sorted) else { return most };
+    let mut total = 0;
+    for tenant in &tenants {
+        for id in ids(reader, of, tenant, under, most) {
+            total += weight(tenant, id, most);
+            if total >= most {
+                return most;
+            }
+        }
+    }
+    total
 }
 
 /// A short list that takes only filters and `fields`.
 pub fn plain(query: &Query, name: &str, items: Vec<Value>) -> Result<Response> {
     let filters = Filters::parse(query, |_| true)?;
     let items = items.into_iter().filter(|item| filters.accept(item));
-    Ok(Response::list(200, name, items.map(|item| query.select(item)), None))
+    Ok(Response::list(200, name, items.map(|item| to_json(&query.select(item))), None))
 }
 
 /// A filter's values, unless one is empty: that asks for what has no value, which no index lists.
@@ -70,38 +105,52 @@ fn narrowing<'a>(query: &'a Query, name: &str) -> Option<&'a [String]> {
     Some(query.all(name)).filter(|values| !values.is_empty() && !values.contains(&String::new()))
 }
 
-/// The tenants that can hold a match, in order of id.
-fn sources(reader: Reader<'_>, of: &Collection) -> Vec<Tenant> {
+/// The tenants that can hold a match, in order of id. `None` if any can.
+fn sources(reader: Reader<'_>, of: &Collection) -> Option<Vec<Tenant>> {
     let (caller, query) = (&reader.request.caller, &reader.request.query);
     let given = |names: &[&str]| names.iter().find_map(|name| narrowing(query, name));
-    let own = reader.project(&caller.project);
     let tenants: Vec<_> = if !caller.is_admin() {
         let shows_external = matches!(of.kind, Kind::Network | Kind::Subnet);
         let others = if shows_external { reader.cloud.external_tenants() } else { Vec::new() };
-        others.into_iter().chain([own]).collect()
+        others.into_iter().chain([reader.project(&caller.project)]).collect()
     } else if let Some(projects) = given(&["project_id", "tenant_id"]) {
         projects.iter().map(|project| reader.project(project)).collect()
     } else if let Some(ids) = given(&NEIGHBOURS) {
         ids.iter().filter_map(|id| reader.tenant(Collection::parse_id(id)?.tenant)).collect()
     } else {
-        reader.cloud.tenants().into_iter().chain([own]).collect()
+        return None;
     };
+    Some(in_order(tenants))
+}
+
+fn every_tenant(reader: Reader<'_>) -> Vec<Tenant> {
+    let own = reader.project(&reader.request.caller.project);
+    in_order(reader.cloud.tenants().into_iter().chain([own]).collect())
+}
+
+fn in_order(tenants: Vec<Tenant>) -> Vec<Tenant> {
     let mut by_id: BTreeMap<_, _> = tenants.into_iter().map(|t| (t.id(), t)).collect();
     by_id.remove(&TenantId::FLEET);
     by_id.into_values().collect()
 }
 
 /// The ids within `tenant` that can match, in order. An index narrows them where one serves;
-/// the filters still decide.
-fn ids(reader: Reader<'_>, of: &Collection, tenant: &Tenant, under: Option<Id>) -> Vec<Id> {
+/// the filters still decide. If there are more than `most`, some may be left out.
+fn ids(
+    reader: Reader<'_>,
+    of: &Collection,
+    tenant: &Tenant,
+    under: Option<Id>,
+    most: usize,
+) -> Vec<Id> {
     let query = &reader.request.query;
     let local = |name| {
         let refs = query.all(name).iter().filter_map(|text| Collection::parse_id(text));
         refs.filter(|object| object.tenant == tenant.id()).map(|object| object.id)
     };
-    let naming = |id| tenant.ids(Key::Names(id, of.kind));
+    let naming = |id| tenant.ids(Key::Names(id, of.kind)).take(most);
     let by_text = |name, key: fn(&str) -> Key| -> Vec<Id> {
-        query.all(name).iter().flat_map(|text| tenant.ids(key(text))).collect()
+        query.all(name).iter().flat_map(|text| tenant.ids(key(text))).take(most).collect()
     };
     let narrows = |name: &&str| narrowing(query, name).is_some();
     let mut ids: Vec<Id> = if let Some(parent) = under {
@@ -121,7 +170,7 @@ fn ids(reader: Reader<'_>, of: &Collection, tenant: &Tenant, under: Option<Id>) 
     } else if let Some(parent) = of.parent.filter(narrows) {
         local(parent).flat_map(naming).collect()
     } else {
-        return tenant.ids(Key::Kind(of.kind)).collect();
+        return tenant.ids(Key::Kind(of.kind)).take(most).collect();
     };
     ids.sort_unstable();
     ids.dedup();
@@ -150,46 +199,63 @@ impl<'a> Page<'a> {
         Ok(Self { order, limit: limit.filter(|&n| n > 0), marker: marker.transpose()?, backwards })
     }
 
-    /// The rows after the marker, in the direction of travel.
-    fn sorted(&self, mut rows: Vec<Row>) -> Vec<Row> {
-        let compare = |a: &Row, b: &Row| {
-            let by_key = |&(key, descends): &(&str, bool)| {
-                let order = filter::compare(&a.1[key], &b.1[key]);
-                if descends { order.reverse() } else { order }
-            };
-            let order = self.order.iter().map(by_key).find(|o| o.is_ne()).unwrap_or(a.0.cmp(&b.0));
+    /// The candidates that have a row after the marker, in the direction of travel. A rendered row
+    /// takes ten times the memory of its JSON, so only its sort keys are kept.
+    fn sorted<C>(&self, candidates: Vec<C>, row: impl Fn(&C) -> Option<Row>) -> Vec<C> {
+        type Place = (Vec<Value>, ObjectRef);
+        let place = |(id, shown): &Row| -> Place {
+            let values = self.order.iter().map(|&(key, _)| &shown[key]);
+            let is_ordered = |value: &Value| !(value.is_array() || value.is_object());
+            (values.map(|it| if is_ordered(it) { it.clone() } else { Value::Null }).collect(), *id)
+        };
+        let compare = |a: &Place, b: &Place| {
+            let mut by_keys = self.order.iter().zip(a.0.iter().zip(&b.0)).map(|(key, (a, b))| {
+                if key.1 { filter::compare(b, a) } else { filter::compare(a, b) }
+            });
+            let order = by_keys.find(|order| order.is_ne()).unwrap_or(a.1.cmp(&b.1));
             if self.backwards { order.reverse() } else { order }
         };
-        rows.retain(|row| self.marker.as_ref().is_none_or(|marker| compare(row, marker).is_gt()));
-        rows.sort_by(compare);
-        rows
+        let marker = self.marker.as_ref().map(place);
+        let mut placed: Vec<_> = (candidates.into_iter())
+            .filter_map(|candidate| Some((place(&row(&candidate)?), candidate)))
+            .filter(|(place, _)| {
+                marker.as_ref().is_none_or(|marker| compare(place, marker).is_gt())
+            })
+            .collect();
+        placed.sort_by(|a, b| compare(&a.0, &b.0));
+        placed.into_iter().map(|(_, candidate)| candidate).collect()
     }
 
     fn respond(
         &self,
         reader: Reader<'_>,
         of: &Collection,
-        rows: impl Iterator<Item = Row>,
+        mut rows: impl Iterator<Item = Row>,
     ) -> Response {
-        let select = |(_, shown): Row| reader.request.query.select(shown);
-        if self.limit.is_none() && !self.backwards {
-            return Response::list(200, of.plural, rows.map(select), None);
+        let is_admin = reader.request.caller.is_admin();
+        let max_bytes = if is_admin { ADMINS_PAGE_BYTES } else { MEMBERS_PAGE_BYTES };
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while bytes < max_bytes
+            && self.limit.is_none_or(|limit| page.len() < limit)
+            && let Some((id, shown)) = rows.next()
+        {
+            let json = to_json(&reader.request.query.select(shown));
+            bytes += json.len();
+            page.push((id, json));
         }
-        let limit = self.limit.unwrap_or(usize::MAX);
-        let mut rows: Vec<_> = rows.take(limit.saturating_add(1)).collect();
-        let more = rows.len() > limit;
-        rows.truncate(limit);
+        let more = rows.next().is_some();
         if self.backwards {
-            rows.reverse();
+            page.reverse();
         }
         let came_from = self.marker.is_some();
         let (has_next, has_previous) =
             if self.backwards { (came_from, more) } else { (more, came_from) };
-        let next = rows.last().filter(|_| has_next).map(|row| link(reader, of, "next", row));
+        let next = page.last().filter(|_| has_next).map(|row| link(reader, of, "next", row.0));
         let previous =
-            rows.first().filter(|_| has_previous).map(|row| link(reader, of, "previous", row));
-        let links = next.into_iter().chain(previous).collect();
-        Response::list(200, of.plural, rows.into_iter().map(select), Some(links))
+            page.first().filter(|_| has_previous).map(|row| link(reader, of, "previous", row.0));
+        let is_paged = self.limit.is_some() || self.backwards || more;
+        let links = is_paged.then(|| next.into_iter().chain(previous).collect());
+        Response::list(200, of.plural, page.into_iter().map(|(_, json)| json), links)
     }
 }
 
@@ -211,7 +277,11 @@ fn read_order<'a>(query: &'a Query, of: &Collection) -> Result<Vec<(&'a str, boo
             _ => Err(Error::invalid("sort_dir", "It must be asc or desc")),
         }
     };
-    keys.iter().enumerate().map(read).collect()
+    let mut order: Vec<_> = keys.iter().enumerate().map(read).collect::<Result<_>>()?;
+    // A key that is given again decides nothing, and would be kept again for every row.
+    let mut seen = BTreeSet::new();
+    order.retain(|&(key, _)| seen.insert(key));
+    Ok(order)
 }
 
 /// In the default order a marker's id is its place, so it may have been deleted meanwhile.
@@ -224,14 +294,14 @@ fn read_marker(reader: Reader<'_>, of: &'static Collection, id: &str, by_id: boo
     Ok((place, of.render(reader.view(&tenant), id).unwrap_or_default()))
 }
 
-fn link(reader: Reader<'_>, of: &Collection, relation: &str, marker: &Row) -> Value {
+fn link(reader: Reader<'_>, of: &Collection, relation: &str, marker: ObjectRef) -> Value {
     let under = match &reader.request.route {
         Route::Collection(_, Some(parent)) => {
             format!("{}/{}/", parent.collection.path(), parent.id)
         }
         _ => String::new(),
     };
-    let query = reader.request.query.for_page(&marker.0.uuid().to_string(), relation == "previous");
+    let query = reader.request.query.for_page(&marker.uuid().to_string(), relation == "previous");
     let href = format!("{}/v2.0/{under}{}?{query}", reader.cloud.base_url(), of.path());
     json!({"rel": relation, "href": href})
 }

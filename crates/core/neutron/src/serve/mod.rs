@@ -10,5 +10,5 @@ mod route;
 mod tags;
 mod write;
 
-pub use read::read;
+pub use read::{is_costly, read};
 pub use request::{Request, Target};

@@ -5,19 +5,44 @@ use serde_json::json;
 
 use super::{
     Request, extensions, list, quotas,
-    route::{Item, Part, Route, require_under},
+    route::{Item, Part, QuotaRoute, Route, require_under},
     tags,
 };
 use crate::{
     Cloud, Error, Response, Tenant,
     http::Result,
     resources::{COLLECTIONS, Collection, View, ports::bindings, public},
-    state::bootstrap,
+    state::{Key, Kind, bootstrap},
 };
 
 /// Answers a request that is not a write.
 pub fn read(request: &Request, cloud: &dyn Cloud) -> Response {
     Reader { request, cloud }.answer().unwrap_or_else(Response::from)
+}
+
+/// A read that shows this many ordinary resources takes about a millisecond.
+const COSTLY_WEIGHT: usize = 100;
+
+/// Whether [`read`] may take more than about a millisecond. Finding that out does not.
+pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
+    let reader = Reader { request, cloud };
+    let find = |item: &Option<Item>| item.as_ref().and_then(|item| reader.find(item).ok());
+    let cost = match &request.route {
+        Route::Collection(of, under) => list::cost(reader, of, find(under), COSTLY_WEIGHT),
+        Route::Item(item, _) => {
+            reader.find(item).map_or(0, |(tenant, id)| weight(&tenant, id, COSTLY_WEIGHT))
+        }
+        Route::Quotas(QuotaRoute::All) => COSTLY_WEIGHT,
+        _ => 0,
+    };
+    cost >= COSTLY_WEIGHT
+}
+
+/// As how many ordinary resources one counts when it is shown, with those that are shown inside it.
+pub(super) fn weight(tenant: &Tenant, id: Id, most: usize) -> usize {
+    let inner = [Kind::Rule, Kind::Subnet, Kind::PortForwarding].into_iter();
+    let inner = inner.flat_map(|kind| tenant.ids(Key::Names(id, kind))).take(most);
+    inner.chain([id]).map(|id| tenant.bytes_to_write(id).div_ceil(512)).sum()
 }
 
 /// A read in progress.

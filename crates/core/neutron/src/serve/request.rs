@@ -92,12 +92,6 @@ impl Request {
         places && self.is_write() && self.caller.is_admin()
     }
 
-    /// Whether it is a read that may show every resource of a kind.
-    pub fn is_list(&self) -> bool {
-        !self.is_write()
-            && matches!(self.route, Route::Collection(..) | Route::Quotas(QuotaRoute::All))
-    }
-
     /// Whether it joins a router to a subnet or to the outside, or parts them. That touches every
     /// port behind the router.
     pub fn is_far_reaching(&self) -> bool {
@@ -204,10 +198,6 @@ mod tests {
 
     #[test]
     fn no_spelling_makes_costly_work_look_light() {
-        for path in ["/v2.0/ports", "/v2.0//ports/", "/v2.0/ports.json"] {
-            assert!(parse("GET", path, "").is_list(), "{path}");
-        }
-        assert!(!parse("GET", "/v2.0/ports/1", "").is_list());
         assert!(parse("PUT", "/v2.0/routers/1/add_router_interface.json", "{}").is_far_reaching());
         let escaped = r#"{"router": {"\u0065xternal_gateway_info": null}}"#;
         assert!(parse("PUT", "/v2.0/routers/1", escaped).is_far_reaching());

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Edit, Error, Response, Tenant,
-    http::{Field, Fields, Result, excerpt},
+    http::{Field, Fields, Result, excerpt, to_json},
     resources::{
         Call, Collection, View,
         ports::bindings,
@@ -79,7 +79,7 @@ impl Request {
         let mut shown =
             ids.into_iter().filter_map(|id| of.render(view, id)).map(|r| self.query.select(r));
         Ok(if bulk {
-            Response::list(201, of.plural, shown, None)
+            Response::list(201, of.plural, shown.map(|it| to_json(&it)), None)
         } else {
             Response::wrapping(201, of.singular, shown.next().unwrap_or_default())
         })

@@ -1,5 +1,6 @@
 //! Filters, fields, sorting and pages.
 
+use meshgate_neutron::{Caller, Request, Role, is_costly};
 use serde_json::{Value, json};
 
 use crate::harness::{Api, column, text};
@@ -90,4 +91,30 @@ fn an_empty_filter_finds_what_has_no_value() {
     let found = api.sign_in("admin").get("floatingips?port_id=");
     assert_eq!(column(&found["floatingips"], "id"), json!([unused]));
     api.refused(&format!("GET ports?{}", "id=1&".repeat(300)), json!(null), 414, "Split");
+}
+
+#[test]
+fn a_read_is_costly_by_what_it_looks_at_however_it_is_spelled() {
+    let mut api = Api::new();
+    let network = api.routed("10.0.0.0/16").network;
+    api.ok("POST ports", json!({"ports": vec![json!({"network_id": network}); 200]}));
+    let port = api.create("port", json!({"network_id": network, "device_id": "vm"}));
+    let group = api.create("security_group", json!({}));
+    let rule = |protocol| json!({"security_group_id": group, "direction": "ingress", "protocol": protocol});
+    let rules = Vec::from_iter((18..200).map(rule));
+    api.ok("POST security-group-rules", json!({"security_group_rules": rules}));
+    for (role, path, query, expected) in [
+        (Role::Reader, "/ports.json", "fields=id&limit=1", true),
+        (Role::Reader, "ports", &format!("network_id={network}"), true),
+        (Role::Reader, &format!("security-groups/{group}"), "", true),
+        (Role::Reader, "security-groups", &format!("id={group}"), true),
+        (Role::Admin, "routers", "", true),
+        (Role::Reader, "routers", "", false),
+        (Role::Reader, "ports", "device_id=vm", false),
+        (Role::Admin, &format!("ports/{port}"), "", false),
+    ] {
+        let caller = Caller { project: "alice".into(), role };
+        let request = Request::parse(caller, "GET", &format!("/v2.0/{path}"), query, &[], None);
+        assert_eq!(is_costly(&request.unwrap(), &api.cloud), expected, "{path}?{query}");
+    }
 }

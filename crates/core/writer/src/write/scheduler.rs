@@ -93,7 +93,7 @@ impl Scheduler {
         if work.is_move() {
             return Ok(false);
         }
-        if self.backlog.held_by(&tenant) >= MIN_BACKLOG && !self.backlog.has_room(&tenant) {
+        if self.backlog.held_by(&tenant) >= MIN_BACKLOG && !self.backlog.has_room(&tenant, 1) {
             return Err(Overloaded);
         }
         self.backlog.take(tenant, 1);

@@ -164,6 +164,7 @@ impl Launch {
         self.store_client(place, options, folders);
         self.flag("--relays", all_advertised(Role::Relay, options));
         self.path("--users", folders.users_file());
+        self.path("--audit-log", folders.home(place.id).join("audit.log"));
         self.switch("--no-tls", !options.tls);
         self.command.extend(options.api_flags.iter().cloned());
     }

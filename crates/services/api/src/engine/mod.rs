@@ -154,6 +154,10 @@ impl Engine {
         meshgate_neutron::read(request, &self.context(view, base_url))
     }
 
+    pub fn is_costly(&self, view: &View, request: &Request) -> bool {
+        meshgate_neutron::is_costly(request, &self.context(view, ""))
+    }
+
     pub async fn write(self: &Arc<Self>, write: Write, effort: Effort) -> Answer {
         let came = self.now();
         let answer = if timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok() {

@@ -34,6 +34,12 @@ impl Upload {
         Ok(true)
     }
 
+    /// The most that it can turn out to have.
+    pub fn most_bytes(&self) -> usize {
+        let rest = self.rest.size_hint().upper().and_then(|rest| usize::try_from(rest).ok());
+        rest.unwrap_or(usize::MAX).saturating_add(self.bytes.len()).min(MAX_BODY_BYTES)
+    }
+
     /// The whole of it.
     pub async fn finish(mut self, max_bytes: usize) -> Result<Vec<u8>, Error> {
         while self.bytes.len() <= max_bytes {

@@ -1,12 +1,17 @@
 //! Accepts connections, with or without TLS, and speaks HTTP/1.1 or HTTP/2 on them.
 
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::Router;
+use axum::{
+    Router,
+    body::{Body, Bytes},
+    http::{Request, Response},
+};
+use http_body_util::{BodyExt, Full};
+use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioExecutor, TokioIo},
     server::conn::auto,
-    service::TowerToHyperService,
 };
 use rustls::ServerConfig;
 use tokio::{
@@ -15,11 +20,19 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tower::ServiceExt;
+
+use super::{
+    connections::{Connection, Connections},
+    memory::guarded,
+};
 
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// Longer than common clients keep an idle connection, so that it is never closed under a request.
-const IDLE_TIME: Duration = Duration::from_secs(600);
-const MAX_STREAMS: u32 = 4096;
+/// Room for a query with 256 ids.
+const MAX_HEAD_BYTES: usize = 32 << 10;
+const MAX_STREAMS: u32 = 256;
+/// How much of its request bodies an HTTP/2 client may send before they are read.
+const WINDOW_BYTES: u32 = 256 << 10;
 /// An evacuation opens thousands of connections at once, and one that finds no room waits a second.
 const BACKLOG: u32 = 8192;
 
@@ -30,41 +43,81 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Serves `routes` for ever.
-pub async fn serve(listener: TcpListener, tls: Option<Arc<ServerConfig>>, routes: Router) {
+/// Serves `routes` for ever. Each request has its `Arc<Connection>` as an extension.
+pub async fn serve(
+    listener: TcpListener,
+    tls: Option<Arc<ServerConfig>>,
+    connections: Arc<Connections>,
+    routes: Router,
+) {
     let tls = tls.map(|config| {
         let mut config = ServerConfig::clone(&config);
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
         TlsAcceptor::from(Arc::new(config))
     });
-    loop {
-        match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(greet(stream, tls.clone(), routes.clone()))),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection; is the file limit too low?");
-                sleep(Duration::from_millis(100)).await;
+    let accept = async {
+        loop {
+            match listener.accept().await {
+                Ok((stream, peer)) => {
+                    let connection = connections.add(peer.ip().to_canonical());
+                    tokio::spawn(attend(stream, connection, tls.clone(), routes.clone()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection; is the file limit too low?");
+                    sleep(Duration::from_millis(100)).await;
+                }
             }
         }
-    }
+    };
+    tokio::join!(accept, connections.sweep());
 }
 
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, routes: Router) {
+async fn attend(
+    stream: TcpStream,
+    connection: Arc<Connection>,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+) {
     let _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return converse(stream, routes).await };
-    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-        converse(stream, routes).await;
-    }
+    let greet = async {
+        let Some(tls) = tls else { return converse(stream, &connection, routes).await };
+        if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+            converse(stream, &connection, routes).await;
+        }
+    };
+    tokio::select! { () = greet => {}, () = connection.closing() => {} }
+    connection.forget();
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static, routes: Router) {
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    connection: &Arc<Connection>,
+    routes: Router,
+) {
     let mut http = auto::Builder::new(TokioExecutor::new());
-    http.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIME).title_case_headers(true);
+    // With `writev`, hyper keeps a reply's own bytes until they are sent, and makes no copy.
+    http.http1().writev(true).max_buf_size(MAX_HEAD_BYTES).title_case_headers(true);
     http.http2()
-        .timer(TokioTimer::new())
-        .keep_alive_interval(IDLE_TIME)
+        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .initial_connection_window_size(WINDOW_BYTES)
         .max_concurrent_streams(MAX_STREAMS);
-    let service = TowerToHyperService::new(routes);
+    let service = service_fn(|request| exchange(request, connection.clone(), routes.clone()));
     if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
         tracing::debug!(%error, "a client's connection ended badly");
     }
+}
+
+async fn exchange(
+    mut request: Request<Incoming>,
+    connection: Arc<Connection>,
+    routes: Router,
+) -> Result<Response<Full<Bytes>>, Infallible> {
+    let exchange = connection.begin();
+    request.extensions_mut().insert(connection);
+    let (head, mut body) = routes.oneshot(request.map(Body::new)).await?.into_parts();
+    // Every handler makes its body in one piece.
+    let frame = body.frame().await.and_then(|frame| frame.ok()?.into_data().ok());
+    let bytes = frame.unwrap_or_default();
+    exchange.reply(bytes.len());
+    Ok(Response::from_parts(head, Full::new(guarded(bytes, exchange))))
 }

@@ -6,15 +6,19 @@ use axum::{
     Json, Router,
     body::Body,
     extract::{Path, RawQuery, State},
-    http::{HeaderMap, StatusCode},
+    http::{HeaderMap, StatusCode, request::Parts},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use jiff::{SignedDuration, Timestamp};
+use meshgate_neutron::Role;
 use serde_json::{Value, json};
 
-use super::{Server, body::read_body, discovery::Root};
-use crate::identity::{RoleName, Session, User, Users, token};
+use super::{Server, body::read_body, discovery::Root, memory::parsed_bytes};
+use crate::{
+    audit::Event,
+    identity::{Session, User, Users, token},
+};
 
 const TOKEN_LIFE: SignedDuration = SignedDuration::from_hours(12);
 const MAX_LOGIN_BYTES: usize = 16 << 10;
@@ -63,31 +67,46 @@ fn version_document(Root(root): &Root) -> Value {
 async fn log_in(
     State(server): State<Arc<Server>>,
     root: Root,
+    parts: Parts,
     body: Body,
 ) -> Result<Response, Denial> {
     const MALFORMED: Denial = Denial(StatusCode::BAD_REQUEST, "Expecting to find auth.identity.");
     let body = read_body(body, MAX_LOGIN_BYTES).await.map_err(|_| MALFORMED)?;
-    let body: Value = serde_json::from_slice(&body).map_err(|_| MALFORMED)?;
+    let body = (parsed_bytes(&body) <= 2 * MAX_LOGIN_BYTES).then(|| serde_json::from_slice(&body));
+    let body: Value = body.and_then(Result::ok).ok_or(MALFORMED)?;
     let identity = body.pointer("/auth/identity").ok_or(MALFORMED)?;
     let users = &server.identity.users;
     let scope = &body["auth"]["scope"]["project"];
     let (token, session) = match identity["token"]["id"].as_str() {
-        Some(token) => by_token(users, token, scope),
-        None => by_password(users, &identity["password"]["user"], scope),
+        Some(token) => by_token(users, token, scope).or_else(|| {
+            server.note_failed_login(server.entry(Event::LoginFailed, &parts));
+            None
+        }),
+        None => by_password(&server, &parts, &identity["password"]["user"], scope).await?,
     }
     .ok_or(UNAUTHORIZED)?;
     let body = token_document(&session, &identity["methods"], &root);
     Ok((StatusCode::CREATED, [("X-Subject-Token", token)], Json(body)).into_response())
 }
 
-fn by_password(users: &Users, given: &Value, scope: &Value) -> Option<(String, Session)> {
-    let name = given["name"].as_str().or(given["id"].as_str())?;
-    let password = given["password"].as_str()?;
-    let fits = |user: &&Arc<User>| user.has_password(password) && in_scope(user, scope);
-    let user = users.named(name).iter().find(fits)?;
-    let expires = Timestamp::now().checked_add(TOKEN_LIFE).ok()?;
-    let session = Session { user: user.clone(), expires: Some(expires) };
-    Some((token::issue(users, user, expires)?, session))
+async fn by_password(
+    server: &Server,
+    parts: &Parts,
+    given: &Value,
+    scope: &Value,
+) -> Result<Option<(String, Session)>, Denial> {
+    const BUSY: Denial = Denial(
+        StatusCode::TOO_MANY_REQUESTS,
+        "Too many logins under this name are coming from your address. Try again later.",
+    );
+    let name = given["name"].as_str().or(given["id"].as_str()).ok_or(UNAUTHORIZED)?;
+    let password = given["password"].as_str().ok_or(UNAUTHORIZED)?.to_owned();
+    let user = server.check_password(parts, name, password, |user| in_scope(user, scope)).await;
+    Ok(user.map_err(|_| BUSY)?.and_then(|user| {
+        let expires = Timestamp::now().checked_add(TOKEN_LIFE).ok()?;
+        let token = token::issue(&server.identity.users, &user, expires)?;
+        Some((token, Session { user, expires: Some(expires) }))
+    }))
 }
 
 /// A token buys only itself: no longer life and no other project.
@@ -155,7 +174,7 @@ fn known_projects<'a>(
     headers: &HeaderMap,
 ) -> Result<(BTreeMap<&'a str, &'a str>, bool), Denial> {
     let caller = session(server, headers, "X-Auth-Token").ok_or(UNAUTHORIZED)?.user;
-    let admin = caller.roles.contains(&RoleName::Admin);
+    let admin = caller.principal().is_some_and(|it| it.caller.role == Role::Admin);
     let visible = |user: &&Arc<User>| admin || user.project_id() == caller.project_id();
     let users = server.identity.users.all().filter(visible);
     Ok((users.map(|user| (user.project_id(), user.project.as_str())).collect(), admin))

@@ -1,11 +1,13 @@
 //! The HTTP surface.
 
 mod body;
-mod concurrency;
+mod client;
+mod connections;
 mod discovery;
 mod idempotency;
 mod listener;
 mod login;
+mod memory;
 mod networking;
 mod operator;
 mod reply;
@@ -15,11 +17,18 @@ use std::sync::Arc;
 use axum::{
     Router, extract::State, middleware::map_response_with_state, response::Response, routing::get,
 };
+pub use connections::Connections;
 pub use listener::{listen, serve};
 use meshgate_neutron::Error;
 
-use self::{concurrency::ConcurrencyLimits, reply::Reply};
-use crate::{Args, engine::Engine, identity::Identity, relays::Links};
+use self::{memory::Memory, reply::Reply};
+use crate::{
+    Args, audit::Audit, background::Background, engine::Engine, gate::Gate, identity::Identity,
+    relays::Links,
+};
+
+/// How many large requests one project's members may have under way.
+const LARGE_REQUESTS: usize = 4;
 
 /// What every handler shares.
 pub struct Server {
@@ -27,14 +36,33 @@ pub struct Server {
     identity: Identity,
     engine: Arc<Engine>,
     links: Links,
-    lists: ConcurrencyLimits,
-    large_writes: ConcurrencyLimits,
+    audit: Arc<Audit>,
+    memory: Memory,
+    /// By project. Admins are apart, so that Nova never waits behind members.
+    members_reads: Background<String>,
+    admins_reads: Background<String>,
+    large_requests: Gate<String>,
 }
 
 impl Server {
-    pub fn new(args: Args, identity: Identity, engine: Arc<Engine>, links: Links) -> Self {
-        let (lists, large_writes) = Default::default();
-        Self { args, identity, engine, links, lists, large_writes }
+    pub fn new(
+        args: Args,
+        identity: Identity,
+        engine: Arc<Engine>,
+        links: Links,
+        audit: Arc<Audit>,
+    ) -> Self {
+        Self {
+            memory: Memory::new((args.clients.client_memory_mib as usize) << 20),
+            members_reads: Background::default(),
+            admins_reads: Background::default(),
+            large_requests: Gate::new(LARGE_REQUESTS),
+            args,
+            identity,
+            engine,
+            links,
+            audit,
+        }
     }
 
     pub fn routes(self) -> Router {

@@ -3,26 +3,36 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{
+    body::Body,
     extract::{self, State},
     http::{header, request::Parts},
 };
-use meshgate_neutron::{Caller, Error, Request, Role};
-use meshgate_writer::{Work, Write};
-use tokio::{sync::SemaphorePermit, time::timeout};
+use meshgate_neutron::{Caller, Error, Request, Response, Role};
+use meshgate_writer::{Answer, Work, Write};
+use tokio::time::timeout;
 
 use super::{
     Reply, Server,
     body::{MAX_BODY_BYTES, Upload},
     discovery::Root,
     idempotency::idempotency_key,
+    memory::{Reservation, SMALL_BYTES, parsed_bytes},
 };
-use crate::engine::{Effort, with_effort};
+use crate::{
+    audit::Event,
+    engine::{Effort, with_effort},
+    gate::Place,
+};
 
 /// A longer body is a bulk request.
 const MAX_LIGHT_BYTES: usize = 4 << 10;
-/// A longer body waits for a place at its project's limit before the rest is read.
+/// A member's longer body waits for a place at its project's gate before the rest is read.
 const MAX_UNGATED_BYTES: usize = 64 << 10;
 const GATE_TIME: Duration = Duration::from_millis(400);
+/// Three times what the largest bulk request of ordinary ports takes.
+const MAX_PARSED_BYTES: usize = 128 << 20;
+/// How long a costly read may wait for its turn and take.
+const COSTLY_READ_TIME: Duration = Duration::from_secs(60);
 
 pub async fn handle(
     State(server): State<Arc<Server>>,
@@ -33,45 +43,80 @@ pub async fn handle(
     if !path.starts_with("/v2.0") {
         return Err(Error::no_such_path().into());
     }
-    let caller = server.identity.authenticate(&parts.headers).await?;
-    let limited = caller.role != Role::Admin;
-    let mut upload = Upload::new(body);
-    let is_gated = limited && upload.is_longer_than(MAX_UNGATED_BYTES).await?;
-    let _place = if is_gated { Some(admit_large(&server, &caller).await?) } else { None };
-    let body = upload.finish(MAX_BODY_BYTES).await?;
+    let principal = server.authenticate(&parts).await?;
+    let caller = &principal.caller;
+    let (body, held) = receive(&server, caller, body).await?;
 
     let query = parts.uri.query().unwrap_or_default();
     let if_match = parts.headers.get(header::IF_MATCH).map(|value| value.to_str().unwrap_or("?"));
     let effort = Effort::heavy_if(body.len() > MAX_LIGHT_BYTES);
     let parse = || Request::parse(caller.clone(), method, path, query, &body, if_match);
-    let request = with_effort(effort, parse)?;
+    let request = with_effort(effort, parse).inspect_err(|error| {
+        if error.status == 403 {
+            server.audit.log(server.entry(Event::Denied, &parts).by(&principal));
+        }
+    })?;
     if !request.is_write() {
-        return read(&server, &parts, &caller, &request).await;
+        let response = read(&server, &parts, caller, request).await?;
+        let memory = server.memory.reserve(caller, response.body.len())?;
+        return Ok(Reply(Answer { response, position: None, replayed: false }, Some(memory)));
     }
     let effort = effort.max(Effort::heavy_if(request.is_far_reaching()));
-    let key = idempotency_key(&parts, &caller, &body)?;
-    let write = Write { work: Work::Request(request), key, limited };
-    Ok(Reply(server.engine.write(write, effort).await))
+    let key = idempotency_key(&parts, caller, &body)?;
+    let write = Write { work: Work::Request(request), key, limited: caller.role != Role::Admin };
+    let entry = server.entry(Event::Write, &parts).by(&principal);
+    let answer = server.write(write, effort, entry, held).await;
+    // It may have been saved, so this cannot be a refusal.
+    let memory = server.memory.reserve(caller, answer.response.body.len()).map_err(|full| {
+        let message = format!("This change may or may not take effect. {}", full.message);
+        Error::new(504, "OutcomeUnknown", message)
+    })?;
+    Ok(Reply(answer, Some(memory)))
+}
+
+/// Reads the body, and takes the room that it needs once it is parsed.
+async fn receive(
+    server: &Server,
+    caller: &Caller,
+    body: Body,
+) -> Result<(Vec<u8>, (Place, Reservation)), Error> {
+    let mut upload = Upload::new(body);
+    let bytes = if upload.is_longer_than(SMALL_BYTES).await? { upload.most_bytes() } else { 0 };
+    let unparsed = server.memory.reserve(caller, bytes)?;
+    let mut place = None;
+    if caller.role != Role::Admin && upload.is_longer_than(MAX_UNGATED_BYTES).await? {
+        let entered = timeout(GATE_TIME, server.large_requests.enter(caller.project.clone())).await;
+        let message = "This project has too many large requests under way. Send one at a time.";
+        place = entered.map_err(|_| Error::new(429, "TooManyWrites", message))?;
+    }
+    let body = upload.finish(MAX_BODY_BYTES).await?;
+    drop(unparsed);
+    let bytes =
+        with_effort(Effort::heavy_if(body.len() > MAX_UNGATED_BYTES), || parsed_bytes(&body));
+    if bytes > MAX_PARSED_BYTES {
+        let message = "The body has too many values. Split it up.";
+        return Err(Error::new(413, "HTTPRequestEntityTooLarge", message));
+    }
+    Ok((body, (place, server.memory.reserve(caller, bytes)?)))
 }
 
 async fn read(
     server: &Server,
     parts: &Parts,
     caller: &Caller,
-    request: &Request,
-) -> Result<Reply, Reply> {
-    let view = server.engine.current().await?;
-    let is_list = request.is_list();
-    let _place = if is_list { server.lists.enter(&caller.project).await } else { None };
-    let Root(root) = Root::of(parts, server);
-    Ok(with_effort(Effort::heavy_if(is_list), || server.engine.read(&view, request, &root)).into())
-}
-
-async fn admit_large<'a>(
-    server: &'a Server,
-    caller: &Caller,
-) -> Result<SemaphorePermit<'a>, Error> {
-    let place = timeout(GATE_TIME, server.large_writes.enter(&caller.project)).await;
-    let message = "This project has too many large requests under way. Send one at a time.";
-    place.ok().flatten().ok_or_else(|| Error::new(429, "TooManyWrites", message))
+    request: Request,
+) -> Result<Response, Error> {
+    let (engine, Root(root)) = (server.engine.clone(), Root::of(parts, server));
+    let view = engine.current().await?;
+    if !engine.is_costly(&view, &request) {
+        return Ok(engine.read(&view, &request, &root));
+    }
+    // While it waits it must not keep an old view alive. Any later one is current enough.
+    drop(view);
+    let work = move || engine.read(&engine.latest().unwrap_or_default(), &request, &root);
+    let reads =
+        if caller.role == Role::Admin { &server.admins_reads } else { &server.members_reads };
+    let done = timeout(COSTLY_READ_TIME, reads.run(caller.project.clone(), work)).await;
+    let message = "This project has too many large reads under way. Send fewer at once.";
+    done.map_err(|_| Error::new(429, "TooManyRequests", message))?
 }

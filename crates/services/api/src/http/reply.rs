@@ -8,17 +8,20 @@ use axum::{
 use meshgate_neutron::{self as neutron, Error};
 use meshgate_writer::Answer;
 
-pub struct Reply(pub Answer);
+use super::memory::{Reservation, guarded};
+
+/// An answer, and the memory that it holds until it has been sent.
+pub struct Reply(pub Answer, pub Option<Reservation>);
 
 impl From<Error> for Reply {
     fn from(error: Error) -> Self {
-        Self(error.into())
+        Self(error.into(), None)
     }
 }
 
 impl From<neutron::Response> for Reply {
     fn from(response: neutron::Response) -> Self {
-        Self(Answer { response, position: None, replayed: false })
+        Self(Answer { response, position: None, replayed: false }, None)
     }
 }
 
@@ -26,7 +29,7 @@ impl IntoResponse for Reply {
     fn into_response(self) -> Response {
         let Answer { response: neutron::Response { status, body }, position, replayed } = self.0;
         let has_body = !body.is_empty();
-        let mut reply = Response::new(Body::from(body));
+        let mut reply = Response::new(Body::from(guarded(body.into(), self.1)));
         *reply.status_mut() = StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST);
         let headers = reply.headers_mut();
         if has_body {

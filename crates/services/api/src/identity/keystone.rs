@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    net::IpAddr,
     time::{Duration, Instant},
 };
 
@@ -12,11 +13,14 @@ use reqwest::StatusCode;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Caller, Role, users::fingerprint};
+use super::{Principal, RoleName, users::fingerprint};
+use crate::gate::Gate;
 
 /// How long a revoked token may still be accepted. Keystone's own middleware uses the same.
 const CACHE_TIME: Duration = Duration::from_secs(300);
 const MAX_CACHED_TOKENS: usize = 100_000;
+/// Anybody can make up a token, and each costs a call. One address gets this many at a time.
+const CALLS_PER_SOURCE: usize = 32;
 /// How long Keystone or Nova may take to answer.
 const CALL_TIME: Duration = Duration::from_secs(3);
 
@@ -29,7 +33,8 @@ pub fn openstack_client() -> anyhow::Result<reqwest::Client> {
 pub struct Keystone {
     client: reqwest::Client,
     tokens_url: String,
-    cache: Mutex<HashMap<Vec<u8>, (Caller, Instant)>>,
+    cache: Mutex<HashMap<Vec<u8>, (Principal, Instant)>>,
+    calls: Gate<IpAddr>,
 }
 
 #[derive(Deserialize)]
@@ -42,7 +47,8 @@ struct Token {
     expires_at: Timestamp,
     project: Option<Project>,
     #[serde(default)]
-    roles: Vec<NamedRole>,
+    roles: Vec<Named>,
+    user: Option<Named>,
 }
 
 #[derive(Deserialize)]
@@ -51,20 +57,22 @@ struct Project {
 }
 
 #[derive(Deserialize)]
-struct NamedRole {
+struct Named {
     name: String,
 }
 
 impl Token {
-    fn caller(&self) -> Option<Caller> {
+    fn principal(&self) -> Option<Principal> {
         let roles = self.roles.iter().filter_map(|role| match role.name.to_lowercase().as_str() {
-            // Nova binds ports with the `service` role.
-            "admin" | "service" => Some(Role::Admin),
-            "member" | "_member_" | "manager" => Some(Role::Member),
-            "reader" => Some(Role::Reader),
+            "meshgate_operator" => Some(RoleName::Operator),
+            // Nova's account has both, and the admin of any one project has the first.
+            "admin" | "service" => Some(RoleName::Service),
+            "member" | "_member_" | "manager" => Some(RoleName::Member),
+            "reader" => Some(RoleName::Reader),
             _ => None,
         });
-        Some(Caller { project: self.project.as_ref()?.id.clone(), role: roles.max()? })
+        let user = self.user.as_ref().map_or("", |user| &user.name);
+        Principal::new(user, &self.project.as_ref()?.id, &roles.collect::<Vec<_>>())
     }
 }
 
@@ -72,26 +80,41 @@ impl Keystone {
     /// `url` may end in `/v3` or not.
     pub fn new(client: reqwest::Client, url: &str) -> Self {
         let root = url.trim_end_matches('/').trim_end_matches("/v3");
-        Self { client, tokens_url: format!("{root}/v3/auth/tokens"), cache: Mutex::default() }
+        Self {
+            client,
+            tokens_url: format!("{root}/v3/auth/tokens"),
+            cache: Mutex::default(),
+            calls: Gate::new(CALLS_PER_SOURCE),
+        }
     }
 
     /// What a token may do, or `None` if it is no good. An error means that Keystone did not say.
-    pub async fn validate(&self, token: &str) -> anyhow::Result<Option<Caller>> {
+    pub async fn validate(&self, token: &str, source: IpAddr) -> anyhow::Result<Option<Principal>> {
         let key = fingerprint(token);
-        if let Some((caller, until)) = self.cache.lock().get(&key)
-            && Instant::now() < *until
-        {
-            return Ok(Some(caller.clone()));
+        if let Some(principal) = self.cached(&key) {
+            return Ok(Some(principal));
+        }
+        let place = tokio::time::timeout(CALL_TIME, self.calls.enter(source)).await;
+        let _place =
+            place.with_context(|| format!("{source} sends more new tokens than it can check"))?;
+        // Another request with the same token may have gone ahead.
+        if let Some(principal) = self.cached(&key) {
+            return Ok(Some(principal));
         }
         let Some(found) = self.look_up(token).await? else { return Ok(None) };
         let life = Duration::try_from(found.expires_at.duration_since(Timestamp::now()));
-        let (Some(caller), Ok(life)) = (found.caller(), life) else { return Ok(None) };
+        let (Some(principal), Ok(life)) = (found.principal(), life) else { return Ok(None) };
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_TOKENS {
             cache.clear();
         }
-        cache.insert(key, (caller.clone(), Instant::now() + life.min(CACHE_TIME)));
-        Ok(Some(caller))
+        cache.insert(key, (principal.clone(), Instant::now() + life.min(CACHE_TIME)));
+        Ok(Some(principal))
+    }
+
+    fn cached(&self, key: &[u8]) -> Option<Principal> {
+        let cache = self.cache.lock();
+        cache.get(key).filter(|(_, until)| Instant::now() < *until).map(|(it, _)| it.clone())
     }
 
     /// A token may ask about itself, so Meshgate needs no account of its own for this.
@@ -134,4 +157,21 @@ pub struct Account {
 
 fn default_domain() -> String {
     "Default".to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_meshgates_own_role_makes_an_operator() {
+        for (role, is_operator) in
+            [("meshgate_operator", true), ("operator", false), ("admin", false)]
+        {
+            let roles = [json!({"name": role}), json!({"name": "member"})];
+            let token = json!({"expires_at": "2030-01-01T00:00:00Z", "project": {"id": "p"}, "roles": roles});
+            let principal = serde_json::from_value::<Token>(token).unwrap().principal().unwrap();
+            assert_eq!(principal.is_operator, is_operator, "{role}");
+        }
+    }
 }

@@ -1,26 +1,37 @@
 //! Who is calling: a user in the users file, or the holder of a real Keystone's token.
 
 mod keystone;
+mod logins;
+mod password;
 pub mod token;
 mod users;
+
+use std::net::IpAddr;
 
 use axum::http::{HeaderMap, header};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 pub use keystone::{Account, Keystone, openstack_client};
+pub use logins::{Attempt, Logins};
 use meshgate_neutron::{Caller, Error, Role};
+pub use password::hash_password;
 use serde::{Deserialize, Serialize};
 pub use token::Session;
 pub use users::{User, Users};
 
 use crate::Args;
 
-/// A role, as the users file and Keystone spell it.
+/// A role, as the users file spells it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum RoleName {
     Reader,
     Member,
+    /// An admin of the Networking API and of nothing else, as Nova is.
+    Service,
+    /// That, and the use of `/meshgate`: hosts, captures, traces and the status.
+    Operator,
+    /// The same as `Operator`. Whoever writes the users file is one.
     Admin,
 }
 
@@ -29,13 +40,51 @@ impl RoleName {
         match self {
             Self::Reader => Role::Reader,
             Self::Member => Role::Member,
-            Self::Admin => Role::Admin,
+            Self::Service | Self::Operator | Self::Admin => Role::Admin,
         }
+    }
+}
+
+/// Somebody whose credentials were accepted.
+#[derive(Clone, Debug)]
+pub struct Principal {
+    pub user: String,
+    pub caller: Caller,
+    pub is_operator: bool,
+}
+
+impl Principal {
+    /// `None` without a role.
+    fn new(user: &str, project: &str, roles: &[RoleName]) -> Option<Self> {
+        let role = roles.iter().map(|name| name.role()).max()?;
+        Some(Self {
+            user: user.to_owned(),
+            caller: Caller { project: project.to_owned(), role },
+            is_operator: roles.iter().any(|it| matches!(it, RoleName::Operator | RoleName::Admin)),
+        })
+    }
+}
+
+/// What a request's headers offer as proof.
+pub enum Credentials<'a> {
+    Password { name: String, password: String },
+    Token(&'a str),
+}
+
+impl<'a> Credentials<'a> {
+    pub fn of(headers: &'a HeaderMap) -> Option<Self> {
+        let text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
+        let basic = text(header::AUTHORIZATION.as_str()).and_then(|it| it.strip_prefix("Basic "));
+        let Some(basic) = basic else { return text("X-Auth-Token").map(Self::Token) };
+        let pair = BASE64_STANDARD.decode(basic).ok()?;
+        let (name, password) = str::from_utf8(&pair).ok()?.split_once(':')?;
+        Some(Self::Password { name: name.into(), password: password.into() })
     }
 }
 
 pub struct Identity {
     pub users: Users,
+    pub logins: Logins,
     keystone: Option<Keystone>,
 }
 
@@ -45,34 +94,19 @@ impl Identity {
             Some(url) => Some(Keystone::new(openstack_client()?, url.as_str())),
             None => None,
         };
-        Ok(Self { users: Users::load(&args.users)?, keystone })
+        Ok(Self { users: Users::load(&args.users)?, logins: Logins::default(), keystone })
     }
 
-    /// The caller named by `X-Auth-Token`, or by HTTP basic authentication.
-    pub async fn authenticate(&self, headers: &HeaderMap) -> Result<Caller, Error> {
-        let text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
-        let caller = match (text(header::AUTHORIZATION.as_str()), text("X-Auth-Token")) {
-            (Some(basic), _) if basic.starts_with("Basic ") => self.by_password(basic),
-            (_, Some(token)) => self.by_token(token).await?,
-            _ => None,
-        };
-        let message = "The request you have made requires authentication. Give a valid token in \
-                       X-Auth-Token.";
-        caller.ok_or_else(|| Error::new(401, "HTTPUnauthorized", message))
-    }
-
-    fn by_password(&self, header: &str) -> Option<Caller> {
-        let pair = BASE64_STANDARD.decode(header.strip_prefix("Basic ")?).ok()?;
-        let (name, password) = str::from_utf8(&pair).ok()?.split_once(':')?;
-        self.users.named(name).iter().find(|user| user.has_password(password))?.caller()
-    }
-
-    async fn by_token(&self, token: &str) -> Result<Option<Caller>, Error> {
+    pub async fn check_token(
+        &self,
+        token: &str,
+        source: IpAddr,
+    ) -> Result<Option<Principal>, Error> {
         if let Some(session) = token::verify(&self.users, token, Timestamp::now()) {
-            return Ok(session.user.caller());
+            return Ok(session.user.principal());
         }
         let Some(keystone) = &self.keystone else { return Ok(None) };
-        keystone.validate(token).await.map_err(|error| {
+        keystone.validate(token, logins::site_of(source)).await.map_err(|error| {
             tracing::warn!("cannot check a token at Keystone: {error:#}");
             Error::unavailable("Keystone does not answer. Try again later.")
         })

@@ -1,6 +1,6 @@
 //! Tokens that carry their own proof, so that every API server accepts them and none stores them.
 //!
-//! A token is signed with its user's password. Changing that password revokes the user's tokens.
+//! A token is signed with its user's password, or the hash of it. Changing that password revokes the user's tokens.
 
 use std::sync::Arc;
 
@@ -41,7 +41,7 @@ pub fn verify(users: &Users, token: &str, now: Timestamp) -> Option<Session> {
 
 fn key(users: &Users, user: &User) -> Option<hmac::Key> {
     let secret = hmac::Key::new(hmac::HMAC_SHA256, users.token_secret.as_bytes());
-    let own = hmac::sign(&secret, user.password.as_ref()?.as_bytes());
+    let own = hmac::sign(&secret, user.secret()?.as_bytes());
     Some(hmac::Key::new(hmac::HMAC_SHA256, own.as_ref()))
 }
 

@@ -2,19 +2,22 @@
 
 use std::{collections::HashMap, path::Path, sync::Arc};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use ring::digest::{SHA256, digest};
 use serde::Deserialize;
 
-use super::{Caller, RoleName};
+use super::{Principal, RoleName, password::Verifier};
 
 /// One `[[user]]` table.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct User {
     pub name: String,
-    /// A user without one can only use its fixed token.
-    pub password: Option<String>,
+    /// A user with neither of these two can only use its fixed token.
+    password_hash: Option<String>,
+    password: Option<String>,
+    #[serde(skip)]
+    pub(super) verifier: Verifier,
     pub project: String,
     /// The project's name, if left out.
     project_id: Option<String>,
@@ -28,13 +31,28 @@ impl User {
         self.project_id.as_deref().unwrap_or(&self.project)
     }
 
-    pub fn caller(&self) -> Option<Caller> {
-        let role = self.roles.iter().map(|name| name.role()).max()?;
-        Some(Caller { project: self.project_id().to_owned(), role })
+    pub fn principal(&self) -> Option<Principal> {
+        Principal::new(&self.name, self.project_id(), &self.roles)
     }
 
-    pub fn has_password(&self, password: &str) -> bool {
-        self.password.as_deref().is_some_and(|own| fingerprint(own) == fingerprint(password))
+    /// What its tokens are signed with. It changes whenever the password does.
+    pub(super) fn secret(&self) -> Option<&str> {
+        self.password_hash.as_deref().or(self.password.as_deref())
+    }
+
+    fn make_verifier(&self) -> anyhow::Result<Verifier> {
+        let name = &self.name;
+        match (&self.password_hash, &self.password) {
+            (Some(_), Some(_)) => bail!("user {name} has a password_hash; leave out its password"),
+            (Some(hash), None) => Verifier::of_hash(hash).with_context(|| {
+                format!(
+                    "user {name} has a bad password_hash; make one with `meshgate hash-password`"
+                )
+            }),
+            (None, password) => {
+                Ok(password.as_deref().map(Verifier::of_password).unwrap_or_default())
+            }
+        }
     }
 }
 
@@ -59,8 +77,15 @@ pub struct Users {
 impl Users {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
-        text.and_then(|text| Self::parse(&text))
-            .with_context(|| format!("cannot use the users file {}", path.display()))
+        let users = text.and_then(|text| Self::parse(&text));
+        let users =
+            users.with_context(|| format!("cannot use the users file {}", path.display()))?;
+        if users.all().any(|user| user.password.is_some()) {
+            tracing::info!(
+                "the users file has passwords in plain text; see `meshgate hash-password`"
+            );
+        }
+        Ok(users)
     }
 
     pub fn parse(text: &str) -> anyhow::Result<Self> {
@@ -71,13 +96,17 @@ impl Users {
             anyhow::anyhow!("line {line}: {}", error.message())
         })?;
         let mut users = Self { token_secret: file.token_secret, ..Self::default() };
-        file.user.into_iter().try_for_each(|user| users.add(Arc::new(user)))?;
+        file.user.into_iter().try_for_each(|user| users.add(user))?;
         Ok(users)
     }
 
-    fn add(&mut self, user: Arc<User>) -> anyhow::Result<()> {
+    fn add(&mut self, user: User) -> anyhow::Result<()> {
+        let user = Arc::new(User { verifier: user.make_verifier()?, ..user });
         let name = &user.name;
-        ensure!(!user.roles.is_empty(), "user {name} needs a role: admin, member or reader");
+        ensure!(
+            !user.roles.is_empty(),
+            "user {name} needs a role: operator, service, member or reader"
+        );
         ensure!(!user.project_id().is_empty(), "user {name} needs a project");
         ensure!(self.find(name, user.project_id()).is_none(), "user {name} appears twice");
         if let Some(token) = &user.token {
@@ -122,6 +151,9 @@ mod tests {
         assert!(error(format!("{user}roles=[]")).contains("needs a role"));
         assert!(error(format!("{user}roles=['root']")).starts_with("line 5"));
         assert!(error(format!("{user}roles=['admin']\n").repeat(2)).contains("twice"));
+        assert!(
+            error(format!("{user}roles=['admin']\npassword_hash='x'")).contains("hash-password")
+        );
         assert!(!error(format!("{user}password=hush")).contains("=hush"));
     }
 }

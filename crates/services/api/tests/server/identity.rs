@@ -1,7 +1,11 @@
-//! Logging in, roles, and another Keystone.
+//! Logging in, roles, another Keystone, and the audit log.
+
+use std::time::{Duration, Instant};
 
 use reqwest::Method;
-use serde_json::json;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tokio::{task::JoinSet, time::sleep};
 
 use crate::site::*;
 
@@ -46,4 +50,94 @@ async fn unknown_tokens_are_checked_at_keystone() {
 
     let cut_off = site.server(&["--keystone-url", "http://127.0.0.1:1"]).await;
     assert_eq!(cut_off.get("forged", &path).await.status, 503);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_service_places_ports_but_only_an_operator_uses_the_fleet() {
+    let site = Site::new().await;
+    let keystone = site.server(&[]).await;
+    let (nobody, url) = (site.file("nobody", ""), format!("{}/identity/v3", keystone.url));
+    let behind = site.server(&["--users", &nobody, "--keystone-url", &url]).await;
+    // At Keystone, `admin` is a role that Nova has too.
+    for (api, token, status) in [
+        (&keystone, "admin", 200),
+        (&keystone, "nova", 403),
+        (&behind, "admin", 403),
+        (&behind, "nova", 403),
+    ] {
+        assert_eq!(api.get(token, "/meshgate/v1/hosts").await.status, status, "{token}");
+        api.create(token, "network", json!({"project_id": "a"})).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn guessing_is_slow_and_does_not_keep_the_user_out() {
+    let site = Site::new().await;
+    let hash = meshgate_api::hash_password("pw").unwrap();
+    let users = format!(
+        "user = [{{name='ann', password_hash='{hash}', project='red', roles=['member']}}, \
+         {{name='root', project='admin', roles=['operator'], token='admin'}}]"
+    );
+    let users = site.file("hashed", &users);
+    let api = site.server(&["--users", &users, "--trusted-proxies", "127.0.0.1/32"]).await;
+    let attempt = |password: &str, source: &str| {
+        let request =
+            api.request("", Method::GET, "/v2.0/networks").basic_auth("ann", Some(password));
+        send(request.header("X-Forwarded-For", format!("10.9.9.9, {source}")))
+    };
+    assert_eq!(log_in(&api, &hash, "red").await.status, 401);
+    assert_eq!(log_in(&api, "pw", "red").await.status, 201);
+
+    let began = Instant::now();
+    let mut guesses: JoinSet<_> = (0..20).map(|n| attempt(&format!("{n}"), "192.0.2.1")).collect();
+    assert_eq!(guesses.join_next().await.unwrap().unwrap().status, 401);
+    assert_eq!(attempt("pw", "192.0.2.2").await.status, 200);
+    assert_eq!(attempt("pw", "192.0.2.1").await.status, 200);
+    assert!(guesses.join_all().await.iter().all(|reply| reply.status == 401));
+    assert!(began.elapsed() >= Duration::from_secs(2));
+    let failed = |entry: &Value| entry["event"] == "login_failed" && entry["source"] == "192.0.2.1";
+    until(async || site.audit().into_iter().filter(failed).count() == 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_log_names_who_wrote_captured_or_was_turned_away() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let network = api.create("a", "network", json!({})).await;
+    let capture = json!({"query": "capture", "port": network});
+    api.post("admin", "/meshgate/v1/hosts/h/query", capture.clone()).await;
+    api.post("reader", "/v2.0/networks", json!({})).await;
+    api.get("secret-guess", "/v2.0/networks").await;
+    log_in(&api, "secret-guess", "red").await;
+    // A client that hangs up is logged all the same, if its write was taken.
+    let hung_up = |entry: &Value| entry["user"] == "bob";
+    let post = "POST /v2.0/networks HTTP/1.1\r\nX-Auth-Token: b\r\nContent-Length: 14\r\n\r\n{\"network\":{}}";
+    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
+    until(async || {
+        kill_process(etcd, Signal::STOP).unwrap();
+        let stream = api.raw(post).await;
+        sleep(Duration::from_millis(100)).await;
+        drop(stream);
+        sleep(Duration::from_millis(100)).await;
+        kill_process(etcd, Signal::CONT).unwrap();
+        sleep(Duration::from_millis(300)).await;
+        site.audit().iter().any(hung_up)
+    })
+    .await;
+
+    let log = site.audit();
+    let expected = [
+        json!({"event": "write", "user": "ann", "project": "a", "status": 201, "created": network}),
+        json!({"event": "query", "user": "root", "path": "/meshgate/v1/hosts/h/query", "query": capture}),
+        json!({"event": "denied", "user": "rex", "method": "POST"}),
+        json!({"event": "login_failed", "user": null, "source": "127.0.0.1"}),
+        json!({"event": "login_failed", "user": "ann"}),
+    ];
+    for (entry, expected) in log.iter().zip(expected) {
+        assert!(
+            expected.as_object().unwrap().iter().all(|(key, value)| entry[key] == *value),
+            "{entry}"
+        );
+    }
+    assert!(log.len() > 5 && !json!(log).to_string().contains("secret-guess"));
 }

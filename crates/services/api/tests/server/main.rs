@@ -1,6 +1,7 @@
 //! API servers on a real etcd, called over HTTP.
 #![allow(clippy::unwrap_used, clippy::panic, reason = "helpers of tests")]
 
+mod callers;
 mod fleet;
 mod identity;
 mod site;

@@ -8,13 +8,18 @@ use meshgate_store::testing::Etcd;
 use reqwest::{Method, RequestBuilder, header::HeaderMap};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::net::TcpListener;
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpSocket, TcpStream},
+};
 
 const USERS: &str = r#"
 user = [
   { name = "root", project = "admin", roles = ["admin"], token = "admin" },
   { name = "ann", password = "pw", project = "red", project_id = "a", roles = ["member"], token = "a" },
   { name = "rex", project = "red", project_id = "a", roles = ["reader"], token = "reader" },
+  { name = "bob", project = "blue", project_id = "b", roles = ["member"], token = "b" },
+  { name = "nova", project = "service", roles = ["service"], token = "nova" },
 ]"#;
 
 pub struct Site {
@@ -46,6 +51,12 @@ impl Site {
         path.display().to_string()
     }
 
+    /// What all its servers have written to the audit log so far.
+    pub fn audit(&self) -> Vec<Value> {
+        let text = std::fs::read_to_string(self.dir.path().join("audit")).unwrap();
+        text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+    }
+
     /// Starts a server, which ends with the test. A flag in `flags` overrides the usual one.
     pub async fn server(&self, flags: &[&str]) -> Api {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -53,6 +64,7 @@ impl Site {
         let mut line =
             format!("api --no-tls --listen {address} --store {}", self.etcd.args().store[0]);
         line += &format!(" --credentials {}", self.credentials().display());
+        line += &format!(" --audit-log {}", self.dir.path().join("audit").display());
         if !flags.contains(&"--users") {
             line += &format!(" --users {}", self.file(&format!("users-{}", address.port()), USERS));
         }
@@ -97,6 +109,16 @@ pub async fn send(request: RequestBuilder) -> Reply {
 }
 
 impl Api {
+    /// Opens a connection, sends these bytes, and reads nothing. Its receive buffer is small.
+    pub async fn raw(&self, bytes: &str) -> TcpStream {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let address = self.url.trim_start_matches("http://").parse().unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
+        let _ = stream.write_all(bytes.as_bytes()).await;
+        stream
+    }
+
     pub fn request(&self, token: &str, method: Method, path: &str) -> RequestBuilder {
         self.client.request(method, format!("{}{path}", self.url)).header("X-Auth-Token", token)
     }

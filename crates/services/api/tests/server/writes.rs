@@ -7,7 +7,6 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
     task::JoinSet,
 };
 
@@ -142,7 +141,7 @@ async fn a_large_body_needs_a_place_even_if_it_hides_its_length() {
     let unfinished = format!("{head}20000\r\n{}\r\n", " ".repeat(0x20000));
     let mut replies = JoinSet::new();
     for _ in 0..5 {
-        let mut stream = TcpStream::connect(api.url.trim_start_matches("http://")).await.unwrap();
+        let mut stream = api.raw("").await;
         let unfinished = unfinished.clone();
         replies.spawn(async move {
             let _ = stream.write_all(unfinished.as_bytes()).await;
@@ -151,4 +150,30 @@ async fn a_large_body_needs_a_place_even_if_it_hides_its_length() {
         });
     }
     assert_eq!(&replies.join_next().await.unwrap().unwrap().unwrap(), b"HTTP/1.1 429");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_project_that_fills_its_share_of_the_queue_is_refused_at_once_and_alone() {
+    let site = Site::new().await;
+    let api = site.server(&["--max-queued-writes", "20"]).await;
+    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
+    kill_process(etcd, Signal::STOP).unwrap();
+    let post = |token: &'static str| {
+        let api = api.clone();
+        async move { api.post(token, "/v2.0/networks", json!({"network": {}})).await }
+    };
+    let mut flood: JoinSet<_> = (0..40).map(|_| post("a")).collect();
+    let (mut refused, mut ended) = (0, 0);
+    // With the store frozen, a write that was queued can only end in 503 or 504.
+    while refused == 0
+        && let Some(reply) = flood.join_next().await
+    {
+        refused += usize::from(reply.unwrap().status == 429);
+        ended += 1;
+    }
+    assert_eq!(refused, 1, "none of {ended} was refused");
+    assert_ne!(post("b").await.status, 429);
+    kill_process(etcd, Signal::CONT).unwrap();
+    flood.join_all().await;
+    until(async || post("a").await.status == 201).await;
 }

@@ -13,11 +13,15 @@ use axum::{
     routing::{delete, get, post},
 };
 use meshgate_model::HostId;
-use meshgate_neutron::{Error, Role};
+use meshgate_neutron::Error;
 use meshgate_wire::{operator::Agent, stream::HostLag};
 use meshgate_writer::{IdempotencyKey, View};
 
 use super::{Reply, Server, idempotency::idempotency_key};
+use crate::{
+    audit::{Entry, Event},
+    identity::Principal,
+};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
@@ -28,9 +32,11 @@ pub fn routes() -> Router<Arc<Server>> {
         .route("/meshgate/v1/wait", get(wait::wait))
 }
 
-/// A request by an admin.
-struct Admin {
+/// A request by an operator.
+struct Operator {
     server: Arc<Server>,
+    principal: Principal,
+    parts: Parts,
     /// The host named in the path, if any.
     host: String,
     query: HashMap<String, String>,
@@ -38,24 +44,32 @@ struct Admin {
     key: Option<IdempotencyKey>,
 }
 
-impl FromRequestParts<Arc<Server>> for Admin {
+impl FromRequestParts<Arc<Server>> for Operator {
     type Rejection = Reply;
 
     async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Reply> {
-        let caller = server.identity.authenticate(&parts.headers).await?;
-        if caller.role != Role::Admin {
-            return Err(Error::forbidden("Use of /meshgate", "the admin role").into());
+        let principal = server.authenticate(parts).await?;
+        if !principal.is_operator {
+            server.audit.log(server.entry(Event::Denied, parts).by(&principal));
+            let needs =
+                "the role operator or admin in the users file, or meshgate_operator at Keystone";
+            return Err(Error::forbidden("Use of /meshgate", needs).into());
         }
         let path = RawPathParams::from_request_parts(parts, server).await;
         let path = path.map_err(|_| Error::no_such_path())?;
         let host = path.iter().map(|(_, value)| value).collect();
         let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
-        let key = idempotency_key(parts, &caller, &[])?;
-        Ok(Self { server: server.clone(), key, host, query: query.into_owned().collect() })
+        let key = idempotency_key(parts, &principal.caller, &[])?;
+        let (query, parts) = (query.into_owned().collect(), parts.clone());
+        Ok(Self { server: server.clone(), principal, parts, key, host, query })
     }
 }
 
-impl Admin {
+impl Operator {
+    fn entry(&self, event: Event) -> Entry {
+        self.server.entry(event, &self.parts).by(&self.principal)
+    }
+
     fn parameter<T: std::str::FromStr>(&self, name: &str) -> Result<Option<T>, Error> {
         let parse = |text: &String| {
             text.parse().map_err(|_| Error::invalid(name, format_args!("'{text}' is not valid")))

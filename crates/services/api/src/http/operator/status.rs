@@ -11,7 +11,7 @@ use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status};
 use meshgate_writer::View;
 use tokio::{sync::oneshot, time::timeout};
 
-use super::Admin;
+use super::Operator;
 use crate::engine::{Effort, Event, FleetReport, unix_seconds, with_effort};
 use crate::relays::Links;
 
@@ -24,7 +24,7 @@ const MAX_LISTED_PORTS: usize = 100;
 /// How long a new VM may take to get its device. It is Nova's default `vif_plugging_timeout`.
 const BUILD_SECONDS: u64 = 300;
 
-pub(super) async fn status(Admin { server, .. }: Admin) -> Json<Status> {
+pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     let engine = &server.engine;
     let view = engine.latest().unwrap_or_default();
     let (store, agents) = tokio::join!(engine.store.members(), server.agents(&view));

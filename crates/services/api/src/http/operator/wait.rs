@@ -7,7 +7,7 @@ use meshgate_model::Revision;
 use meshgate_wire::operator::Wait;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::Admin;
+use super::Operator;
 use crate::http::Reply;
 
 const DEFAULT_TIMEOUT_MS: u32 = 10_000;
@@ -15,11 +15,11 @@ const DEFAULT_TIMEOUT_MS: u32 = 10_000;
 const RECHECK_TIME: Duration = Duration::from_millis(100);
 
 /// Without `revision`, it waits for every write so far.
-pub(super) async fn wait(admin: Admin) -> Result<Json<Wait>, Reply> {
-    let (server, engine) = (&admin.server, &admin.server.engine);
-    let patience = admin.parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
+pub(super) async fn wait(operator: Operator) -> Result<Json<Wait>, Reply> {
+    let (server, engine) = (&operator.server, &operator.server.engine);
+    let patience = operator.parameter("timeout_ms")?.unwrap_or(DEFAULT_TIMEOUT_MS);
     let deadline = Instant::now() + Duration::from_millis(patience.into());
-    let revision = match admin.parameter("revision")? {
+    let revision = match operator.parameter("revision")? {
         Some(number) => Revision(number),
         None => engine.current().await?.revision(),
     };

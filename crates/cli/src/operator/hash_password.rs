@@ -1,0 +1,19 @@
+//! `meshgate hash-password`.
+
+use std::io::{IsTerminal, stdin};
+
+use anyhow::{Result, ensure};
+
+/// Asks for the password at a terminal, and otherwise reads one line.
+pub fn run() -> Result<()> {
+    let password = if stdin().is_terminal() {
+        let password = rpassword::prompt_password("Password: ")?;
+        ensure!(password == rpassword::prompt_password("Again: ")?, "the two differ; try again");
+        password
+    } else {
+        stdin().lines().next().transpose()?.unwrap_or_default()
+    };
+    ensure!(!password.is_empty(), "the password is empty; type it, or give it on standard input");
+    println!("{}", meshgate_api::hash_password(&password)?);
+    Ok(())
+}

@@ -1,0 +1,198 @@
+//! The audit log: who wrote what, who questioned or captured at which host, and who was turned away.
+//!
+//! It is one JSON object on each line. A thread of its own writes it, so a slow disk delays no request.
+
+use std::{
+    fs::File,
+    io::{self, BufWriter, Write},
+    net::IpAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    sync::mpsc::{Receiver, SyncSender, sync_channel},
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use axum::http::request::Parts;
+use jiff::Timestamp;
+use meshgate_model::TokenBucket;
+use meshgate_writer::Answer;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tokio::sync::oneshot;
+use uuid::Uuid;
+
+use crate::{identity::Principal, metrics::Metrics};
+
+/// Several seconds of the most writes that a server can take.
+const MAX_QUEUED_ENTRIES: usize = 1 << 16;
+/// Anybody can cause a refusal, so only this many are logged each second. The rest are counted.
+const REFUSALS_PER_SECOND: usize = 100;
+const REFUSALS_BURST: usize = 1000;
+const MAX_TEXT_CHARS: usize = 255;
+/// A longer reply is not searched for the id of what was made.
+const MAX_SEARCHED_BYTES: usize = 16 << 10;
+const FLUSH_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    Write,
+    /// An operator's question to an agent, such as a capture or a list of flows.
+    Query,
+    /// A wrong password or token.
+    LoginFailed,
+    /// A known user lacks the role.
+    Denied,
+}
+
+#[derive(Serialize)]
+pub struct Entry {
+    time: Timestamp,
+    event: Event,
+    source: IpAddr,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    user: Option<String>,
+    /// The caller's own. An admin may write to another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    project: Option<String>,
+    method: String,
+    path: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revision: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    created: Option<Uuid>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    query: Option<Value>,
+}
+
+impl Entry {
+    pub fn new(event: Event, source: IpAddr, request: &Parts) -> Self {
+        Self {
+            time: Timestamp::now(),
+            event,
+            source,
+            user: None,
+            project: None,
+            method: excerpt(request.method.as_str()),
+            path: excerpt(request.uri.path()),
+            status: None,
+            revision: None,
+            created: None,
+            query: None,
+        }
+    }
+
+    pub fn by(self, principal: &Principal) -> Self {
+        Self { project: Some(excerpt(&principal.caller.project)), ..self.by_name(&principal.user) }
+    }
+
+    pub fn by_name(self, user: &str) -> Self {
+        Self { user: Some(excerpt(user)), ..self }
+    }
+
+    pub fn asking(self, query: Value) -> Self {
+        Self { query: Some(query), ..self }
+    }
+
+    pub fn answered(self, answer: &Answer) -> Self {
+        #[derive(Deserialize)]
+        struct Resource {
+            id: Uuid,
+        }
+        let (status, body) = (answer.response.status, &answer.response.body);
+        let made = (status == 201 && body.len() <= MAX_SEARCHED_BYTES)
+            .then(|| serde_json::from_slice::<std::collections::BTreeMap<&str, Resource>>(body));
+        let created = made.and_then(|made| Some(made.ok()?.pop_first()?.1.id));
+        let revision = answer.position.map(|position| position.revision.0);
+        Self { status: Some(status), revision, created, ..self }
+    }
+
+    /// Whether nothing came of it.
+    fn is_refusal(&self) -> bool {
+        match self.event {
+            Event::Write => self.revision.is_none() && self.status != Some(504),
+            Event::Query => false,
+            Event::LoginFailed | Event::Denied => true,
+        }
+    }
+}
+
+fn excerpt(text: &str) -> String {
+    text.chars().take(MAX_TEXT_CHARS).collect()
+}
+
+enum Message {
+    Entry(Box<Entry>),
+    Flush(oneshot::Sender<()>),
+}
+
+pub struct Audit {
+    messages: SyncSender<Message>,
+    refusals: Mutex<TokenBucket>,
+    started: Instant,
+    skipped: Counter,
+    lost: Counter,
+}
+
+impl Audit {
+    /// Appends to the file, or without one writes to standard error.
+    pub fn open(path: Option<&Path>, metrics: &Metrics) -> anyhow::Result<Self> {
+        let output: Box<dyn Write + Send> = match path {
+            Some(path) => {
+                let file = File::options().append(true).create(true).mode(0o600).open(path);
+                Box::new(
+                    file.with_context(|| format!("cannot open --audit-log {}", path.display()))?,
+                )
+            }
+            None => Box::new(io::stderr()),
+        };
+        let (messages, inbox) = sync_channel(MAX_QUEUED_ENTRIES);
+        let (skipped, lost) = (metrics.audit_skipped.clone(), metrics.audit_lost.clone());
+        let failures = lost.clone();
+        let thread = std::thread::Builder::new().name("audit".into());
+        thread.spawn(move || write_all(&inbox, BufWriter::new(output), &failures))?;
+        Ok(Self { messages, refusals: Mutex::default(), started: Instant::now(), skipped, lost })
+    }
+
+    pub fn log(&self, entry: Entry) {
+        let now = self.started.elapsed();
+        if entry.is_refusal()
+            && !self.refusals.lock().take(1, REFUSALS_PER_SECOND, REFUSALS_BURST, now)
+        {
+            self.skipped.inc();
+        } else if self.messages.try_send(Message::Entry(Box::new(entry))).is_err() {
+            self.lost.inc();
+        }
+    }
+
+    /// Waits a moment for all that was logged to be written.
+    pub async fn flush(&self) {
+        let (sender, flushed) = oneshot::channel();
+        let _ = self.messages.try_send(Message::Flush(sender));
+        let _ = tokio::time::timeout(FLUSH_TIME, flushed).await;
+    }
+}
+
+fn write_all(inbox: &Receiver<Message>, mut output: impl Write, lost: &Counter) {
+    while let Ok(first) = inbox.recv() {
+        let mut waiters = Vec::new();
+        for message in std::iter::once(first).chain(inbox.try_iter()) {
+            match message {
+                Message::Entry(entry) => {
+                    // In one piece, so that no other line on standard error lands inside it.
+                    let mut line = serde_json::to_vec(&entry).unwrap_or_default();
+                    line.push(b'\n');
+                    lost.inc_by(output.write_all(&line).is_err().into());
+                }
+                Message::Flush(waiter) => waiters.push(waiter),
+            }
+        }
+        lost.inc_by(output.flush().is_err().into());
+        drop(waiters);
+    }
+}

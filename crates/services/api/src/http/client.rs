@@ -1,0 +1,108 @@
+//! Where a request comes from, who sent it, and the record of what it wrote.
+
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    sync::Arc,
+};
+
+use axum::http::request::Parts;
+use meshgate_neutron::Error;
+use meshgate_writer::{Answer, Write};
+
+use super::{Server, connections::Connection};
+use crate::{
+    audit::{Entry, Event},
+    engine::Effort,
+    identity::{Attempt, Credentials, Principal, User},
+};
+
+impl Server {
+    /// The client's address. Behind trusted proxies, it is the last that one of them added to `X-Forwarded-For`.
+    pub(super) fn source(&self, parts: &Parts) -> IpAddr {
+        let connection = parts.extensions.get::<Arc<Connection>>();
+        let mut source = connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.peer);
+        let lines = parts.headers.get_all("X-Forwarded-For").into_iter();
+        let mut hops = lines.flat_map(|line| line.to_str().unwrap_or("?").split(','));
+        while self.args.clients.trusted_proxies.iter().any(|proxies| proxies.contains(&source))
+            && let Some(Ok(hop)) = hops.next_back().map(|hop| hop.trim().parse())
+        {
+            source = hop;
+        }
+        source
+    }
+
+    pub(super) fn entry(&self, event: Event, parts: &Parts) -> Entry {
+        Entry::new(event, self.source(parts), parts)
+    }
+
+    /// Who is named by `X-Auth-Token`, or by HTTP basic authentication.
+    pub(super) async fn authenticate(&self, parts: &Parts) -> Result<Principal, Error> {
+        let principal = match Credentials::of(&parts.headers) {
+            None => None,
+            Some(Credentials::Password { name, password }) => {
+                let user = self.check_password(parts, &name, password, |_| true).await?;
+                user.and_then(|user| user.principal())
+            }
+            Some(Credentials::Token(token)) => {
+                let principal = self.identity.check_token(token, self.source(parts)).await?;
+                if principal.is_none() {
+                    self.note_failed_login(self.entry(Event::LoginFailed, parts));
+                }
+                principal
+            }
+        };
+        let message = "The request you have made requires authentication. Give a valid token in \
+                       X-Auth-Token.";
+        let principal = principal.ok_or_else(|| Error::new(401, "HTTPUnauthorized", message))?;
+        if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
+            connection.belongs_to(&principal.caller.project);
+        }
+        Ok(principal)
+    }
+
+    /// The first entry of the users file that has this name and password, and that `fits`.
+    pub(super) async fn check_password(
+        &self,
+        parts: &Parts,
+        name: &str,
+        password: String,
+        fits: impl Fn(&User) -> bool,
+    ) -> Result<Option<Arc<User>>, Error> {
+        let users = self.identity.users.named(name).iter().filter(|user| fits(user));
+        let attempt =
+            Attempt { source: self.source(parts), password, users: users.cloned().collect() };
+        let (audit, failures) = (self.audit.clone(), self.engine.metrics.logins_failed.clone());
+        let entry = self.entry(Event::LoginFailed, parts).by_name(name);
+        let on_failure = move || {
+            failures.inc();
+            audit.log(entry);
+        };
+        self.identity.logins.check(name, attempt, on_failure).await
+    }
+
+    pub(super) fn note_failed_login(&self, entry: Entry) {
+        self.engine.metrics.logins_failed.inc();
+        self.audit.log(entry);
+    }
+
+    /// Makes a write and logs it, even if its client hangs up. `held` is kept until it has its answer.
+    pub(super) async fn write(
+        self: &Arc<Self>,
+        write: Write,
+        effort: Effort,
+        entry: Entry,
+        held: impl Send + 'static,
+    ) -> Answer {
+        let server = self.clone();
+        let logged = tokio::spawn(async move {
+            let answer = server.engine.write(write, effort).await;
+            // "Not now" says nothing about its sender, and can come ten times as fast as writes.
+            if !matches!(answer.response.status, 429 | 503) {
+                server.audit.log(entry.answered(&answer));
+            }
+            drop(held);
+            answer
+        });
+        logged.await.unwrap_or_else(|_| Answer::unknown())
+    }
+}

@@ -1,0 +1,188 @@
+//! Keeps count of the clients' connections, and closes those that take too much or too long.
+//!
+//! A server that is full makes room, at the cost of whoever has the most. Were it to refuse new
+//! connections instead, anybody could shut it by opening some and sending nothing.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+    net::IpAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use tokio::sync::Notify;
+
+use crate::metrics::Metrics;
+
+/// Both are longer than common clients keep such a connection, so that it is never closed under a request.
+const UNUSED_TIME: Duration = Duration::from_secs(120);
+const IDLE_TIME: Duration = Duration::from_secs(600);
+/// A large reply gets more time to be read, at this rate.
+const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+const SWEEP_TIME: Duration = Duration::from_secs(1);
+
+pub struct Connections {
+    open: Mutex<HashMap<u64, Arc<Connection>>>,
+    /// Each connection counts once, or once for each request if it has several under way.
+    load: AtomicUsize,
+    max_load: usize,
+    reply_time: Duration,
+    last_id: AtomicU64,
+    gauge: Gauge,
+    closed: Counter,
+}
+
+pub struct Connection {
+    pub peer: IpAddr,
+    id: u64,
+    all: Arc<Connections>,
+    state: Mutex<State>,
+    closing: Notify,
+}
+
+struct State {
+    /// The project of its latest request. All that have not authenticated count as one owner.
+    owner: Option<Arc<str>>,
+    /// Its requests, each with the time by which the reply must have been read, once there is one.
+    requests: BTreeMap<u64, Option<Instant>>,
+    idle_until: Instant,
+    is_closed: bool,
+}
+
+impl State {
+    fn load(&self) -> usize {
+        if self.is_closed { 0 } else { self.requests.len().max(1) }
+    }
+
+    fn is_overdue(&self, now: Instant) -> bool {
+        let is_unread = self.requests.values().flatten().any(|&deadline| deadline < now);
+        is_unread || self.requests.is_empty() && self.idle_until < now
+    }
+}
+
+/// A request, from its headers until the last byte of its reply has been handed to the kernel.
+pub struct Exchange {
+    connection: Arc<Connection>,
+    id: u64,
+}
+
+impl Connections {
+    pub fn new(max_load: usize, reply_time: Duration, metrics: &Metrics) -> Arc<Self> {
+        let (open, load, last_id) = Default::default();
+        let (gauge, closed) = (metrics.connections.clone(), metrics.connections_closed.clone());
+        Arc::new(Self { open, load, max_load, reply_time, last_id, gauge, closed })
+    }
+
+    /// Call [`Connection::forget`] when it has ended.
+    pub fn add(self: &Arc<Self>, peer: IpAddr) -> Arc<Connection> {
+        self.make_room();
+        let idle_until = Instant::now() + UNUSED_TIME;
+        let state = State { owner: None, requests: BTreeMap::new(), idle_until, is_closed: false };
+        let (id, all) = (self.last_id.fetch_add(1, Relaxed), self.clone());
+        let connection =
+            Arc::new(Connection { peer, id, all, state: state.into(), closing: Notify::new() });
+        self.load.fetch_add(1, Relaxed);
+        self.open.lock().insert(id, connection.clone());
+        connection
+    }
+
+    /// Closes what is overdue, for ever.
+    pub async fn sweep(&self) {
+        loop {
+            tokio::time::sleep(SWEEP_TIME).await;
+            let (open, now) = (self.open.lock(), Instant::now());
+            self.gauge.set(open.len() as i64);
+            open.values().filter(|it| it.state.lock().is_overdue(now)).for_each(|it| it.close());
+        }
+    }
+
+    /// Closes a sixteenth at once, because finding whose to close means looking at all of them.
+    fn make_room(&self) {
+        let is_over = |limit| self.load.load(Relaxed) >= limit;
+        let open = is_over(self.max_load).then(|| self.open.lock());
+        let Some(open) = open.filter(|_| is_over(self.max_load)) else { return };
+        let mut owners: HashMap<_, (usize, Vec<_>)> = HashMap::new();
+        for connection in open.values() {
+            let state = connection.state.lock();
+            let (load, own) = owners.entry(state.owner.clone()).or_default();
+            *load += state.load();
+            // The last goes first: an idle one before a busy one, and an old one before a new one.
+            let rank = (state.requests.is_empty(), state.load(), Reverse(connection.id));
+            own.push((rank, connection));
+        }
+        owners.values_mut().for_each(|(_, own)| own.sort_unstable_by_key(|&(rank, _)| rank));
+        while is_over(self.max_load - self.max_load / 16)
+            && let Some((load, own)) = owners.values_mut().max_by_key(|(load, _)| *load)
+            && let Some(((_, its_load, _), connection)) = own.pop()
+        {
+            *load -= its_load;
+            connection.close();
+        }
+    }
+}
+
+impl Connection {
+    pub fn begin(self: &Arc<Self>) -> Exchange {
+        let id = self.all.last_id.fetch_add(1, Relaxed);
+        self.edit(|state| state.requests.insert(id, None));
+        self.all.make_room();
+        Exchange { connection: self.clone(), id }
+    }
+
+    pub fn belongs_to(&self, project: &str) {
+        let owner = &mut self.state.lock().owner;
+        if owner.as_deref() != Some(project) {
+            *owner = Some(project.into());
+        }
+    }
+
+    /// Returns when the server wants it closed.
+    pub async fn closing(&self) {
+        self.closing.notified().await;
+    }
+
+    pub fn forget(&self) {
+        self.edit(|state| state.is_closed = true);
+        self.all.open.lock().remove(&self.id);
+    }
+
+    fn close(&self) {
+        if !self.edit(|state| std::mem::replace(&mut state.is_closed, true)) {
+            self.all.closed.inc();
+            self.closing.notify_one();
+        }
+    }
+
+    /// Changes the state, and the server's load with it.
+    fn edit<T>(&self, change: impl FnOnce(&mut State) -> T) -> T {
+        let mut state = self.state.lock();
+        let before = state.load();
+        let result = change(&mut state);
+        self.all.load.fetch_add(state.load().wrapping_sub(before), Relaxed);
+        result
+    }
+}
+
+impl Exchange {
+    /// The reply is ready, and the client's time to read it begins.
+    pub fn reply(&self, bytes: usize) {
+        let more = Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_SECOND);
+        let deadline = Instant::now() + self.connection.all.reply_time + more;
+        self.connection.edit(|state| state.requests.insert(self.id, Some(deadline)));
+    }
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        self.connection.edit(|state| {
+            state.requests.remove(&self.id);
+            state.idle_until = Instant::now() + IDLE_TIME;
+        });
+    }
+}
