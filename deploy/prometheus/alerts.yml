@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of --quota-mib."
+      - alert: MeshgateStoreRefusesMembers
+        expr: meshgate_api_store_room_bytes < 256 * 1024 * 1024 and on() max(meshgate_store_size_bytes / meshgate_store_quota_bytes) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The store is short of space, so large projects can only delete. Raise --quota-mib."
       - alert: MeshgateStoreDiskLow
         expr: meshgate_store_disk_free_bytes < 2 * meshgate_store_size_bytes + 1e9
         for: 10m
@@ -56,12 +62,34 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Writes keep timing out in the store."
+      - alert: MeshgateWritesThrottled
+        expr: sum(rate(meshgate_api_writes_total{outcome="throttled"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some project keeps writing more than its share. The audit log shows who writes."
+      - alert: MeshgateLoginsFailing
+        expr: sum(rate(meshgate_api_logins_failed_total[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Somebody keeps sending wrong passwords or tokens. The audit log has the address."
+      - alert: MeshgateAuditLogLosesEntries
+        expr: increase(meshgate_api_audit_lost_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit log."
       - alert: MeshgateAddressesNotFreed
         expr: meshgate_api_gateways_unconfirmed_seconds > 60
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "A gateway is not confirming releases, so public addresses cannot be reused. `meshgate status` names it."
+      - alert: MeshgatePublicPoolDraining
+        expr: predict_linear(meshgate_api_public_addresses[10m], 4 * 3600) > meshgate_api_public_pool_size and meshgate_api_gateways_unconfirmed_seconds > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "A gateway is not confirming releases, and at this rate the public pool is empty within four hours. Restart or retire it."
       - alert: MeshgatePublicPoolFilling
         expr: max(meshgate_api_public_addresses / (meshgate_api_public_pool_size > 0)) > 0.8
         for: 1m

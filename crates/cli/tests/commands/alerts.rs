@@ -20,6 +20,15 @@ fn promtool_accepts_the_rules() {
     }
 }
 
+#[test]
+fn a_dead_gateway_raises_an_alert_long_before_the_pool_is_empty() {
+    let tests = format!("{PROMETHEUS}/alerts_test.yml");
+    match Command::new("promtool").args(["test", "rules", &tests]).output() {
+        Ok(checked) => assert!(checked.status.success(), "{checked:?}"),
+        Err(_) => eprintln!("skipped: promtool is not installed"),
+    }
+}
+
 fn lint(role: &str, metrics: &[u8]) {
     let mut promtool = Command::new("promtool");
     promtool.args(["check", "metrics"]).stdin(Stdio::piped()).stderr(Stdio::piped());

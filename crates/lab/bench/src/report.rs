@@ -48,6 +48,8 @@ pub struct Report {
     pub agent_reconnections: u64,
     pub apply_ms: Spread,
     pub writes: Writes,
+    /// One for each such event. Their writes count nowhere else.
+    pub write_floods: Vec<WriteFlood>,
     pub connections: Connections,
     pub cost: Cost,
     /// Every kind, with 0 for those that never occurred.
@@ -202,6 +204,25 @@ pub struct Writes {
     pub unknown: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+}
+
+/// What a `write_flood` event got, and what it did to the plan's own changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteFlood {
+    pub at_s: f64,
+    pub projects: usize,
+    /// It is below the event's `writes_per_s` if the benchmark could not keep up.
+    pub sent_per_s: f64,
+    pub saved_per_s: f64,
+    /// How long the saved writes took, and the refused ones.
+    pub saved_ms: Spread,
+    pub refused_ms: Spread,
+    pub unknown: u64,
+    /// The fewest writes that any of its projects had saved, over the mean.
+    pub least_share: f64,
+    /// The plan's changes that were due meanwhile, and those before the first flood.
+    pub effect_ms: WeightedSpread,
+    pub quiet_effect_ms: WeightedSpread,
 }
 
 /// Connections scheduled after the warm-up.

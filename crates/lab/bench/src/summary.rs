@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use crate::report::{
     MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, Tail, Verdict, WeightedSpread,
+    WriteFlood,
 };
 
 /// The most cases of one violation that are printed.
@@ -80,8 +81,10 @@ pub(crate) fn verdict(report: &Report) -> String {
     }
 }
 
-pub(crate) fn sections(report: &Report) -> [Section; 5] {
-    [changes(report), failover(report), connections(report), cost(report), machines(report)]
+pub(crate) fn sections(report: &Report) -> Vec<Section> {
+    let floods = report.write_floods.iter().map(write_flood);
+    let rest = [failover(report), connections(report), cost(report), machines(report)];
+    [changes(report)].into_iter().chain(floods).chain(rest).collect()
 }
 
 fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report) -> Section {
@@ -101,6 +104,20 @@ fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report
         row("writes", format!("{saved} saved, {refused} refused, {unknown} unknown")),
     ]);
     Section { title: "Changes", rows }
+}
+
+fn write_flood(flood: &WriteFlood) -> Section {
+    let (sent, saved) = (number(flood.sent_per_s), number(flood.saved_per_s));
+    let rows = vec![
+        row("projects", format!("{}, from {} s", flood.projects, number(flood.at_s))),
+        row("per second", format!("{sent} sent, {saved} saved; {} unknown in all", flood.unknown)),
+        row("time to save", spread(&flood.saved_ms)),
+        row("time to refuse", spread(&flood.refused_ms)),
+        row("least-served project", format!("{} of the mean", percent(flood.least_share))),
+        row("others' effect", weighted(&flood.effect_ms)),
+        row("  before any flood", weighted(&flood.quiet_effect_ms)),
+    ];
+    Section { title: "Write flood", rows }
 }
 
 fn failover(report: &Report) -> Section {

@@ -34,6 +34,11 @@ impl Client {
         Self { token: token.into(), ..self.clone() }
     }
 
+    /// The same client on other connections.
+    pub fn with_transport(&self, transport: Transport) -> Self {
+        Self { transport, ..self.clone() }
+    }
+
     /// The same client with another limit on each attempt.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }

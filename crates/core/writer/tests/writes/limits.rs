@@ -207,3 +207,23 @@ fn a_move_overtakes_the_writes_that_wait_in_its_tenant() {
         .run(0, write("admin", "PUT", &vm, json!({"port": {"binding:host_id": "host-1"}}), None));
     assert!(moved.response.is_success() && rig.answer(last).is_none());
 }
+
+#[test]
+fn a_write_with_a_large_reply_counts_by_that_reply() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let group = rig.create("a", "security_group", json!({}));
+    let rule = |port| {
+        json!({"security_group_id": group, "direction": "ingress", "protocol": "tcp", "tags": tags(),
+               "port_range_min": port, "port_range_max": port})
+    };
+    let rules = Vec::from_iter((1..100).map(rule));
+    rig.call("a", "POST", "security-group-rules", json!({"security_group_rules": rules}));
+    // It changes nothing, and shows the group with its 1.3 MB of rules.
+    let path = format!("security-groups/{group}");
+    let put =
+        |rig: &mut Rig| rig.run(0, write("a", "PUT", &path, json!({"security_group": {}}), None));
+    let statuses = [0; 30].map(|_| put(&mut rig).response.status);
+    assert_eq!((statuses[0], statuses[29]), (200, 429));
+    rig.pass(1000);
+    assert_eq!(put(&mut rig).response.status, 200);
+}

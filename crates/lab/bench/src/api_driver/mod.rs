@@ -6,6 +6,7 @@ mod history;
 mod requests;
 mod servers;
 mod tenants;
+mod write_flood;
 mod writer;
 
 use std::sync::{Arc, OnceLock};
@@ -15,6 +16,7 @@ use meshgate_client::Client;
 use meshgate_workload::{Plan, VmIx};
 use parking_lot::Mutex;
 use uuid::Uuid;
+pub(crate) use write_flood::{FloodResult, WriteFlood};
 pub(crate) use writer::{Attempt, AttemptResult, Journal};
 
 use self::{

@@ -14,7 +14,7 @@ use serde_json::Value;
 use uuid::Uuid;
 
 use super::{
-    ApiDriver,
+    ApiDriver, FloodResult,
     expected::{Contradictions, PRESENT, Resource, State},
 };
 use crate::link::{Ack, Span};
@@ -87,6 +87,7 @@ pub(crate) struct Journal {
     /// Changes that were not tried, because an earlier one had failed.
     pub skipped: u64,
     pub contradictions: Contradictions,
+    pub floods: Vec<FloodResult>,
     /// The latest write, loading included.
     pub revision: Revision,
     #[serde(skip)]

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Result;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use meshgate_guests::{ShardMap, lead_time};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND};
@@ -19,7 +19,7 @@ use tokio::sync::{SetOnce, watch};
 
 use self::{faults::Watch, notifier::Notifier, progress::ProgressTable};
 use crate::{
-    api_driver::ApiDriver,
+    api_driver::{ApiDriver, WriteFlood},
     clock::Clock,
     link::{Down, Ending, Hub, Reports, Up},
     machine::shard_map,
@@ -54,6 +54,7 @@ pub(crate) async fn coordinate(
         cluster.public_network().await?,
     ));
     api_driver.load().await?;
+    let floods = WriteFlood::prepare(plan, cluster.admin()).await?;
     steps.done("objects loaded");
     api_driver.await_hosts().await?;
     steps.done("hosts caught up");
@@ -79,14 +80,16 @@ pub(crate) async fn coordinate(
         clock,
     };
     let first_term = cluster.store_term().await;
-    let (outages, costs) = tokio::select! {
-        played = stage.play() => played,
+    let floods = join_all(floods.into_iter().map(|flood| flood.play(cluster, clock)));
+    let ((outages, costs), floods) = tokio::select! {
+        played = join(stage.play(), floods) => played,
         error = progress::follow(&mut reports, hub, &board) => return Err(error),
         never = notifier.keep_up() => match never {},
         never = progress::show(&stage) => match never {},
     };
 
     eprintln!("checking the API's history and the agents' logs");
+    api_driver.journal.lock().floods = floods;
     let acks = api_driver.journal.lock().acks.clone();
     hub.tell_all(Down::Ended(Ending { acks, outages: outages.clone() }));
     api_driver.check_history().await;

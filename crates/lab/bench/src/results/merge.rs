@@ -147,6 +147,11 @@ impl Run<'_> {
                 .unwrap_or_default(),
             apply_ms: self.times.applies(&self.measured),
             writes: self.times.writes(&self.measured),
+            write_floods: super::write_floods::describe(
+                self.plan,
+                &self.coordinator.journal.floods,
+                &self.effects,
+            ),
             connections: self.connections(),
             cost: self.cost(),
             violations: violations

@@ -6,6 +6,7 @@ mod machines;
 mod merge;
 mod times;
 mod verdict;
+mod write_floods;
 
 use std::{
     collections::BTreeMap,

@@ -78,6 +78,10 @@ impl Spec {
             Event::Flood { packets_per_s, .. } => {
                 within("packets_per_s", packets_per_s, 0.0, MAX_PACKETS_PER_S)?;
             }
+            Event::WriteFlood { projects, writes_per_s, .. } => {
+                within("projects", projects, 1, 10_000)?;
+                within("writes_per_s", writes_per_s, 0.0, 1e6)?;
+            }
             Event::Lose { share: lost, .. } => share("share", lost)?,
             Event::Kill(ref outage)
             | Event::Pause(ref outage)

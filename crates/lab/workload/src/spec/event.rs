@@ -66,6 +66,13 @@ pub enum Event {
         #[serde(default)]
         tenant: Whose,
     },
+    WriteFlood {
+        at_s: f64,
+        #[serde(default = "one")]
+        projects: u32,
+        writes_per_s: f64,
+        for_s: f64,
+    },
     Kill(Outage),
     Pause(Outage),
     Cut(Outage),
@@ -160,6 +167,7 @@ impl Event {
             | Self::RecycleTenants { at_s, .. }
             | Self::Surge { at_s, .. }
             | Self::Flood { at_s, .. }
+            | Self::WriteFlood { at_s, .. }
             | Self::Lose { at_s, .. } => at_s,
             Self::Kill(ref outage)
             | Self::Pause(ref outage)
@@ -179,6 +187,7 @@ impl Event {
             Self::Bounce { for_s, .. }
             | Self::Surge { for_s, .. }
             | Self::Flood { for_s, .. }
+            | Self::WriteFlood { for_s, .. }
             | Self::Lose { for_s, .. } => for_s,
             Self::Kill(ref outage)
             | Self::Pause(ref outage)
@@ -198,6 +207,7 @@ impl Event {
             Self::RecycleTenants { count, .. } => format!("recycle {count} tenants"),
             Self::Surge { factor, .. } => format!("surge x{factor}"),
             Self::Flood { vms, .. } => format!("flood from {vms} VMs"),
+            Self::WriteFlood { projects, .. } => format!("write flood from {projects} projects"),
             Self::Kill(outage) => format!("kill {}", outage.label()),
             Self::Pause(outage) => format!("pause {}", outage.label()),
             Self::Cut(outage) => format!("cut {}", outage.label()),

@@ -34,8 +34,10 @@ impl Spec {
             if let Some((_, items)) = event.items() {
                 count(items);
             }
-            if let Event::Flood { packets_per_s, .. } = event {
-                *packets_per_s *= factor;
+            if let Event::Flood { packets_per_s: rate, .. }
+            | Event::WriteFlood { writes_per_s: rate, .. } = event
+            {
+                *rate *= factor;
             }
         }
     }
@@ -55,7 +57,7 @@ impl Event {
             Self::Kill(outage) | Self::Pause(outage) | Self::Cut(outage) | Self::Slow(outage) => {
                 Some(("count", &mut outage.count))
             }
-            Self::Surge { .. } | Self::Lose { .. } => None,
+            Self::Surge { .. } | Self::WriteFlood { .. } | Self::Lose { .. } => None,
         }
     }
 }

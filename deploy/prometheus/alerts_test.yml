@@ -1,0 +1,15 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  # A gateway dies, and a /24 that was a third full loses an address a minute.
+  - interval: 1m
+    input_series:
+      - {series: meshgate_api_gateways_unconfirmed_seconds, values: 0+60x10}
+      - {series: meshgate_api_public_addresses, values: 80+1x10}
+      - {series: meshgate_api_public_pool_size, values: 253x10}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 3m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="MeshgateAddressesNotFreed", alertstate="firing", severity="warning"}', value: 1}
+          - {labels: 'ALERTS{alertname="MeshgatePublicPoolDraining", alertstate="firing", severity="critical"}', value: 1}
