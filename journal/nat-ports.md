@@ -40,7 +40,7 @@ Each cell is *hung for 20 s* / *took over 1 s*. Linux's NAT had 512 ports.
 same starved machine. We put that down to bursts after each stall using up 512 ports within their 1.5 s. So a VM
 that can get no more ports now takes a cleanly closed one after 250 ms (27feb2c).
 
-**A server with `tcp_rfc1337` ignores the reset.** Once it has challenged a second SYN, further ones each try another
+**A server with `tcp_rfc1337` ignores the reset.** Once it has challenged a second SYN, the next one tries another
 port. At first we moved on after mere silence. In an overloaded `nat.toml` one SYN then never got an answer, probably
 because it left each port before the answer came (mended in 714f8a2).
 
@@ -48,6 +48,22 @@ With 512 ports and the store down, of about 2,000 connections that such a server
 with timestamps and 11 / 721 without. Linux had 15 / 314 (of 1,489) and 0 / 0. So without timestamps we are worse
 there. Linux remembers each closed connection for two minutes, and we believe that it picks a port whose old numbers
 are lower. We rely on growth instead, which needs the store.
+
+**One lost reset looks just like such a server.** Those figures were taken with a shortcut, `skip_retry`: after its first
+change of port, a SYN left each further port at the first challenge. Against an ordinary server it then left every port
+just as its reset had freed it, and got through only where its sequence number happened to be high enough. A review
+found that with `workloads/nat-hang.toml`. We removed the shortcut, so every port now gets the same two tries.
+
+| | with the shortcut | **without** | Linux's NAT |
+|---|---|---|---|
+| `nat-hang.toml`, two runs: of 52,000 connections, no answer for 10 s | 14 and 12 | 0 and 0 | |
+| `tcp_rfc1337`, 512 ports, store down, timestamps on: hung for 20 s | 12 of 1,671 | 21 of 790 | 16 of 1,824; 18 of 1,545 |
+| the same, timestamps off | 16 of 1,364 | 18 of 910 | 0 of 2,000, twice |
+
+The `tcp_rfc1337` rows are one run each of `a_server_that_ignores_resets_beside_linuxs_nat`, which stops soon after ten
+have hung. **That case is now two to four times worse,** because a SYN tries half as many ports. We accept that. It needs a
+setting that is not Linux's default, and a VM whose ranges cannot grow, whereas any network loses packets. Giving only every
+other port its second try should halve the cost. We did not build it, because it would be an exception to an exception.
 
 ## UDP's timers and mapping
 

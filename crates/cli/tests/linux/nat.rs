@@ -156,11 +156,18 @@ fn no_connection_hangs_on_a_port_that_the_server_has_in_time_wait() {
 #[test]
 #[ignore = "takes two minutes"]
 fn twenty_thousand_connections_beside_linuxs_nat() {
-    const RFC_1337: &str = "echo 1 > /proc/sys/net/ipv4/tcp_rfc1337";
     thread::scope(|scope| {
         scope.spawn(|| hangs_through_linux("Linux", "", 20_000));
         scope.spawn(|| assert_eq!(hangs_through_meshgate("512 ports", false, "", 20_000), 0));
         scope.spawn(|| assert_eq!(hangs_through_meshgate("growing", true, "", 20_000), 0));
+    });
+}
+
+#[test]
+#[ignore = "takes two minutes, and only prints its figures"]
+fn a_server_that_ignores_resets_beside_linuxs_nat() {
+    const RFC_1337: &str = "echo 1 > /proc/sys/net/ipv4/tcp_rfc1337";
+    thread::scope(|scope| {
         scope.spawn(|| hangs_through_linux("Linux, RFC 1337", RFC_1337, 2_000));
         scope.spawn(|| hangs_through_meshgate("512 ports, RFC 1337", false, RFC_1337, 2_000));
     });

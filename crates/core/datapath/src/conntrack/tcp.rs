@@ -193,12 +193,6 @@ impl ProtoState {
         self.has(CHALLENGED | RETRIED) && !self.has(PEER_ANSWERED)
     }
 
-    /// For a SYN that has moved to this SNAT port because the server ignored a reset on another. If
-    /// the server holds this port too, the SYN moves on at once and is not first repeated here.
-    pub fn skip_retry(&mut self) {
-        self.bits |= RETRIED;
-    }
-
     /// Adds what another host saw of the same connection. Each sequence number comes from the copy
     /// that is further on in the handshake or the close. If neither is, it comes from `other`.
     pub fn merge(&mut self, other: Self) {

@@ -64,10 +64,7 @@ fn open(
     destination: Destination,
     replaced: Option<&Flow>,
 ) -> Result<Flow, Rejection> {
-    let mut flow = conntrack::new_flow(view, packet, peer.id)?;
-    if replaced.is_some_and(Flow::needs_another_port) {
-        flow.proto.skip_retry();
-    }
+    let flow = conntrack::new_flow(view, packet, peer.id)?;
     acl::check(view, &flow, peer.groups)?;
     let Destination::Outside { router, snat } = destination else { return Ok(flow) };
     match nat::snat_again(view, packet, &flow, router, replaced) {

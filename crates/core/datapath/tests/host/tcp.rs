@@ -122,11 +122,13 @@ fn a_syn_that_meets_time_wait_resets_it_and_then_tries_another_port() {
     world.wait(1_000);
     assert_eq!(world.send(vm, &syn).unwrap().1.from, first.from, "the answer may be on its way");
 
-    // This server has ignored the reset.
+    // This server has ignored the reset, or never got it.
     world.send(server, &old_ack).unwrap();
     world.send(vm, &bare(&syn, "R", 1 << 30, 0)).unwrap();
     let (_, second) = world.send(vm, &syn).unwrap();
     assert_ne!(second.from, first.from);
+    world.send(vm, &bare(&syn, "R", 1 << 30, 0)).unwrap();
+    assert_eq!(world.send(vm, &syn).unwrap().1.from, second.from, "the reset may have freed it");
     world.send(vm, &bare(&syn, "R", 1 << 30, 0)).unwrap();
     let (_, third) = world.send(vm, &syn).unwrap();
     assert!(third.from != first.from && third.from != second.from);
