@@ -8,6 +8,7 @@ import argparse
 import json
 import os
 import queue
+import re
 import shutil
 import subprocess
 import sys
@@ -20,7 +21,16 @@ from run import ROOT, TARGET, TREE, Unusable, build, copy_tree, mutate
 HERE = Path(__file__).with_name("planted")
 BIN, OUT = TARGET / "planted-bin", TARGET / "planted-out"
 CORES_PER_RUN = 2
-PORTS_PER_RUN = 500
+PORTS_PER_RUN = 1000
+# How the report words each limit that a run can miss.
+LIMITS = {
+    "first_try": "^first try",
+    "tenant_first_try": "^tenant",
+    "standing_first_try": "^standing",
+    "active_first_try": "^newly ACTIVE",
+    "never": "refused or never",
+    "effect_ms": "to take effect",
+}
 
 
 def plant(hook):
@@ -74,8 +84,9 @@ def bench(name, bug, port_ranges):
 def findings(report):
     """What the report holds against the run, in words, by name."""
     found = {name: f"{count:,} `{name}`" for name, count in report["violations"].items() if count}
-    if any("first try" in failure for failure in report["failures"]):
-        found["first_try"] = f"first try {report['connections']['first_try_share']:.2%}"
+    for name, words in LIMITS.items():
+        if missed := [failure for failure in report["failures"] if re.search(words, failure)]:
+            found[name] = missed[0]
     return found
 
 

@@ -44,12 +44,31 @@ pub fn strikes(name: &str) -> bool {
 static KEPT_RULES: Mutex<BTreeMap<Id, Instant>> = Mutex::new(BTreeMap::new());
 
 pub fn keeps_rule(rule: Id) -> bool {
-    let keeps = strikes("delete-never") || strikes("delete-late");
+    let keeps = strikes("delete-never") || strikes("delete-late") || strikes("log-early");
     keeps && KEPT_RULES.lock().unwrap().insert(rule, Instant::now()).is_none()
 }
 
 pub fn is_deleted_at_last(rule: Id) -> bool {
-    KEPT_RULES.lock().unwrap().get(&rule).is_some_and(|at| at.elapsed() > Duration::from_secs(5))
+    let late_by = Duration::from_secs(if is_on("log-early") { 1 } else { 5 });
+    KEPT_RULES.lock().unwrap().get(&rule).is_some_and(|at| at.elapsed() > late_by)
+}
+
+/// When a gateway began to deny all knowledge of each port.
+static HIDDEN: Mutex<BTreeMap<ObjectRef, Instant>> = Mutex::new(BTreeMap::new());
+
+pub fn hide(port: ObjectRef) {
+    HIDDEN.lock().unwrap().insert(port, Instant::now());
+}
+
+pub fn is_hidden(port: ObjectRef) -> bool {
+    HIDDEN.lock().unwrap().get(&port).is_some_and(|at| at.elapsed() < Duration::from_secs(2))
+}
+
+/// Whether a VM of this host has had a frame, which none has while the first objects are loaded.
+static IS_LOADED: AtomicBool = AtomicBool::new(false);
+
+pub fn ignores(name: &str) -> bool {
+    IS_LOADED.load(Relaxed) && strikes(name)
 }
 
 /// Stands between a host and its VMs.
@@ -58,6 +77,12 @@ pub fn deliver(mut port: ObjectRef, frame: &[u8], mut deliver: impl FnMut(Object
         return deliver(port, frame);
     }
     if strikes("loss") || IS_CUT.load(Relaxed) && strikes("dead-when-cut") {
+        return;
+    }
+    IS_LOADED.store(true, Relaxed);
+    // A VM's MAC has its tenant's number in it, and a TCP frame's mark what the connection is for.
+    let is_standing = frame[23] == 6 && frame.get(88).is_some_and(|kind| kind >> 4 & 7 == 1);
+    if frame[2] == 6 && strikes("tenant-loss") || is_standing && strikes("standing-loss") {
         return;
     }
     let mut frame = frame.to_vec();

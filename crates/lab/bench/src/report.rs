@@ -72,9 +72,9 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// The run is valid, kept every promise, and met its limit on first try.
+    /// The run is valid, kept every promise, and met its limits.
     Passed,
-    /// Meshgate broke a promise or missed the limit, and the benchmark cannot be the cause.
+    /// Meshgate broke a promise or missed a limit, and the benchmark cannot be the cause.
     Failed,
     /// The benchmark did not work well enough to tell.
     #[default]
@@ -159,15 +159,27 @@ impl WeightedSpread {
     }
 }
 
+/// Times of sampled changes, together and for each kind.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KindedSpread {
+    #[serde(flatten)]
+    pub all: WeightedSpread,
+    pub by_kind: BTreeMap<String, WeightedSpread>,
+}
+
 /// Time to effect.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Effects {
     #[serde(flatten)]
     pub all: WeightedSpread,
     pub by_kind: BTreeMap<String, WeightedSpread>,
+    /// Of the changes that met no fault and no stalled machine.
+    pub undisturbed: KindedSpread,
+    /// Of the others, by what they met.
+    pub disturbed: BTreeMap<String, WeightedSpread>,
     /// How many changes of these kinds have no time here, by reason.
     pub left_out: BTreeMap<String, u64>,
-    /// Changes that a cold probe found missing after every host's log claimed to have them.
+    /// Changes that cold probes found missing after every host's log claimed to have them.
     pub logs_contradicted: u64,
     /// Changes that were refused while the store had a majority. Each counts as infinite.
     pub refused: u64,
@@ -238,6 +250,10 @@ pub struct Connections {
     pub setup_p99_ms: f64,
     pub small_tenants_first_try_share: f64,
     pub worst_tenant_first_try_share: f64,
+    /// Of the exchanges on standing connections.
+    pub standing_first_try_share: f64,
+    /// Of the probes that were sent as soon as a new port was `ACTIVE`.
+    pub active_first_try_share: f64,
     pub standing_gap_max_ms: f64,
     pub standing_gap_p99_ms: f64,
     /// How many were excused, by reason.

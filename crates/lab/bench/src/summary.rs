@@ -90,6 +90,11 @@ pub(crate) fn sections(report: &Report) -> Vec<Section> {
 fn changes(Report { effect_ms, probed_effect_ms, apply_ms, writes, .. }: &Report) -> Section {
     let mut rows = vec![row("time to effect", weighted(&effect_ms.all))];
     rows.extend(effect_ms.by_kind.iter().map(|(kind, of)| (format!("  {kind}"), weighted(of))));
+    if effect_ms.undisturbed.all.count < effect_ms.all.count {
+        rows.push(row("  undisturbed", weighted(&effect_ms.undisturbed.all)));
+        let met = effect_ms.disturbed.iter().filter(|(_, times)| times.count > 0);
+        rows.extend(met.map(|(why, of)| (format!("  {}", why.replace('_', " ")), weighted(of))));
+    }
     let left_out = effect_ms.left_out.iter().filter(|(_, count)| **count > 0);
     let left_out: Vec<_> =
         left_out.map(|(why, count)| format!("{count} {}", why.replace('_', " "))).collect();
@@ -144,6 +149,8 @@ fn connections(Report { connections: all, .. }: &Report) -> Section {
         row("first try", percent(all.first_try_share)),
         row("  small tenants", percent(all.small_tenants_first_try_share)),
         row("  worst tenant", percent(all.worst_tenant_first_try_share)),
+        row("  standing", percent(all.standing_first_try_share)),
+        row("  once ACTIVE", percent(all.active_first_try_share)),
         row("excused", percent(all.excused_share)),
         row("set-up", quantiles(all.setup_p50_ms, all.setup_p99_ms, all.judged)),
         row("longest standing gap", millis(all.standing_gap_max_ms)),

@@ -35,8 +35,8 @@ pub use generator::{Config, Error, Generator, Post, Progress, lead_time};
 pub use notice::{Notice, Step};
 pub use shard_map::{GeneratorIx, ShardMap};
 pub use stats::{
-    Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Stats, Violation,
-    Work,
+    Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Stale, Stats,
+    Violation, Work,
 };
 pub use traffic::expected_loads;
 pub use tunnel_hops::TunnelHops;

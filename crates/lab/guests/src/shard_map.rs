@@ -84,6 +84,7 @@ impl ShardMap {
     pub fn generators_of(&self, plan: &Plan, change: ChangeIx) -> BTreeSet<GeneratorIx> {
         let planned = plan.change(change);
         let probers = planned.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]);
+        let probers = probers.chain(planned.cold.when_active.iter().map(|path| path.from));
         let parties = probers.map(|end| self.party_at(end, change));
         let generators = |party| match party {
             Party::Vm(vm) => self.generators_of_vm(plan, vm),

@@ -17,7 +17,7 @@ use tokio::{sync::SetOnce, task::JoinSet};
 use super::{
     ApiDriver,
     expected::Resource,
-    writer::{Write, WritePolicy},
+    writer::{Attempt, AttemptResult, Write, WritePolicy},
 };
 use crate::clock::Clock;
 
@@ -25,6 +25,8 @@ use crate::clock::Clock;
 const SHORT_STAY: Micros = 4 * SECOND;
 /// A new port's status is read this often at first, and ever less often.
 const STATUS_PAUSE: Duration = Duration::from_millis(30);
+/// The same for a boot that is timed. Its time can be too long by one pause.
+const TIMED_STATUS_PAUSE: Duration = Duration::from_millis(3);
 
 /// Hears what becomes of changes.
 pub(crate) trait ChangeListener: Send + Sync + 'static {
@@ -214,19 +216,33 @@ impl ChangeRun<'_> {
     }
 
     async fn await_active(&self, vm: VmIx) {
-        let (api_driver, since) = (self.api_driver, Instant::now());
-        while let Some(port) = api_driver.port(vm)
-            && Instant::now() < api_driver.deadline()
-        {
-            tokio::time::sleep(STATUS_PAUSE + since.elapsed() / 10).await;
-            let status = Request::get(format!("/v2.0/ports/{port}?fields=status"));
-            if let (_, Outcome::Saved(reply)) =
-                api_driver.servers.attempt(vm as usize, &status).await
+        let (api_driver, mut reads) = (self.api_driver, Vec::new());
+        let least_pause = if self.change.sampled { TIMED_STATUS_PAUSE } else { STATUS_PAUSE };
+        let mut not_yet_at = 0;
+        let active_at = loop {
+            let elapsed = self.clock.now().saturating_sub(self.change.at);
+            tokio::time::sleep(least_pause.max(Duration::from_micros(elapsed / 8))).await;
+            let Some(port) = api_driver.port(vm) else { break not_yet_at };
+            if Instant::now() > api_driver.deadline() {
+                break Micros::MAX;
+            }
+            let (sent_at, request) =
+                (self.clock.now(), Request::get(format!("/v2.0/ports/{port}?fields=status")));
+            let (server, outcome) =
+                api_driver.servers.attempt(self.change.tenant as usize, &request).await;
+            let (took, result) = (self.clock.now() - sent_at, AttemptResult::Saved);
+            reads.push(Attempt { sent_at, took, result, server, change: Some(self.index) });
+            if let Outcome::Saved(reply) = outcome
                 && reply.json::<Value>().is_ok_and(|body| body["port"]["status"] == "ACTIVE")
             {
-                return self.listener.step(self.index, Step::Active, 0);
+                self.listener.step(self.index, Step::Active, 0);
+                break sent_at + took;
             }
-        }
+            not_yet_at = sent_at;
+        };
+        let mut journal = api_driver.journal.lock();
+        journal.active_at.insert(self.index, active_at);
+        journal.status_reads.extend(reads.into_iter().max_by_key(|read| read.took));
     }
 
     fn policy(&self) -> WritePolicy<'static> {

@@ -57,7 +57,7 @@ pub(crate) enum AttemptResult {
     Unknown,
 }
 
-/// One call that writes.
+/// One call.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     pub sent_at: Micros,
@@ -81,6 +81,11 @@ pub(crate) struct Journal {
     pub given_up: BTreeMap<ChangeIx, Span>,
     /// For each move, the longer of the two calls that Nova waits for, with any repeats.
     pub move_calls: BTreeMap<ChangeIx, Micros>,
+    /// For each boot, when its port was first seen `ACTIVE`: `Micros::MAX` for never. If it was deleted
+    /// first, when it was last seen not to be.
+    pub active_at: BTreeMap<ChangeIx, Micros>,
+    /// The slowest reading of each new port's status.
+    pub status_reads: Vec<Attempt>,
     pub unsaved: Findings,
     /// Writes that were refused for good, which none should be unless an earlier one failed.
     pub rejected: Findings,

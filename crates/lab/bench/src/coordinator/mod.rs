@@ -105,6 +105,7 @@ pub(crate) async fn coordinate(
         store_watches: costs.store_watches,
         store_elections,
         outages,
+        victims: board.borrow().victims.clone(),
     });
     Ok(results)
 }

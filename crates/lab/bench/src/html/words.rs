@@ -3,11 +3,16 @@
 use maud::{Markup, html};
 
 /// Each word, with the section of figures that uses it.
-const WORDS: [(&str, &str, &str); 14] = [
+const WORDS: [(&str, &str, &str); 15] = [
+    (
+        "Changes",
+        "Undisturbed",
+        "changes met no fault and no machine whose bare round trips had stalled. The first line counts the others too.",
+    ),
     (
         "Changes",
         "Time to effect",
-        "runs from the API call until packets behave as the change says. A rule, a route or a group change must also have reached the last connected host. A move is timed from when the VM resumes on its new host.",
+        "runs from the API call until packets behave as the change says. A rule, a route or a group change must also have reached the last connected host. A boot needs the way to the outside too, and a port that is ACTIVE. A move needs that way as well, and is timed from when the VM resumes on its new host.",
     ),
     (
         "Changes",
@@ -90,11 +95,13 @@ pub(super) fn violation(kind: &str) -> &'static str {
         "damaged" => "a frame arrived with a wrong payload, checksum, TTL or MAC",
         "duplicated" => "a frame was delivered twice",
         "leaked" => "a frame reached another tenant's VM",
+        "logs_contradicted" => "probes met the old config after every host had logged the new one",
         "looped" => "a packet crossed too many tunnels, or one host twice",
         "lost_writes" => "an acknowledged write was gone or different at the end",
         "mistranslated" => "NAT changed or shared a connection's public address and port",
         "out_of_order" => "a host applied a tenant's changes in the wrong order",
         "refused_but_applied" => "a write that the API refused took effect",
+        "never_active" => "a new port never turned ACTIVE",
         "wrongly_allowed" => "a forged or forbidden frame was delivered",
         "wrongly_dropped" => "an allowed connection never completed",
         _ => "",

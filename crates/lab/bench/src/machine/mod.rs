@@ -20,7 +20,7 @@ use meshgate_workload::{Micros, SECOND, Victims};
 pub(crate) use meter::{CpuUse, Footprint, GENERATOR, SystemLoad};
 pub(crate) use share::tidy;
 use tokio::{sync::SetOnce, task::spawn_blocking};
-pub(crate) use underlay::RoundTrips;
+pub(crate) use underlay::Pings;
 
 use self::faults::Downtime;
 use crate::{
@@ -60,7 +60,7 @@ pub(crate) async fn play(
     let clock = Clock::starting_at(epoch.at + Duration::from_micros(origin));
     generator.begin(clock.origin);
     let measured = site.plan.warm_at..site.plan.end_at;
-    let round_trips = spawn_blocking(move || pinger.run(clock, measured));
+    let pings = spawn_blocking(move || pinger.run(clock, measured));
     let timeline = async {
         tokio::try_join!(
             faults::inflict_all(site, cluster, spoke, clock),
@@ -90,7 +90,7 @@ pub(crate) async fn play(
         clock_error: epoch.error.max(later.error + drift).as_micros() as Micros,
         agent_pss_bytes: pss.map(|(_, bytes)| bytes).collect(),
         agent_rss_bytes: rss.map(|(_, bytes)| bytes).collect(),
-        round_trips: round_trips.await?,
+        pings: pings.await?,
         agents: site.own_agents().map(|(agent, _)| agent).collect(),
         load,
         counters: meter::counters(cluster).await.since(&counters_before),

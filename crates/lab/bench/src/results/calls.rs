@@ -49,6 +49,9 @@ pub(super) fn frozen(plan: &Plan, journal: &Journal) -> HashSet<ChangeIx> {
             frozen.insert(index);
         }
     }
+    let reads =
+        journal.status_reads.iter().filter(|read| plan.faults.iter().any(|it| holds(it, read)));
+    frozen.extend(reads.filter_map(|read| read.change));
     frozen
 }
 

@@ -28,7 +28,7 @@ impl Machines {
         // A round trip is slow if either of its ends is, so it counts for both.
         let mut trips = vec![(0, Histogram::default()); results.len() + 1];
         for (own, result) in results.iter().enumerate() {
-            for to_peer in &result.round_trips {
+            for to_peer in &result.pings.round_trips {
                 for machine in BTreeSet::from([own, to_peer.peer, results.len()]) {
                     if let Some((sent, times)) = trips.get_mut(machine) {
                         *sent += to_peer.sent;

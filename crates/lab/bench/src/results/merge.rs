@@ -10,8 +10,11 @@ use serde_json::Value;
 
 use super::{
     CoordinatorResult, MachineResult, add,
+    disturbances::Disturbances,
     effects::EffectTimes,
+    limits,
     machines::Machines,
+    samples::Sources,
     times::Times,
     verdict::{self, RunQuality},
 };
@@ -45,16 +48,18 @@ pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
         results[0].coordinator.take().context("machine 0's result lacks its own part")?;
     let plan = coordinator.workload.plan()?;
     let machines = Machines::new(&plan, &results);
+    let disturbances = Disturbances::new(&plan, &coordinator, &results);
     let sum = results.into_iter().reduce(MachineResult::plus).context("there are no results")?;
     let times = Times::new(&plan, &coordinator.journal, &sum.applies);
-    let effects = EffectTimes::new(
-        &plan,
-        &coordinator.journal,
-        &coordinator.outages,
-        &sum.stats,
-        &sum.applies,
-        2 * sum.clock_error,
-    );
+    let effects = EffectTimes::new(&Sources {
+        plan: &plan,
+        journal: &coordinator.journal,
+        outages: &coordinator.outages,
+        stats: &sum.stats,
+        applies: &sum.applies,
+        disturbances: &disturbances,
+        clock_error: 2 * sum.clock_error,
+    });
     let measured = plan.warm_at..Micros::MAX;
     Ok(Run { plan: &plan, coordinator: &coordinator, sum: &sum, times, effects, measured }
         .report(machines))
@@ -169,7 +174,8 @@ impl Run<'_> {
             ..Report::default()
         };
         let run_quality = self.run_quality(report.effect_ms.all.count);
-        verdict::decide(&mut report, &run_quality);
+        let missed = limits::missed(self.plan, &report, &self.sum.stats);
+        verdict::decide(&mut report, &run_quality, missed);
         report
     }
 
@@ -206,6 +212,8 @@ impl Run<'_> {
         note(name_of(Violation::OutOfOrder), sum.stats.out_of_order(self.plan, self.clock_error()));
         note(name_of(Violation::OutOfOrder), sum.applies.out_of_order.clone());
         note(name_of(Violation::AppliedLate), sum.applies.late.clone());
+        note("never_active".into(), self.never_active());
+        note("logs_contradicted".into(), self.effects.logs_contradicted());
         note("lost_writes".into(), history.lost_writes.clone());
         note("refused_but_applied".into(), history.refused_but_applied.clone());
         note(
@@ -215,13 +223,27 @@ impl Run<'_> {
         all
     }
 
+    fn never_active(&self) -> Findings {
+        let mut found = Findings::default();
+        for (&change, _) in
+            self.coordinator.journal.active_at.iter().filter(|(_, at)| **at == Micros::MAX)
+        {
+            found.add(|| {
+                format!(
+                    "the port of change {change}, {:?}, never turned ACTIVE",
+                    self.plan.change(change).action
+                )
+            });
+        }
+        found
+    }
+
     fn connections(&self) -> Connections {
         let (stats, all) = (&self.sum.stats, &self.sum.stats.connections);
         let mut small = FirstTries::default();
         for (&tenant, tries) in &stats.tenants {
             if self.plan.tenant(tenant).rank >= self.plan.spec.tenants.count / 2 {
-                small.judged += tries.judged;
-                small.first_try += tries.first_try;
+                small.merge(*tries);
             }
         }
         Connections {
@@ -238,6 +260,8 @@ impl Run<'_> {
                 .values()
                 .map(|tries| tries.share())
                 .fold(1.0, f64::min),
+            standing_first_try_share: stats.standing.share(),
+            active_first_try_share: stats.when_active.share(),
             standing_gap_max_ms: stats.standing_gap.max_ms(),
             standing_gap_p99_ms: stats.standing_gap.quantile_ms(0.99),
             excused: stats
@@ -291,15 +315,7 @@ impl Run<'_> {
         let (stats, journal) = (&self.sum.stats, &self.coordinator.journal);
         let damaged = stats.work.frames_damaged;
         let (lag, rejected) = (stats.lag.quantile_ms(0.99), journal.rejected.count);
-        let contradicted = self.effects.effects(&self.measured).logs_contradicted;
         let warnings = [
-            (
-                contradicted > 0,
-                format!(
-                    "for {contradicted} changes a cold probe was lost, or met the old config, \
-                     after every host's log claimed to have the new one"
-                ),
-            ),
             (
                 lag > NOTABLE_LAG_MS,
                 format!("the generator ran {lag:.0} ms late (p99), which every time includes"),

@@ -1,9 +1,12 @@
 //! Each machine's result, its file, and the report that all of them make together.
 
 mod calls;
+mod disturbances;
 mod effects;
+mod limits;
 mod machines;
 mod merge;
+mod samples;
 mod times;
 mod verdict;
 mod write_floods;
@@ -23,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     api_driver::Journal,
     link::Span,
-    machine::{Applies, CpuUse, Footprint, RoundTrips, SystemLoad},
+    machine::{Applies, CpuUse, Footprint, Pings, SystemLoad},
     report::{self, Report},
     site::Workload,
 };
@@ -53,7 +56,7 @@ pub(crate) struct MachineResult {
     pub agent_pss_bytes: Vec<u64>,
     pub agent_rss_bytes: Vec<u64>,
     pub load: SystemLoad,
-    pub round_trips: Vec<RoundTrips>,
+    pub pings: Pings,
     pub counters: Counters,
     /// Processes that ended when no fault asked them to.
     pub crashes: Vec<String>,
@@ -74,6 +77,8 @@ pub(crate) struct CoordinatorResult {
     pub store_elections: u64,
     /// When no host had a path to a store majority.
     pub outages: Vec<Span>,
+    /// The agents that each fault hit.
+    pub victims: Vec<Vec<HostIx>>,
 }
 
 /// Agents' totals, from when the guests attached.

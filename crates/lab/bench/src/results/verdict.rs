@@ -1,13 +1,11 @@
 //! Whether a run passed, failed, or cannot be believed.
 
-use crate::{
-    report::{Report, Verdict},
-    summary::percent,
-};
+use crate::report::{Report, Verdict};
 
 /// A guest that is not scheduled stops answering, which looks like these. No other violation can
 /// be the generator's doing, so any other fails even an invalid run.
-const CAUSED_BY_SILENCE: [&str; 3] = ["broken_connections", "wrongly_dropped", "applied_late"];
+const CAUSED_BY_SILENCE: [&str; 5] =
+    ["broken_connections", "wrongly_dropped", "applied_late", "never_active", "logs_contradicted"];
 /// The longest single stall may be this many times the limit on the generator's p99 lag.
 const STALL_FACTOR: f64 = 10.0;
 
@@ -27,17 +25,14 @@ pub(super) struct RunQuality {
     pub is_idle: bool,
 }
 
-/// Fills in the report's verdict, and the reasons for it.
-pub(super) fn decide(report: &mut Report, run_quality: &RunQuality) {
+/// Fills in the report's verdict, and the reasons for it. `missed` are the limits that it missed.
+pub(super) fn decide(report: &mut Report, run_quality: &RunQuality, missed: Vec<String>) {
     report.invalid_because = flaws(report, run_quality);
     report.valid = report.invalid_because.is_empty();
     let broken = || report.violations.iter().filter(|(_, count)| **count > 0);
     let is_certain = broken().any(|(kind, _)| !CAUSED_BY_SILENCE.contains(&kind.as_str()));
     let mut failures: Vec<_> = broken().map(|(kind, count)| format!("{count} {kind}")).collect();
-    let (first_try, least) = (report.connections.first_try_share, report.limits.first_try);
-    if first_try < least {
-        failures.push(format!("first try {} is below {}", percent(first_try), percent(least)));
-    }
+    failures.extend(missed);
     report.verdict = match (report.valid, failures.is_empty()) {
         (true, true) => Verdict::Passed,
         (false, _) if !is_certain => Verdict::Invalid,
@@ -101,8 +96,8 @@ mod tests {
         ] {
             let mut report = Report::default();
             report.violations.extend(violation.map(|kind| (kind.to_owned(), 1)));
-            report.connections.first_try_share = first_try;
-            decide(&mut report, &run_quality);
+            let missed = (first_try < 0.99).then(|| "first try".to_owned());
+            decide(&mut report, &run_quality, Vec::from_iter(missed));
             assert_eq!((report.verdict, report.valid), (verdict, valid), "{run_quality:?}");
             assert_eq!(report.failures.is_empty(), violation.is_none() && first_try >= 0.99);
         }

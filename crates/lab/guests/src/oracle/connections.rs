@@ -42,13 +42,15 @@ pub(crate) struct Wait {
     pub asked: Time,
     pub turn: Turn,
     pub answered: bool,
+    /// Whether any of its frames was sent again.
+    pub retried: bool,
     /// How often the exchange was sent in vain, earlier rounds included.
     pub tries: u32,
     /// Whether it counts among the gaps of standing connections. A probe's does not.
     pub standing: bool,
 }
 
-/// A prober's final check, made once every host must have the change.
+/// Several probes that all had the wrong outcome.
 pub(crate) struct Check {
     pub call: Call,
     pub span: Span,
@@ -148,9 +150,7 @@ impl Oracle {
         if let Some(excuse) = excuse {
             *self.stats.excuses.entry(excuse).or_default() += 1;
         } else if let Some(vm) = attempt.call.vms().next() {
-            let tenant = self.stats.tenants.entry(self.world.plan.vm(vm).tenant).or_default();
-            tenant.judged += 1;
-            tenant.first_try += u64::from(first_try);
+            self.stats.tenants.entry(self.world.plan.vm(vm).tenant).or_default().count(first_try);
             if !first_try {
                 for host in self.facts.hosts(&attempt.call, Span::at(scheduled)) {
                     *self.stats.retried_by_host.entry(host).or_default() += 1;
@@ -182,7 +182,12 @@ impl Oracle {
         let excuse = excuse.or(self.facts.lost_disk(call, life).then_some(Excuse::HostFault));
         let gap = (span.until - span.from).max(0) as u64;
         match excuse {
-            None => self.stats.standing_gap.record(gap),
+            None => {
+                self.stats.standing_gap.record(gap);
+                if !self.facts.floods(call, span) {
+                    self.stats.standing.count(answered && !wait.retried);
+                }
+            }
             Some(why) if answered => self.stats.excused_gap.entry(why).or_default().record(gap),
             Some(_) => {}
         }

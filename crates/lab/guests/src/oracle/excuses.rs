@@ -15,6 +15,7 @@ use crate::{
     call::{Call, SECOND, Span, TRANSMISSIONS, Time},
     packet::SEGMENT_BYTES,
     timeouts,
+    world::Subject,
 };
 
 /// How long the outside and the hosts may take to stop using a failed gateway.
@@ -89,6 +90,22 @@ impl Facts {
             .pause_explains(call, silence)
             .or_else(|| self.fault_explains(call, life, silence, tries));
         excuse.is_some() && self.must_live(call, life)
+    }
+
+    /// Whether a call may fail although its new VM's port is `ACTIVE`. The status does not wait long
+    /// for a host that is silent or has lost its relay, and says nothing of later changes.
+    pub fn excuses_status(&self, call: &Call, span: Span) -> bool {
+        let lately = Span::new(span.from - APPLY_LIMIT, span.until);
+        let floating = call.caller.vm().filter(|_| call.is_snat()).map(Subject::FloatingOf);
+        let mut floating = floating.into_iter().flat_map(|it| self.world.history(it));
+        self.outages.iter().any(|outage| outage.span.meets(lately))
+            || floating.any(|&change| self.was_sent(change, span.until))
+            || call.vms().flat_map(|vm| self.moves(vm)).any(|(change, _)| {
+                self.was_sent(change, span.until)
+                    && self.outcome(change).saved.is_none_or(|at| at > lately.from)
+            })
+            || self.is_deleted(call, span.until)
+            || self.floods(call, span)
     }
 
     fn must_live(&self, call: &Call, life: Span) -> bool {

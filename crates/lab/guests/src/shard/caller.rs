@@ -84,7 +84,7 @@ impl Shard {
         let connection = &mut self.connections[slot];
         (connection.turn, connection.window, connection.got) = (Some(turn), window, 0);
         (connection.asked, connection.transmissions) = (self.now, 1);
-        let is_probe = matches!(connection.role, Role::Probe { .. } | Role::Cold(_));
+        let is_probe = connection.role.is_probe();
         self.wake_at(slot, self.now + if is_probe { PROBE_TIMEOUT } else { TRANSMISSIONS[1] });
     }
 
@@ -129,13 +129,16 @@ impl Shard {
         let is_moot =
             self.now > self.world.end_at && !self.oracle.facts.will_allow(&connection.call);
         if usize::from(connection.transmissions) == TRANSMISSIONS.len()
-            || matches!(connection.role, Role::Probe { .. } | Role::Cold(_))
+            || connection.role.is_probe()
             || state == State::Off
             || is_moot
         {
             return self.give_up(slot, turn);
         }
         connection.retried.get_or_insert(turn);
+        if connection.role == Role::Offered {
+            self.pace.note(self.now - connection.asked);
+        }
         connection.transmissions += 1;
         let next = TRANSMISSIONS.get(usize::from(connection.transmissions)).unwrap_or(&GIVE_UP);
         let due = connection.asked + next;
@@ -226,6 +229,9 @@ impl Shard {
             connection.seen.get_or_insert(SocketAddrV4::new(mark.address, mark.seen_port));
         }
         let Some(turn) = connection.turn else { return };
+        if connection.role == Role::Offered {
+            self.pace.note(self.now - connection.asked);
+        }
         if (turn, mark.turn) == (Turn::Syn, Turn::SynAck) {
             (connection.sent, connection.received) =
                 (connection.sent.wrapping_add(1), answer.sequence.wrapping_add(1));
@@ -238,6 +244,10 @@ impl Shard {
             (Role::Cold(probe), ..) => {
                 self.reset(slot);
                 self.cold.answered(probe);
+            }
+            (Role::Control(probe), ..) => {
+                self.reset(slot);
+                self.cold.control_answered(probe, self.now);
             }
             (_, Turn::Syn, Turn::SynAck) => self.go_on(slot, Turn::Request, 0),
             (_, Turn::Request, Turn::MoreRequest) if mark.part == connection.window + WINDOW => {
@@ -298,7 +308,7 @@ impl Shard {
         self.report(slot, Turn::Request, true);
         let connection = &mut self.connections[slot];
         let is_first = connection.last_answer.replace(self.now).is_none();
-        (connection.turn, connection.rounds) = (None, 0);
+        (connection.turn, connection.rounds, connection.retried) = (None, 0, None);
         let interval = ((self.world.plan.spec.traffic.standing_interval_ms * 1e3) as Time).max(1);
         let next = match connection.purpose {
             Purpose::Short => return self.connections.remove(slot),
@@ -321,7 +331,7 @@ impl Shard {
         let (span, tries) =
             (Span::new(self.connections[slot].scheduled, self.now), self.connections[slot].tries());
         match (role, self.connections[slot].last_answer) {
-            (Role::Denied | Role::Probe { .. } | Role::Cold(_), _) => {}
+            (Role::Denied | Role::Probe { .. } | Role::Cold(_) | Role::Control(_), _) => {}
             (_, None) => {
                 let (failed, offered) = ((!answered).then_some(turn), role == Role::Offered);
                 let attempt = Attempt {
@@ -348,6 +358,7 @@ impl Shard {
                     asked,
                     turn,
                     answered,
+                    retried: retried.is_some(),
                     tries,
                     standing,
                 };

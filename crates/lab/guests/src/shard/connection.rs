@@ -81,8 +81,17 @@ pub(super) enum Role {
     },
     /// A probe that is not repeated.
     Cold(ColdId),
+    /// Shows that the path of such a probe works.
+    Control(ColdId),
     /// Established ahead of a move, to time it.
     MoveProbe(ProberId),
+}
+
+impl Role {
+    /// Whether it is one frame, which is not sent again.
+    pub fn is_probe(self) -> bool {
+        matches!(self, Self::Probe { .. } | Self::Cold(_) | Self::Control(_))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

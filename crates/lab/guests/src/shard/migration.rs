@@ -139,7 +139,8 @@ impl Shard {
 
     fn snapshot(&mut self, vm: VmIx, change: ChangeIx, host: HostIx) -> Snapshot {
         let mut connections = self.connections.take_all(Party::Vm(vm));
-        connections.retain(|(_, connection)| !matches!(connection.role, Role::Cold(_)));
+        // A probe that was sent again would say nothing about the time when it first left.
+        connections.retain(|(_, it)| !it.role.is_probe());
         let probers = self.take_probers(Party::Vm(vm));
         let is_theirs = |timer| matches!(timer, Timer::Probe(id) | Timer::Check(id) if probers.iter().any(|it| it.0 == id));
         // Most VMs are not probers, and searching the timers is slow.

@@ -19,6 +19,7 @@ mod link;
 mod migration;
 mod neighbours;
 mod offers;
+mod pace;
 mod probes;
 mod time_wait;
 mod timers;
@@ -38,6 +39,7 @@ use self::{
     migration::Transfer,
     neighbours::Neighbours,
     offers::Offers,
+    pace::Pace,
     probes::{Prober, ProberId},
     timers::{Timer, Timers},
 };
@@ -72,6 +74,7 @@ pub(crate) struct Shard {
     callees: Callees,
     offers: Offers,
     probers: BTreeMap<ProberId, Prober>,
+    pace: Pace,
     cold: ColdProbes,
     /// Frames for VMs that have left, by the shard that they left for.
     transfers: BTreeMap<ShardIx, Transfer>,
@@ -102,6 +105,7 @@ impl Shard {
             random: traffic.random_for(Origin::Host(index), u16::MAX),
             offers: Offers::new(traffic),
             probers: BTreeMap::new(),
+            pace: Pace::default(),
             cold: ColdProbes::default(),
             transfers: BTreeMap::new(),
             serials: vec![0; world.shard_map.shards() as usize],
@@ -145,8 +149,10 @@ impl Shard {
                     }
                     _ => self.change_probers(change, step),
                 }
-                if step == Step::Saved {
-                    self.schedule_sweep(change, at as Time);
+                match step {
+                    Step::Saved => self.schedule_sweep(change, at as Time),
+                    Step::Active => self.test_status(change),
+                    Step::Sent | Step::Refused => {}
                 }
             }
             Notice::FaultBegan { fault, .. } => self.expect_restarts(fault),

@@ -18,16 +18,14 @@ use crate::{
     packet::Purpose,
 };
 
-/// Probes are this far apart, or a twentieth of the time elapsed if that is more.
-const PROBE_GAP: Time = 2 * MILLISECOND;
 /// A change is not timed if one of a probe's ends is stopped for a move this soon after it.
 const FIRST_PROBES: Time = 15 * MILLISECOND;
-/// How many probes in a row show a rule, a route or a floating IP.
+/// How many probes in a row show a rule, a route, a floating IP, or a new way to the outside.
 const RUN: usize = 5;
 /// How long the last check waits for its answers.
 const CHECK_TIMEOUT: Time = SECOND;
 /// How long it waits for probes that must pass. One that is merely slow shows no late change.
-const SLOW_CHECK_TIMEOUT: Time = 5 * SECOND;
+pub(super) const SLOW_CHECK_TIMEOUT: Time = 5 * SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct ProberId {
@@ -83,7 +81,10 @@ impl Prober {
         };
         match self.action {
             Action::Move { .. } => self.answered_after_move,
-            Action::Boot { .. } => self.attempts.iter().filter_map(shown).min(),
+            // Each probe to the outside may take other gateways, so one answer is not enough.
+            Action::Boot { .. } if !self.call.is_outbound() => {
+                self.attempts.iter().filter_map(shown).min()
+            }
             _ => {
                 let mut runs = self.attempts.windows(RUN);
                 shown(&runs.find(|run| run.iter().all(|attempt| shown(attempt).is_some()))?[0])
@@ -220,7 +221,7 @@ impl Shard {
             }
             return;
         }
-        let next = self.now + PROBE_GAP.max((self.now - started) / 20);
+        let next = self.now + self.pace.gap(self.now - started);
         self.probers.entry(id).and_modify(|prober| prober.due = next);
         self.timers.set(next, Timer::Probe(id));
         self.send_probe(id);
@@ -381,7 +382,9 @@ impl Shard {
             _ => return None,
         };
         let facts = &self.oracle.facts;
-        let host = *facts.hosts_of(decider.vm()?, Span::at(started)).first()?;
+        let [host] = facts.hosts_of(decider.vm()?, Span::new(started, self.now))[..] else {
+            return None;
+        };
         facts.decides_alone(change, call, started).then_some(host)
     }
 }

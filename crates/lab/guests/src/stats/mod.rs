@@ -35,6 +35,10 @@ pub struct Stats {
     pub retried: Findings,
     /// For each host, how many of those after the warm-up had an end on it.
     pub retried_by_host: BTreeMap<HostIx, u64>,
+    /// Exchanges on standing connections after the warm-up.
+    pub standing: FirstTries,
+    /// Single calls that were made as soon as a new port was `ACTIVE`.
+    pub when_active: FirstTries,
     /// How long standing connections waited for each answer, unless excused.
     pub standing_gap: Histogram,
     /// The same for excused waits that ended in an answer.
@@ -47,8 +51,8 @@ pub struct Stats {
     pub resumed: BTreeMap<ChangeIx, Micros>,
     /// How long after they were due to, moved VMs resumed.
     pub resume_lag: Histogram,
-    /// For each change, when the last cold probe left that still met the old config.
-    pub stale_until: BTreeMap<ChangeIx, Micros>,
+    /// The changes for which a cold probe still met the old config.
+    pub stale: BTreeMap<ChangeIx, Stale>,
     /// Kinds that never occurred are absent.
     pub violations: BTreeMap<Violation, Findings>,
     /// Hashes of the causes that have been counted. See [`Stats::violate_once`].
@@ -90,7 +94,16 @@ impl Connections {
     }
 }
 
-/// How a tenant's connections fared.
+/// What cold probes saw of the config from before one change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stale {
+    /// When the last one left that met it, or was lost.
+    pub until: Micros,
+    /// When those left that got through, or were dropped while their controls got through.
+    pub shown_at: Vec<Micros>,
+}
+
+/// How some connections or exchanges fared.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstTries {
     /// Allowed and unexcused.
@@ -100,6 +113,16 @@ pub struct FirstTries {
 }
 
 impl FirstTries {
+    pub(crate) fn count(&mut self, first_try: bool) {
+        self.merge(Self { judged: 1, first_try: first_try.into() });
+    }
+
+    /// Counts all of `other`'s.
+    pub fn merge(&mut self, other: Self) {
+        self.judged += other.judged;
+        self.first_try += other.first_try;
+    }
+
     /// 1 if there were none.
     pub fn share(self) -> f64 {
         if self.judged == 0 { 1.0 } else { self.first_try as f64 / self.judged as f64 }
@@ -117,7 +140,7 @@ pub struct Work {
     pub probes_sent: u64,
     /// Single probes that timed a change on a quiet host.
     pub cold_probes_sent: u64,
-    /// Single probes that tried a deleted rule after 3 s.
+    /// Single probes that tried a change on every host after 3 s.
     pub sweep_probes_sent: u64,
     /// Standing connections that were opened, replacements included.
     pub standing_opened: u64,
@@ -231,9 +254,7 @@ impl Stats {
         self.seconds.resize(self.seconds.len().max(other.seconds.len()), Connections::default());
         self.seconds.iter_mut().zip(&other.seconds).for_each(|(mine, theirs)| mine.merge(theirs));
         for (tenant, theirs) in other.tenants {
-            let mine = self.tenants.entry(tenant).or_default();
-            mine.judged += theirs.judged;
-            mine.first_try += theirs.first_try;
+            self.tenants.entry(tenant).or_default().merge(theirs);
         }
         for (excuse, count) in other.excuses {
             *self.excuses.entry(excuse).or_default() += count;
@@ -242,6 +263,8 @@ impl Stats {
         for (host, count) in other.retried_by_host {
             *self.retried_by_host.entry(host).or_default() += count;
         }
+        self.standing.merge(other.standing);
+        self.when_active.merge(other.when_active);
         self.standing_gap.merge(&other.standing_gap);
         for (excuse, gaps) in other.excused_gap {
             self.excused_gap.entry(excuse).or_default().merge(&gaps);
@@ -250,9 +273,10 @@ impl Stats {
         self.probes.extend(other.probes);
         self.resumed.extend(other.resumed);
         self.resume_lag.merge(&other.resume_lag);
-        for (change, theirs) in other.stale_until {
-            let mine = self.stale_until.entry(change).or_default();
-            *mine = theirs.max(*mine);
+        for (change, theirs) in other.stale {
+            let mine = self.stale.entry(change).or_default();
+            mine.until = theirs.until.max(mine.until);
+            mine.shown_at.extend(theirs.shown_at);
         }
         for (violation, findings) in other.violations {
             self.violations.entry(violation).or_default().merge(findings);

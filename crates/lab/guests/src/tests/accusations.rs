@@ -259,8 +259,8 @@ fn a_late_change_counts_once_for_each_host_however_many_frames_show_it() {
         let stats = fabric.run();
         (stats.violations[&WronglyAllowed].count, stats.work.frames_unlawful)
     };
-    // Each prober is on another host, and a route is decided by the caller's.
-    let hosts = late.probes.len() as u64;
+    // The sweep has a call from each host, and a route is decided by the caller's.
+    let hosts = late.cold.sweep.len() as u64;
     for (causes, frames) in [counts(1), counts(3)] {
         assert!(causes == hosts && frames > 10 * hosts, "{causes} of {hosts}, {frames} frames");
     }

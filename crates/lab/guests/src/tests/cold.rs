@@ -1,12 +1,15 @@
 //! What single probes find on hosts that the repeated ones leave alone.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet};
 
-use meshgate_workload::{Action, ChangeIx, End, HostIx, Path, Plan};
+use meshgate_workload::{Action, Change, ChangeIx, End, HostIx, Path, Plan};
 
-use super::fabric::{Fabric, Trip, plan};
+use super::{
+    fabric::{APPLY_TIME, Fabric, Trip, plan},
+    violations::found,
+};
 use crate::{
-    Stats,
+    Stats, Violation,
     call::{MILLISECOND, SECOND, Time},
 };
 
@@ -50,7 +53,7 @@ fn keep_rule_on_quiet_hosts(most_hosts: usize, late_by: Time) -> (ChangeIx, Time
 fn cold_probes_see_that_quiet_hosts_are_slow() {
     let (change, due, stats) = keep_rule_on_quiet_hosts(usize::MAX, 300 * MILLISECOND);
     assert_eq!(stats.violations, Default::default());
-    let stale_for = stats.stale_until[&change] as Time - due;
+    let stale_for = stats.stale[&change].until as Time - due;
     assert!((200 * MILLISECOND..300 * MILLISECOND).contains(&stale_for), "{stale_for}");
 }
 
@@ -58,4 +61,75 @@ fn cold_probes_see_that_quiet_hosts_are_slow() {
 fn one_quiet_host_that_keeps_a_deleted_rule_is_found() {
     assert_eq!(keep_rule_on_quiet_hosts(1, 3 * SECOND).2.violations, Default::default());
     assert!(!keep_rule_on_quiet_hosts(1, 5 * SECOND).2.violations.is_empty());
+}
+
+/// Boots, moves and edits on 100 hosts with no other traffic. `tamper` is given the first change
+/// that suits, the frames of its tenant, and how long after the change they are sent.
+fn tampering_after(
+    suits: fn(Action) -> bool,
+    tamper: impl Fn(&Plan, &Change, &mut Trip, Time),
+) -> (ChangeIx, Stats) {
+    let plan = plan(
+        EVENTS,
+        &[&QUIET[..4], &["churn.tenant_zipf=10", "churn.vm_boots_per_s=0.3"]].concat(),
+    );
+    let (index, change) = (0..).zip(&plan.changes).find(|(_, it)| suits(it.action)).unwrap();
+    let tamper = |trip: &mut Trip| {
+        let vm = trip.segment.mark.caller.vm().or(trip.segment.mark.callee.vm());
+        if vm.is_some_and(|vm| plan.vm(vm).tenant == change.tenant) && trip.now >= change.at as Time
+        {
+            tamper(&plan, change, trip, trip.now - change.at as Time);
+        }
+    };
+    (index, Fabric::new(plan.clone(), 3, tamper).run())
+}
+
+#[test]
+fn one_quiet_host_that_ignores_a_change_of_any_kind_is_found() {
+    let kinds: [fn(Action) -> bool; 3] = [
+        |action| matches!(action, Action::Boot { .. }),
+        |action| matches!(action, Action::Move { .. }),
+        |action| matches!(action, Action::AddRule { .. }),
+    ];
+    for suits in kinds {
+        let (change, stats) = tampering_after(suits, |plan, change, trip, _| {
+            let is_repeated = |path: &&Path| change.probes.iter().any(|it| it.path == **path);
+            let quiet = change.cold.sweep.iter().find(|path| !is_repeated(path)).unwrap();
+            let (mark, ends) =
+                (trip.segment.mark, [quiet.from, quiet.to].map(|end| host(plan, end)));
+            let hosts = [mark.caller, mark.callee].map(|it| it.vm().map(|vm| plan.vm(vm).host));
+            trip.copies &=
+                u8::from(hosts != ends.map(Some) || trip.segment.destination.port() != quiet.port);
+        });
+        assert_eq!(found(&stats), [Violation::AppliedLate], "change {change}");
+    }
+}
+
+#[test]
+fn a_boot_and_a_move_wait_for_the_way_to_the_outside() {
+    let kinds: [fn(Action) -> bool; 2] =
+        [|it| matches!(it, Action::Boot { .. }), |it| matches!(it, Action::Move { .. })];
+    for suits in kinds {
+        let due = Cell::new(0);
+        let (change, stats) = tampering_after(suits, |_, change, trip, age| {
+            let mark = trip.segment.mark;
+            let is_outbound = mark.caller.vm() == change.action.vm() && mark.callee.vm().is_none();
+            trip.copies &= u8::from(!is_outbound || age > 500 * MILLISECOND);
+            due.set(change.at);
+        });
+        let effect = stats.effects().into_iter().find(|it| it.change == change).unwrap();
+        assert!((500_000..530_000).contains(&(effect.at.unwrap() - due.get())), "{effect:?}");
+    }
+}
+
+#[test]
+fn a_port_that_is_active_before_its_vm_can_talk_is_found() {
+    let tries = |active_time| {
+        let mut fabric = Fabric::new(plan("", &QUIET), 3, |_| {});
+        fabric.active_time = Some(active_time);
+        fabric.run().when_active
+    };
+    let (early, honest) = (tries(APPLY_TIME / 2), tries(APPLY_TIME));
+    assert!(early.judged > 50 && early.first_try == 0, "{early:?}");
+    assert!(honest.judged > 50 && honest.share() == 1.0, "{honest:?}");
 }

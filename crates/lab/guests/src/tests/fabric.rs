@@ -68,6 +68,8 @@ pub struct Fabric<'a> {
     pub world: Arc<World>,
     /// How long after it is due a change is applied.
     pub apply_time: Box<dyn Fn(&Change) -> Time + 'a>,
+    /// How long after it is due a new port turns `ACTIVE`, if it does.
+    pub active_time: Option<Time>,
     /// The tenant whose MAC answers a tenant's ARP request.
     pub arp_tenant: fn(u32) -> u32,
     /// Hears each RARP frame, with its time and host.
@@ -93,6 +95,7 @@ impl<'a> Fabric<'a> {
         let traffic = Arc::new(Traffic::new(world.clone()));
         Self {
             apply_time: Box::new(|_| APPLY_TIME),
+            active_time: None,
             arp_tenant: |tenant| tenant,
             on_announcement: Box::new(|_, _, _| {}),
             tamper: Box::new(tamper),
@@ -142,6 +145,9 @@ impl<'a> Fabric<'a> {
             add(due, step(Step::Sent, due), false);
             if let Action::Boot { vm } = change.action {
                 add(saved, Notice::Port { vm, port: port(vm) }, false);
+                if let Some(active) = self.active_time.map(|time| due + time) {
+                    add(active, step(Step::Active, active), false);
+                }
             }
             add(saved, step(Step::Saved, saved), false);
             let applied = due + (self.apply_time)(change);

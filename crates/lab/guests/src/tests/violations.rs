@@ -118,10 +118,12 @@ fn kill(disk: &str, seconds: Time, longer: Time) -> Stats {
         let mark = trip.segment.mark;
         let vms = [mark.caller, mark.callee].map(Party::vm);
         let is_hit = vms.into_iter().flatten().any(|vm| victims.contains(&plan.vm(vm).host));
+        let connection =
+            (mark.caller, mark.caller_port, mark.callee, mark.purpose == Purpose::Short);
         if trip.now < 0 {
-            old.insert((mark.caller, mark.caller_port));
+            old.insert(connection);
         }
-        let longer = if old.contains(&(mark.caller, mark.caller_port)) { longer } else { 0 };
+        let longer = if old.contains(&connection) { longer } else { 0 };
         trip.copies &=
             u8::from(!is_hit || !(2 * SECOND..(2 + seconds) * SECOND + longer).contains(&trip.now));
     };

@@ -31,7 +31,7 @@ pub struct Change {
     pub of_event: bool,
     /// Earlier changes to the same objects, whose outcomes it waits for.
     pub after: Vec<ChangeIx>,
-    /// At most 8. Empty if it is not timed.
+    /// At most 8, and for a boot or a move those through the gateways. Empty if it is not timed.
     pub probes: Vec<Probe>,
     /// Whether it was drawn to be timed. It may still lack probes, if no VM suits.
     pub sampled: bool,
@@ -45,9 +45,11 @@ pub struct Change {
 pub struct ColdProbes {
     /// Each is sent this long after the change is due, and decided on another quiet host.
     pub timed: Vec<(Micros, Path)>,
-    /// For a deleted rule or membership: a call that it allowed, on each host of the tenant that
-    /// can receive one. They are sent when every host must have the change.
+    /// A call that the change decides, on each host of the tenant that can decide one, or through each
+    /// gateway. They are sent when every host must have the change.
     pub sweep: Vec<Path>,
+    /// For a boot: calls that must work as soon as its port is `ACTIVE`.
+    pub when_active: Vec<Path>,
 }
 
 /// What a change does. A `rule` indexes the tenant's rules, and a `route` its routes.
@@ -101,6 +103,22 @@ pub enum ChangeKind {
 }
 
 impl ChangeKind {
+    /// Every kind.
+    pub const ALL: [Self; 6] =
+        [Self::Boot, Self::Move, Self::Rule, Self::Route, Self::FloatingIp, Self::Group];
+
+    /// Its name in a report.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Boot => "boot",
+            Self::Move => "move",
+            Self::Rule => "rule",
+            Self::Route => "route",
+            Self::FloatingIp => "floating_ip",
+            Self::Group => "group",
+        }
+    }
+
     /// Whether every host of the tenant enforces it, so that it is not in effect until the last
     /// one has it. The others concern one VM or address, and traffic to it shows their effect.
     pub fn needs_every_host(self) -> bool {
@@ -165,7 +183,7 @@ pub struct Probe {
 pub struct Path {
     /// Who opens it.
     pub from: End,
-    /// Who answers. `Outside` only for the boot or move of a VM that is alone in its tenant.
+    /// Who answers. `Outside` only for a boot or a move.
     pub to: End,
     /// The address called, if it is not `to`'s own: a floating IP, or one behind a route.
     pub via: Option<Ipv4Addr>,

@@ -40,7 +40,7 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
     }
 }
 
-/// Up to `most` calls that a change decides, each on another host.
+/// Calls that a change decides, on up to `most` different hosts or gateways.
 pub(super) fn paths(plan: &Plan, change: &Change, most: usize, random: &mut Random) -> Vec<Path> {
     let probes = Chooser { plan, change, steady: &[], random, most }.probes();
     probes.into_iter().map(|probe| probe.path).collect()
@@ -74,11 +74,12 @@ impl Chooser<'_> {
 
     fn towards(&mut self, vm: VmIx) -> Vec<Probe> {
         let peers = self.on_different_hosts(|peer, _| peer != vm);
-        let mut paths: Vec<_> = peers.into_iter().map(|peer| open(End::Vm(peer), vm)).collect();
-        if paths.is_empty() {
-            paths.push(Path { to: End::Outside(0), ..open(End::Vm(vm), vm) });
-        }
-        paths.into_iter().map(|path| Probe { path, control: None }).collect()
+        let inside = peers.into_iter().map(|peer| open(End::Vm(peer), vm));
+        let outbound = Path { to: End::Outside(0), ..open(End::Vm(vm), vm) };
+        let floating = self.steady.iter().find(|floating| floating.vm == vm);
+        let inbound =
+            floating.map(|it| Path { via: Some(it.address), ..open(End::Outside(0), vm) });
+        inside.chain([outbound]).chain(inbound).map(|path| Probe { path, control: None }).collect()
     }
 
     fn through_rule(&mut self, rule: u16) -> Vec<Probe> {
@@ -151,7 +152,7 @@ impl Chooser<'_> {
             let call = |vm, address| Path { via: Some(address), ..open(End::Outside(gateway), vm) };
             self.paired(call(vm, address), other.map(|other| call(other.vm, other.address)))
         };
-        (first..gateways).chain(0..first).take(PROBERS).map(probe).collect()
+        (first..gateways).chain(0..first).take(self.most).map(probe).collect()
     }
 
     fn paired(&self, path: Path, control: Option<Path>) -> Probe {

@@ -44,6 +44,9 @@ impl Spec {
         self.traffic.check()?;
         self.churn.check()?;
         share("limits.first_try", self.limits.first_try)?;
+        share("limits.tenant_first_try", self.limits.least_tenant_first_try())?;
+        share("limits.standing_first_try", self.limits.least_standing_first_try())?;
+        within("limits.effect_ms", self.limits.effect_ms.unwrap_or(0.0), 0.0, MAX_SECONDS * 1e3)?;
         within("limits.generator_lag_ms", self.limits.generator_lag_ms, 0.0, MAX_SECONDS)?;
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event).map_err(|error| match error {

@@ -225,11 +225,31 @@ impl Default for Churn {
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     pub first_try: f64,
+    pub tenant_first_try: Option<f64>,
+    pub standing_first_try: Option<f64>,
+    pub effect_ms: Option<f64>,
     pub generator_lag_ms: f64,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { first_try: 0.99, generator_lag_ms: 100.0 }
+        Self {
+            first_try: 0.99,
+            tenant_first_try: None,
+            standing_first_try: None,
+            effect_ms: None,
+            generator_lag_ms: 100.0,
+        }
+    }
+}
+
+impl Limits {
+    /// Unless the file says otherwise, one tenant may miss five times as often as the fleet.
+    pub fn least_tenant_first_try(&self) -> f64 {
+        self.tenant_first_try.unwrap_or((1.0 - 5.0 * (1.0 - self.first_try)).max(0.0))
+    }
+
+    pub fn least_standing_first_try(&self) -> f64 {
+        self.standing_first_try.unwrap_or(self.first_try)
     }
 }

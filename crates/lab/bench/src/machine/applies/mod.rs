@@ -28,6 +28,8 @@ pub(crate) struct Applied {
     /// When the last connected host, gateways aside, applied it, and which. Time without a store
     /// majority is left out. `Micros::MAX` is never.
     pub last_host: Option<(Micros, HostIx)>,
+    /// The latest time in any connected host's log, with nothing left out.
+    pub last_logged: Option<Micros>,
 }
 
 impl Applied {
@@ -35,6 +37,7 @@ impl Applied {
         (self.took, self.last) = (self.took, self.last).max((other.took, other.last));
         self.holders += other.holders;
         self.last_host = self.last_host.max(other.last_host);
+        self.last_logged = self.last_logged.max(other.last_logged);
     }
 }
 
@@ -213,8 +216,10 @@ impl<'a> Checker<'a> {
         let took = if applied_at.is_none() && lag > APPLY_DEADLINE { Micros::MAX } else { lag };
         // A host may apply a write before its caller has the answer.
         let at = applied_at.unwrap_or(Micros::MAX).min(ack.at.saturating_add(took));
+        let counts = connected && agent.index < self.hosts;
         self.applied[index].merge(Applied {
-            last_host: (connected && agent.index < self.hosts).then_some((at, agent.index)),
+            last_host: counts.then_some((at, agent.index)),
+            last_logged: counts.then_some(applied_at.unwrap_or(Micros::MAX)),
             took: if connected { took } else { 0 },
             last: agent.index,
             holders: 1,
