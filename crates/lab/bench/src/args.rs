@@ -45,6 +45,9 @@ pub struct BenchArgs {
     /// there are 8 or more machines]
     #[arg(long, value_name = "N", requires = "machines", help_heading = MANY)]
     pub control_machines: Option<usize>,
+    /// Deal the load by `=CORES` alone, without trying the machines with bare packets first
+    #[arg(long, requires = "machines", help_heading = MANY)]
+    pub skip_trial: bool,
     /// The ports that each machine may use
     #[arg(long, value_name = "FIRST-LAST", default_value_t, help_heading = MANY)]
     pub ports: PortRange,

@@ -9,6 +9,7 @@
 //! | `coordinator` | the steps of a run, and the news of each change |
 //! | `api_driver` | the API's clients, and the check of its history |
 //! | `link` | the star between the coordinator and the machines |
+//! | `trial` | whether the machines can carry their shares, tried with bare packets |
 //! | `results` | from each machine's result to the [`report`] |
 
 /// A function that takes from one kind of message, and gives `None` for the others.
@@ -30,6 +31,7 @@ mod results;
 mod run;
 mod site;
 pub mod summary;
+mod trial;
 
 pub use args::{BenchArgs, MergeArgs, VmTransport};
 pub use run::{bench, merge};

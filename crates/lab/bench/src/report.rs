@@ -295,6 +295,8 @@ pub struct Machine {
     /// Its processes of the control plane.
     pub control: Vec<String>,
     pub guest_threads: u32,
+    /// Below 1 if it fell behind in the trial, and got less load than its `=CORES` would give it.
+    pub dealt_share: f64,
     /// Near 1, the generator cannot keep up.
     pub busiest_guest_thread_cores: f64,
     /// Frames that its guests sent and received, averaged over the warm-up and the run.

@@ -13,6 +13,7 @@ use crate::{
     report::Verdict,
     results::{self, MachineResult},
     site::Site,
+    trial,
 };
 
 /// For a last message to leave before the process ends.
@@ -20,7 +21,7 @@ const FAREWELL: Duration = Duration::from_millis(300);
 
 /// Plays this machine's share of a workload.
 pub async fn bench(args: BenchArgs) -> Result<Verdict> {
-    let site = Arc::new(Site::new(args)?);
+    let site = Site::new(args)?;
     results::prepare(&site.args.out)?;
     let cluster = SetOnce::new();
     let run = async {
@@ -52,15 +53,19 @@ pub async fn merge(args: MergeArgs) -> Result<Verdict> {
 }
 
 /// Machine 0 also coordinates the run, and writes the report.
-async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
-    let (hub, reports, spoke) = Hub::open(site)?;
+async fn lead(site: &Site, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
+    let (hub, mut reports, spoke) = Hub::open(site)?;
     let play = async {
+        let site = &Arc::new(trial::undergo(site, &spoke).await?);
         spoke.say(Up::Result(Box::new(machine::play(site, &spoke, cluster).await?)));
         Ok(())
     };
+    let coordinate = async {
+        let site = trial::hold(site, &hub, &mut reports).await?;
+        coordinator::coordinate(&site, &hub, reports, cluster).await
+    };
     let run = async {
-        let (results, ()) =
-            tokio::try_join!(coordinator::coordinate(site, &hub, reports, cluster), play)?;
+        let (results, ()) = tokio::try_join!(coordinate, play)?;
         results[0].save(&site.args.out)?;
         let report = results::merge(results)?;
         results::publish(&report, &site.args.out)?;
@@ -74,9 +79,10 @@ async fn lead(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     verdict
 }
 
-async fn follow(site: &Arc<Site>, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
+async fn follow(site: &Site, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     let spoke = Spoke::connect(site).await?;
     let play = async {
+        let site = &Arc::new(trial::undergo(site, &spoke).await?);
         let result = machine::play(site, &spoke, cluster).await?;
         result.save(&site.args.out)?;
         spoke.say(Up::Result(Box::new(result)));

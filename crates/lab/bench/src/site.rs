@@ -30,6 +30,7 @@ impl Workload {
 }
 
 /// A run, as one machine sees it.
+#[derive(Clone)]
 pub(crate) struct Site {
     pub args: BenchArgs,
     pub workload: Workload,
@@ -37,12 +38,15 @@ pub(crate) struct Site {
     /// How much of the traffic each host is to carry.
     pub loads: Vec<u32>,
     pub layout: Layout,
+    /// For each machine, how much it gets of the load that its `=CORES` would give it.
+    pub capacities: Vec<f64>,
+
     /// This machine's index.
     pub machine: usize,
     /// Equal on machines that were given the same workload, list and secret.
     pub fingerprint: u64,
     /// A run on one machine keeps an address to itself, so that several can run side by side.
-    loopback: Option<Loopback>,
+    loopback: Option<Arc<Loopback>>,
 }
 
 impl Site {
@@ -52,7 +56,7 @@ impl Site {
             std::fs::read_to_string(&args.file).with_context(|| format!("cannot read {file}"))?;
         let workload = Workload { text, scale: args.scale, sets: args.sets.clone() };
         let plan = Arc::new(workload.plan().context(file)?);
-        let loopback = args.machines.is_empty().then(Loopback::any).transpose()?;
+        let loopback = args.machines.is_empty().then(Loopback::any).transpose()?.map(Arc::new);
         let machines = match &loopback {
             Some(loopback) => vec![loopback.machine()],
             None => args.machines.iter().map(|text| resolve(text)).collect::<Result<_>>()?,
@@ -61,12 +65,30 @@ impl Site {
         ensure!(machine < count, "--machine must be below {count}, the length of --machines");
         let shape = shape(&plan, &args);
         let loads = expected_loads(&plan);
-        let layout = Layout::plan_for_loads(&shape, &machines, args.ports, Some(&loads))?;
+        let capacities = vec![1.0; count];
+        let layout =
+            Layout::plan_for_loads(&shape, &machines, args.ports, Some(&loads), &capacities)?;
         let mut hasher = SipHasher24::new();
         let agreed = (&plan.spec, plan.changes.last(), shape, &machines, args.ports, &args.secret);
         hasher.write(format!("{agreed:?} {loads:?}").as_bytes());
         let fingerprint = hasher.finish();
-        Ok(Self { args, workload, plan, loads, layout, machine, fingerprint, loopback })
+        Ok(Self { args, workload, plan, loads, layout, capacities, machine, fingerprint, loopback })
+    }
+
+    /// The same run, with the hosts and gateways dealt again.
+    pub fn dealt(&self, capacities: Vec<f64>) -> Result<Self> {
+        if capacities == self.capacities {
+            return Ok(self.clone());
+        }
+        let (shape, machines) = (self.layout.shape(), self.layout.machines());
+        let layout = Layout::plan_for_loads(
+            shape,
+            machines,
+            self.args.ports,
+            Some(&self.loads),
+            &capacities,
+        )?;
+        Ok(Self { layout, capacities, ..self.clone() })
     }
 
     pub fn secret(&self) -> Secret {
@@ -79,6 +101,12 @@ impl Site {
 
     pub fn machines(&self) -> usize {
         self.layout.machines().len()
+    }
+
+    /// How many times less often than usual a machine does its periodic chores, so that all machines
+    /// together do no more than `usual` of them would.
+    pub fn thrift(&self, usual: usize) -> u32 {
+        self.machines().div_ceil(usual) as u32
     }
 
     /// Where the coordinator listens.
@@ -94,6 +122,11 @@ impl Site {
     /// Where a machine answers bare round trips.
     pub fn echo_address(&self, machine: usize) -> Result<SocketAddr> {
         self.layout.lab_address(machine, Layout::LAB_PORTS - 1).context("--ports is too narrow")
+    }
+
+    /// Where a machine takes the packets of the trial.
+    pub fn trial_address(&self, machine: usize) -> Result<SocketAddr> {
+        self.layout.lab_address(machine, Layout::LAB_PORTS - 2).context("--ports is too narrow")
     }
 
     /// Every agent, in the plan's order.

@@ -13,6 +13,9 @@ pub(crate) type ShardIx = u32;
 
 /// Each of these shards probes every gateway, so their number is bounded.
 const MAX_OUTSIDE_SHARDS: u32 = 64;
+/// Beyond the first few, there is one for so many connections per second with the outside.
+const CONNECTIONS_PER_OUTSIDE_SHARD_S: f64 = 500.0;
+const FIRST_OUTSIDE_SHARDS: u32 = 16;
 /// Each outside shard is the way to one /16 of 100.64.0.0/10.
 const OUTSIDE_BASE: Ipv4Addr = Ipv4Addr::new(100, 64, 0, 0);
 const OUTSIDE_PREFIX: u8 = 16;
@@ -37,7 +40,13 @@ impl ShardMap {
         let generator_of_shard: Vec<_> = (0..).zip(threads).flat_map(each).collect();
         let replicas = Replicas::new(plan);
         let servers = replicas.addresses();
-        let outside_shards = (generator_of_shard.len() as u32).min(MAX_OUTSIDE_SHARDS).min(servers);
+        let (traffic, surge) =
+            (&plan.spec.traffic, plan.surges.iter().map(|surge| surge.factor).fold(1.0, f64::max));
+        let outside =
+            traffic.connections_per_s * surge * (traffic.mix.outbound_nat + traffic.mix.inbound);
+        let wanted = ((outside / CONNECTIONS_PER_OUTSIDE_SHARD_S) as u32)
+            .clamp(FIRST_OUTSIDE_SHARDS, MAX_OUTSIDE_SHARDS);
+        let outside_shards = (generator_of_shard.len() as u32).min(wanted).min(servers);
         let mut shard_map =
             Self { shard_of_host: vec![], generator_of_shard, outside_shards, servers, replicas };
         let mut assigned = vec![0; threads.len()];

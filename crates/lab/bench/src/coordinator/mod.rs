@@ -84,7 +84,7 @@ pub(crate) async fn coordinate(
     let ((outages, costs), floods) = tokio::select! {
         played = join(stage.play(), floods) => played,
         error = progress::follow(&mut reports, hub, &board) => return Err(error),
-        never = notifier.keep_up() => match never {},
+        never = notifier.keep_up(site) => match never {},
         never = progress::show(&stage) => match never {},
     };
 

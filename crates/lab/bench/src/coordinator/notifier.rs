@@ -11,9 +11,12 @@ use crate::{
     api_driver::ChangeListener,
     clock::Clock,
     link::{Down, Hub},
+    site::Site,
 };
 
 const BATCH_PERIOD: Duration = Duration::from_millis(100);
+/// With more machines than this, batches are rarer and larger.
+const MACHINES_AT_FULL_RATE: usize = 250;
 
 pub(super) struct Notifier {
     hub: Arc<Hub>,
@@ -35,9 +38,9 @@ impl Notifier {
     }
 
     /// Sends the batches.
-    pub async fn keep_up(&self) -> Infallible {
+    pub async fn keep_up(&self, site: &Site) -> Infallible {
         loop {
-            tokio::time::sleep(BATCH_PERIOD).await;
+            tokio::time::sleep(BATCH_PERIOD * site.thrift(MACHINES_AT_FULL_RATE).min(4)).await;
             let (batch, through) = {
                 let mut waiting = self.waiting.lock();
                 (std::mem::take(&mut *waiting), self.clock.now())

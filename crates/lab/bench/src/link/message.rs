@@ -6,13 +6,17 @@ use meshgate_workload::{HostIx, Micros, VmIx};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{report::Verdict, results::MachineResult};
+use crate::{report::Verdict, results::MachineResult, trial::Counts};
 
 /// From a machine to the coordinator.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
     /// The first message on a connection.
     Hello { machine: usize, fingerprint: u64 },
+    /// It is ready for the trial.
+    Joined,
+    /// What it sent and received in one round of the trial.
+    Tried(Counts),
     /// Its agents are in service, and it will emulate its guests on this many threads.
     Started { threads: u32 },
     /// What time is it?
@@ -34,6 +38,10 @@ pub(crate) enum Up {
 /// From the coordinator to a machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Down {
+    /// A round of the trial starts at this time of the coordinator's, with the load dealt by these.
+    Trial { capacities: Vec<f64>, at: Micros },
+    /// The trial is over, and the run is dealt by these.
+    Dealt(Vec<f64>),
     /// Every object exists. These are all machines' threads, and the ports of this one's VMs.
     Loaded { threads: Vec<u32>, ports: Vec<(VmIx, Uuid)> },
     /// The coordinator's time, since the link opened.

@@ -36,7 +36,7 @@ impl Inbox {
         match message {
             Down::Notices(notices) => {
                 if let Some(generator) = self.generator.get() {
-                    notices.iter().for_each(|notice| generator.notify(notice));
+                    generator.notify(notices);
                 }
             }
             Down::Observation { fault, seen } => {

@@ -31,6 +31,8 @@ use crate::{
 };
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(500);
+/// More machines than this report half as often.
+const MACHINES_AT_FULL_RATE: usize = 250;
 /// How long before a fault that hits the busiest agents the heartbeats say which those are.
 const BUSIEST_NOTICE: Micros = 2 * SECOND;
 
@@ -135,7 +137,7 @@ async fn send_heartbeats(
 ) -> Infallible {
     let mut next = Instant::now();
     loop {
-        next += HEARTBEAT_PERIOD;
+        next += HEARTBEAT_PERIOD * site.thrift(MACHINES_AT_FULL_RATE).min(2);
         tokio::time::sleep_until(next.into()).await;
         let soon = clock.now()..clock.now() + BUSIEST_NOTICE;
         let mut faults = site.plan.faults.iter().filter(|fault| soon.contains(&fault.at));

@@ -114,6 +114,7 @@ pub(super) fn size(site: &Site) -> report::Machine {
             .map(|place| place.id.to_string())
             .collect(),
         guest_threads: threads(site),
+        dealt_share: site.capacities[site.machine],
         ..report::Machine::default()
     }
 }

@@ -19,6 +19,8 @@ use crate::{clock::Clock, link::Span, site::Site};
 /// Each machine calls this many others, spaced evenly, so results stay small with 1,000 machines.
 const PEERS: usize = 8;
 const PING_EVERY: Micros = SECOND / 100;
+/// More machines than this each ping less often.
+const MACHINES_AT_FULL_RATE: usize = 64;
 /// About as large as a tunnelled SYN.
 const DATAGRAM_BYTES: usize = 200;
 /// An answer that is not back this long after the end counts as lost.
@@ -47,6 +49,7 @@ pub(crate) struct Pings {
 
 pub(super) struct Pinger {
     socket: UdpSocket,
+    every: Micros,
     peers: Vec<(SocketAddr, RoundTrips)>,
     /// When each ping was due, and when it was answered.
     pings: Vec<(Micros, Option<Micros>)>,
@@ -57,13 +60,13 @@ impl Pinger {
         let (own, count) = (site.echo_address(site.machine)?, site.machines());
         let socket = UdpSocket::bind(own)
             .with_context(|| format!("cannot listen on {own}; check --ports"))?;
-        socket.set_read_timeout(Some(Duration::from_micros(PING_EVERY / 2)))?;
+        let every = PING_EVERY * Micros::from(site.thrift(MACHINES_AT_FULL_RATE));
         let wanted = (count - 1).clamp(1, PEERS);
         let peers = (0..wanted).map(|nth| (site.machine + 1 + nth * (count - 1) / wanted) % count);
         let peers = peers.map(|peer| {
             Ok((site.echo_address(peer)?, RoundTrips { peer, ..RoundTrips::default() }))
         });
-        Ok(Self { socket, peers: peers.collect::<Result<_>>()?, pings: Vec::new() })
+        Ok(Self { socket, every, peers: peers.collect::<Result<_>>()?, pings: Vec::new() })
     }
 
     /// Calls its peers in turn `during` that time, and answers theirs. This blocks.
@@ -72,8 +75,12 @@ impl Pinger {
         while clock.now() < during.end + TIMEOUT {
             if due <= clock.now() && due < during.end {
                 turns.next().into_iter().for_each(|nth| self.ping(nth, due, clock.now()));
-                due += PING_EVERY;
+                due += self.every;
             } else {
+                let until = if due < during.end { due } else { during.end + TIMEOUT };
+                let _ = self.socket.set_read_timeout(Some(Duration::from_micros(
+                    until.saturating_sub(clock.now()).clamp(1, self.every),
+                )));
                 // An error is the timeout, or a datagram that will count as lost.
                 let _ = self.receive(clock);
             }

@@ -150,9 +150,9 @@ impl Generator {
     }
 
     /// Never blocks.
-    pub fn notify(&self, notice: &Notice) {
-        let notice = Arc::new(notice.clone());
-        self.post(|| Command::Notice(notice.clone()));
+    pub fn notify(&self, notices: Vec<Notice>) {
+        let notices: Arc<[_]> = notices.into();
+        self.post(|| Command::Notices(notices.clone()));
     }
 
     /// At most about 100 ms old.

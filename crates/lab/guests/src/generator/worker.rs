@@ -32,7 +32,7 @@ const BATCHES_BEFORE_MAIL: usize = 256;
 
 pub(super) enum Command {
     Begin(Instant),
-    Notice(Arc<Notice>),
+    Notices(Arc<[Notice]>),
     Finish,
 }
 
@@ -50,7 +50,7 @@ impl Mailbox {
 
     pub fn post(&self, command: Command) {
         let mut commands = self.commands.lock();
-        if matches!(&command, Command::Notice(notice) if matches!(**notice, Notice::Change { .. }))
+        if matches!(&command, Command::Notices(all) if all.iter().any(|it| matches!(it, Notice::Change { .. })))
         {
             self.progress.lock().idle = false;
         }
@@ -104,7 +104,7 @@ impl Worker {
         let mut early = Vec::new();
         let origin = loop {
             early.extend(self.mailbox.take());
-            match early.iter().find(|command| !matches!(command, Command::Notice(_))) {
+            match early.iter().find(|command| !matches!(command, Command::Notices(_))) {
                 Some(&Command::Begin(origin)) => break origin,
                 Some(_) => return Stats::default(),
                 None => self.sleep(SECOND, false),
@@ -128,7 +128,7 @@ impl Worker {
             let now = since(origin);
             for command in mail {
                 match command {
-                    Command::Notice(notice) => self.shard.notify(&notice, now),
+                    Command::Notices(all) => all.iter().for_each(|it| self.shard.notify(it, now)),
                     Command::Begin(_) => {}
                     Command::Finish => {
                         let [from, until] = cpu.map(|at| at.unwrap_or_else(thread_cpu_us));

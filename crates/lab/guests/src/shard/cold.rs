@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Shard, connection::Role, probes::SLOW_CHECK_TIMEOUT, timers::Timer};
 use crate::{
-    call::{Call, MILLISECOND, Party, SECOND, Span, TRANSMISSIONS, Time},
+    call::{Call, MILLISECOND, SECOND, Span, TRANSMISSIONS, Time},
     oracle::{APPLY_LIMIT, Check},
     packet::Purpose,
 };
@@ -101,11 +101,7 @@ impl Shard {
     }
 
     fn schedule_cold(&mut self, id: ColdId, due: Time) {
-        let is_own = match self.world.shard_map.party_at(self.cold_path(id).from, id.change) {
-            Party::Vm(vm) => self.guests.get(vm).is_some(),
-            server => self.is_home(server),
-        };
-        if is_own {
+        if self.may_emulate(self.world.shard_map.party_at(self.cold_path(id).from, id.change)) {
             self.cold.scheduled += 1;
             self.timers.set(due, Timer::Cold(id));
         }

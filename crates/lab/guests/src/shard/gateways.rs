@@ -34,6 +34,11 @@ impl Gateways {
         Self { announcement, answered: vec![-NEVER; all.len()], alive: Vec::new(), all }
     }
 
+    /// Whether this shard emulates any of the outside.
+    pub fn are_probed(&self) -> bool {
+        self.announcement.is_some()
+    }
+
     pub fn probe(&mut self, out: &mut Datagrams, now: Time) {
         let Some(announcement) = self.announcement else { return };
         for gateway in self.all.clone() {

@@ -46,7 +46,7 @@ use self::{
 pub(crate) use self::{link::Datagrams, offers::lead};
 use crate::{
     GeneratorIx, Notice, Progress, Stats, Step,
-    call::{NEVER, Party, Time},
+    call::{MILLISECOND, NEVER, Party, Time},
     oracle::Oracle,
     shard_map::ShardIx,
     traffic::{Origin, Random, Traffic},
@@ -55,6 +55,8 @@ use crate::{
 
 /// How many timers fire before arriving frames get their turn.
 const BATCH_TIMERS: usize = 32;
+/// How often a shard tidies up, if it has no gateway to probe and no VM to attach.
+const IDLE_UPKEEP: Time = 200 * MILLISECOND;
 
 pub(crate) struct Shard {
     /// What is to be sent.
@@ -144,6 +146,7 @@ impl Shard {
             Notice::Change { change, step, at } => {
                 self.change_guest(change, step);
                 match (self.world.plan.change(change).action, step) {
+                    (Action::Move { .. }, Step::Sent) if !self.has_part_in(change) => {}
                     (Action::Move { .. }, Step::Sent) => {
                         self.timers.set(at as Time, Timer::Moved(change))
                     }
@@ -212,7 +215,9 @@ impl Shard {
         self.neighbours.forget_unanswered(self.now);
         self.callees.time_wait.sweep_some(self.now);
         self.oracle.sweep_some(self.now);
-        self.timers.set(self.now + gateways::PROBE_EVERY, Timer::Upkeep);
+        let is_urgent = self.gateways.are_probed() || self.unattached().is_some();
+        let pause = if is_urgent { gateways::PROBE_EVERY } else { IDLE_UPKEEP };
+        self.timers.set(self.now + pause, Timer::Upkeep);
     }
 
     /// When [`advance`](Self::advance) has something to do.
@@ -246,6 +251,10 @@ impl Shard {
             self.conclude(prober);
         }
         self.oracle.finish()
+    }
+
+    fn may_emulate(&self, party: Party) -> bool {
+        party.vm().map_or_else(|| self.is_home(party), |vm| self.guests.get(vm).is_some())
     }
 
     fn is_home(&self, party: Party) -> bool {

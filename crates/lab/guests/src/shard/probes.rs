@@ -96,10 +96,20 @@ impl Prober {
 impl Shard {
     pub(super) fn schedule_moves(&mut self) {
         for (index, change) in (0..).zip(&self.world.plan.changes) {
-            if matches!(change.action, Action::Move { .. }) {
+            if matches!(change.action, Action::Move { .. }) && self.has_part_in(index) {
                 self.timers.set(change.at as Time - PREPARE_LEAD as Time, Timer::Move(index));
             }
         }
+    }
+
+    /// Whether this shard ever emulates the change's VM or one of its probers.
+    pub(super) fn has_part_in(&self, change: ChangeIx) -> bool {
+        let planned = self.world.plan.change(change);
+        let probers = planned
+            .probes
+            .iter()
+            .map(|probe| self.world.shard_map.party_at(probe.path.from, change));
+        probers.chain(planned.action.vm().map(Party::Vm)).any(|party| self.may_emulate(party))
     }
 
     pub(super) fn prepare_move(&mut self, change: ChangeIx) {

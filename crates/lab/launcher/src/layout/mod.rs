@@ -117,25 +117,28 @@ impl Layout {
     /// are enough. Spreads the gateways over the others, and shares out the hosts by the weight
     /// that is left.
     pub fn plan(shape: &Shape, machines: &[Machine], ports: PortRange) -> Result<Self> {
-        Self::plan_for_loads(shape, machines, ports, None)
+        Self::plan_for_loads(shape, machines, ports, None, &vec![1.0; machines.len()])
     }
 
     /// The same, but with a load for each host it is the loads that are shared out by weight,
-    /// and not the numbers of hosts.
+    /// and not the numbers of hosts. A machine whose capacity is below 1 gets only that much of its
+    /// share, and no gateway.
     pub fn plan_for_loads(
         shape: &Shape,
         machines: &[Machine],
         ports: PortRange,
         loads: Option<&[u32]>,
+        capacities: &[f64],
     ) -> Result<Self> {
         check(shape, machines)?;
+        ensure!(capacities.len() == machines.len(), "each machine needs a capacity");
         ensure!(loads.is_none_or(|loads| loads.len() == shape.hosts), "each host needs a load");
         let ids =
             Role::ALL.iter().flat_map(|&role| (0..shape.count(role)).map(move |i| role.at(i)));
         let usable = u32::from(ports.first) + u32::from(Self::LAB_PORTS)..u32::from(ports.last) + 1;
         let mut free = vec![usable; machines.len()];
         let mut places = Vec::new();
-        for (id, machine) in ids.zip(shares::assign(shape, machines, loads)) {
+        for (id, machine) in ids.zip(shares::assign(shape, machines, loads, capacities)) {
             let ip = machines[machine].address;
             let Some(port) = take_ports(&mut free[machine], id.role) else {
                 bail!("ports {ports} are too few for {id} on {ip}; widen the range or add machines")

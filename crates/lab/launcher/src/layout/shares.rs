@@ -14,7 +14,12 @@ const GATEWAY_SHARE: f64 = 0.25;
 const LEAST_ROOM: f64 = 0.25;
 
 /// The machine of every process, in the order of [`Role::ALL`].
-pub(super) fn assign(shape: &Shape, machines: &[Machine], loads: Option<&[u32]>) -> Vec<usize> {
+pub(super) fn assign(
+    shape: &Shape,
+    machines: &[Machine],
+    loads: Option<&[u32]>,
+    capacities: &[f64],
+) -> Vec<usize> {
     let count = machines.len();
     let control = [Role::Store, Role::Api, Role::Relay].map(|role| shape.count(role)).iter().sum();
     let reserved = shape.control_machines.unwrap_or_else(|| reserve(shape, machines, control));
@@ -26,9 +31,15 @@ pub(super) fn assign(shape: &Shape, machines: &[Machine], loads: Option<&[u32]>)
     };
 
     let first = if reserved == 0 && count - shared >= 2 { shared } else { reserved };
-    assigned.extend((0..shape.gateways).map(|nth| first + nth * (count - first) / shape.gateways));
+    let best = capacities[first..].iter().copied().fold(0.0, f64::max);
+    let fit: Vec<_> = (first..count).filter(|&machine| capacities[machine] >= best).collect();
+    assigned.extend((0..shape.gateways).map(|nth| fit[nth * fit.len() / shape.gateways]));
 
-    let mut room: Vec<f64> = machines.iter().map(|machine| machine.weight.into()).collect();
+    let mut room: Vec<f64> = machines
+        .iter()
+        .zip(capacities)
+        .map(|(machine, share)| f64::from(machine.weight) * share)
+        .collect();
     room[..reserved].fill(0.0);
     let total: f64 = room.iter().sum();
     let control_cost = CONTROL_CORES.min(total * CONTROL_SHARE_MAX / control as f64);

@@ -60,7 +60,8 @@ fn machines_get_equal_loads_however_skewed_the_hosts_are() {
     let loads: Vec<_> = (1..=4000).map(|rank| 20 + (40_000 / rank).min(3000)).collect();
     let (shape, machines) = (Shape::new(4000, 16, 3), machines([6; 64]));
     let layout =
-        Layout::plan_for_loads(&shape, &machines, PortRange::default(), Some(&loads)).unwrap();
+        Layout::plan_for_loads(&shape, &machines, PortRange::default(), Some(&loads), &[1.0; 64])
+            .unwrap();
     let mut sums = [0; 64];
     layout
         .of_role(Role::Host)
@@ -87,4 +88,16 @@ fn too_few_ports_are_an_error() {
 fn a_loopback_address_has_one_holder() {
     let held = Loopback::any().unwrap();
     assert!(Loopback::lock(held.address()).is_err());
+}
+
+#[test]
+fn a_machine_that_fell_behind_gets_fewer_hosts_and_no_gateway() {
+    let (shape, mut capacities) = (Shape::new(4000, 16, 3), [1.0; 64]);
+    capacities[5] = 0.5;
+    let layout =
+        Layout::plan_for_loads(&shape, &machines([6; 64]), PortRange::default(), None, &capacities)
+            .unwrap();
+    let most = (0..64).map(|machine| layout.on_machine(machine).count()).max().unwrap();
+    assert!(layout.on_machine(5).all(|place| place.id.role == Role::Host));
+    assert!(layout.on_machine(5).count().abs_diff(most / 2) <= 1);
 }
