@@ -52,7 +52,9 @@ fn three_machines_make_one_report() {
     let addresses = [(); 3].map(|()| Loopback::any().unwrap());
     let machines = addresses.each_ref().map(|loopback| loopback.address().to_string()).join(",");
     let bench = |machine: usize, more: &str| {
-        let line = format!("bench tiny.toml --machines {machines} --machine {machine} {more}");
+        let line = format!(
+            "bench tiny.toml --machines {machines} --machine {machine} --skip-trial {more}"
+        );
         start(dir, &line)
     };
     let [last, first] = [bench(2, "--out run/2"), bench(0, "--out run/0")];
@@ -64,7 +66,8 @@ fn three_machines_make_one_report() {
     let report: Value = serde_json::from_slice(&text).unwrap();
     let clean = report["violations"].as_object().unwrap().values().all(|count| count == 0);
     let first_try = report["connections"]["first_try_share"].as_f64().unwrap();
-    let expected = match (report["valid"] == true, clean && first_try >= 0.99) {
+    let is_within_limits = report["failures"] == Value::Array(Vec::new());
+    let expected = match (report["valid"] == true, clean && first_try >= 0.99 && is_within_limits) {
         (false, _) if report["verdict"] == "invalid" => 5,
         (true, true) => 0,
         _ => 1,
@@ -91,6 +94,24 @@ fn three_machines_make_one_report() {
     assert!(std::fs::read(dir.join("merged/report.json")).unwrap() == text);
     let (code, said) = finish(start(dir, "merge run/0 run/2 --out merged"));
     assert!(code == Some(4) && said.contains("machine 1's result is missing"), "{said}");
+}
+
+#[test]
+fn a_load_that_the_machines_cannot_carry_is_refused_before_it_starts() {
+    let folder = folder_with_workload();
+    let addresses = [(); 2].map(|()| Loopback::any().unwrap());
+    let machines = addresses.each_ref().map(|loopback| loopback.address().to_string()).join(",");
+    let bench = |machine| {
+        start(
+            folder.path(),
+            &format!(
+                "bench tiny.toml --set traffic.connections_per_s=1e8 --machines {machines} --machine {machine} --out run"
+            ),
+        )
+    };
+    for (code, said) in [bench(0), bench(1)].map(finish) {
+        assert!(code == Some(4) && said.contains("packets per second"), "{said}");
+    }
 }
 
 #[test]

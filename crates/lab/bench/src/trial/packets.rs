@@ -27,6 +27,8 @@ const DATAGRAM_BYTES: usize = 250;
 const BUFFER_BYTES: usize = 16 << 20;
 /// So that no thread is the limit while the machine has cores to spare.
 const PACKETS_PER_THREAD_S: f64 = 25_000.0;
+/// The packets that a thread never got round to are shared among its peers in this many draws.
+const UNSENT_DRAWS: u64 = 10_000;
 const TICK: Duration = Duration::from_millis(1);
 
 /// What one machine sent and received. Each list is by the other machine's index.
@@ -109,9 +111,9 @@ impl Round {
         let (mut counts, random) = (Counts::new(self.addresses.len()), &mut rand::rng());
         let all = if self.peers.is_some() { (rate * seconds(DURATION)) as u64 } else { 0 };
         let due_at = |nth: u64| nth * DURATION / all;
-        let mut draw = |counts: &mut Counts| {
+        let mut draw = |counts: &mut Counts, packets: u64| {
             let peer = self.peers.as_ref().map_or(0, |peers| peers.sample(random));
-            counts.due[peer] += 1;
+            counts.due[peer] += packets as u32;
             self.addresses[peer]
         };
         // Many small machines may be rehearsed on one, and must not swamp it by waking.
@@ -122,7 +124,8 @@ impl Round {
             let now = self.clock.now();
             while next < all && due_at(next) <= now && !outbox.is_full() {
                 let head = [self.id, self.machine as u64, due_at(next)].map(u64::to_be_bytes);
-                outbox.push(draw(&mut counts), &[head.as_flattened(), &[0; DATAGRAM_BYTES - 24]]);
+                outbox
+                    .push(draw(&mut counts, 1), &[head.as_flattened(), &[0; DATAGRAM_BYTES - 24]]);
                 next += 1;
             }
             let is_behind = outbox.is_full();
@@ -133,7 +136,10 @@ impl Round {
                 thread::sleep(tick);
             }
         }
-        (next..all).for_each(|_| _ = draw(&mut counts));
+        let batch = (all - next).div_ceil(UNSENT_DRAWS).max(1);
+        (next..all)
+            .step_by(batch as usize)
+            .for_each(|first| _ = draw(&mut counts, batch.min(all - first)));
         counts
     }
 
