@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore mutants planted schema formats linearizability promises clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore mutants planted schema formats linearizability promises upgrade clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
@@ -97,6 +97,13 @@ promises: build ## Check the five promises from outside, under faults; needs roo
 		python3 tests/promises --seed $$seed out/promises/$$seed/episodes || exit; \
 		python3 tests/promises --seed $$seed out/promises/$$seed/scenarios --scenario all || exit; \
 	done
+
+FROM ?= $(shell git describe --tags --abbrev=0 --match 'v*' 2>/dev/null || echo HEAD)
+upgrade: build ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the last release; needs root
+	rm -rf out/earlier out/upgrade && mkdir -p out/earlier
+	git archive $(FROM) | tar -xmC out/earlier
+	CARGO_TARGET_DIR=$(abspath $(TARGET))/earlier $(MAKE) -C out/earlier product
+	python3 tests/promises out/upgrade --scenario rolling_upgrade --earlier-bin out/earlier/bin/product
 
 PYTEST := .venv/bin/pytest -q -s -p no:cacheprovider -W ignore --tb=short
 PROVIDER := github.com/terraform-provider-openstack/terraform-provider-openstack/v3@v3.4.0

@@ -20,6 +20,9 @@ def main():
     parser.add_argument("out", type=Path, help="the folder for the record and the cluster's logs")
     parser.add_argument("--seed", type=int, default=1, help="draws the faults' order and victims")
     parser.add_argument("--bin", type=Path, default=Path(__file__).parents[2] / "bin")
+    parser.add_argument(
+        "--earlier-bin", type=Path, help="the release that rolling_upgrade starts from"
+    )
     parser.add_argument("--only", metavar="EPISODE,...", help="run these episodes, in this order")
     parser.add_argument(
         "--scenario",
@@ -29,6 +32,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=4, help="how many scenarios run at once")
     parser.add_argument("--recheck", action="store_true", help="only check the record in OUT")
     args = parser.parse_args()
+    args.earlier_bin = args.earlier_bin or args.bin
     names = args.scenario.split(",") if args.scenario else []
     if names == ["all"]:
         names = list(scenarios.SCENARIOS)
@@ -59,7 +63,8 @@ def _record(args, names):
     folder.mkdir()
     try:
         if names:
-            scenarios.run(args.bin.resolve(), folder, args.seed, names[0])
+            releases = args.earlier_bin.resolve(), args.bin.resolve()
+            scenarios.run(releases, folder, args.seed, names[0])
         else:
             run.run(args.bin.resolve(), folder, args.seed, args.only)
     finally:
@@ -70,6 +75,7 @@ def _each_in_a_process(args, names):
     def play(name):
         command = [sys.executable, sys.argv[0], args.out / name, "--scenario", name]
         command += ["--seed", str(args.seed), "--bin", args.bin] + ["--recheck"] * args.recheck
+        command += ["--earlier-bin", args.earlier_bin]
         done = subprocess.run(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False
         )

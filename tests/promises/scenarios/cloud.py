@@ -27,8 +27,12 @@ token = "admin-token"
 class Cloud:
     token = "admin-token"
 
-    def __init__(self, programs, logs, hosts=3, gateways=2, members=3, api_flags=""):
-        self._programs, self._logs, self.nodes = programs, logs, []
+    def __init__(
+        self, releases, logs, hosts=3, gateways=2, members=3, api_flags="", starts_earlier=False
+    ):
+        self.earlier, self.programs = releases
+        self._programs = self.earlier if starts_earlier else self.programs
+        self._logs, self.nodes = logs, []
         sh("ip link add underlay up type bridge")
         sh("ip address add 10.99.0.1/24 dev underlay")
         (SCRATCH / "secret").write_text(os.urandom(22).hex())

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
-use meshgate_wire::operator::{Agent, MemberStatus, Relay, Status};
+use meshgate_wire::operator::{Agent, MemberStatus, Relay, Status, Upgrade};
 
 use super::Connection;
 use super::output::{Output, count, table};
@@ -126,8 +126,12 @@ fn verdict(status: &Status) -> String {
         0 => "All is well.".to_owned(),
         new => format!("DOWN until a VM is attached: {} with no device.", count(new, "port")),
     };
+    let upgrade = status.upgrade.as_ref().map(|Upgrade { format, waits_for }| {
+        format!("UPGRADING: features after format {format} wait for {waits_for}.\n")
+    });
+    let upgrade = upgrade.unwrap_or_default();
     format!(
-        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{problems}"
+        "{connected} of {hosts} connected, {tenants}. Revision {saved} is saved, {live} is live.\n{upgrade}{problems}"
     )
 }
 

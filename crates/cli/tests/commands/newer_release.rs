@@ -1,12 +1,16 @@
 //! This release's processes, beside the records that a newer one writes.
 
+use std::{io::Write, net::TcpStream};
+
 use meshgate_client::Request;
-use meshgate_model::{Change, Id, Object, Outcome, Record, Transaction};
-use meshgate_schema::{Fields, Message, Value, put_delimited};
+use meshgate_model::{Change, Format, Formats, Id, Object, Outcome, Record, Transaction};
+use meshgate_pki::{Credentials, control_name};
+use meshgate_schema::{Fields, Message, Raw, RawField, Value, put_delimited};
 use meshgate_store::{Store, StoreArgs};
+use meshgate_wire::stream::{FromApi, put_message};
 use serde_json::json;
 
-use crate::cloud::Cloud;
+use crate::cloud::{Cloud, eventually};
 use crate::tools::build_network;
 
 /// The number of a field, and of a kind, that this release lacks.
@@ -118,4 +122,51 @@ fn a_new_field_and_a_new_kind_break_nothing_and_are_not_lost() {
 
     // A backup is this same snapshot.
     assert_eq!(count_new(&runtime.block_on(store.snapshot()).unwrap().encode()), written);
+}
+
+#[test]
+fn status_names_what_an_upgrade_waits_for() {
+    let cloud = Cloud::up("--hosts 1 --store-replicas 1");
+    let is_upgrading = || cloud.run("status").out.contains("UPGRADING");
+    assert!(!is_upgrading());
+
+    let tls = Credentials::load(cloud.flag("api-0", "--credentials")).unwrap().client_config();
+    let tls = rustls::ClientConnection::new(tls, control_name()).unwrap();
+    let relay = cloud.flag("relay-0", "--listen");
+    let mut newer_api = rustls::StreamOwned::new(tls, TcpStream::connect(&relay).unwrap());
+    let (own, mut hello) = (Formats::SUPPORTED, Vec::new());
+    let formats = Formats { newest: Format(own.newest.0 + 1), ..own };
+    put_message(&mut hello, &FromApi::Hello { formats });
+    newer_api.write_all(&hello).unwrap();
+    eventually("status shows the upgrade", is_upgrading);
+    let line = cloud.run("status --json").json()["upgrade"]["waits_for"].to_string();
+    assert!(line.contains(&relay) && line.contains("api-0"), "{line}");
+
+    drop(newer_api);
+    eventually("the upgrade is over", || !is_upgrading());
+}
+
+#[test]
+fn an_api_server_that_cannot_decode_the_store_says_so() {
+    let cloud = Cloud::up("--hosts 2 --store-replicas 1");
+    build_network(&cloud);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let store = runtime.block_on(store_of(&cloud));
+    let mut snapshot = runtime.block_on(store.snapshot()).unwrap();
+    let (mut change, epoch) = (snapshot.tenants.pop().unwrap(), snapshot.revision.epoch());
+    change.head.version = change.head.version.next(epoch);
+    change.records.clear();
+    // A field that must be understood can only be written here under the number of another.
+    let mut encoded = Vec::new();
+    true.put(1000 + NEW, &mut encoded);
+    let field = RawField { number: NEW, value: Raw::Varint(1), encoded: &encoded };
+    change.head.unknown.keep("Head", &field).unwrap();
+    let transaction =
+        Transaction { basis: snapshot.revision, changes: vec![change], ..Transaction::default() };
+    assert!(matches!(runtime.block_on(store.commit(&transaction)), Outcome::Saved(_)));
+
+    let why = "a newer release wrote field 1099 of Head";
+    eventually("status says why", || cloud.run("status").out.contains(why));
+    let said = cloud.run("trace client web --tcp 80");
+    assert!(said.err.contains(why) && !said.err.contains("majority"), "{}", said.err);
 }

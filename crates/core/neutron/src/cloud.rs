@@ -43,6 +43,11 @@ pub trait Cloud {
         Formats::SUPPORTED.newest
     }
 
+    /// The names of a few that support no newer [`format`](Self::format), while others do.
+    fn format_held_back_by(&self) -> Option<&str> {
+        None
+    }
+
     /// The limits of a tenant that has none of its own.
     fn default_quotas(&self) -> Quotas;
 

@@ -3,7 +3,7 @@
 use meshgate_model::{Change, Epoch, Format, Id, Object, Record, Secret, TenantId, Version};
 
 use crate::{
-    Claims, Cloud, Error, Request, Resource, Response, Tenant,
+    Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant,
     state::{Stored, bootstrap},
 };
 
@@ -124,14 +124,22 @@ impl Edit<'_> {
     }
 
     /// Refuses a feature until every connected process supports the format that brought it.
-    pub(crate) fn require_format(&self, since: Format, feature: &str) -> Result<(), Error> {
+    /// Only an admin is told the names of machines.
+    pub(crate) fn require_format(
+        &self,
+        since: Format,
+        feature: &str,
+        caller: &Caller,
+    ) -> Result<(), Error> {
         let common = self.cloud.format();
         if since <= common {
             return Ok(());
         }
+        let oldest = self.cloud.format_held_back_by().filter(|_| caller.is_admin());
+        let oldest = oldest.unwrap_or("the processes that `meshgate status` names");
         let message = format!(
-            "'{feature}' needs format {since}, and a relay, agent or API server supports only \
-             format {common}. Finish the upgrade, then try again."
+            "'{feature}' needs format {since}, and the cloud is still on format {common}. \
+             Try again once the operator has upgraded {oldest}."
         );
         Err(Error::new(409, "UpgradeInProgress", message))
     }

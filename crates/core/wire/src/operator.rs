@@ -37,8 +37,20 @@ pub struct Status {
     /// Up to a hundred of them, the overdue ones first.
     #[serde(default)]
     pub ports_without_device: Vec<PortWithoutDevice>,
+    /// Set while processes of two formats run. That is no problem by itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<Upgrade>,
     /// What is wrong, and what to do about it. Empty when all is well.
     pub problems: Vec<String>,
+}
+
+/// An upgrade or a rollback that is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Upgrade {
+    /// The newest format that every connected process supports. Later features are refused.
+    pub format: u16,
+    /// A few of the processes that support no newer one.
+    pub waits_for: String,
 }
 
 /// A port that is bound to a host which has no device for it.

@@ -35,6 +35,8 @@ pub struct View {
     pub(crate) rested_epoch: Epoch,
     /// The newest format that all the relays and their clients support.
     pub(crate) format: Format,
+    /// While some support a newer one: the names of a few that do not.
+    pub(crate) held_back_by: Option<Arc<str>>,
     pub(crate) saved_replies: OrdMap<(TenantId, KeyDigest), Arc<StoredReply>>,
     /// The room that each tenant's saved replies take.
     pub(crate) saved_reply_bytes: OrdMap<TenantId, usize>,
@@ -89,6 +91,11 @@ impl Watermark {
 }
 
 impl View {
+    /// While processes of two formats run: the older format, and a few that support only that.
+    pub fn upgrade(&self) -> Option<(Format, &str)> {
+        Some((self.format, self.held_back_by.as_deref()?))
+    }
+
     /// The last transaction in it.
     pub fn revision(&self) -> Revision {
         self.revision
@@ -284,6 +291,10 @@ impl Cloud for RequestContext<'_> {
 
     fn public_addresses(&self, tenant: TenantId) -> usize {
         self.view.pool.charged_to(tenant)
+    }
+
+    fn format_held_back_by(&self) -> Option<&str> {
+        self.view.held_back_by.as_deref()
     }
 
     fn format(&self) -> Format {

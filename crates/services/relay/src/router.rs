@@ -97,10 +97,17 @@ impl MessageRouter {
     }
 
     /// Tells each API server what changed.
-    pub fn report(&mut self, fanout: &Fanout, format: Format, now: Now) {
+    pub fn report(
+        &mut self,
+        fanout: &Fanout,
+        (format, held_back_by): (Format, Vec<String>),
+        now: Now,
+    ) {
         let mut due = Vec::new();
         for (stream, api) in &mut self.apis {
-            let progress = Progress { format, ..fanout.progress(&mut api.presence, now) };
+            let held_back_by = held_back_by.clone();
+            let progress =
+                Progress { format, held_back_by, ..fanout.progress(&mut api.presence, now) };
             let (presence, devices) = Default::default();
             let gist = Progress { stale_ms: 0, presence, devices, ..progress.clone() };
             if gist != api.told

@@ -25,12 +25,15 @@ const STUCK: Duration = Duration::from_secs(15);
 /// While this much waits for slow subscribers, no new agent is sent its first batch.
 const JOIN_BACKLOG_BYTES: usize = 256 << 20;
 
+/// How many of the processes that hold an upgrade back are named.
+const MAX_NAMED: usize = 5;
+
 #[derive(Debug)]
 pub(crate) struct Stream {
     pub channel: Channel,
     /// Known once the handshake is done.
     pub peer: Option<Peer>,
-    /// What was agreed on, once the client has said hello.
+    /// The newest that the client supports, once it has said hello.
     format: Option<Format>,
     /// Since when the relay has been waiting for it.
     waiting_since: Option<Now>,
@@ -76,12 +79,13 @@ impl Stream {
             (Some(_), None) => Ok(()),
             (None, Some(theirs)) => {
                 let own = Formats::SUPPORTED;
-                self.format = Some(own.negotiate(theirs).ok_or_else(|| {
+                own.negotiate(theirs).ok_or_else(|| {
                     io::Error::other(format!(
                         "it speaks formats {theirs} and this relay {own}; \
                          upgrade the older one, one release at a time"
                     ))
-                })?);
+                })?;
+                self.format = Some(theirs.newest);
                 Ok(())
             }
             _ => Err(io::Error::other("a stream must begin with one hello")),
@@ -130,10 +134,24 @@ impl Streams {
         })
     }
 
-    /// The newest format that this relay and all its clients support.
-    pub fn common_format(&self) -> Format {
-        let agreed = self.open.values().filter_map(|stream| stream.format);
-        agreed.min().unwrap_or(Formats::SUPPORTED.newest)
+    /// The newest format that this relay and all its clients support, and who holds that back.
+    pub fn common_format(&self) -> (Format, Vec<String>) {
+        let own = Formats::SUPPORTED.newest;
+        let formats = self.open.values().filter_map(|stream| stream.format);
+        let (common, newest) =
+            formats.fold((own, own), |(low, high), it| (it.min(low), it.max(high)));
+        if common == newest {
+            return (common, Vec::new());
+        }
+        let oldest = self.open.values().filter(|stream| stream.format == Some(common));
+        let mut oldest: Vec<_> = oldest.map(Stream::name).collect();
+        oldest.sort_unstable();
+        let relay = self.listener.local_addr().ok().filter(|_| own == common);
+        let relay = relay.map(|address| format!("the relay at {address}"));
+        (
+            common,
+            relay.into_iter().chain(oldest.into_iter().map(String::from)).take(MAX_NAMED).collect(),
+        )
     }
 
     /// Takes every connection that waits. After an error the rest wait for the next call.

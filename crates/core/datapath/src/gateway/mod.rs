@@ -349,6 +349,11 @@ impl Gateway {
         self.config.versions()
     }
 
+    /// Whether it drops a tenant's packets because it cannot read some of that tenant's config.
+    pub fn has_unreadable_config(&self) -> bool {
+        self.config.has_unreadable()
+    }
+
     /// Counters and sizes.
     pub fn counters(&self) -> Counters {
         let mut report = self.stats.report(COUNTERS);

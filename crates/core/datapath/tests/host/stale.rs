@@ -128,8 +128,11 @@ fn an_object_that_must_be_understood_stops_its_tenant_until_it_is_deleted() {
     apply(&mut world, &entry_of_kind(1099));
     assert!(world.connect(client, "10.0.0.6:80", TCP).is_none());
     assert_eq!(world.drops(DropReason::UnreadableConfig), 1);
+    let says_so = |world: &World| world.hosts[0].host.as_ref().unwrap().has_unreadable_config();
+    assert!(says_so(&world));
     let mut delete = Vec::new();
     put_entry(&mut delete, Id(999), None);
     apply(&mut world, &delete);
+    assert!(!says_so(&world));
     assert!(world.connect(client, "10.0.0.6:80", TCP).is_some());
 }

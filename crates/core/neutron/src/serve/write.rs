@@ -66,7 +66,7 @@ impl Request {
         of: &Collection,
         under: Option<Id>,
     ) -> Result<Response> {
-        edit.require_format(of.since, of.plural)?;
+        edit.require_format(of.since, of.plural, &self.caller)?;
         let (items, bulk) = self.new_resources(of)?;
         let before = Tenant::clone(edit);
         let create = |fields| {

@@ -48,6 +48,10 @@ impl Cloud for Memory {
         self.old_format.unwrap_or(Formats::SUPPORTED.newest)
     }
 
+    fn format_held_back_by(&self) -> Option<&str> {
+        self.old_format.map(|_| "host-7")
+    }
+
     fn default_quotas(&self) -> Quotas {
         Quotas::default()
     }

@@ -20,6 +20,8 @@ fn a_kind_is_refused_until_every_process_supports_it() {
     let mut api = Api::new();
     api.cloud.old_format = Some(meshgate_model::Format(0));
     api.refused("POST networks", json!({"network": {}}), 409, "'networks' needs format 1");
+    api.sign_in("admin").refused("POST networks", json!({"network": {}}), 409, "upgraded host-7");
+    api.sign_in("alice").refused("POST networks", json!({"network": {}}), 409, "`meshgate status`");
     api.cloud.old_format = None;
     api.create("network", json!({}));
 }

@@ -101,6 +101,9 @@ pub struct Progress {
     /// The newest format that the relay, its agents and its API servers all support.
     #[schema(7)]
     pub format: Format,
+    /// If some of them support a newer one: the names of a few that do not.
+    #[schema(8)]
+    pub held_back_by: Vec<String>,
 }
 
 /// How far one agent has got.

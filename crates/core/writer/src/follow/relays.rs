@@ -46,6 +46,7 @@ struct Relay {
     revision: Revision,
     applied: Revision,
     format: Format,
+    held_back_by: Vec<String>,
     agents: BTreeSet<HostId>,
     /// Agents that count as present once they have what the rest had when they came.
     arriving: BTreeMap<HostId, Revision>,
@@ -102,6 +103,7 @@ impl Relays {
         relay.stale_when_heard = Duration::from_millis(report.stale_ms.into());
         (relay.revision, relay.applied) = (report.revision, report.applied);
         relay.format = report.format;
+        relay.held_back_by.clone_from(&report.held_back_by);
         for &(agent, came) in &report.presence {
             if !came {
                 relay.dismiss(view, agent, now);
@@ -123,6 +125,9 @@ impl Relays {
             *confirmed = revision.max(*confirmed);
         }
         view.format = self.relays.values().map(|relay| relay.format).min().unwrap_or_default();
+        let oldest = self.relays.values().filter(|relay| relay.format == view.format);
+        let names: BTreeSet<_> = oldest.flat_map(|relay| &relay.held_back_by).cloned().collect();
+        view.held_back_by = (!names.is_empty()).then(|| Vec::from_iter(names).join(", ").into());
     }
 
     fn set_devices(&mut self, view: &mut View, host: HostId, relay: usize, list: Option<Devices>) {

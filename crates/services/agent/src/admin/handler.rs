@@ -204,6 +204,11 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         "1 while --dir or --runtime-dir has no room, so that a restart would lose state",
         status.warnings.state_unsaved.into(),
     );
+    counters.gauge(
+        "config_unreadable",
+        "1 while a tenant's packets are dropped because its config needs a newer release",
+        status.warnings.unreadable_config.into(),
+    );
     counters.gauge("revision", "The store revision held, within its epoch", revision.number());
     counters.gauge(
         "relay_stale_ms",

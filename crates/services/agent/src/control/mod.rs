@@ -37,6 +37,9 @@ use crate::{
 /// After this much config has been decoded and freed, it is worth giving pages back to the kernel.
 const TRIM_AFTER_BYTES: usize = 256 << 10;
 
+/// Between two looks at every tenant for config that cannot be read.
+const UNREADABLE_PAUSE: Duration = Duration::from_secs(2);
+
 /// Where the control plane is, and where its config is kept.
 #[derive(Clone, Debug)]
 pub struct ControlOptions {
@@ -107,6 +110,8 @@ struct State {
     rejected: u64,
     /// Bytes of config applied since free memory was last given back.
     untrimmed_bytes: usize,
+    /// Whether the workers had config that they cannot read, and when to ask them again.
+    unreadable: (bool, Duration),
     /// When the stream was last read.
     read_at: Duration,
 }
@@ -141,6 +146,7 @@ impl RelayClient {
             received_bytes,
             rejected,
             untrimmed_bytes,
+            unreadable: (false, Duration::ZERO),
             read_at: Duration::ZERO,
         };
         state.trim_memory();
@@ -155,6 +161,7 @@ impl RelayClient {
             self.link.fail(&error);
         }
         self.state.trim_memory();
+        self.state.look_for_unreadable_config(workers);
     }
 
     /// Keeps the log in order, and tells the relay how that is going.
@@ -313,7 +320,14 @@ impl State {
     fn warnings(&self) -> Warnings {
         let mut warnings = self.log.warnings();
         warnings.state_unsaved |= meshgate_sys::table::has_spilled_tables();
-        warnings
+        Warnings { unreadable_config: self.unreadable.0, ..warnings }
+    }
+
+    fn look_for_unreadable_config(&mut self, workers: &mut impl Workers) {
+        if self.unreadable.1 <= self.read_at {
+            let is_found = workers.inspect(|role, _| role.has_unreadable_config());
+            self.unreadable = (is_found, self.read_at + UNREADABLE_PAUSE);
+        }
     }
 
     fn freshness(&self, batch: &Batch) -> Freshness {

@@ -225,6 +225,10 @@ impl Inspect for GatewayShell {
         self.gateway.versions().collect()
     }
 
+    fn has_unreadable_config(&self) -> bool {
+        self.gateway.has_unreadable_config()
+    }
+
     fn counters(&mut self, _: Duration) -> Counters {
         let mut counters = self.gateway.counters();
         self.outside.losses().report(&mut counters);

@@ -144,6 +144,10 @@ impl Inspect for HostShell {
         self.host.versions().collect()
     }
 
+    fn has_unreadable_config(&self) -> bool {
+        self.host.has_unreadable_config()
+    }
+
     fn counters(&mut self, now: Duration) -> Counters {
         let mut counters = self.host.counters(now);
         Losses { not_attached: self.vms.not_attached, ..self.read_losses }.report(&mut counters);

@@ -97,6 +97,9 @@ pub trait Inspect {
 
     fn versions(&self) -> Vec<(TenantId, Version)>;
 
+    /// Whether it drops a tenant's packets because it cannot read some of that tenant's config.
+    fn has_unreadable_config(&self) -> bool;
+
     fn counters(&mut self, now: Duration) -> Counters;
 
     fn trace(&mut self, query: &TraceQuery, now: Duration) -> Trace;

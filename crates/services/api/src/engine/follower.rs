@@ -129,6 +129,9 @@ impl Follower {
     fn tick(&mut self) {
         self.engine.store.size().into_iter().for_each(|size| self.cache.on_size(size));
         self.cache.tick(self.engine.now());
+        if let Some(why) = self.engine.why_unreadable() {
+            return self.health.set_waiting(&why);
+        }
         match self.fresh_at.map(|at| at.elapsed()) {
             Some(stale) if stale < MAX_STALE => self.health.set_ready(),
             Some(_) => self.health.set_waiting("the store has no majority or cannot be reached"),

@@ -138,8 +138,18 @@ impl Engine {
         self.view_when(|_| true).await
     }
 
+    /// Why this server cannot follow the store, although the store answers.
+    pub fn why_unreadable(&self) -> Option<String> {
+        self.store
+            .undecodable()
+            .map(|error| format!("this API server cannot read the store: {error}"))
+    }
+
     /// A view with every write that was acknowledged, by any server, before this call.
     pub async fn current(&self) -> Result<Arc<View>, Error> {
+        if let Some(why) = self.why_unreadable() {
+            return Err(Error::unavailable(why));
+        }
         let confirmed = async {
             let revision: Revision = self.store.revision().await.ok()?;
             Some(self.view_when(|view| view.revision() >= revision).await)
@@ -160,7 +170,9 @@ impl Engine {
 
     pub async fn write(self: &Arc<Self>, write: Write, effort: Effort) -> Answer {
         let came = self.now();
-        let answer = if timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok() {
+        let answer = if let Some(why) = self.why_unreadable() {
+            Answer::unavailable(&why)
+        } else if timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok() {
             let (client, answer) = oneshot::channel();
             self.queues.submit(self, Submission { write, effort, came, client: Some(client) });
             answer.await.unwrap_or_else(|_| Answer::unknown())

@@ -63,7 +63,10 @@ async fn reset<'a>(
     };
     let mut next_complaint = Instant::now();
     loop {
-        match load().await {
+        let loaded = load().await;
+        *client.undecodable.lock() =
+            loaded.as_ref().err().and_then(|it| it.downcast_ref()).cloned();
+        match loaded {
             Ok(follower) => return follower,
             Err(error) if Instant::now() >= next_complaint => {
                 tracing::warn!("cannot read the store: {error}");

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use meshgate_model::{Outcome, Revision, Snapshot, StoreSize, Transaction};
+use meshgate_model::{DecodeError, Outcome, Revision, Snapshot, StoreSize, Transaction};
 use meshgate_pki::Credentials;
 use meshgate_wire::operator::MemberStatus;
 use parking_lot::Mutex;
@@ -63,6 +63,8 @@ pub(crate) struct Client {
     pub keys: Keys,
     /// When the last read began that a majority answered.
     confirmed_at: Mutex<Option<Instant>>,
+    /// Why a feed cannot decode the store, until it can.
+    undecodable: Mutex<Option<DecodeError>>,
 }
 
 type RevisionAsk = oneshot::Sender<Result<Revision, Unavailable>>;
@@ -85,6 +87,7 @@ impl Store {
             router,
             keys: Keys::new(&args.store_prefix),
             confirmed_at: Mutex::default(),
+            undecodable: Mutex::default(),
         });
         let (revision_asks, asks) = mpsc::channel(MAX_SHARED_READS);
         tokio::spawn(answer_revision_asks(client.clone(), asks));
@@ -96,6 +99,11 @@ impl Store {
         let (feed, receiver) = mpsc::channel(FEED_CAPACITY);
         tokio::spawn(follow::run(self.client.clone(), feed));
         receiver
+    }
+
+    /// Set while a feed is stuck at something in the store that this release cannot decode.
+    pub fn undecodable(&self) -> Option<DecodeError> {
+        self.client.undecodable.lock().clone()
     }
 
     /// The revision of the latest transaction, confirmed by a majority during this call.

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use meshgate_model::{HostRole, ObjectRef};
 use meshgate_neutron::state::Port;
 use meshgate_wire::admin::Answer;
-use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status};
+use meshgate_wire::operator::{Agent, PortWithoutDevice, Relay, Status, Upgrade};
 use meshgate_writer::View;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -56,9 +56,12 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
         hosts,
         devices_missing,
         ports_without_device: missing,
+        upgrade: view
+            .upgrade()
+            .map(|(format, names)| Upgrade { format: format.0, waits_for: names.into() }),
         problems: Vec::new(),
     };
-    status.problems = problems(&status, &view);
+    status.problems = problems(&status, &view, engine.why_unreadable());
     status.problems.extend(overdue);
     Json(status)
 }
@@ -107,9 +110,11 @@ fn relay(fleet: &FleetReport, index: usize, address: String) -> Relay {
     Relay { address, connected: true, revision, applied, stale_ms, agents }
 }
 
-fn problems(status: &Status, view: &View) -> Vec<String> {
+fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<String> {
     let mut problems = Vec::new();
-    if status.stale_ms.is_none_or(|stale| stale > MAX_LAG_MS) {
+    if let Some(why) = unreadable {
+        problems.push(why);
+    } else if status.stale_ms.is_none_or(|stale| stale > MAX_LAG_MS) {
         let text = "the store has no majority: writes are refused, and hosts keep forwarding";
         problems.push(text.to_owned());
     }
@@ -183,6 +188,10 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
         name(
             all().filter(|it| it.warnings.state_unsaved),
             "no room in --dir or --runtime-dir; make some, or a restart will lose connections",
+        ),
+        name(
+            all().filter(|it| it.warnings.unreadable_config),
+            "too old for a tenant's config, and dropping its packets; upgrade",
         ),
     ];
     lines.into_iter().flatten()
