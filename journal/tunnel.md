@@ -60,4 +60,7 @@ packet that is passed on: it would cost every packet 26 bytes, and nothing needs
 - **A VM could reach its host.** With a hypervisor's TAP the agent uses a packet socket, which copies frames
   and cannot keep them from the host's kernel. A test sent UDP from a guest to a socket on its host.
   A filter that the agent installs would leave a gap before it attaches, so `deploy/taps.nft` drops by
-  device name. The test now checks both sides of that.
+  device name. The test now checks both sides of that. A review then pointed out that a reload of the firewall
+  removes those rules unnoticed. So the agent also puts a `tc` filter on each device that it attaches to, and each
+  layer covers the other's gap. The filter is classic BPF: `matchall` and `gact` were missing from the test kernel, and
+  eBPF needs a further capability. It lets RARP pass, because the agent's watch for RARPs sits behind `tc`.

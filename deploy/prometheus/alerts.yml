@@ -157,6 +157,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no room under /run. Make some before its agent restarts, or connections will be lost."
+      - alert: MeshgateAgentTooOld
+        expr: meshgate_agent_config_unreadable == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read a tenant's config, and drops its packets. Upgrade it."
+      - alert: MeshgateDeviceUnfiltered
+        expr: meshgate_agent_device_filter_failures_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Only taps.nft keeps some VMs from the kernel of {{ $labels.instance }}. The agent's log says why."
       - alert: MeshgateFlowTableFilling
         expr: meshgate_agent_flows / meshgate_agent_flow_capacity > 0.8
         for: 5m

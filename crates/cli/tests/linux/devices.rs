@@ -69,7 +69,7 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     guest.configure("eth0");
     peer.exchange(guest.address(), &guest);
 
-    // A frame addressed to the TAP itself goes to the host's kernel too, unless the rules stop it.
+    // A frame addressed to the TAP itself goes to the host's kernel too, unless something stops it.
     let service = UdpSocket::bind((BORDER, 9)).unwrap();
     service.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
     cloud.fleet.run(&format!("echo 0 > /proc/sys/net/ipv4/conf/{}/rp_filter", guest.device()));
@@ -81,6 +81,18 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
         intruder.send_to(b"x", (BORDER, 9)).unwrap();
         service.recv(&mut [0]).is_ok()
     };
+    let filters = || cloud.fleet.run(&format!("tc filter show dev {} ingress", guest.device()));
+    eventually("the agent's filter is there", || filters().contains("bpf"));
+    assert!(!reaches_the_host());
+    cloud.kill("host-1");
+    assert!(!reaches_the_host(), "the filter must outlive the agent");
+    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    peer.exchange(guest.address(), &guest);
+    assert!(!reaches_the_host());
+    assert_eq!(cloud.counters("host-1").unwrap()["counters"]["device_filter_failures"], 0);
+
+    // The rules alone must hold too, because they cover the time before the agent attaches.
+    cloud.fleet.run(&format!("tc qdisc delete dev {} ingress", guest.device()));
     eventually("the unprotected host is reached", reaches_the_host);
     while service.recv(&mut [0]).is_ok() {}
     cloud.fleet.run(concat!("nft -f ", env!("CARGO_MANIFEST_DIR"), "/../../deploy/taps.nft"));

@@ -134,19 +134,31 @@ impl Kernel {
         })
     }
 
-    /// Every request gets exactly one datagram back: its answer, an error, or an acknowledgement.
+    /// Makes a change, and says why if the kernel refuses it.
+    pub fn change(&self, request: Message, flags: u16) -> io::Result<()> {
+        match self.exchange(request, flags | NLM_F_ACK)? {
+            NetlinkPayload::Error(error) if error.code.is_some() => Err(error.to_io()),
+            _ => Ok(()),
+        }
+    }
+
     fn ask(&self, request: Message, flags: u16) -> Option<Message> {
+        match self.exchange(request, flags).ok()? {
+            NetlinkPayload::InnerMessage(reply) => Some(reply),
+            _ => None,
+        }
+    }
+
+    /// Every request gets exactly one datagram back: its answer, an error, or an acknowledgement.
+    fn exchange(&self, request: Message, flags: u16) -> io::Result<NetlinkPayload<Message>> {
         let mut request = NetlinkMessage::from(request);
         request.header.flags = NLM_F_REQUEST | flags;
         request.finalize();
         let mut bytes = vec![0; request.buffer_len()];
         request.serialize(&mut bytes);
-        self.0.send(&bytes, 0).ok()?;
-        let (reply, _) = self.0.recv_from_full().ok()?;
-        match NetlinkMessage::deserialize(&reply).ok()?.payload {
-            NetlinkPayload::InnerMessage(reply) => Some(reply),
-            _ => None,
-        }
+        self.0.send(&bytes, 0)?;
+        let (reply, _) = self.0.recv_from_full()?;
+        Ok(NetlinkMessage::deserialize(&reply).map_err(io::Error::other)?.payload)
     }
 }
 

@@ -162,6 +162,11 @@ impl Inspect for HostShell {
             "Ports here whose TAP device has not been found",
             missing as u64,
         );
+        counters.counter(
+            "device_filter_failures",
+            "Devices whose frames it could not keep from the host's kernel",
+            self.vms.taps.as_ref().map_or(0, Taps::filter_failures),
+        );
         if let Some(socket) = &self.vms.socket {
             socket.losses().report(&mut counters);
         }

@@ -4,6 +4,7 @@
 //! and detaches when the port leaves. A device is known by its open file from then on, so a name
 //! that is used again can never lead to the earlier port.
 
+mod filter;
 mod history;
 mod search;
 mod writer;
@@ -21,7 +22,7 @@ use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::{offload::Framing, stream::Device};
 use mio::Registry;
 
-use self::{search::Search, writer::Writer};
+use self::{filter::Filters, search::Search, writer::Writer};
 use super::{Losses, Source};
 use crate::{Args, args::TapSide, clock, folders::LastStart};
 
@@ -62,8 +63,9 @@ impl Taps {
     ) -> anyhow::Result<Self> {
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
+        let filters = Filters::start().context("cannot open a netlink socket")?;
         Ok(Self {
-            search: Search::new(side, args.tap_namespaces.clone(), last_start),
+            search: Search::new(side, args.tap_namespaces.clone(), last_start, filters),
             registry: registry.try_clone()?,
             links,
             devices: BTreeMap::new(),
@@ -163,6 +165,11 @@ impl Taps {
 
     pub fn flush(&mut self) {
         self.writer.flush();
+    }
+
+    /// How often it could not keep a device's frames from the host's kernel.
+    pub fn filter_failures(&self) -> u64 {
+        self.search.filters.failures()
     }
 
     pub fn losses(&self) -> Losses {

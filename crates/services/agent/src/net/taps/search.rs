@@ -18,7 +18,7 @@ use meshgate_sys::{
 };
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use super::history::History;
+use super::{filter::Filters, history::History};
 use crate::{args::TapSide, folders::LastStart};
 
 pub(super) struct Search {
@@ -26,6 +26,7 @@ pub(super) struct Search {
     namespaces: Option<PathBuf>,
     /// Of the devices in the agent's own namespace.
     history: History,
+    pub filters: Filters,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
@@ -34,8 +35,13 @@ type Wanted = BTreeMap<String, ObjectRef>;
 type Found = Vec<(ObjectRef, File, Device)>;
 
 impl Search {
-    pub fn new(side: TapSide, namespaces: Option<PathBuf>, last_start: LastStart) -> Self {
-        Self { side, namespaces, history: History::start(last_start), last_problem: None }
+    pub fn new(
+        side: TapSide,
+        namespaces: Option<PathBuf>,
+        last_start: LastStart,
+        filters: Filters,
+    ) -> Self {
+        Self { side, namespaces, history: History::start(last_start), filters, last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
@@ -88,6 +94,9 @@ impl Search {
                 }
                 TapSide::File => counts.sent == 0,
             });
+            if side == TapSide::Link && is_own_namespace {
+                self.filters.add(name, id.get());
+            }
             found.push((port, file, Device { id, is_unused }));
         }
     }
