@@ -60,7 +60,7 @@ def build(*arguments):
 
 def simulate(seeds):
     build("build", "-p", "meshgate-sim")
-    options = ["--kind=ordinary", "--plain", f"--seeds={seeds}", "--failures=1"]
+    options = [f"--seeds={seeds}", "--failures=1"]
     output = run(TARGET / "debug/meshgate-sim", *options).stdout
     failures = re.findall(r"^seed (\d+): \[(.+?)\]", output, re.MULTILINE)
     first = min(failures, key=lambda failure: int(failure[0]), default=None)

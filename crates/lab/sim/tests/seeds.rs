@@ -1,17 +1,14 @@
 //! The seeds that every commit must pass. `make explore` runs many more.
 #![allow(clippy::panic, reason = "tests")]
 
-use meshgate_sim::{Complication, Coverage, Summary};
+use meshgate_sim::{Coverage, FIRST_FOCUSED_SEED, Harm, Summary};
 
 const SEEDS: u64 = 300;
-
-/// The rules for connection state do not yet withstand these.
-const LEFT_OUT: &[Complication] = &[Complication::LateRarps, Complication::SelfAnnouncements];
+const FOCUSED_SEEDS: usize = 1_500;
 
 fn run(seed: u64) -> Summary {
-    meshgate_sim::run_without(LEFT_OUT, seed, false).unwrap_or_else(|violation| {
-        let options = format!("--without late-rarps,self-announcements --trace {seed}");
-        panic!("seed {seed}: {violation}\nTo see it happen: make explore ARGS='{options}'")
+    meshgate_sim::run(seed, false).unwrap_or_else(|violation| {
+        panic!("seed {seed}: {violation}\nTo see it happen: make explore ARGS='--trace {seed}'")
     })
 }
 
@@ -38,11 +35,24 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "guest: reuses sockets",
         "guest: reboots on its device",
         "guest: reboots on a new device",
+        "guest: late RARP",
+        "guest: RARP without a move",
         "fault: stragglers",
         "fault: full links",
         "fault: backlog",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
+    }
+}
+
+/// These aim all moves and faults at one or two VMs. They may lose a connection, since a flow is dropped
+/// when two faults hide its translation, but none may give a wrong answer.
+#[test]
+fn focused_seeds_give_no_wrong_answer() {
+    for seed in (FIRST_FOCUSED_SEED..).take(FOCUSED_SEEDS) {
+        let violation = meshgate_sim::run(seed, false).err();
+        let violation = violation.filter(|it| it.harm() != Harm::LostConnection);
+        assert!(violation.is_none(), "{violation:?}: see `make explore ARGS='--trace {seed}'`");
     }
 }
 

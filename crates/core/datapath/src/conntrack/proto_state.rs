@@ -11,7 +11,7 @@ pub const DATAGRAM_IDLE: Millis = timeouts::UDP_STREAM;
 pub const ESTABLISHED_IDLE: Millis = timeouts::TCP_ESTABLISHED;
 
 /// Who sent a packet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Side {
     /// The local VM whose port the flow belongs to.
     Vm,

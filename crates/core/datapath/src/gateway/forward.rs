@@ -265,6 +265,11 @@ impl Gateway {
             return Err(DropReason::TooBig);
         }
         let Binding { host, generation } = self.binding_of(port)?;
+        // The asker has given out public ports that the earlier host may think are its own.
+        if self.config.rank_of_binding(port).is_some_and(|it| self.record.has_later_asker(port, it))
+        {
+            return Err(DropReason::StaleBinding);
+        }
         let (secret, version) = self.config.secret(port.tenant)?;
         let header = Header {
             marks: self.marks,

@@ -4,7 +4,7 @@
 //! from a port's current host is forwarded whether or not it can be recorded. What matters is that
 //! the record knows when it is incomplete, and says so.
 
-use std::{collections::BTreeMap, net::SocketAddrV4, ops::Bound};
+use std::{collections::BTreeMap, ops::Bound};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
@@ -13,13 +13,13 @@ use meshgate_wire::tunnel::Header;
 
 use super::{
     coverage::Covered,
-    fences::SavedFences,
+    fences::{Fence, SavedFences},
     saved_record::{Item, SavedRecord, Slot},
 };
 use crate::{
     PersistentMemory,
     conntrack::{DATAGRAM_IDLE, Millis, NatKind},
-    recovery::{FlowKey, Query, Report, Translation},
+    recovery::{Query, Report, Translation, TranslationKey},
 };
 
 /// The most flows in the whole record, at about 70 bytes each. A tenant may hold no more than
@@ -60,7 +60,7 @@ pub(super) struct NatRecord {
 
 #[derive(Default)]
 struct PortRecord {
-    flows: BTreeMap<FlowKey, Entry>,
+    flows: BTreeMap<TranslationKey, Entry>,
     /// A flow that found no room may be alive until then.
     incomplete_until: Millis,
     fence: Option<Fence>,
@@ -72,7 +72,6 @@ struct PortRecord {
 
 #[derive(Clone, Copy)]
 struct Entry {
-    public: SocketAddrV4,
     kind: NatKind,
     is_inbound: bool,
     idle_s: u16,
@@ -85,9 +84,9 @@ struct Entry {
 
 impl Entry {
     fn new(flow: &Translation, seen: Millis) -> Self {
-        let Translation { public, kind, is_inbound, version, idle_s, .. } = *flow;
+        let Translation { kind, is_inbound, version, idle_s, .. } = *flow;
         let kept_s = lifetime(flow.longest_idle_limit().min(DATAGRAM_IDLE)).div_ceil(1000) as u16;
-        Self { public, kind, is_inbound, idle_s, kept_s, version, seen, slot: None }
+        Self { kind, is_inbound, idle_s, kept_s, version, seen, slot: None }
     }
 
     fn idle_limit(&self) -> Millis {
@@ -102,31 +101,15 @@ impl Entry {
         self.seen + Millis::from(self.kept_s) * 1000
     }
 
-    fn translation(&self, key: FlowKey, now: Millis) -> Translation {
-        let Self { public, kind, is_inbound, idle_s, version, seen, .. } = *self;
-        Translation {
-            key,
-            public,
-            kind,
-            is_inbound,
-            version,
-            idle_s,
-            age: now.saturating_sub(seen),
-        }
+    fn translation(&self, key: TranslationKey, now: Millis) -> Translation {
+        let Self { kind, is_inbound, idle_s, version, seen, .. } = *self;
+        Translation { key, kind, is_inbound, version, idle_s, age: now.saturating_sub(seen) }
     }
 }
 
 /// As on a host, a timer may run a sixteenth longer.
 pub(super) fn lifetime(idle_limit: Millis) -> Millis {
     idle_limit + idle_limit / 16
-}
-
-/// The last query about a port. Whatever was sent before it must not add to the answer.
-#[derive(Clone, Copy)]
-struct Fence {
-    /// A restore can take a port back to a lower generation.
-    binding: (Epoch, Generation),
-    sequence: u64,
 }
 
 impl NatRecord {
@@ -148,8 +131,8 @@ impl NatRecord {
 
     /// Takes up the fences of an earlier process, and saves later ones in the same place.
     pub fn keep_fences_in(&mut self, saved: SavedFences) {
-        for (port, binding) in saved.load() {
-            self.port(port, 0).fence = Some(Fence { binding, sequence: 0 });
+        for (port, fence) in saved.load() {
+            self.port(port, 0).fence = Some(fence);
         }
         self.saved = saved;
     }
@@ -186,10 +169,15 @@ impl NatRecord {
         })
     }
 
+    /// Whether a later binding than this has asked about the port.
+    pub fn has_later_asker(&self, port: ObjectRef, binding: (Epoch, Generation)) -> bool {
+        self.ports.get(&port).and_then(|record| record.fence).is_some_and(|it| binding < it.binding)
+    }
+
     /// Whether this flow is alive, with this translation.
     pub fn has(&self, port: ObjectRef, flow: &Translation, now: Millis) -> bool {
         let entry = self.ports.get(&port).and_then(|record| record.flows.get(&flow.key));
-        entry.is_some_and(|it| it.public == flow.public && now < it.seen + it.idle_limit())
+        entry.is_some_and(|it| now < it.seen + it.idle_limit())
     }
 
     pub fn record(&mut self, port: ObjectRef, flow: &Translation, now: Millis) {
@@ -246,19 +234,20 @@ impl NatRecord {
     ) -> Vec<Report> {
         let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let binding = (header.version.epoch(), query.generation);
-        if self.port(port, now).fence.is_some_and(|fence| fence.binding > binding) {
+        if self.has_later_asker(port, binding) {
             // The asker has been overtaken, and would only open flows that are refused here.
             return Vec::new();
         }
-        self.saved.save(port, binding);
-        let unrecorded_until = unrecorded_until.max(self.unsaved_until);
-        let record = self.port(port, now);
         // A query may itself have been overtaken by a later one.
-        let later = record.fence.filter(|fence| {
+        let later = self.port(port, now).fence.filter(|fence| {
             fence.binding == binding
                 && fence.sequence.wrapping_sub(header.sequence) <= MAX_OVERTAKEN
         });
-        record.fence = later.or(Some(Fence { binding, sequence: header.sequence }));
+        let fence = later.unwrap_or(Fence { binding, sequence: header.sequence });
+        self.saved.save(port, fence);
+        let unrecorded_until = unrecorded_until.max(self.unsaved_until);
+        let record = self.port(port, now);
+        record.fence = Some(fence);
 
         let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);
         let flows = record.flows.range((from, Bound::Unbounded));
@@ -347,6 +336,8 @@ impl NatRecord {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddrV4;
+
     use meshgate_wire::tunnel::End;
 
     use super::*;
@@ -359,10 +350,14 @@ mod tests {
     #[test]
     fn the_largest_report_fits_in_a_datagram() {
         let (max, address) = (u64::MAX, SocketAddrV4::new([255; 4].into(), u16::MAX));
-        let key = FlowKey { private: address, remote: address, protocol: u8::MAX };
+        let key = TranslationKey {
+            private: address,
+            public: address,
+            remote: address,
+            protocol: u8::MAX,
+        };
         let flow = Translation {
             key,
-            public: address,
             kind: NatKind::Source,
             is_inbound: true,
             version: meshgate_model::Version(max),
@@ -390,10 +385,9 @@ mod tests {
         for n in 0..count {
             let (private, remote) =
                 (SocketAddrV4::new([10; 4].into(), kind as u16), SocketAddrV4::new(n.into(), 53));
-            let key = FlowKey { private, remote, protocol: 17 };
+            let key = TranslationKey { private, public: private, remote, protocol: 17 };
             let (is_inbound, version, age) = Default::default();
-            let flow =
-                Translation { key, public: private, kind, is_inbound, version, idle_s: 30, age };
+            let flow = Translation { key, kind, is_inbound, version, idle_s: 30, age };
             record.record(port(tenant), &flow, 0);
         }
     }
@@ -439,9 +433,13 @@ mod tests {
 
     #[test]
     fn a_query_fences_earlier_bindings_and_the_packets_that_it_overtook() {
-        let mut record = record_of(10);
+        let memory = crate::FlowMemory::heap_words(4 << 10);
+        let saved = || SavedFences(Some(PersistentMemory::Heap(memory.clone())));
+        let [mut record, mut restarted] = [10, 10].map(record_of);
+        record.keep_fences_in(saved());
         query(&mut record, 1, 100, 0);
         query(&mut record, 1, 90, 0);
+        restarted.keep_fences_in(saved());
         for (epoch, generation, sequence, is_fenced) in [
             (0, 4, 200, true),
             (0, 5, 99, true),
@@ -455,34 +453,7 @@ mod tests {
             );
             let header = Header { source, version, sequence, ..Header::default() };
             assert_eq!(record.is_fenced(port(1), &header), is_fenced, "{header:?}");
+            assert_eq!(restarted.is_fenced(port(1), &header), is_fenced, "restarted: {header:?}");
         }
-    }
-
-    #[test]
-    fn the_largest_page_fits_the_underlay() {
-        let (end, max) = (SocketAddrV4::new([255; 4].into(), u16::MAX), u64::MAX);
-        let key = FlowKey { private: end, remote: end, protocol: 255 };
-        let entry = Entry {
-            public: end,
-            kind: NatKind::Forward,
-            is_inbound: true,
-            idle_s: u16::MAX,
-            kept_s: 0,
-            version: Version(max),
-            seen: 0,
-            slot: None,
-        };
-        let report = Report {
-            round: max,
-            after: Some(key),
-            translations: vec![entry.translation(key, 2 * DATAGRAM_IDLE); FLOWS_PER_PAGE],
-            is_last: true,
-            pause: true,
-            incomplete_for: max,
-            unused_spare: Some(Id(max)),
-            gateways: max,
-        };
-        let bytes = crate::migration::Message::Report(report).encode().len();
-        assert!(bytes + meshgate_wire::tunnel::OVERHEAD_BYTES <= 1_500, "{bytes}");
     }
 }

@@ -22,7 +22,7 @@ use super::coverage::Origin;
 use crate::{
     PersistentMemory,
     conntrack::{Millis, NatKind},
-    recovery::{FlowKey, Translation},
+    recovery::{Translation, TranslationKey},
 };
 
 /// The usual size, which has room for about a million flows. Pages are used from the start.
@@ -205,10 +205,10 @@ impl Item {
     fn encode(self) -> [u64; SLOT_WORDS] {
         match self {
             Self::Flow(port, flow, seen) => {
-                let FlowKey { private, remote, protocol } = flow.key;
+                let TranslationKey { private, public, remote, protocol } = flow.key;
                 let (private, remote) = (pack(private) | u64::from(protocol), pack(remote));
                 let (idle_s, inbound) = (flow.idle_s.min(MAX_IDLE_S), u64::from(flow.is_inbound));
-                let tag = pack(flow.public) | u64::from(idle_s) << 4 | inbound << 3;
+                let tag = pack(public) | u64::from(idle_s) << 4 | inbound << 3;
                 let tag = tag | flow.kind as u64;
                 [port.tenant.0, port.id.0, private, remote, tag, flow.version.0, seen, 0]
             }
@@ -226,8 +226,12 @@ impl Item {
             kind => {
                 let (private, remote) = (unpack(first), unpack(second));
                 let flow = Translation {
-                    key: FlowKey { private, remote, protocol: first as u8 },
-                    public: unpack(tag),
+                    key: TranslationKey {
+                        private,
+                        public: unpack(tag),
+                        remote,
+                        protocol: first as u8,
+                    },
                     kind: KINDS.into_iter().find(|&it| it as u64 == kind)?,
                     is_inbound: tag & 1 << 3 != 0,
                     version: Version(version),
@@ -259,8 +263,8 @@ mod tests {
     fn flow(kind: NatKind, is_inbound: bool) -> Item {
         let [private, remote, public] =
             ["10.0.0.5:65535", "203.0.113.9:53", "198.18.0.1:1025"].map(|it| it.parse().unwrap());
-        let (key, version) = (FlowKey { private, remote, protocol: 17 }, Version(3));
-        let flow = Translation { key, public, kind, is_inbound, version, idle_s: 180, age: 0 };
+        let (key, version) = (TranslationKey { private, public, remote, protocol: 17 }, Version(3));
+        let flow = Translation { key, kind, is_inbound, version, idle_s: 180, age: 0 };
         Item::Flow(PORT, flow, 12_345)
     }
 

@@ -44,6 +44,11 @@ impl Stay {
         Self { first, last: binding.generation, grace }
     }
 
+    /// Whether a move of this generation was prepared during the stay, and has been rolled back.
+    pub fn spans(&self, generation: Generation) -> bool {
+        self.first < generation && generation < self.last
+    }
+
     pub fn excludes(&self, generation: Generation, now: Millis) -> bool {
         let (earlier, until) = self.grace;
         generation < if now < until { earlier } else { self.first }

@@ -13,7 +13,7 @@ use crate::{
     DropCounts, DropReason,
     conntrack::Millis,
     pending::{Limits, Pending, Waiting},
-    recovery::FlowKey,
+    recovery::TranslationKey,
 };
 
 const MAX_PENDING_BYTES: usize = 4 << 20;
@@ -43,7 +43,7 @@ pub enum Wait {
     Gateway,
     /// A gateway's word that it has renewed its record of this flow. A packet that is tried again
     /// asks again, so an answer that woke other flows' packets would multiply.
-    Renewal(FlowKey),
+    Renewal(TranslationKey),
 }
 
 impl Wait {
@@ -137,7 +137,7 @@ impl Queues {
         self.retry(|packet| packet.key.1 == port);
     }
 
-    pub fn retry_renewals(&mut self, port: ObjectRef, flow: FlowKey) {
+    pub fn retry_renewals(&mut self, port: ObjectRef, flow: TranslationKey) {
         self.retry(|packet| packet.key == (Wait::Renewal(flow), port));
     }
 

@@ -79,6 +79,8 @@ pub enum SideEffect {
     Pull(ObjectRef, Pull, Version),
     /// The prepared move of this generation has happened.
     FollowMove(ObjectRef, Generation),
+    /// Ask the host of this port's prepared binding whether the guest is there.
+    Locate(ObjectRef),
     /// Puts a frame that a port's old host has relayed on the work queue.
     Relayed(ObjectRef, Vec<u8>),
     /// Asks the relay to send this part of a tenant's config first.

@@ -40,7 +40,8 @@ impl<'a> HostView<'a> {
         }
         let Self { flows, fragments, now, .. } = *self;
         let (port_index, pool, port_order) = (local.index(), local.snat_pool(), local.snat_order());
-        Ok(View { tenant, port, id, port_index, pool, port_order, flows, fragments, now })
+        let missing = local.missing(now);
+        Ok(View { tenant, port, id, port_index, pool, missing, port_order, flows, fragments, now })
     }
 
     /// `None` until the config has both this host and the port.

@@ -37,7 +37,7 @@ use std::net::IpAddr;
 pub use conntrack::CtState;
 pub use fragments::Fragments;
 use meshgate_model::{Id, Mac, Port};
-pub use nat::SnatPool;
+pub use nat::{Missing, SnatPool};
 pub use port_order::PortOrder;
 pub use rewrite::Rewrite;
 
@@ -57,6 +57,7 @@ pub struct View<'a> {
     pub id: Id,
     pub port_index: PortIndex,
     pub pool: SnatPool,
+    pub missing: Missing<'a>,
     pub port_order: &'a PortOrder,
     pub flows: &'a FlowTable,
     pub fragments: &'a Fragments,

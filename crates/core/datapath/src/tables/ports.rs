@@ -16,9 +16,15 @@ use super::{
     pairs::{Pairs, PortPairs},
     v4,
 };
-use crate::slab::{Index, Slab, Slot, Table};
+use crate::{
+    conntrack::Millis,
+    slab::{Index, Slab, Slot, Table},
+};
 
 const UNBOUND: Slot = Slot::MAX;
+
+/// How often a host that sends to a port asks whether its prepared move has happened.
+const LOCATE_GAP: Millis = 500;
 
 #[derive(Clone, Copy, Debug)]
 struct Row {
@@ -107,8 +113,16 @@ pub struct Ports {
     by_ipv6_address: BTreeSet<(Id, Ipv6Addr, Slot)>,
     /// Only ports that may use an address that is not theirs. The rest are found by address.
     pairs: Pairs,
-    /// By port, the host and generation of a prepared move that is not known to have happened.
-    pending: BTreeMap<Id, (Slot, Generation)>,
+    pending: BTreeMap<Id, PendingMove>,
+}
+
+/// A prepared move that is not known to have happened.
+#[derive(Clone, Copy, Debug)]
+struct PendingMove {
+    host: Slot,
+    generation: Generation,
+    /// When that host may next be asked whether it has.
+    locate_at: Millis,
 }
 
 impl Ports {
@@ -234,13 +248,29 @@ impl Ports {
 
     /// Notes a port's prepared move, which may complete without any further config.
     pub fn expect_move(&mut self, id: Id, to: Binding, hosts: &mut Hosts) {
-        self.pending.insert(id, (hosts.intern(to.host), to.generation));
+        let (host, generation) = (hosts.intern(to.host), to.generation);
+        self.pending.insert(id, PendingMove { host, generation, locate_at: 0 });
+    }
+
+    /// Whether the port has a prepared move, and it is time to ask whether that has happened.
+    #[inline]
+    pub fn needs_locating(&self, id: Id, now: Millis) -> bool {
+        self.pending.get(&id).is_some_and(|to| now >= to.locate_at)
+    }
+
+    /// Returns the host to ask.
+    pub fn locate(&mut self, id: Id, now: Millis) -> Option<Slot> {
+        let to = self.pending.get_mut(&id)?;
+        to.locate_at = now + LOCATE_GAP;
+        Some(to.host)
     }
 
     /// A packet or a message says that a port runs under this generation. If that is the generation
     /// of its prepared move, the move has happened, and packets go to the new host from now on.
     pub fn follow_move(&mut self, id: Id, generation: Generation) {
-        if let Some(&(host, _)) = self.pending.get(&id).filter(|to| to.1 == generation) {
+        if let Some(&PendingMove { host, .. }) =
+            self.pending.get(&id).filter(|to| to.generation == generation)
+        {
             self.pending.remove(&id);
             if self.get(id).is_some_and(|known| known.generation() < generation) {
                 self.place(id, host, generation);

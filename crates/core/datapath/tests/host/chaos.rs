@@ -26,6 +26,8 @@ struct Run {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut world = World::with_table(64 << 10);
+        // A marked packet may be held, and arrive in the middle of another connection's handshake.
+        world.diverts = |party, bytes| mark_of(&parse(party, bytes)).is_some();
         let vms = [world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.5")];
         let (connections, expected, translations) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
@@ -88,9 +90,10 @@ impl Run {
 
     fn check(&mut self) {
         self.world.settle();
-        for (party, _, bytes) in std::mem::take(&mut self.world.arrived) {
-            let seen = Packet::parse([&bytes[if party == Party::Outside { 0 } else { 14 }..]]);
-            let Ok(mark) = seen.data.try_into().map(u64::from_be_bytes) else { continue };
+        self.world.arrived.clear();
+        for (party, bytes) in std::mem::take(&mut self.world.diverted) {
+            let seen = parse(party, &bytes);
+            let mark = mark_of(&seen).unwrap();
             let (to, reverse) = self.expected.remove(&mark).expect("a packet was delivered twice");
             assert_eq!(
                 (party, seen.from, seen.to),
@@ -116,6 +119,14 @@ impl Run {
             );
         }
     }
+}
+
+fn parse(party: Party, bytes: &[u8]) -> Packet {
+    Packet::parse([&bytes[if party == Party::Outside { 0 } else { 14 }..]])
+}
+
+fn mark_of(packet: &Packet) -> Option<u64> {
+    Some(u64::from_be_bytes(packet.data.as_slice().try_into().ok()?))
 }
 
 fn explore(loses_disks: bool) {

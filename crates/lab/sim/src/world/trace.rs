@@ -46,9 +46,9 @@ impl World {
 
 fn describe_message(message: &Message) -> Option<String> {
     Some(match message {
-        Message::FromVm(port, frame, _) => {
+        Message::FromVm(port, frame, device) => {
             format!(
-                "{}/{} {}",
+                "{}/{} {} {device:?}",
                 port.tenant,
                 port.id.0,
                 describe_packet(frame.get(ETHERNET_BYTES..).unwrap_or_default())
@@ -60,8 +60,8 @@ fn describe_message(message: &Message) -> Option<String> {
             let header = sealed.claimed();
             let inner = match header.kind {
                 Kind::Data => describe_packet(sealed.payload().get(ETHERNET_BYTES..)?),
-                // For a state message, this is its number in docs/schema.proto.
-                kind => format!("{kind:?} {:?}", sealed.payload().first().map(|key| key >> 3)),
+                Kind::State => meshgate_datapath::describe_state_message(sealed.payload()),
+                kind => format!("{kind:?}"),
             };
             format!("{}/{} {inner}", header.tenant, header.destination.port.0)
         }

@@ -38,6 +38,9 @@ pub struct World {
     pub capture: Vec<Datagram>,
     /// Frames at VMs, with the host that delivered each, and packets at the outside.
     pub arrived: Vec<(Party, usize, Vec<u8>)>,
+    /// Arrivals for which this is true go to `diverted` instead.
+    pub diverts: fn(Party, &[u8]) -> bool,
+    pub diverted: Vec<(Party, Vec<u8>)>,
     pub wants: Vec<(usize, Want)>,
     /// Requests for ranges are lost while it is set.
     pub store_down: bool,
@@ -72,6 +75,8 @@ impl World {
             network: Box::new(|_| (1, false)),
             capture: Vec::new(),
             arrived: Vec::new(),
+            diverts: |_, _| false,
+            diverted: Vec::new(),
             wants: Vec::new(),
             store_down: false,
             waited: Duration::ZERO,
@@ -174,6 +179,9 @@ impl World {
         for (from, (is_cut, outputs)) in all.enumerate() {
             for output in outputs.0.drain(..) {
                 match output {
+                    Output::Arrived(party, bytes) if (self.diverts)(party, &bytes) => {
+                        self.diverted.push((party, bytes));
+                    }
                     Output::Arrived(party, bytes) => self.arrived.push((party, from, bytes)),
                     Output::Want(want) => self.wants.push((from, want)),
                     Output::Ask(_) if is_cut || self.store_down => {}

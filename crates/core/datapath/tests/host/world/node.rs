@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, net::SocketAddr, time::Duration};
 
 use meshgate_datapath::{
-    Arrival, Host, Settings,
+    Arrival, Host, Settings, describe_state_message,
     gateway::{Gateway, GatewaySettings},
 };
 use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, TenantId, Version};
@@ -203,9 +203,6 @@ impl Node {
     }
 }
 
-/// The first byte of a state message that asks a gateway for its record: field 8, with a length.
-const QUERY: u8 = 8 << 3 | 2;
-
 pub struct GatewayNode {
     pub is_dead: bool,
     pub is_cut: bool,
@@ -255,8 +252,10 @@ impl GatewayNode {
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: impl Into<Arrival>) {
-        let is_query = Sealed::parse(bytes)
-            .is_ok_and(|it| it.claimed().kind == Kind::State && it.payload()[0] == QUERY);
+        let is_query = Sealed::parse(bytes).is_ok_and(|it| {
+            it.claimed().kind == Kind::State
+                && describe_state_message(it.payload()).starts_with("Query")
+        });
         if !(self.is_dead || self.ignores_queries && is_query) {
             self.gateway.from_tunnel(from, bytes, now, &mut self.outputs);
         }
