@@ -43,6 +43,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [reappearing-guests](reappearing-guests.md): how a stale host can tell that a VM has been away, and what proves a boot.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
+- [vouching](vouching.md): how a rebooted gateway stays in service without a lease, and remembers a restore.
 - [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.

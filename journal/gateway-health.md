@@ -67,3 +67,22 @@ Two mistakes were caught by existing tests. A packet from the gateway renewed th
 releasing the packets that were waiting for a probe, so later ones overtook them. And a host whose own
 gateway had died waited 60 ms longer than before, because it probed only that one. It now also probes
 the one that it has just heard.
+
+## A gateway that hears nobody
+
+A later review cut one gateway from the underlay and left its uplink up. It stayed healthy, and half of all outside flows
+died, because it withdrew only on a better gateway's reply. The opposite mistake was there too: when all gateways lost their
+default route, all withdrew, even from peering partners that they still reached. There is now one rule. A gateway withdraws
+if it can carry nothing, or if another that it hears is better off.
+
+The difficulty is that a gateway which is cut off sees the same as the last survivor: no relay, and no other gateway.
+
+- **Withdraw whenever no relay and no gateway answers.** The last survivor would leave too, against promise 5.
+- **Ask hosts whether they have a relay and another gateway.** Two gateways that are cut from each other would each hear
+  yes, and both leave.
+- **Have a host pass the probe on.** Chosen. The gateways then compare themselves by the usual rule, and a probe that a
+  gateway addresses to itself shows whether it reaches hosts at all. A host needs no state for it.
+
+Gateways now probe all the time: with 16 of them, each sends 160 requests a second, and one host gets 10 of those. Silence is
+counted in rounds and not in time, so that a gateway which was paused does not blame the network. A host's data counts as an
+echo, so that a flood which crowds out the probes withdraws nobody.

@@ -46,7 +46,8 @@ At first, an address that the backup gives to one tenant, and that another has h
 once. Nothing in a restored store can say which addresses those are, and resting them all would cut the
 whole cloud off for 20 minutes. But gateways keep running through a restore, and see the address change
 tenants. So each gateway remembers every address's last user, and carries nothing for such an address
-until its hold-down is over. A gateway that has lost its config as well cannot know. A NAT range still
+until its hold-down is over. That memory did not outlast a reboot, which was
+[mended later](vouching.md#a-restore-and-then-a-reboot). A NAT range still
 goes back at once, inside its tenant.
 
 ## One quota

@@ -41,7 +41,7 @@ These were argued, not built.
 | **All relays.** | Exact: whatever it held came from one of them. Beacons already carry their revisions. Kept, but one dead relay defeats it. |
 | Another gateway, asked once. | Looks right, since reuse needs every gateway. It is not. The API still has this gateway's confirmation from before the reboot, so when the other catches up, the address is cleared. |
 | The same, with a second round of confirmations in the API. | Sound, but needs a store write for each round and a new state in the ledger. |
-| **Another gateway, asked all the time.** | Kept. A good answer is a lease of 450 ms, and an address is reused no sooner than a hold-down after the other gateway has its release. It needs clocks that run at about the same rate, and nothing else. |
+| **Another gateway, asked all the time.** | Kept at first, and [later replaced](vouching.md). A good answer is a lease of 450 ms, and an address is reused no sooner than a hold-down after the other gateway has its release. It needs clocks that run at about the same rate, and nothing else. |
 
 If every gateway has rebooted and no relay has a copy, only disks are left, and no protocol can tell current
 ones from a set that was rolled back together. We take a majority, and at least two. So one rolled-back disk

@@ -127,6 +127,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The gateway {{ $labels.instance }} is out of service. Its /healthz and `meshgate status` say why."
+      - alert: MeshgateUplinkDown
+        expr: meshgate_agent_uplink_up == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has no way to the outside. It stays in service if no other has one. Its log says why."
       - alert: MeshgateNoGateway
         expr: sum by (instance) (rate(meshgate_agent_drops_total{reason="no_gateway"}[1m])) > 0
         for: 1m

@@ -8,6 +8,9 @@ use crate::{Epoch, Id, Object, TenantId, Version};
 /// a kind is added. 1 and 2 were encodings from before the first release.
 pub const STORE_FORMAT: u8 = 3;
 
+/// The global key with the latest epoch whose hold-down is over. API servers write it.
+pub const RESTED_EPOCH_KEY: &str = "rested-epoch";
+
 /// A tenant's counters. Every change is guarded by the old head and writes the new one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 pub struct Head {

@@ -19,11 +19,17 @@ pub enum Trust {
     /// It has at least what its disk held, which was confirmed before the reboot.
     #[schema(3)]
     Saved,
+    /// Other gateways have shown that it lacks no release of an address that may have a new owner.
+    #[schema(5)]
+    Vouched,
     /// The store's leader, or all the relays together, have confirmed it since the reboot.
     #[schema(4)]
     Confirmed,
 }
 
-/// The least time that a public address or NAT range rests before it gets a new owner. A gateway whose
-/// config is not confirmed forwards on a lease, which is safe only because it is shorter than this.
+/// The least time that a public address or NAT range rests before it gets a new owner.
 pub const MIN_HOLD_DOWN: std::time::Duration = std::time::Duration::from_millis(500);
+
+/// How long one gateway's report counts for another, from when it was asked for. It outlasts three lost
+/// probes, and is shorter than the time that a rebooted agent spends without config.
+pub const REPORT_LIFE: std::time::Duration = std::time::Duration::from_millis(450);

@@ -61,6 +61,10 @@ const _: () = {
         LEADER_WAIT.as_millis() + MERGE_PERIOD.as_millis() < RELAY_WAIT.as_millis(),
         "a relay's config goes before a disk's, which may be older"
     );
+    assert!(
+        meshgate_model::REPORT_LIFE.as_millis() < LEADER_WAIT.as_millis(),
+        "what a gateway reported before a reboot must have expired when it is vouched for"
+    );
 };
 
 /// A duration as the milliseconds that messages carry.

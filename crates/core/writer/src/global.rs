@@ -3,8 +3,8 @@
 use std::{fmt, net::Ipv4Addr};
 
 use meshgate_model::{
-    DecodeError, GlobalWrite, KEY_OVERHEAD_BYTES, ObjectRef, Revision, TenantId, Version,
-    decode_stored, encode_stored,
+    DecodeError, GlobalWrite, KEY_OVERHEAD_BYTES, ObjectRef, RESTED_EPOCH_KEY, Revision, TenantId,
+    Version, decode_stored, encode_stored,
 };
 use meshgate_schema::{Field, Proto, Schema};
 
@@ -81,7 +81,7 @@ impl fmt::Display for GlobalKey {
             Self::NovaEvent((port, server)) => write!(f, "nova/{}/{server}", port.uuid()),
             Self::Ticket => f.write_str("ticket"),
             Self::ConfirmedEpoch => f.write_str("confirmed-epoch"),
-            Self::RestedEpoch => f.write_str("rested-epoch"),
+            Self::RestedEpoch => f.write_str(RESTED_EPOCH_KEY),
             Self::LastClaim => f.write_str("last-claim"),
             Self::LastPoolEdit => f.write_str("last-pool-edit"),
         }

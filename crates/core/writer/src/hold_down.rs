@@ -101,7 +101,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_setting_makes_a_hold_down_shorter_than_a_gateways_lease() {
+    fn no_setting_makes_a_hold_down_shorter_than_the_least() {
         let HoldDowns { in_flight, ranges, addresses } = HoldDowns::new(Duration::ZERO);
         assert_eq!([in_flight, ranges, addresses].map(|it| it.time), [MIN_HOLD_DOWN; 3]);
     }

@@ -62,6 +62,7 @@ fn batch() -> Vec<u8> {
         confirm: true,
         current: true,
         updates: vec![snapshot(TENANT, Version(1), &entries)],
+        ..Batch::default()
     };
     put_message(&mut message, &ToAgent::Batch(batch));
     message

@@ -112,10 +112,14 @@ pub struct Args {
     )]
     pub no_uplink_check: bool,
 
-    /// The underlay and the control plane, which tenants must not reach
-    /// [default: each private range that holds --tunnel or a relay]
+    /// Networks that tenants must not reach, besides the private ranges, --tunnel and the relays
     #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
     pub protect: Vec<IpNet>,
+
+    /// Parts of the private ranges (RFC 1918 and 6598) that belong to the outside, and so are not
+    /// protected
+    #[arg(long, help_heading = "Gateway", value_name = "CIDR,...", value_delimiter = ',')]
+    pub private_outside: Vec<IpNet>,
 
     /// How long a public address carries nothing after a restore has taken it from another tenant;
     /// give the API servers' value

@@ -54,6 +54,11 @@ impl ConfigDisk {
         })
     }
 
+    /// Another file of that folder.
+    pub fn read_file_in_time(&self, name: &'static str) -> Option<Vec<u8>> {
+        self.within(READ_WAIT, move |disk| fs::read(disk.dir.join(name)).ok())?
+    }
+
     /// Returns whether the note is known to have been written.
     pub fn note_boot_in_time(&self, boot: Vec<u8>) -> bool {
         self.within(WRITE_WAIT, move |disk| disk.note_boot(&boot).is_ok()) == Some(true)

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use meshgate_model::Trust;
+use meshgate_model::{Epoch, Trust};
 use meshgate_wire::stream::Update;
 
 use crate::{
@@ -53,6 +53,8 @@ pub struct Freshness {
     pub staleness: Duration,
     /// Whether the agent now has all that the relay had for it.
     pub is_current: bool,
+    /// The latest epoch whose hold-down after a restore is over.
+    pub rested_epoch: Epoch,
     /// When the batch was read. Packets are forwarded while it is being logged, so a worker may have
     /// seen things since that the batch cannot account for.
     pub received_at: Duration,

@@ -143,11 +143,17 @@ impl Server {
                     tracing::info!(revision = %snapshot.revision, tenants = snapshot.tenants.len(), "loaded the store");
                     self.metrics.resets.inc();
                     self.fanout.reset(snapshot.revision, snapshot.tenants, now);
+                    for (name, value) in &snapshot.globals {
+                        self.fanout.note_global(name, value);
+                    }
                 }
                 Ok(Feed::Commits(commits)) => {
                     for commit in commits {
                         self.metrics.changes.inc_by(commit.changes.len() as u64);
                         self.fanout.commit(commit.revision, commit.changes, now);
+                        for (name, value) in &commit.globals {
+                            self.fanout.note_global(name, value.as_deref().unwrap_or_default());
+                        }
                     }
                 }
                 Ok(Feed::Fresh { revision, asked_at }) => {

@@ -101,6 +101,11 @@ impl Claims {
         self.0.len()
     }
 
+    /// The address and tenant of each claim.
+    pub fn users(&self) -> impl Iterator<Item = (IpAddr, TenantId)> {
+        self.0.iter().map(|(claim, owner)| (claim.address, owner.tenant))
+    }
+
     /// The claim that covers `end`, and whose it is.
     pub fn owner(&self, end: Endpoint) -> Option<(Claim, ObjectRef)> {
         let below = |kind| {

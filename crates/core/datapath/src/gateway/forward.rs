@@ -124,9 +124,10 @@ impl Gateway {
         port: ObjectRef,
         entitles: impl Fn(&Claim) -> bool,
     ) -> Result<Claim, DropReason> {
+        let tenant = port.tenant;
         let port = self.config.port(port).ok_or(DropReason::UnknownSource)?;
         let claim = port.claims.iter().copied().find(entitles).ok_or(DropReason::NotOwner)?;
-        self.config.hold_down.check(claim.address)?;
+        self.config.hold_down.check(claim.address, tenant)?;
         if port.up { Ok(claim) } else { Err(DropReason::AdminDown) }
     }
 
@@ -164,7 +165,7 @@ impl Gateway {
         let Some((claim, owner)) = self.config.claims.owner(end) else {
             return self.hold_reply(end, packet, now);
         };
-        self.config.hold_down.check(claim.address)?;
+        self.config.hold_down.check(claim.address, owner.tenant)?;
         self.admit(owner, packet)?;
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.kind != ClaimKind::Floating {
@@ -220,7 +221,10 @@ impl Gateway {
         let ready = self.queues.replies.take(|it| it.key == tenant && has_owner(it.context));
         for Waiting { context: end, bytes: packet, .. } in ready {
             let owner = owner_of(&self.config.claims, end).ok_or(DropReason::NoSuchAddress);
-            let result = owner.and_then(|(_, owner)| self.send(owner, &packet, sink));
+            let result = owner.and_then(|(claim, owner)| {
+                self.config.hold_down.check(claim.address, owner.tenant)?;
+                self.send(owner, &packet, sink)
+            });
             self.count(result);
         }
     }
@@ -234,6 +238,7 @@ impl Gateway {
         let (address, datagram) = (packet.destination(), Datagram::of(&packet.meta()));
         let (claim, owner) =
             self.config.claims.first_on(address).ok_or(DropReason::NoSuchAddress)?;
+        self.config.hold_down.check(claim.address, owner.tenant)?;
         if claim.kind == ClaimKind::Floating {
             return self.send(owner, packet.bytes(), sink);
         }

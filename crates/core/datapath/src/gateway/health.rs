@@ -3,13 +3,15 @@
 //! One that should not is *withdrawn*. It still forwards whatever reaches it, as well as it can. But
 //! it tells each host that probes it or sends to it, and fails `/healthz`.
 //!
-//! A lost uplink withdraws it at once. Anything else is judged against the other gateways, which it
-//! asks while it has reason to: when all of them have the same trouble, all stay.
+//! A gateway withdraws if it can carry nothing at all, or if another one that it hears is better off.
+//! So when all of them have the same trouble, all stay.
 
 use std::time::Duration;
 
-use meshgate_model::HostId;
+use meshgate_model::{HostId, REPORT_LIFE};
 use meshgate_schema::Schema;
+
+use super::{peering::Silence, vouching::Position};
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -25,10 +27,11 @@ const SILENCE_MARGIN: Duration = ms(350);
 /// differ by less are equally stale.
 const STALE: Duration = ms(1_200);
 
-const PROBE_INTERVAL: Duration = ms(100);
+/// After this many rounds of probes, five have gone unanswered.
+const SILENT_ROUNDS: u32 = 6;
 
-/// How long one reply counts. It outlasts three lost probes.
-const REPLY_LIFE: Duration = ms(450);
+/// Gateways whose hosts all fall silent at once notice that up to a round apart.
+const ROUNDS_MARGIN: u32 = 3;
 
 /// A host that goes on sending is told again after this long.
 const NOTICE_INTERVAL: Duration = ms(100);
@@ -53,9 +56,24 @@ pub enum UplinkState {
     /// Its next hop does not answer ARP. A router that is merely busy may do that to all gateways.
     #[schema(4)]
     NextHopSilent,
-    /// It certainly cannot carry traffic.
+    /// Its TUN device is down, or the public pool is not routed into that, so it can carry nothing.
     #[schema(5)]
     Down,
+    /// It has lost its way to the outside. Other routes, as to peering partners, may still work.
+    #[schema(6)]
+    RouteLost,
+}
+
+impl UplinkState {
+    /// The higher, the more of the outside it is likely to reach.
+    fn rank(self) -> u8 {
+        match self {
+            Self::Down => 0,
+            Self::RouteLost => 1,
+            Self::NoDefaultRoute | Self::NextHopSilent => 2,
+            Self::Unchecked | Self::Up => 3,
+        }
+    }
 }
 
 /// Why a gateway is withdrawn.
@@ -63,6 +81,8 @@ pub enum UplinkState {
 pub enum Withdrawal {
     /// Its uplink is down, or is worse than another gateway's.
     Uplink,
+    /// It reaches no host, while another gateway does or none answers.
+    Underlay,
     /// No relay speaks to it, while one speaks to another gateway.
     NoRelay,
     /// Its relay has lost the store, and another gateway has newer config.
@@ -74,15 +94,19 @@ pub enum Withdrawal {
 #[schema(skip_unknown)]
 pub(super) struct HealthReport {
     #[schema(1)]
-    uplink: UplinkState,
-    /// Rises with every change that it applies.
+    in_service: bool,
     #[schema(2)]
-    progress: u128,
-    /// Since its relay last spoke.
+    uplink: UplinkState,
+    /// For how many rounds of probes it has heard no host.
     #[schema(3)]
+    silent_rounds: u32,
+    #[schema(4)]
+    position: Position,
+    /// Since its relay last spoke.
+    #[schema(5)]
     silence: Duration,
     /// Since its config was last known to be current.
-    #[schema(4)]
+    #[schema(6)]
     age: Duration,
 }
 
@@ -90,13 +114,18 @@ impl HealthReport {
     /// Why a gateway in this state should leave its traffic to `other`, if it should. Two gateways
     /// never both give way to each other.
     fn gives_way_to(&self, other: &Self) -> Option<Withdrawal> {
-        use UplinkState::{Down, NextHopSilent, NoDefaultRoute, Up};
-        match (self.uplink, other.uplink) {
-            (_, Down) | (Up, NextHopSilent | NoDefaultRoute) => return None,
-            (NextHopSilent | NoDefaultRoute, Up) => return Some(Withdrawal::Uplink),
-            _ => {}
+        if !other.in_service || other.uplink == UplinkState::Down {
+            return None;
         }
-        let has_more = other.progress > self.progress;
+        if other.silent_rounds.max(self.silent_rounds) >= SILENT_ROUNDS {
+            let is_worse =
+                self.silent_rounds >= SILENT_ROUNDS && other.silent_rounds < ROUNDS_MARGIN;
+            return is_worse.then_some(Withdrawal::Underlay);
+        }
+        if self.uplink.rank() != other.uplink.rank() {
+            return (self.uplink.rank() < other.uplink.rank()).then_some(Withdrawal::Uplink);
+        }
+        let has_more = other.position > self.position;
         let is_cut_off = self.silence >= RELAY_SILENCE
             && other.silence < RELAY_SILENCE
             && self.silence > other.silence + SILENCE_MARGIN;
@@ -113,7 +142,6 @@ pub(super) struct Health {
     /// When a relay last spoke, and when its config was last known to be current.
     heard_at: Option<Duration>,
     current_at: Option<Duration>,
-    probe_at: Duration,
     /// The last gateway that was found better, why, and until when that counts.
     better: Option<(HostId, Withdrawal, Duration)>,
     /// When each host may next be told. Empty until the first withdrawal.
@@ -126,11 +154,24 @@ impl Health {
         self.current_at = self.current_at.max(now.checked_sub(stale));
     }
 
-    pub fn report(&self, progress: u128, now: Duration) -> HealthReport {
+    /// Whether changes may have happened that have been slow to reach it.
+    pub fn is_stale(&self, now: Duration) -> bool {
+        self.current_at.is_none_or(|at| at + STALE <= now)
+    }
+
+    pub fn report(
+        &self,
+        in_service: bool,
+        position: Position,
+        silence: Silence,
+        now: Duration,
+    ) -> HealthReport {
         let since = |at: Option<Duration>| at.map_or(Duration::MAX, |at| now.saturating_sub(at));
         HealthReport {
+            in_service,
             uplink: self.uplink,
-            progress,
+            silent_rounds: silence.of_hosts,
+            position,
             silence: since(self.heard_at),
             age: since(self.current_at),
         }
@@ -145,26 +186,19 @@ impl Health {
         now: Duration,
     ) {
         match own.gives_way_to(report) {
-            Some(why) => self.better = Some((other, why, now + REPLY_LIFE)),
+            Some(why) => self.better = Some((other, why, now + REPORT_LIFE)),
             None => self.better = self.better.filter(|&(better, ..)| better != other),
         }
     }
 
-    pub fn withdrawal(&self, now: Duration) -> Option<Withdrawal> {
+    pub fn withdrawal(&self, silence: Silence, now: Duration) -> Option<Withdrawal> {
         if self.uplink == UplinkState::Down {
             return Some(Withdrawal::Uplink);
         }
-        let (_, why, until) = self.better?;
-        (now < until && self.in_trouble_from() <= now).then_some(why)
-    }
-
-    /// When the other gateways should next be asked. That keeps receding while all is well.
-    pub fn next_probe(&self) -> Duration {
-        self.in_trouble_from().max(self.probe_at)
-    }
-
-    pub fn probed(&mut self, now: Duration) {
-        self.probe_at = now + PROBE_INTERVAL;
+        if silence.of_hosts.min(silence.of_gateways) >= SILENT_ROUNDS {
+            return Some(Withdrawal::Underlay);
+        }
+        self.better.filter(|&(.., until)| now < until).map(|(_, why, _)| why)
     }
 
     /// Whether it is `host`'s turn to be told of a withdrawal. If so, the turn is used up.
@@ -177,31 +211,25 @@ impl Health {
         }
         is_due
     }
-
-    /// From when another gateway may be better, unless a relay speaks first.
-    fn in_trouble_from(&self) -> Duration {
-        match (self.uplink, self.heard_at.zip(self.current_at)) {
-            (UplinkState::Up | UplinkState::Unchecked, Some((heard, current))) => {
-                (heard + RELAY_SILENCE).min(current + STALE)
-            }
-            _ => Duration::ZERO,
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
+    use meshgate_model::Version;
+
     use super::{UplinkState::*, Withdrawal::*, *};
 
     #[test]
     fn a_gateway_gives_way_only_to_one_that_is_better_off() {
-        let state = |uplink, progress, silence, age| HealthReport {
-            uplink,
-            progress,
-            silence: ms(silence),
-            age: ms(age),
+        let state = |uplink, changes, silence, age| {
+            let mut position = Position::default();
+            position.advance(Version::ZERO, Version(changes));
+            let (silence, age) = (ms(silence), ms(age));
+            HealthReport { in_service: true, uplink, silent_rounds: 1, position, silence, age }
         };
         let well = state(Up, 9, 100, 200);
+        let (lost, silent) =
+            (state(RouteLost, 9, 0, 0), |silent_rounds| HealthReport { silent_rounds, ..well });
         let cases = [
             ("both are well", well, well, None),
             ("it is only behind", state(Up, 1, 100, 200), well, None),
@@ -221,6 +249,12 @@ mod tests {
                 None,
             ),
             ("it has no default route", state(NoDefaultRoute, 9, 0, 0), well, Some(Uplink)),
+            ("it has lost its route", lost, well, Some(Uplink)),
+            ("all have", lost, lost, None),
+            ("the other is out of service", lost, HealthReport { in_service: false, ..well }, None),
+            ("the other reaches no host", lost, silent(6), None),
+            ("it reaches no host", silent(6), well, Some(Underlay)),
+            ("the hosts are all off", silent(6), silent(5), None),
             ("the other has no uplink", state(Up, 1, 9000, 9000), state(Down, 9, 0, 0), None),
         ];
         for (what, own, other, expected) in cases {

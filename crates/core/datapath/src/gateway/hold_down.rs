@@ -1,80 +1,165 @@
-//! The hold-down of a public address that a restore takes from one tenant and gives to another.
+//! The hold-down of public addresses after a restore of the store.
 //!
 //! API servers rest an address between tenants. A restored store cannot: it gives each address to
-//! the tenant that had it at the backup, and knows nothing of who had it since. A gateway that was
-//! running does know, so it carries nothing for such an address until the hold-down has passed.
+//! the tenant that had it at the backup, and knows nothing of who had it since. The gateways' config
+//! from just before the restore does know. So for one hold-down a gateway carries an address only if
+//! that config shows that no other tenant was using it. One that has no such config, or cannot show
+//! that it was current, carries nothing.
 
 use std::{collections::BTreeMap, net::IpAddr};
 
-use meshgate_model::{Epoch, TenantId};
+use meshgate_model::{Epoch, TenantId, Trust};
+use meshgate_schema::Schema;
 
+use super::vouching::Standing;
 use crate::{DropReason, conntrack::Millis};
 
-/// The tenant that last used an address.
-#[derive(Clone, Copy, Debug)]
-struct LastUser {
-    tenant: TenantId,
+/// What a gateway knew of the public addresses just before the last restore. Keep it across reboots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct RestoreNote {
+    /// The epoch that the restore began.
+    #[schema(1)]
     epoch: Epoch,
-    /// How many of its claims on the address are left.
-    claims: u32,
-    released_at: Millis,
+    #[schema(2)]
+    before: Standing,
+    /// In order: each address that was in use or had lately been, and by whom.
+    #[schema(3)]
+    users: Vec<(IpAddr, TenantId)>,
+    /// Whether `users` can be relied on.
+    #[schema(4)]
+    is_trusted: bool,
+    /// Whether an address that `users` lacks is known not to have been in use.
+    #[schema(5)]
+    is_complete: bool,
+}
+
+impl RestoreNote {
+    fn permits(&self, address: IpAddr, tenant: TenantId) -> bool {
+        let found = self.users.binary_search_by_key(&address, |(address, _)| *address);
+        self.is_trusted && found.map_or(self.is_complete, |at| self.users[at].1 == tenant)
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct HoldDown {
     time: Millis,
-    /// One entry for each public address that has been used.
-    users: BTreeMap<IpAddr, LastUser>,
-    /// Each with the time at which it may be used again.
-    resting: BTreeMap<IpAddr, Millis>,
-    /// The earliest of those times.
-    next_end: Option<Millis>,
+    /// For each address that has been released: by whom, and when.
+    releases: BTreeMap<IpAddr, (TenantId, Millis)>,
+    /// When the gateway last caught up, and so may have missed a short use of an address.
+    caught_up_at: Option<Millis>,
+    note: RestoreNote,
+    has_unsaved_note: bool,
+    /// The epoch of the config, and while a hold-down lasts, its end.
+    epoch: Epoch,
+    ends: Option<Millis>,
 }
 
 impl HoldDown {
-    pub fn new(time: Millis) -> Self {
-        Self { time, users: BTreeMap::new(), resting: BTreeMap::new(), next_end: None }
-    }
-
-    /// `is_restored` says that the claim comes with the tenant's first config of `epoch`. The API
-    /// grants no address until every gateway has that, so such a claim is from the backup.
-    pub fn claim(
-        &mut self,
-        address: IpAddr,
-        tenant: TenantId,
-        epoch: Epoch,
-        is_restored: bool,
-        now: Millis,
-    ) {
-        let fresh = LastUser { tenant, epoch, claims: 0, released_at: now };
-        let last = self.users.entry(address).or_insert(fresh);
-        if last.tenant != tenant {
-            if is_restored && last.epoch < epoch {
-                let since = if last.claims > 0 { now } else { last.released_at };
-                self.resting.insert(address, since + self.time);
-                self.next_end = self.resting.values().copied().min();
-            }
-            *last = fresh;
-        }
-        (last.epoch, last.claims) = (epoch, last.claims + 1);
-        self.expire(now);
+    pub fn new(time: Millis, note: RestoreNote) -> Self {
+        let (releases, caught_up_at, has_unsaved_note, epoch, ends) = Default::default();
+        Self { time, releases, caught_up_at, note, has_unsaved_note, epoch, ends }
     }
 
     pub fn release(&mut self, address: IpAddr, tenant: TenantId, now: Millis) {
-        if let Some(last) = self.users.get_mut(&address).filter(|last| last.tenant == tenant) {
-            (last.claims, last.released_at) = (last.claims.saturating_sub(1), now);
+        self.releases.insert(address, (tenant, now));
+    }
+
+    /// The last update came late, or from the log. So its releases may be long past, and other
+    /// tenants may have had those addresses since.
+    pub fn catch_up(&mut self, now: Millis) {
+        self.releases.clear();
+        self.caught_up_at = Some(now);
+    }
+
+    /// Call it before each update, with the update's `epoch` and the config's present `claims`.
+    pub fn before_update(
+        &mut self,
+        epoch: Epoch,
+        before: Standing,
+        claims: impl Iterator<Item = (IpAddr, TenantId)>,
+        now: Millis,
+    ) {
+        if epoch <= self.epoch {
+            return;
+        }
+        self.expire(now);
+        if epoch > self.note.epoch {
+            let recent = self.releases.iter().filter(|(_, (_, at))| now < at + self.time);
+            let mut users: BTreeMap<_, _> =
+                recent.map(|(address, (tenant, _))| (*address, *tenant)).collect();
+            users.extend(claims);
+            // A tenant has not used what an earlier restore still keeps from it.
+            users.retain(|address, tenant| self.check(*address, *tenant).is_ok());
+            // A rolled-back log may be from before a restore that the note remembers.
+            let has_skipped = self.note.epoch > self.epoch;
+            let trust = if self.is_blind() || has_skipped { Trust::Empty } else { before.trust };
+            let has_seen_all = self.caught_up_at.is_none_or(|at| at + self.time <= now);
+            self.note = RestoreNote {
+                epoch,
+                before: Standing { trust, ..before },
+                users: users.into_iter().collect(),
+                is_trusted: trust >= Trust::Vouched,
+                is_complete: has_seen_all && self.ends.is_none(),
+            };
+            self.has_unsaved_note = true;
+        }
+        // The clock may have begun anew, so each start of the agent begins the hold-down again.
+        let RestoreNote { users, is_trusted, is_complete, .. } = &self.note;
+        let is_over = users.is_empty() && *is_trusted && *is_complete;
+        (self.epoch, self.ends) = (epoch, (!is_over).then_some(now + self.time));
+    }
+
+    /// The epoch of the last restore, and the gateway's standing just before it.
+    pub fn restore(&self) -> (Epoch, Standing) {
+        (self.note.epoch, self.note.before)
+    }
+
+    /// Takes the same from other gateways. They can vouch for old config just as for the present one.
+    pub fn compare(
+        &mut self,
+        others: impl Iterator<Item = (Epoch, Standing)> + Clone,
+        gateways: usize,
+    ) {
+        let RestoreNote { epoch, before, .. } = self.note;
+        let others = others.filter(|other| other.0 == epoch).map(|(_, standing)| standing);
+        if self.is_blind() && before.is_vouched_for(others, gateways) {
+            (self.note.is_trusted, self.has_unsaved_note) = (true, true);
         }
     }
 
-    /// Call it before [`check`](Self::check). It costs nothing unless a restore has just happened.
+    /// The API servers' own hold-down after the restore of this epoch is over. From here on an address
+    /// rests only if it is known to have been another tenant's.
+    pub fn set_rested(&mut self, epoch: Epoch) {
+        if self.ends.is_some() && epoch >= self.note.epoch {
+            self.stop_doubting();
+        }
+    }
+
+    fn stop_doubting(&mut self) {
+        self.has_unsaved_note |= !(self.note.is_trusted && self.note.is_complete);
+        (self.note.is_trusted, self.note.is_complete) = (true, true);
+    }
+
+    /// Call it before [`check`](Self::check).
     pub fn expire(&mut self, now: Millis) {
-        if self.next_end.is_some_and(|end| end <= now) {
-            self.resting.retain(|_, until| now < *until);
-            self.next_end = self.resting.values().copied().min();
+        if self.ends.take_if(|ends| *ends <= now).is_some() {
+            self.stop_doubting();
+            (self.note.users, self.has_unsaved_note) = (Vec::new(), true);
         }
     }
 
-    pub fn check(&self, address: IpAddr) -> Result<(), DropReason> {
-        if self.resting.contains_key(&address) { Err(DropReason::HoldDown) } else { Ok(()) }
+    /// Whether every address must rest, because the gateway cannot tell which have changed tenants.
+    pub fn is_blind(&self) -> bool {
+        self.ends.is_some() && !self.note.is_trusted
+    }
+
+    pub fn check(&self, address: IpAddr, tenant: TenantId) -> Result<(), DropReason> {
+        let rests = self.ends.is_some() && !self.note.permits(address, tenant);
+        if rests { Err(DropReason::HoldDown) } else { Ok(()) }
+    }
+
+    pub fn take_unsaved_note(&mut self) -> Option<RestoreNote> {
+        std::mem::take(&mut self.has_unsaved_note).then(|| self.note.clone())
     }
 }

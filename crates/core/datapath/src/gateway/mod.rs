@@ -9,13 +9,13 @@ mod config;
 mod coverage;
 mod fences;
 mod forward;
-
 mod health;
 mod hold_down;
 mod identification;
-mod lease;
 mod nat_record;
+mod peering;
 mod pools;
+mod probes;
 mod queues;
 mod recovery;
 mod saved_record;
@@ -23,6 +23,7 @@ mod stay;
 #[cfg(test)]
 mod tests;
 mod trace;
+mod vouching;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
@@ -31,8 +32,8 @@ use std::{
 
 pub use fences::FENCE_BYTES;
 use ipnet::IpNet;
-use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
-use meshgate_schema::{Message, Proto};
+use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, TenantId, Trust, Version};
+use meshgate_schema::Proto;
 use meshgate_wire::{
     admin::Counters,
     packet::Ipv4,
@@ -41,15 +42,20 @@ use meshgate_wire::{
 };
 pub use saved_record::RECORD_BYTES;
 
-pub use self::health::{UplinkState, Withdrawal};
-use self::lease::{LEASE_MARK, Lease, Position};
 use self::{
     config::Config,
     coverage::Coverage,
     health::Health,
     hold_down::HoldDown,
     nat_record::NatRecord,
+    peering::Peering,
     queues::{Outbound, Queues},
+    vouching::Standing,
+};
+pub use self::{
+    health::{UplinkState, Withdrawal},
+    hold_down::RestoreNote,
+    probes::Findings,
 };
 use crate::{
     Arrival, Counter, DropReason, PersistentMemory, Stats,
@@ -58,9 +64,9 @@ use crate::{
     pending::Waiting,
 };
 
-/// Adds what gateways tell each other in their probes to a `.proto` file.
+/// Adds what gateways tell each other in their probes, and what they save, to a `.proto` file.
 pub(crate) fn describe_formats(proto: &mut Proto) {
-    proto.add::<health::HealthReport>().add::<lease::LeaseRequest>().add::<lease::LeaseReply>();
+    proto.add::<peering::PeeringMessage>().add::<RestoreNote>();
 }
 
 /// Takes a gateway's outputs. No call may block.
@@ -89,6 +95,8 @@ pub struct GatewaySettings {
     pub downtime: Duration,
     /// How long a public address carries nothing after a restore has taken it from another tenant.
     pub hold_down: Duration,
+    /// The last that [`Gateway::take_unsaved_note`] gave on this machine, or else the default.
+    pub restore_note: RestoreNote,
 }
 
 const COUNTERS: &[Counter] = &[
@@ -105,7 +113,12 @@ const MAX_DATAGRAMS: usize = 8_192;
 /// One gateway's datapath. Every `now` is the time since some fixed moment.
 pub struct Gateway {
     config: Config,
-    lease: Lease,
+    trust: Trust,
+    /// That of config from its log, which a restore has replaced and which it never forwards on.
+    trust_before_restore: Trust,
+    /// Its config as of this revision would survive a power loss.
+    on_disk: Revision,
+    peering: Peering,
     health: Health,
     /// For the packets that it sends to hosts.
     marks: u8,
@@ -135,9 +148,12 @@ impl Gateway {
             config: Config::new(
                 settings.name,
                 settings.protected,
-                HoldDown::new(recovery::millis(settings.hold_down)),
+                HoldDown::new(recovery::millis(settings.hold_down), settings.restore_note),
             ),
-            lease: Lease::new(settings.seed),
+            trust: Trust::Empty,
+            trust_before_restore: Trust::Empty,
+            on_disk: Revision::ZERO,
+            peering: Peering::new(settings.seed),
             health: Health::default(),
             marks: 0,
             peers,
@@ -171,7 +187,14 @@ impl Gateway {
 
     /// Applies one tenant's step, which must build on the version held.
     pub fn apply(&mut self, update: &Update<'_>, now: Duration, sink: &mut impl GatewaySink) {
+        let trust = self.trust.max(std::mem::take(&mut self.trust_before_restore));
+        let (before, millis) = (Standing { trust, ..self.standing() }, recovery::millis(now));
+        let Config { hold_down, claims, .. } = &mut self.config;
+        hold_down.before_update(update.version.epoch(), before, claims.users(), millis);
         self.configure(update, now);
+        if update.tenant != TenantId::FLEET && self.health.is_stale(now) {
+            self.config.hold_down.catch_up(millis);
+        }
         self.expire(now);
         let caught_up = self
             .queues
@@ -187,14 +210,30 @@ impl Gateway {
 
     /// Says whether the config is proven to hold every release that this gateway has confirmed.
     /// An older copy could give one tenant's packets to an address's former owner, so without
-    /// that proof it forwards only on a lease from other gateways.
+    /// that proof it forwards nothing.
     pub fn set_trust(&mut self, trust: Trust) {
-        self.lease.trust = trust;
+        self.trust = trust;
     }
 
-    /// Until when it forwards, unless its lease is renewed. `None` if it does not.
-    pub fn in_service_until(&self) -> Option<Duration> {
-        self.id().and(self.lease.until())
+    /// Says how far the config so far could be relied on, when the next update is a restore's.
+    pub fn set_trust_before_restore(&mut self, trust: Trust) {
+        self.trust_before_restore = trust;
+    }
+
+    /// Says up to which epoch the API servers' hold-down after a restore is over.
+    pub fn set_rested_epoch(&mut self, epoch: Epoch) {
+        self.config.hold_down.set_rested(epoch);
+    }
+
+    /// What it must be given at its next start, if that has changed. This happens only after a restore.
+    pub fn take_unsaved_note(&mut self) -> Option<RestoreNote> {
+        self.config.hold_down.take_unsaved_note()
+    }
+
+    /// Whether it is out of service because it cannot tell which addresses a restore has taken from
+    /// other tenants.
+    pub fn waits_out_restore(&self) -> bool {
+        self.config.hold_down.is_blind()
     }
 
     /// Whether it forwards.
@@ -209,12 +248,15 @@ impl Gateway {
 
     /// Says what the machine shows of its way to the outside.
     pub fn set_uplink(&mut self, uplink: UplinkState) {
-        self.health.uplink = uplink;
+        if std::mem::replace(&mut self.health.uplink, uplink) != uplink {
+            self.peering.next_round = Duration::ZERO;
+        }
     }
 
     /// Why traffic should go to other gateways, if it should, although this one still forwards.
     pub fn withdrawal(&self, now: Duration) -> Option<Withdrawal> {
-        self.health.withdrawal(now)
+        let silence = self.next_round().map(|_| self.peering.silence);
+        self.health.withdrawal(silence.unwrap_or_default(), now)
     }
 
     /// Whether it answers probes without a withdrawal, and so draws traffic.
@@ -245,35 +287,25 @@ impl Gateway {
             return self.stats.drops.count(reason);
         }
         self.config.hold_down.expire(recovery::millis(now));
-        self.lease.expire(now);
         let result = self.authenticate(from, datagram, sink).and_then(|header| {
             let payload = &datagram[HEADER_BYTES..];
-            if matches!(header.kind, Kind::Probe | Kind::ProbeReply)
-                && header.marks & LEASE_MARK != 0
-            {
-                return self.exchange_lease(&header, from, payload, now, sink);
+            if header.kind == Kind::Probe && header.marks & Header::PEERING != 0 {
+                return self.hear_peer(&header, from, payload, now, sink);
             }
             self.serving_as()?;
+            let sender = HostRef { id: header.sender, tunnel: from };
             match header.kind {
                 Kind::Data => {
+                    // Hosts send only to a gateway that they hear. A flood may crowd out the echoes.
+                    self.peering.silence.of_hosts = 0;
                     self.update_marks(now);
                     if self.marks != 0 && self.health.take_notice_turn(header.sender, now) {
-                        let notice = (Kind::ProbeReply, Header::WITHDRAWN);
-                        self.signal(header.sender, from, notice, &[], sink);
+                        self.send_withdrawal(sender, sink);
                     }
                     self.data(Outbound { header, from }, payload, now, sink)
                 }
-                Kind::Probe | Kind::ProbeReply if header.marks & Header::HEALTH != 0 => {
-                    self.exchange_health(&header, from, payload, now, sink)
-                }
                 Kind::Probe if self.withdrawal(now).is_some() => {
-                    self.signal(
-                        header.sender,
-                        from,
-                        (Kind::ProbeReply, Header::WITHDRAWN),
-                        &[],
-                        sink,
-                    );
+                    self.send_withdrawal(sender, sink);
                     Ok(())
                 }
                 Kind::Probe => self.answer_probe(&header, from, payload, sink),
@@ -298,7 +330,6 @@ impl Gateway {
         }
         self.config.hold_down.expire(recovery::millis(now));
         self.update_marks(now);
-        self.lease.expire(now);
         let result = self.serving_as().and_then(|_| self.inbound(packet, now, sink));
         self.count(result);
     }
@@ -306,19 +337,8 @@ impl Gateway {
     /// Drops what has waited too long, and sends the probes that are due.
     pub fn on_timer(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         self.expire(now);
-        if self.health.next_probe() <= now {
-            self.health.probed(now);
-            self.probe_others(Header::HEALTH, &[], sink);
-        }
-        if let Some(request) = self.lease.poll(now) {
-            self.probe_others(LEASE_MARK, &request.encode(), sink);
-        }
-    }
-
-    fn probe_others(&mut self, marks: u8, payload: &[u8], sink: &mut impl GatewaySink) {
-        let others = self.config.gateways.iter().filter(|(id, _)| Some(**id) != self.id());
-        for (other, at) in others.map(|(&id, &at)| (id, at)).collect::<Vec<_>>() {
-            self.signal(other, at, (Kind::Probe, marks), payload, sink);
+        if self.next_round().is_some_and(|due| due <= now) {
+            self.probe_peers(now, sink);
         }
     }
 
@@ -328,20 +348,13 @@ impl Gateway {
 
     fn expire(&mut self, now: Duration) {
         self.admission.set_time(now);
-        self.lease.expire(now);
+        self.config.hold_down.expire(recovery::millis(now));
         self.queues.expire(now, &mut self.stats.drops);
     }
 
     /// When to call [`on_timer`](Self::on_timer). `None` while nothing waits.
     pub fn next_deadline(&self) -> Option<Duration> {
-        [
-            self.lease.deadline(),
-            self.queues.deadline(),
-            (self.config.gateways.len() > 1).then(|| self.health.next_probe()),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        self.queues.deadline().into_iter().chain(self.next_round()).min()
     }
 
     /// The tenants held, in order of id.
@@ -374,13 +387,23 @@ impl Gateway {
             "Floating IPs, port forwardings and NAT ranges known",
             self.config.claims.len(),
         );
+        let is_up = !matches!(
+            self.health.uplink,
+            UplinkState::Down | UplinkState::RouteLost | UplinkState::NextHopSilent
+        );
+        gauge(
+            "uplink_up",
+            "0 while this gateway's way to the outside is broken, even if it stays because all are",
+            is_up.into(),
+        );
         gauge("tenants", "Tenants held", self.versions().count());
         self.admission.report(&mut report, self.admission.now());
         report
     }
 
     fn serving_as(&self) -> Result<HostId, DropReason> {
-        self.id().filter(|_| self.lease.until().is_some()).ok_or(DropReason::OutOfService)
+        let is_current = self.trust >= Trust::Vouched && !self.waits_out_restore();
+        self.id().filter(|_| is_current).ok_or(DropReason::OutOfService)
     }
 
     fn authenticate(
@@ -403,95 +426,6 @@ impl Gateway {
         }
         self.admission.check_age(&mut self.peers, (&header, from.ip()), me, reply)?;
         Ok(header)
-    }
-
-    fn answer_probe(
-        &mut self,
-        probe: &Header,
-        from: SocketAddr,
-        payload: &[u8],
-        sink: &mut impl GatewaySink,
-    ) -> Result<(), DropReason> {
-        let (secret, version) = self.config.secret(probe.tenant)?;
-        let reply = Header {
-            kind: Kind::ProbeReply,
-            tenant: probe.tenant,
-            sender: self.serving_as()?,
-            version,
-            sequence: self.peers.next_sequence(probe.sender),
-            ..Header::default()
-        };
-        sink.tunnel(from, &reply.seal(&secret, probe.sender, payload), payload);
-        self.stats.count(Counter::ProbesAnswered);
-        Ok(())
-    }
-
-    /// Answers another gateway's probe with a report, or compares itself with the report in a reply.
-    fn exchange_health(
-        &mut self,
-        header: &Header,
-        from: SocketAddr,
-        payload: &[u8],
-        now: Duration,
-        sink: &mut impl GatewaySink,
-    ) -> Result<(), DropReason> {
-        if header.tenant != TenantId::FLEET || !self.config.gateways.contains_key(&header.sender) {
-            return Err(DropReason::Unsupported);
-        }
-        let progress = self.versions().map(|(_, version)| u128::from(version.0)).sum();
-        let own = self.health.report(progress, now);
-        if header.kind == Kind::Probe {
-            let report = own.encode();
-            self.signal(header.sender, from, (Kind::ProbeReply, Header::HEALTH), &report, sink);
-        } else {
-            let report = Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)?;
-            self.health.compare(&own, header.sender, &report, now);
-        }
-        Ok(())
-    }
-
-    /// Answers another gateway's request for a lease, or takes its answer.
-    fn exchange_lease(
-        &mut self,
-        header: &Header,
-        from: SocketAddr,
-        payload: &[u8],
-        now: Duration,
-        sink: &mut impl GatewaySink,
-    ) -> Result<(), DropReason> {
-        let gateways = &self.config.gateways;
-        if header.tenant != TenantId::FLEET || !gateways.contains_key(&header.sender) {
-            return Err(DropReason::Unsupported);
-        }
-        let own = Position::of(self.versions().map(|(_, version)| version));
-        let malformed = |_| DropReason::MalformedTunnel;
-        if header.kind == Kind::Probe {
-            let reply = self.lease.reply_to(Message::decode(payload).map_err(malformed)?, own);
-            let reply = reply.encode();
-            self.signal(header.sender, from, (Kind::ProbeReply, LEASE_MARK), &reply, sink);
-        } else {
-            let reply = Message::decode(payload).map_err(malformed)?;
-            self.lease.receive((header.sender, reply), own, gateways.len(), now);
-        }
-        Ok(())
-    }
-
-    /// Sends another agent a message about this gateway itself.
-    fn signal(
-        &mut self,
-        receiver: HostId,
-        at: SocketAddr,
-        (kind, marks): (Kind, u8),
-        payload: &[u8],
-        sink: &mut impl GatewaySink,
-    ) {
-        let tenant = TenantId::FLEET;
-        let (Some(sender), Ok((secret, _))) = (self.id(), self.config.secret(tenant)) else {
-            return;
-        };
-        let sequence = self.peers.next_sequence(receiver);
-        let header = Header { kind, marks, tenant, sender, sequence, ..Header::default() };
-        sink.tunnel(at, &header.seal(&secret, receiver, payload), payload);
     }
 
     fn count(&mut self, result: Result<(), DropReason>) {

@@ -16,6 +16,8 @@ use meshgate_wire::{
 
 use super::*;
 
+mod restores;
+
 const GATEWAY: HostId = HostId(100);
 const HOLD_DOWN: Duration = Duration::from_secs(1200);
 const SERVER: &str = "203.0.113.1:53";
@@ -123,11 +125,22 @@ fn reaches(port: ObjectRef, host: u64) -> Outcome {
 
 impl Bench {
     fn new() -> Self {
+        let mut bench = Self::rebooted(RestoreNote::default());
+        bench.write(LOW, 1, port(1, range(1000)));
+        bench.write(HIGH, 1, port(1, range(1100)));
+        bench.write(FLOATING, 1, port(1, floating()));
+        bench.gateway.set_trust(Trust::Confirmed);
+        bench
+    }
+
+    /// It is enrolled, and has no other config.
+    fn rebooted(restore_note: RestoreNote) -> Self {
         let protected = vec!["172.16.0.0/12".parse().unwrap()];
         let settings = GatewaySettings {
             name: "gateway".into(),
             protected,
             hold_down: HOLD_DOWN,
+            restore_note,
             ..Default::default()
         };
         let gateway = Gateway::new(settings, Peers::in_memory(8, 0));
@@ -144,10 +157,6 @@ impl Bench {
             1,
             Some(Object::Host(host)),
         );
-        bench.write(LOW, 1, port(1, range(1000)));
-        bench.write(HIGH, 1, port(1, range(1100)));
-        bench.write(FLOATING, 1, port(1, floating()));
-        bench.gateway.set_trust(meshgate_model::Trust::Confirmed);
         bench
     }
 
@@ -463,7 +472,7 @@ fn without_a_relay_it_draws_no_traffic_while_another_gateway_has_one() {
             bench.gateway.heard_relay(Duration::ZERO, now);
         }
         bench.gateway.on_timer(now, &mut probes);
-        assert_eq!(probes.is_empty(), connected);
+        probes.retain(|it| Sealed::parse(it).unwrap().claimed().destination.port == Id(101));
         if let Some(connected) = other_connected {
             if connected {
                 other.gateway.heard_relay(Duration::ZERO, now);

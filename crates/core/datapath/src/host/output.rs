@@ -94,6 +94,22 @@ impl Output {
         self.stats.count(Counter::GatewayProbesSent);
     }
 
+    /// Passes a gateway's probe on to the gateway that it names, which never passes it on again.
+    pub fn pass_on_probe(
+        &mut self,
+        config: &Config,
+        probe: &Header,
+        payload: &[u8],
+        sink: &mut dyn Sink,
+    ) {
+        let id = probe.destination.port.into();
+        let Some((sender, &tunnel)) = config.id().zip(config.fleet.gateways.get(&id)) else {
+            return;
+        };
+        let _ =
+            self.send(config, HostRef { id, tunnel }, &Header { sender, ..*probe }, payload, sink);
+    }
+
     pub fn want(&mut self, tenant: TenantId, what: Wanted, now: Millis, sink: &mut dyn Sink) {
         let want = Want { tenant, what };
         self.rate_limited(Hint::Want(want), now, |output| {

@@ -1,6 +1,10 @@
 //! How soon a host leaves a gateway that is of no use, and what watching for that costs.
 
-use meshgate_datapath::gateway::UplinkState;
+use std::{ops::Range, time::Duration};
+
+use meshgate_datapath::gateway::{UplinkState, Withdrawal};
+use meshgate_model::Revision;
+use meshgate_wire::tunnel::{Header, Sealed};
 
 use crate::world::*;
 
@@ -88,4 +92,101 @@ fn a_host_whose_new_connections_are_answered_sends_no_probes() {
         assert!(world.server_speaks(&next));
     }
     assert_eq!(probes(&world), before);
+}
+
+/// Runs the gateways' timers too. A relay speaks to those that `hears_relay`. Gives their withdrawals.
+fn probe_for(world: &mut World, millis: u64, hears_relay: [bool; 2]) -> [Option<Withdrawal>; 2] {
+    for _ in 0..millis / 10 {
+        world.wait(10);
+        for (node, hears_relay) in world.gateways.iter_mut().zip(hears_relay) {
+            if hears_relay {
+                node.gateway.heard_relay(Duration::ZERO, world.now);
+            }
+            if !node.is_dead {
+                node.gateway.on_timer(world.now, &mut node.outputs);
+            }
+        }
+        world.settle();
+    }
+    [0, 1].map(|n| world.gateways[n].gateway.withdrawal(world.now))
+}
+
+/// Cuts the first gateway off from these agents.
+fn cut_from(world: &mut World, others: Range<usize>) {
+    let is_cut = move |a, b| a == HOSTS && others.contains(&b);
+    world.network = Box::new(move |it| {
+        (usize::from(!is_cut(it.from, it.to) && !is_cut(it.to, it.from)), false)
+    });
+}
+
+#[test]
+fn a_gateway_that_loses_part_of_the_underlay_withdraws_within_a_second_if_that_matters() {
+    let cases = [
+        ("everything", 0..HOSTS + 2, false, Some(Withdrawal::Underlay)),
+        ("the hosts", 0..HOSTS, true, Some(Withdrawal::Underlay)),
+        ("the relays and the other gateway", HOSTS..HOSTS + 2, false, Some(Withdrawal::NoRelay)),
+        ("the other gateway", HOSTS..HOSTS + 2, true, None),
+        ("one host of two", 0..1, true, None),
+    ];
+    for (what, others, hears_relay, expected) in cases {
+        let (mut world, ..) = connected(false);
+        world.vm(1, "10.0.0.6");
+        assert_eq!(probe_for(&mut world, 500, [true; 2]), [None; 2]);
+        cut_from(&mut world, others);
+        for millis in [800, 3_000] {
+            assert_eq!(
+                probe_for(&mut world, millis, [hears_relay, true]),
+                [expected, None],
+                "{what}"
+            );
+        }
+        cut_from(&mut world, 0..0);
+        assert_eq!(probe_for(&mut world, 200, [true; 2]), [None; 2], "{what}");
+    }
+}
+
+#[test]
+fn the_last_gateway_stays_without_a_control_plane_and_so_do_all_without_hosts() {
+    let (mut world, ..) = connected(false);
+    world.gateways[1].is_dead = true;
+    assert_eq!(probe_for(&mut world, 3_000, [false; 2])[0], None);
+    world.gateways[1].is_dead = false;
+    world.network = Box::new(|it| (usize::from(it.to >= HOSTS), false));
+    for _ in 0..300 {
+        assert_eq!(probe_for(&mut world, 10, [true; 2])[0], None);
+    }
+}
+
+#[test]
+fn gateways_that_have_all_lost_their_route_stay_until_one_has_it_back() {
+    let (mut world, ..) = connected(false);
+    world.gateways.iter_mut().for_each(|node| node.gateway.set_uplink(UplinkState::RouteLost));
+    assert_eq!(probe_for(&mut world, 1_000, [true; 2]), [None; 2]);
+    world.gateways[1].gateway.set_uplink(UplinkState::Up);
+    assert_eq!(probe_for(&mut world, 200, [true; 2]), [Some(Withdrawal::Uplink), None]);
+}
+
+#[test]
+fn a_gateway_whose_echoes_a_flood_crowds_out_stays() {
+    let (mut world, connection, used) = connected(false);
+    world.network = Box::new(|it| {
+        let is_peering = Sealed::parse(&it.bytes).unwrap().claimed().marks & Header::PEERING != 0;
+        (usize::from(!is_peering), false)
+    });
+    for _ in 0..30 {
+        assert_eq!(gateway_used(&mut world, &connection), Some(used));
+        assert_eq!(probe_for(&mut world, 100, [true; 2])[used], None);
+    }
+}
+
+#[test]
+fn a_revision_is_on_every_disk_only_while_every_gateway_says_so() {
+    let (mut world, ..) = connected(false);
+    let mut agreed = |own, other: Option<u64>| {
+        world.gateways[1].is_dead = other.is_none();
+        world.gateways[1].gateway.findings(Revision(other.unwrap_or(9)), world.now);
+        probe_for(&mut world, 500, [true; 2]);
+        world.gateways[0].gateway.findings(Revision(own), world.now).on_every_disk.0
+    };
+    assert_eq!([agreed(5, Some(9)), agreed(6, None), agreed(9, Some(7))], [5, 0, 7]);
 }

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Change, HostId, HostRole, Object, Revision, TenantId};
+use meshgate_model::{Change, Epoch, HostId, HostRole, Object, Revision, TenantId};
 
 use super::tenant::{Impact, Tenant};
 
 #[derive(Debug, Default)]
 pub(super) struct Catalog {
     pub revision: Revision,
+    pub rested_epoch: Epoch,
     pub tenants: BTreeMap<TenantId, Tenant>,
     roster: BTreeMap<String, (HostId, HostRole)>,
     names: BTreeMap<HostId, String>,

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use meshgate_model::{HostId, Revision, TenantId, TokenBucket};
+use meshgate_model::{HostId, RESTED_EPOCH_KEY, Revision, TenantId, TokenBucket, decode_stored};
 use meshgate_wire::stream::{Devices, ToAgent, put_message};
 pub use progress::Presence;
 
@@ -64,6 +64,8 @@ pub struct Fanout {
     subscribers: BTreeMap<StreamId, Subscriber>,
     by_host: BTreeMap<HostId, StreamId>,
     gateways: BTreeSet<StreamId>,
+    /// The latest that a gateway has reported.
+    on_every_disk: Revision,
     followers: BTreeMap<TenantId, Followers>,
     /// Streams that are open but not served yet.
     waiting: BTreeSet<StreamId>,
@@ -129,6 +131,22 @@ impl Fanout {
     pub fn synced(&mut self, stream: StreamId, revision: Revision) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.synced = revision;
+        }
+    }
+
+    /// A gateway has found that all the gateways had `revision` on disk at the same time.
+    pub fn on_every_disk(&mut self, stream: StreamId, revision: Revision) {
+        if self.gateways.contains(&stream) {
+            self.on_every_disk = self.on_every_disk.max(revision);
+        }
+    }
+
+    /// Takes a global key of the snapshot or the commit that it has just been given.
+    pub fn note_global(&mut self, name: &str, value: &[u8]) {
+        if name == RESTED_EPOCH_KEY
+            && let Ok((epoch,)) = decode_stored(value)
+        {
+            self.catalog.rested_epoch = epoch;
         }
     }
 

@@ -31,6 +31,7 @@ impl Fanout {
             stale_ms: self.stale_ms(now),
             applied: revision,
             format: Formats::SUPPORTED.newest,
+            on_every_disk: self.on_every_disk,
             ..Progress::default()
         };
         let mut present = Vec::with_capacity(self.subscribers.len());

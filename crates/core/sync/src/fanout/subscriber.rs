@@ -184,6 +184,7 @@ impl Subscriber {
                 confirm: backlog.is_some(),
                 current: is_whole && self.reboot.is_none(),
                 updates: updates.collect(),
+                rested_epoch: catalog.rested_epoch,
             }),
         );
     }

@@ -33,7 +33,9 @@ pub struct Follower {
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
     pub(super) is_confirmed: bool,
-    /// One of the batches that it holds was current when it came.
+    /// Other gateways have shown since the boot that it is current.
+    pub(super) is_vouched_for: bool,
+    /// One of the batches that it holds was current when it came, or was vouched for.
     pub(super) was_current: bool,
 }
 
@@ -48,10 +50,17 @@ impl Follower {
     pub fn trust(&self) -> Trust {
         match (self.was_current, self.is_confirmed) {
             (true, true) => Trust::Confirmed,
+            (true, false) if self.is_vouched_for => Trust::Vouched,
             (true, false) => Trust::Saved,
             (false, _) if self.held.is_empty() => Trust::Empty,
             (false, _) => Trust::Unconfirmed,
         }
+    }
+
+    /// Notes that other gateways have vouched for its config. Gives the batch that says so in the log.
+    pub fn vouch(&mut self) -> Batch<'static> {
+        (self.is_vouched_for, self.was_current) = (true, true);
+        Batch { revision: self.revision, current: true, ..Batch::default() }
     }
 
     /// Whether a batch changes anything that must outlive the process.
@@ -137,7 +146,13 @@ mod tests {
 
     fn batch(revision: u64, kind: UpdateKind, version: u64, entries: &[u8]) -> Batch<'_> {
         let updates = vec![Update { tenant: TENANT, kind, version: Version(version), entries }];
-        Batch { revision: Revision(revision), stale_ms: 0, confirm: true, current: true, updates }
+        Batch {
+            revision: Revision(revision),
+            confirm: true,
+            current: true,
+            updates,
+            ..Batch::default()
+        }
     }
 
     #[test]

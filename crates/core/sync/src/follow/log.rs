@@ -35,6 +35,8 @@ pub enum Stage {
     Waiting,
     /// It uses config that may be older than what it held before the boot.
     Unconfirmed,
+    /// It is a gateway, and the other gateways have shown that its config is current.
+    Vouched,
     /// It has had a batch that was [current](Batch::current).
     Confirmed,
 }
@@ -60,6 +62,11 @@ impl RollbackGuard {
         self.revision = batch.revision;
         self.stage =
             self.stage.max(if batch.current { Stage::Confirmed } else { Stage::Unconfirmed });
+    }
+
+    /// The same for the batch that [`Follower::vouch`] gives.
+    pub fn vouch(&mut self, batch: &Batch) {
+        (self.revision, self.stage) = (batch.revision, self.stage.max(Stage::Vouched));
     }
 }
 
@@ -125,7 +132,27 @@ impl<'a> Replay<'a> {
             return Err(Unusable::Old);
         }
         follower.is_confirmed = guard.stage == Stage::Confirmed;
+        follower.is_vouched_for = guard.stage == Stage::Vouched;
         Ok(Self { batches, follower, good_bytes: bytes.len() - rest.len() })
+    }
+
+    /// The part of the log from before the last restore of the store, if it has one, and a `Leave`
+    /// for each tenant of that part which is gone now.
+    ///
+    /// A gateway learns who had which address from the step between the two, so after a reboot it must
+    /// not be given the whole log merged.
+    pub fn before_restore(&self) -> Option<(Self, Vec<Update<'static>>)> {
+        let epoch = self.follower.held().values().map(|version| version.epoch()).max()?;
+        let is_before = |batch: &&Batch| batch.updates.iter().all(|it| it.version.epoch() < epoch);
+        let batches: Vec<_> = self.batches.iter().take_while(is_before).cloned().collect();
+        let mut follower = Follower::default();
+        batches.iter().for_each(|batch| follower.advance(batch));
+        follower.is_confirmed = false;
+        let gone = follower.held().iter().filter(|(id, _)| !self.follower.held().contains_key(id));
+        let leave =
+            |(&tenant, &version)| Update { tenant, kind: UpdateKind::Leave, version, entries: &[] };
+        let leaves = gone.map(leave).collect();
+        (!follower.held().is_empty()).then_some((Self { batches, follower, good_bytes: 0 }, leaves))
     }
 
     /// A new log that replays to the same state, with each object once.
@@ -152,10 +179,9 @@ impl<'a> Replay<'a> {
             &mut out,
             &Batch {
                 revision: self.follower.revision(),
-                stale_ms: 0,
-                confirm: false,
                 current: self.follower.was_current,
                 updates: updates.collect(),
+                ..Batch::default()
             },
         );
         out
@@ -197,10 +223,10 @@ mod tests {
                 &mut bytes,
                 &Batch {
                     revision: Revision(n),
-                    stale_ms: 0,
                     confirm: true,
                     current: true,
                     updates,
+                    ..Batch::default()
                 },
             );
             ends.push(bytes.len());
@@ -227,6 +253,23 @@ mod tests {
         assert_eq!(found, RollbackGuard { stage: Stage::Waiting, ..guard(2) });
         let trust = Replay::read(torn, found).unwrap().follower.trust();
         assert_eq!(trust, meshgate_model::Trust::Saved);
+    }
+
+    #[test]
+    fn vouching_outlasts_a_restart_and_makes_the_log_count_after_a_reboot() {
+        let mut guard = RollbackGuard::for_new_log("gateway-0", 9, None);
+        let (mut bytes, mut follower) = (header(guard.log), Follower::default());
+        let (kind, version) = (UpdateKind::Snapshot, Version(1));
+        let updates = vec![Update { tenant: TenantId(1), kind, version, entries: &[] }];
+        let unconfirmed = Batch { revision: Revision(1), updates, ..Batch::default() };
+        follower.advance(&unconfirmed);
+        let vouching = follower.vouch();
+        [&unconfirmed, &vouching].into_iter().for_each(|batch| put_record(&mut bytes, batch));
+        guard.vouch(&vouching);
+        let trust = |guard| Replay::read(&bytes, guard).unwrap().follower.trust();
+        assert_eq!(trust(guard), meshgate_model::Trust::Vouched);
+        let found = RollbackGuard::for_saved_log("gateway-0", &bytes).unwrap();
+        assert_eq!(trust(found), meshgate_model::Trust::Saved);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{net::IpAddr, time::Duration};
 
-use meshgate_model::{Formats, RangeRequest, Revision, TenantId, Version};
+use meshgate_model::{Epoch, Formats, RangeRequest, Revision, TenantId, Version};
 use meshgate_schema::Schema;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,9 @@ pub enum FromAgent {
     /// Sent when they change. A stream begins with none.
     #[schema(8)]
     Warnings(Warnings),
+    /// From a gateway: all the gateways have had this revision on disk at the same time.
+    #[schema(9)]
+    OnEveryDisk(Revision),
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,
@@ -160,7 +163,7 @@ pub enum ToAgent<'a> {
 }
 
 /// Everything that a host lacks, so that afterwards it is current as of one store revision.
-#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct Batch<'a> {
     /// That revision.
@@ -179,4 +182,7 @@ pub struct Batch<'a> {
     /// At most one for each tenant.
     #[schema(5)]
     pub updates: Vec<Update<'a>>,
+    /// The latest epoch whose hold-down after a restore is over.
+    #[schema(6)]
+    pub rested_epoch: Epoch,
 }

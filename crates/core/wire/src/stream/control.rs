@@ -104,6 +104,9 @@ pub struct Progress {
     /// If some of them support a newer one: the names of a few that do not.
     #[schema(8)]
     pub held_back_by: Vec<String>,
+    /// All the gateways have had this revision on disk at the same time.
+    #[schema(9)]
+    pub on_every_disk: Revision,
 }
 
 /// How far one agent has got.

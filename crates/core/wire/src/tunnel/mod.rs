@@ -165,8 +165,9 @@ pub enum BadTunnel {
 }
 
 impl Header {
-    /// A mark on a probe between gateways, and on its reply, whose payload is then a health report.
-    pub const HEALTH: u8 = 1;
+    /// A mark on a probe between gateways. Their ids are the ports of its source and its destination,
+    /// and a host passes it on to the latter.
+    pub const PEERING: u8 = 1;
 
     /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
     pub const WITHDRAWN: u8 = 2;

@@ -195,7 +195,10 @@ impl StoreCache {
         self.relays.tick(&mut self.view, now);
         self.advance_live(now);
         // The list of gateways is known to be whole only up to the view's own revision.
-        let confirmed = self.gateways().map(|(_, revision)| revision);
+        // A gateway that has rebooted is vouched for by one that may be behind, so what each has
+        // confirmed counts only once all have had it at the same time.
+        let confirmed =
+            self.gateways().map(|(_, revision)| revision.min(self.relays.on_every_disk));
         let confirmed = confirmed.fold(self.view.revision, Revision::min);
         if confirmed > self.confirmed.revision || confirmed == self.view.revision {
             self.confirmed_at = now;

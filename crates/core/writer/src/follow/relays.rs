@@ -35,6 +35,8 @@ pub(super) struct Relays {
     relays: BTreeMap<usize, Relay>,
     /// A gateway syncs before it confirms, so this holds even after it has gone.
     confirmed: BTreeMap<HostId, Revision>,
+    /// All the gateways have had this on disk at the same time.
+    pub on_every_disk: Revision,
     devices: DeviceLists,
 }
 
@@ -124,6 +126,7 @@ impl Relays {
             let confirmed = self.confirmed.entry(gateway).or_default();
             *confirmed = revision.max(*confirmed);
         }
+        self.on_every_disk = self.on_every_disk.max(report.on_every_disk);
         view.format = self.relays.values().map(|relay| relay.format).min().unwrap_or_default();
         let oldest = self.relays.values().filter(|relay| relay.format == view.format);
         let names: BTreeSet<_> = oldest.flat_map(|relay| &relay.held_back_by).cloned().collect();

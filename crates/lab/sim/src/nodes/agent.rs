@@ -1,5 +1,7 @@
 //! An agent: the real follower, config log and relay selector, around the real datapath.
 
+mod peers;
+
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use meshgate_datapath::gateway::UplinkState;
@@ -48,6 +50,8 @@ pub struct Agent {
     waits_until: Option<Now>,
     log_end: LogEnd,
     copier: Copier,
+    /// `None` on a host.
+    peers_due: Option<Now>,
     /// As last shown to the checks.
     service: (Trust, Option<Now>),
 }
@@ -75,6 +79,7 @@ impl Agent {
             waits_until: has_saved.then_some(io.now + RELAY_WAIT),
             log_end,
             copier: Copier::new(Fleet::name(index), kind, log_end, io.now),
+            peers_due: fleet.is_gateway(index).then_some(io.now),
             service: (Trust::Empty, None),
         };
         agent.role.set_trust(agent.trust());
@@ -138,13 +143,17 @@ impl Agent {
         out.report_devices();
         let stale = ms(batch.stale_ms.into());
         match &mut self.role {
-            Role::Gateway(gateway) => gateway.heard_relay(stale, out.io.now),
+            Role::Gateway(gateway) => {
+                gateway.heard_relay(stale, out.io.now);
+                gateway.set_rested_epoch(batch.rested_epoch);
+            }
             Role::Host(host) if batch.current => host.heard_relay(stale, out.io.now),
             Role::Host(_) => {}
         }
         if batch.confirm {
             out.tell_relay(FromAgent::Applied);
         }
+        self.save_note();
         self.selector.heard(io.now);
         self.selector.served(batch.stale_ms);
     }
@@ -160,8 +169,9 @@ impl Agent {
 
     /// Puts the log that was found after a boot into use, merged with any batch that has come since.
     fn use_saved(&mut self, io: &mut Io) {
-        let mut disk = self.disk.borrow_mut();
-        let Disk { log, log_guard: Some(guard), .. } = &mut *disk else { return };
+        let disk = self.disk.clone();
+        let Disk { log, log_guard: Some(guard), .. } = &mut *disk.borrow_mut() else { return };
+        let leaves = self.recall(log, *guard, io);
         guard.stage = guard.stage.max(Stage::Unconfirmed);
         let saved =
             Replay::read(log, *guard).map(|it| it.checkpoint(guard.log)).unwrap_or_default();
@@ -170,6 +180,7 @@ impl Agent {
         batches
             .flat_map(|batch| batch.updates)
             .for_each(|frame| role::apply(&mut self.role, &frame, &mut out));
+        leaves.iter().for_each(|leave| drop(self.role.apply(leave, out.io.now, &mut out)));
     }
 
     fn show_service(&mut self, io: &mut Io) {
@@ -230,7 +241,7 @@ impl Process for Agent {
     }
 
     fn deadline(&self) -> Now {
-        let own = [self.waits_until, self.copier.deadline()].into_iter().flatten();
+        let own = [self.waits_until, self.copier.deadline(), self.peers_due].into_iter().flatten();
         own.fold(self.selector.deadline().min(self.role.deadline()), Now::min)
     }
 
@@ -244,6 +255,7 @@ impl Process for Agent {
         if self.role.deadline() <= io.now {
             self.role.on_timer(io.now, &mut self.outputs(io));
         }
+        self.consult_peers(io);
         self.read_probes(io);
         while let Some(action) = self.selector.poll(self.follower.floor(), io.now) {
             match action {

@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use meshgate_datapath::gateway::RestoreNote;
 use meshgate_sync::follow::log::RollbackGuard;
 use meshgate_testkit::{GatewayFiles, HostFiles};
 use meshgate_wire::tunnel::Peers;
@@ -31,6 +32,7 @@ const PEER_SLOTS: usize = 16;
 pub struct Files {
     log: Vec<u8>,
     table: Vec<u64>,
+    restore_note: RestoreNote,
 }
 
 pub struct Disk {
@@ -38,6 +40,7 @@ pub struct Disk {
     pub log: Vec<u8>,
     pub config: ConfigDisk,
     pub log_guard: Option<RollbackGuard>,
+    pub restore_note: RestoreNote,
     /// A gateway has none.
     flows: Option<HostFiles>,
     peers: Arc<Mutex<Vec<u8>>>,
@@ -52,6 +55,7 @@ impl Disk {
             log: Vec::new(),
             config: ConfigDisk::default(),
             log_guard: None,
+            restore_note: RestoreNote::default(),
             flows: None,
             peers,
             gateway: None,
@@ -79,6 +83,7 @@ impl Disk {
         Files {
             log: self.config.bytes.clone(),
             table: self.flows.as_ref().map(HostFiles::copy_table).unwrap_or_default(),
+            restore_note: self.restore_note.clone(),
         }
     }
 
@@ -87,7 +92,7 @@ impl Disk {
     pub fn replace(&mut self, files: Files) {
         self.flows.iter().for_each(|flows| flows.replace_table(&files.table));
         self.config.replace(files.log.clone());
-        self.log = files.log;
+        (self.log, self.restore_note) = (files.log, files.restore_note);
     }
 
     /// The files as a power loss leaves them: the flows are gone, and so may the log's unsynced end
@@ -95,7 +100,11 @@ impl Disk {
     pub fn after_power_loss(&self, random: &mut SmallRng) -> Files {
         let ConfigDisk { bytes, synced_bytes, .. } = &self.config;
         let length = random.random_range(*synced_bytes..=bytes.len());
-        Files { log: bytes[..length].to_vec(), table: Vec::new() }
+        Files {
+            log: bytes[..length].to_vec(),
+            table: Vec::new(),
+            restore_note: self.restore_note.clone(),
+        }
     }
 
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.

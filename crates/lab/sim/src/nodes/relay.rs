@@ -48,6 +48,7 @@ impl Relay {
             FromAgent::Devices(devices) => self.fanout.set_devices(stream, devices),
             FromAgent::Warnings(warnings) => self.fanout.set_warnings(stream, warnings),
             FromAgent::Synced(revision) => self.fanout.synced(stream, revision),
+            FromAgent::OnEveryDisk(revision) => self.fanout.on_every_disk(stream, revision),
             FromAgent::Want(want) => self.fanout.want(stream, want, io.now),
             FromAgent::Ranges(ask) => {
                 let api = Node::Api(io.random.random_range(0..self.apis.len()));
@@ -95,11 +96,17 @@ impl Process for Relay {
     fn receive(&mut self, from: Node, message: Message, io: &mut Io) {
         let (fanout, now) = (&mut self.fanout, io.now);
         match (from, message) {
-            (_, Message::Reset(whole)) => fanout.reset(whole.revision, whole.tenants.clone(), now),
+            (_, Message::Reset(whole)) => {
+                fanout.reset(whole.revision, whole.tenants.clone(), now);
+                whole.globals.iter().for_each(|(name, value)| fanout.note_global(name, value));
+            }
             // The feed of its last life.
             (Node::Store, _) if fanout.revision() == Revision::ZERO => {}
             (_, Message::Committed(next)) => {
-                fanout.commit(next.revision, next.changes.clone(), now)
+                fanout.commit(next.revision, next.changes.clone(), now);
+                for (name, value) in &next.globals {
+                    fanout.note_global(name, value.as_deref().unwrap_or_default());
+                }
             }
             (_, Message::Fresh { revision, asked_at }) => {
                 fanout.confirm_fresh(revision, asked_at, now);

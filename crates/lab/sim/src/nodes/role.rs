@@ -41,6 +41,7 @@ pub fn start(fleet: Fleet, agent: usize, disk: &mut Disk, io: &mut Io) -> Role {
             protected: Vec::new(),
             downtime,
             hold_down: super::HOLD_DOWN,
+            restore_note: disk.restore_note.clone(),
         };
         return Role::Gateway(disk.gateway_files(fleet.is_cramped).start(settings, peers).into());
     }
@@ -61,7 +62,7 @@ pub fn apply(role: &mut Role, update: &Update, out: &mut Outputs) {
 pub fn in_service_until(role: &Role) -> Option<Now> {
     match role {
         Role::Host(_) => None,
-        Role::Gateway(gateway) => gateway.in_service_until(),
+        Role::Gateway(gateway) => gateway.in_service().then_some(Now::MAX),
     }
 }
 

@@ -111,7 +111,7 @@ impl World {
                     self.guests.forget(agent, &self.history);
                 }
                 if until.is_some() && trust != Trust::Confirmed {
-                    self.coverage.count("gateway's lease granted or renewed");
+                    self.coverage.count("gateway vouched for");
                 }
                 let cloud = (&self.history, &checks.order);
                 checks.isolation.serves(agent, until, cloud, self.io.now)?;

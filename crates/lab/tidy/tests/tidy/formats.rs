@@ -163,13 +163,7 @@ fn what_has_no_schema_never_changes() {
     let uuid = ObjectRef { tenant: TenantId::of_project("red"), id: Id(4) }.uuid();
     let probe = RelayProbe { nonce: 5, revision: Revision(3), stale_ms: 6 }.encode();
     let mut logged = log::header(9);
-    let batch = Batch {
-        revision: Revision(3),
-        stale_ms: 8,
-        confirm: true,
-        current: false,
-        updates: Vec::new(),
-    };
+    let batch = Batch { revision: Revision(3), stale_ms: 8, confirm: true, ..Batch::default() };
     log::put_record(&mut logged, &batch);
     assert_eq!(uuid.to_string(), "fc9d4cc3-bb0e-8408-b506-1366d65a89e1");
     assert_eq!(hex::encode(probe), "4d4742310500000000000000030000000000000006000000");

@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::Context;
-use meshgate_model::Revision;
+use meshgate_model::{HostRole, Revision, Trust};
 use meshgate_sync::follow::Follower;
 use meshgate_sync::follow::log::{
     Replay, RollbackGuard, Stage, header, needs_checkpoint, put_record,
@@ -22,7 +22,7 @@ use super::{ControlOptions, copier::Copier, log_file::LogFile};
 use crate::{clock::now, config_disk::open_private, folders::boot_id};
 
 /// In the order of their numbers in the rollback guard file.
-const STAGES: [Stage; 3] = [Stage::Waiting, Stage::Unconfirmed, Stage::Confirmed];
+const STAGES: [Stage; 4] = [Stage::Waiting, Stage::Unconfirmed, Stage::Vouched, Stage::Confirmed];
 
 pub(super) struct ConfigLog {
     log: LogFile,
@@ -101,24 +101,52 @@ impl ConfigLog {
 
     /// Puts that config into use, merged with any batch that has been appended since. Applied in one
     /// step, it keeps the datapath from acting on what that batch has already replaced.
-    pub fn use_saved(&mut self, apply: impl FnOnce(&[Update])) -> io::Result<()> {
-        let merged = self.merged()?;
-        let replay = Replay::read(&merged, self.guard.state).map_err(io::Error::other)?;
-        self.guard.state.stage = self.guard.state.stage.max(Stage::Unconfirmed);
+    ///
+    /// If the log spans a restore, a gateway is first given the config from before that, together
+    /// with its trust.
+    pub fn use_saved(
+        &mut self,
+        role: HostRole,
+        mut apply: impl FnMut(&[Update], Option<Trust>),
+    ) -> io::Result<()> {
+        let (contents, guard) = (self.log.read()?, self.guard.state);
+        let replay = Replay::read(&contents, guard).map_err(io::Error::other)?;
+        self.guard.state.stage = guard.stage.max(Stage::Unconfirmed);
         self.guard.write();
-        apply(&all_updates(&replay));
-        Ok(())
+        let mut apply_merged = |replay: &Replay, leaves: &[Update], trust| {
+            let merged = replay.checkpoint(guard.log);
+            let guard = RollbackGuard { revision: Revision::ZERO, ..guard };
+            let merged = Replay::read(&merged, guard).map_err(io::Error::other)?;
+            apply(&[&all_updates(&merged), leaves].concat(), trust);
+            Ok(())
+        };
+        match replay.before_restore().filter(|_| role == HostRole::Gateway) {
+            Some((before, leaves)) => {
+                apply_merged(&before, &[], Some(before.follower.trust()))?;
+                apply_merged(&replay, &leaves, None)
+            }
+            None => apply_merged(&replay, &[], None),
+        }
     }
 
     /// It fails only if the machine has no memory or descriptor left for the log.
     pub fn append(&mut self, batch: &Batch) -> io::Result<()> {
+        self.write(batch, RollbackGuard::advance)
+    }
+
+    /// The same for the batch that [`Follower::vouch`] gives.
+    pub fn append_vouching(&mut self, batch: &Batch) -> io::Result<()> {
+        self.write(batch, RollbackGuard::vouch)
+    }
+
+    fn write(&mut self, batch: &Batch, advance: fn(&mut RollbackGuard, &Batch)) -> io::Result<()> {
         let mut record = Vec::with_capacity(
             batch.updates.iter().map(|update| update.entries.len() + 40).sum::<usize>() + 40,
         );
         put_record(&mut record, batch);
         self.log.append(&record, batch.revision)?;
         self.live_bytes += snapshot_bytes(batch);
-        self.guard.state.advance(batch);
+        advance(&mut self.guard.state, batch);
         self.guard.write();
         Ok(())
     }

@@ -47,8 +47,13 @@ impl Agent {
         let n = self.follower.revision().0 + 1;
         let kind = if n == 1 { UpdateKind::Snapshot } else { UpdateKind::Delta(Version(n - 1)) };
         let updates = vec![Update { tenant: TenantId(1), kind, version: Version(n), entries }];
-        let batch =
-            Batch { revision: Revision(n), stale_ms: 0, confirm: true, current: true, updates };
+        let batch = Batch {
+            revision: Revision(n),
+            confirm: true,
+            current: true,
+            updates,
+            ..Batch::default()
+        };
         self.log.append(&batch).unwrap();
         self.follower.advance(&batch);
     }
@@ -114,7 +119,10 @@ fn after_a_reboot_the_copy_waits_until_it_is_asked_for() {
     assert_eq!((follower.revision(), follower.trust()), (Revision(2), Trust::Saved));
     assert!(log.has_saved());
     let mut versions = Vec::new();
-    log.use_saved(|updates| versions.extend(updates.iter().map(|it| it.version))).unwrap();
+    log.use_saved(HostRole::Host, |updates, _| {
+        versions.extend(updates.iter().map(|it| it.version))
+    })
+    .unwrap();
     assert_eq!((versions, log.has_saved()), (vec![Version(2)], false));
 }
 

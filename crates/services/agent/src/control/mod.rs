@@ -13,6 +13,7 @@ mod config_log;
 mod copier;
 mod link;
 mod log_file;
+mod peers;
 
 use std::collections::VecDeque;
 use std::io;
@@ -94,12 +95,14 @@ pub struct RelayStatus {
 pub struct RelayClient {
     link: Link,
     state: State,
-    role: HostRole,
+    /// When a gateway's findings about the others are next due. `None` on a host.
+    peers_due: Option<Instant>,
     /// Operators' queries, as JSON, until the admin handler takes them later in the same turn.
     queries: VecDeque<(QueryId, String)>,
 }
 
 struct State {
+    role: HostRole,
     follower: Follower,
     log: ConfigLog,
     /// Set while a log that was found after a boot is not in use yet: until when it waits for a relay.
@@ -138,6 +141,7 @@ impl RelayClient {
         let apply_log = ApplyLog::open(options.apply_log.as_deref(), in_use)?;
         let (stale_ms, received_bytes, rejected) = (u32::MAX, 0, 0);
         let mut state = State {
+            role: options.role,
             follower,
             log,
             waits_until,
@@ -150,7 +154,8 @@ impl RelayClient {
             read_at: Duration::ZERO,
         };
         state.trim_memory();
-        Ok(Self { link, state, role: options.role, queries: VecDeque::new() })
+        let peers_due = (options.role == HostRole::Gateway).then(Instant::now);
+        Ok(Self { link, state, peers_due, queries: VecDeque::new() })
     }
 
     /// Takes in all that has arrived. Call it on each event for the token.
@@ -168,7 +173,7 @@ impl RelayClient {
     fn maintain_log(&mut self) -> io::Result<()> {
         let on_disk = self.state.log.maintain(&self.state.follower);
         self.link.report_warnings(self.state.warnings())?;
-        match self.role {
+        match self.state.role {
             HostRole::Gateway => self.link.report_synced(on_disk),
             HostRole::Host => Ok(()),
         }
@@ -176,12 +181,17 @@ impl RelayClient {
 
     /// When [`on_timer`](Self::on_timer) is next due.
     pub fn deadline(&self) -> Instant {
+        self.peers_due.into_iter().fold(self.relay_deadline(), Instant::min)
+    }
+
+    fn relay_deadline(&self) -> Instant {
         self.link.deadline().min(self.state.waits_until.unwrap_or(self.link.deadline()))
     }
 
     /// Looks for a relay, if it is time to.
     pub fn on_timer(&mut self, workers: &mut impl Workers) {
-        if self.deadline() <= Instant::now() {
+        self.consult_peers(workers);
+        if self.relay_deadline() <= Instant::now() {
             self.receive(workers);
             self.link.seek(&self.state.follower);
             if self.state.waits_until.take_if(|until| *until <= Instant::now()).is_some() {
@@ -309,9 +319,13 @@ impl State {
         workers: &mut impl Workers,
     ) -> io::Result<()> {
         let (trust, freshness) = (self.follower.trust(), first.map(|batch| self.freshness(batch)));
-        self.log.use_saved(|updates| {
+        self.log.use_saved(self.role, |updates, earlier| {
             self.untrimmed_bytes += size_of_updates(updates);
-            workers.apply(Config { updates, trust, freshness });
+            let Some(earlier) = earlier else {
+                return workers.apply(Config { updates, trust, freshness });
+            };
+            workers.apply(Config { updates, trust: Trust::Empty, freshness: None });
+            workers.inspect(move |role, _| role.set_trust_before_restore(earlier));
         })?;
         self.apply_log.note_all(&self.follower);
         Ok(())
@@ -332,7 +346,8 @@ impl State {
 
     fn freshness(&self, batch: &Batch) -> Freshness {
         let staleness = Duration::from_millis(batch.stale_ms.into());
-        Freshness { staleness, is_current: batch.current, received_at: self.read_at }
+        let Batch { current: is_current, rested_epoch, .. } = *batch;
+        Freshness { staleness, is_current, rested_epoch, received_at: self.read_at }
     }
 
     fn trim_memory(&mut self) {

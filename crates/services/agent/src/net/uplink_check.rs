@@ -97,10 +97,10 @@ struct Checker {
 impl Checker {
     fn check(&mut self, traffic: Traffic) -> Verdict {
         match self.find_way_out(traffic) {
-            Err(why) => {
+            Err(verdict) => {
                 // A link that has just come back may carry nothing yet, so wait for an answer.
                 self.next_hop.misses = MISSES_ALLOWED;
-                (UplinkState::Down, why)
+                verdict
             }
             Ok(Some(hop)) if !self.next_hop.answers(&self.kernel, hop) => {
                 let why = format!("its next hop {} does not answer ARP", hop.address);
@@ -115,11 +115,13 @@ impl Checker {
     }
 
     /// The next hop to the outside, if there is one to ask; or why packets cannot pass.
-    fn find_way_out(&mut self, traffic: Traffic) -> Result<Option<Neighbour>, String> {
+    fn find_way_out(&mut self, traffic: Traffic) -> Result<Option<Neighbour>, Verdict> {
+        let (down, lost) = (|why| (UplinkState::Down, why), |why| (UplinkState::RouteLost, why));
         let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
-        let tun = tun.ok_or_else(|| format!("the TUN device {} is down", self.tun))?;
-        let from = self.check_way_in(traffic.public)?.map(|public| (public, tun.index));
-        let way_to = |kernel: &Kernel, to| way_to(kernel, to, from, &tun);
+        let tun = tun.ok_or_else(|| down(format!("the TUN device {} is down", self.tun)))?;
+        let from =
+            self.check_way_in(traffic.public).map_err(down)?.map(|public| (public, tun.index));
+        let way_to = |kernel: &Kernel, to| way_to(kernel, to, from, &tun).map_err(lost);
 
         let by_targets = first_ok(self.targets.iter().map(|&to| way_to(&self.kernel, to)));
         self.must_reach_targets |= matches!(by_targets, Some(Ok(_)));

@@ -1,18 +1,13 @@
 //! A gateway: the datapath between the outside and the tunnel.
 
-use std::{
-    io,
-    net::{Ipv4Addr, SocketAddr},
-    time::Duration,
-};
+use std::{io, net::SocketAddr, time::Duration};
 
 use anyhow::Context;
-use ipnet::{IpNet, Ipv4Net};
 use meshgate_datapath::{
     Arrival,
-    gateway::{Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal},
+    gateway::{Findings, Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal},
 };
-use meshgate_model::{HostId, TenantId, Trust, Version};
+use meshgate_model::{HostId, Revision, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     packet::Ipv4,
@@ -20,7 +15,7 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use super::{Edge, Inspect, Origin, Role, Uplink};
+use super::{Edge, Inspect, Origin, Role, Uplink, protected::protected, restore_note::NoteFiles};
 use crate::{
     Args,
     folders::Folders,
@@ -29,14 +24,6 @@ use crate::{
     worker::Freshness,
 };
 
-/// RFC 1918 and RFC 6598.
-const PRIVATE_RANGES: [Ipv4Net; 4] = [
-    Ipv4Net::new_assert(Ipv4Addr::new(10, 0, 0, 0), 8),
-    Ipv4Net::new_assert(Ipv4Addr::new(172, 16, 0, 0), 12),
-    Ipv4Net::new_assert(Ipv4Addr::new(192, 168, 0, 0), 16),
-    Ipv4Net::new_assert(Ipv4Addr::new(100, 64, 0, 0), 10),
-];
-
 /// How often the verdict of the uplink check is fetched.
 const UPLINK_POLL: Duration = Duration::from_millis(50);
 
@@ -44,6 +31,7 @@ pub struct GatewayShell {
     gateway: Gateway,
     outside: Outside,
     read_losses: Losses,
+    note_files: NoteFiles,
     trust: Trust,
     tun_gone: bool,
     /// The check, and when its verdict is next fetched.
@@ -60,12 +48,21 @@ struct Outputs<'a> {
 
 impl GatewayShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let protected = protected(args);
-        tracing::info!(?protected, "tenants cannot reach these; --protect sets them");
+        let protected = protected(
+            &args.protect,
+            &args.private_outside,
+            args.relays.iter().chain([&args.tunnel]),
+        );
+        tracing::info!(
+            ?protected,
+            "tenants cannot reach these; see --protect and --private-outside"
+        );
         let downtime = folders.downtime();
         let (name, seed) = (args.name.clone(), rand::random());
         let hold_down = Duration::from_millis(args.hold_down_ms.into());
-        let settings = GatewaySettings { name, seed, protected, downtime, hold_down };
+        let (note_files, restore_note) =
+            NoteFiles::open(folders, &args.config_disk()).context("cannot start a thread")?;
+        let settings = GatewaySettings { name, seed, protected, downtime, hold_down, restore_note };
         let outside = Outside::open(args, folders, registry)?;
         let tun = args.outside_tun.as_ref().filter(|_| !args.no_uplink_check);
         let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();
@@ -76,6 +73,7 @@ impl GatewayShell {
                 .with_saved_record(folders.nat_record()?),
             outside,
             read_losses: Losses::default(),
+            note_files,
             trust: Trust::Empty,
             tun_gone: false,
             uplink_check: check.map(|check| (check, Duration::ZERO)),
@@ -91,8 +89,18 @@ impl GatewayShell {
         *due = now + UPLINK_POLL;
         let (public, destination) =
             (self.gateway.any_public_address(), self.outside.last_destination());
-        self.uplink_verdict = check.exchange(Traffic { public, destination });
+        let verdict = check.exchange(Traffic { public, destination });
+        if verdict != self.uplink_verdict && !verdict.1.is_empty() {
+            tracing::warn!("uplink: {}", verdict.1);
+        }
+        self.uplink_verdict = verdict;
         self.gateway.set_uplink(self.uplink_verdict.0);
+    }
+
+    fn save_note(&mut self) {
+        if let Some(note) = self.gateway.take_unsaved_note() {
+            self.note_files.save(&note);
+        }
     }
 
     fn log_withdrawal(&mut self, now: Duration) {
@@ -108,25 +116,13 @@ impl GatewayShell {
     fn explain(&self, withdrawal: Withdrawal) -> String {
         match withdrawal {
             Withdrawal::Uplink => format!("withdrawn, no uplink: {}", self.uplink_verdict.1),
+            Withdrawal::Underlay => "withdrawn: it reaches no host; check its underlay".into(),
             Withdrawal::NoRelay => "withdrawn: it hears no relay, and another gateway does".into(),
             Withdrawal::Stale => {
                 "withdrawn: its config is stale, and another gateway's is newer".into()
             }
         }
     }
-}
-
-/// A gateway is not told where the store, the API servers or every host are. Unless the operator
-/// says, it takes them to be in the same private range as itself and its relays.
-fn protected(args: &Args) -> Vec<IpNet> {
-    let known: Vec<_> = args.relays.iter().chain([&args.tunnel]).map(SocketAddr::ip).collect();
-    let mut protected = args.protect.clone();
-    if protected.is_empty() {
-        let ranges = PRIVATE_RANGES.into_iter().map(IpNet::V4);
-        protected.extend(ranges.filter(|range| known.iter().any(|ip| range.contains(ip))));
-    }
-    protected.extend(known.into_iter().map(IpNet::from));
-    IpNet::aggregate(&protected)
 }
 
 impl Role for GatewayShell {
@@ -141,6 +137,8 @@ impl Role for GatewayShell {
 
     fn heard_relay(&mut self, freshness: Freshness, now: Duration) {
         self.gateway.heard_relay(freshness.staleness, now);
+        self.gateway.set_rested_epoch(freshness.rested_epoch);
+        self.save_note();
         self.log_withdrawal(now);
     }
 
@@ -208,6 +206,11 @@ impl Inspect for GatewayShell {
             Some("waiting for config from a relay")
         } else if self.id().is_none() {
             Some("no gateway is enrolled under this name")
+        } else if self.gateway.waits_out_restore() {
+            Some(
+                "it cannot tell which public addresses the last restore took from other tenants; \
+                 waiting for that restore's hold-down to end",
+            )
         } else {
             (!self.gateway.in_service()).then_some(
                 "its config may be older than before it rebooted; waiting for the store's leader, \
@@ -219,6 +222,15 @@ impl Inspect for GatewayShell {
     fn why_unhealthy(&self, now: Duration) -> Option<String> {
         let withdrawal = || self.gateway.withdrawal(now).map(|why| self.explain(why));
         self.why_out_of_service().map(str::to_owned).or_else(withdrawal)
+    }
+
+    fn findings(&mut self, on_disk: Revision, now: Duration) -> Findings {
+        self.save_note();
+        self.gateway.findings(on_disk, now)
+    }
+
+    fn set_trust_before_restore(&mut self, trust: Trust) {
+        self.gateway.set_trust_before_restore(trust);
     }
 
     fn versions(&self) -> Vec<(TenantId, Version)> {

@@ -3,6 +3,8 @@
 
 mod gateway;
 mod host;
+mod protected;
+mod restore_note;
 mod vms;
 
 use std::{
@@ -14,8 +16,8 @@ use std::{
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
-use meshgate_datapath::{Arrival, FlowCursor, FlowPage};
-use meshgate_model::{HostId, ObjectRef, TenantId, Trust, Version};
+use meshgate_datapath::{Arrival, FlowCursor, FlowPage, gateway::Findings};
+use meshgate_model::{HostId, ObjectRef, Revision, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     stream::{Devices, FromAgent, Update},
@@ -83,7 +85,7 @@ pub trait Role: Inspect {
     fn flush(&mut self);
 }
 
-/// What operators ask of a role. Packets wait during each call, so none may walk a large table.
+/// What operators and the control side ask of a role. Packets wait during each call, so none may walk a large table.
 pub trait Inspect {
     fn id(&self) -> Option<HostId>;
 
@@ -94,6 +96,14 @@ pub trait Inspect {
     fn why_unhealthy(&self, _now: Duration) -> Option<String> {
         self.why_out_of_service().map(str::to_owned)
     }
+
+    /// What a gateway has learned from the others, now that its config is on disk up to `on_disk`.
+    fn findings(&mut self, _on_disk: Revision, _now: Duration) -> Findings {
+        Findings::default()
+    }
+
+    /// See [`Gateway::set_trust_before_restore`](meshgate_datapath::gateway::Gateway::set_trust_before_restore).
+    fn set_trust_before_restore(&mut self, _trust: Trust) {}
 
     fn versions(&self) -> Vec<(TenantId, Version)>;
 

@@ -1,0 +1,165 @@
+//! What a gateway knows of the others, and whether it reaches the hosts.
+//!
+//! In each round it asks every other gateway for a [`PeerReport`]. A host passes such a probe on to the
+//! gateway that it names. So a gateway that does not answer is also asked by way of a host, and a
+//! probe that names the sender itself comes back as an echo.
+
+use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
+
+use meshgate_model::{Epoch, HostId, HostRef, REPORT_LIFE, Revision};
+use meshgate_schema::Schema;
+
+use super::{health::HealthReport, vouching::Standing};
+
+const ROUND: Duration = Duration::from_millis(100);
+
+/// How many further hosts a round tries, while the one that last answered does not.
+const HOSTS_PER_ROUND: usize = 8;
+
+#[derive(Clone, Copy, Debug, Schema)]
+#[schema(skip_unknown)]
+pub(super) struct PeerRequest {
+    /// Tells this process's requests from those of an earlier one, which had another clock.
+    #[schema(1)]
+    nonce: u64,
+    #[schema(2)]
+    sent: Duration,
+}
+
+/// What a gateway says of itself.
+#[derive(Clone, Copy, Debug, Schema)]
+#[schema(skip_unknown)]
+pub(super) struct PeerReport {
+    #[schema(1)]
+    pub request: PeerRequest,
+    #[schema(2)]
+    pub standing: Standing,
+    /// Its config as of this revision would survive a power loss.
+    #[schema(3)]
+    pub on_disk: Revision,
+    /// The epoch of the last restore, and its standing just before that.
+    #[schema(4)]
+    pub restore: (Epoch, Standing),
+    #[schema(5)]
+    pub health: HealthReport,
+}
+
+/// The payload of a probe with the mark [`PEERING`](meshgate_wire::tunnel::Header::PEERING).
+#[derive(Clone, Copy, Debug, Schema)]
+#[schema(skip_unknown)]
+pub(super) enum PeeringMessage {
+    #[schema(1)]
+    Request(PeerRequest),
+    #[schema(2)]
+    Report(PeerReport),
+}
+
+/// For how many rounds the gateway has heard nothing. Rounds are counted, and not time, so that one
+/// which was itself paused does not blame the network.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Silence {
+    pub of_hosts: u32,
+    pub of_gateways: u32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Peering {
+    nonce: u64,
+    pub next_round: Duration,
+    last_round: Duration,
+    /// Each other gateway's latest.
+    reports: BTreeMap<HostId, PeerReport>,
+    /// The host that last sent an echo back, and whether it has done so in this round.
+    echoer: Option<HostRef>,
+    has_echo: bool,
+    /// The last of the further hosts that were tried.
+    cursor: HostId,
+    pub silence: Silence,
+}
+
+type Agents = BTreeMap<HostId, SocketAddr>;
+
+impl Peering {
+    pub fn new(nonce: u64) -> Self {
+        Self { nonce, ..Self::default() }
+    }
+
+    /// Begins a round, for the gateway `me`. Gives the request, and each probe to send with it: the
+    /// agent that it goes to, and the gateway that it is for.
+    pub fn begin_round(
+        &mut self,
+        me: HostId,
+        (gateways, hosts): (&Agents, &Agents),
+        now: Duration,
+    ) -> (PeerRequest, Vec<(HostRef, HostId)>) {
+        self.reports.retain(|id, _| gateways.contains_key(id));
+        let mut probes = Vec::new();
+        for (&id, &tunnel) in gateways.iter().filter(|(id, _)| **id != me) {
+            probes.push((HostRef { id, tunnel }, id));
+            let has_answered = |last: &PeerReport| last.request.sent >= self.last_round;
+            if !self.reports.get(&id).is_some_and(has_answered) {
+                probes.extend(self.echoer.map(|host| (host, id)));
+            }
+        }
+        probes.extend(self.echoer.map(|host| (host, me)));
+        if !std::mem::take(&mut self.has_echo) {
+            let later = hosts.range((Bound::Excluded(self.cursor), Bound::Unbounded));
+            for (&id, &tunnel) in later.chain(hosts.range(..=self.cursor)).take(HOSTS_PER_ROUND) {
+                self.cursor = id;
+                let host = HostRef { id, tunnel };
+                probes.extend((Some(host) != self.echoer).then_some((host, me)));
+            }
+        }
+        let Silence { of_hosts, of_gateways } = &mut self.silence;
+        *of_hosts = if hosts.is_empty() { 0 } else { of_hosts.saturating_add(1) };
+        *of_gateways = of_gateways.saturating_add(1);
+        (self.last_round, self.next_round) = (now, now + ROUND);
+        (PeerRequest { nonce: self.nonce, sent: now }, probes)
+    }
+
+    fn is_fresh(&self, request: PeerRequest, now: Duration) -> bool {
+        request.nonce == self.nonce
+            && now.checked_sub(request.sent).is_some_and(|it| it < REPORT_LIFE)
+    }
+
+    /// A host has sent this gateway's own request back.
+    pub fn take_echo(&mut self, host: HostRef, request: PeerRequest) {
+        if request.nonce == self.nonce {
+            (self.echoer, self.has_echo, self.silence.of_hosts) = (Some(host), true, 0);
+        }
+    }
+
+    /// Returns whether the report is the latest from its gateway.
+    pub fn take_report(&mut self, from: HostId, report: PeerReport, now: Duration) -> bool {
+        let is_later = |last: &PeerReport| last.request.sent < report.request.sent;
+        let is_news =
+            self.is_fresh(report.request, now) && self.reports.get(&from).is_none_or(is_later);
+        if is_news {
+            self.reports.insert(from, report);
+            self.silence.of_gateways = 0;
+        }
+        is_news
+    }
+
+    /// The reports that were asked for within the last [`REPORT_LIFE`].
+    pub fn reports(&self, now: Duration) -> impl Iterator<Item = &PeerReport> + Clone {
+        self.reports.values().filter(move |report| self.is_fresh(report.request, now))
+    }
+
+    /// A revision that all the gateways have had on disk at the same time, given `me`'s `own`.
+    ///
+    /// It is not enough that each has had it at some time. One might then reboot with an old disk, and
+    /// be vouched for by another that is still behind. These reports are all so recent that none of
+    /// their senders can have rebooted and been vouched for since.
+    pub fn on_every_disk(
+        &self,
+        (me, own): (HostId, Revision),
+        gateways: &Agents,
+        now: Duration,
+    ) -> Option<Revision> {
+        gateways.keys().filter(|id| **id != me).try_fold(own, |least, id| {
+            let report = self.reports.get(id).filter(|it| self.is_fresh(it.request, now))?;
+            Some(least.min(report.on_disk))
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! How probes reach [peering](super::peering), and what the gateway concludes from them.
+
+use std::{net::SocketAddr, time::Duration};
+
+use meshgate_model::{Generation, HostId, HostRef, Id, Revision, TenantId, Trust};
+use meshgate_schema::Message;
+use meshgate_wire::tunnel::{End, Header, Kind};
+
+use super::{
+    Gateway, GatewaySink,
+    health::HealthReport,
+    peering::{PeerReport, PeeringMessage},
+    vouching::Standing,
+};
+use crate::{Counter, DropReason};
+
+/// What a gateway has learned from the others, for its control side to act on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// They show that its config is current. Once that is logged, its trust is [`Trust::Vouched`].
+    pub is_vouched_for: bool,
+    /// All the gateways have had this revision on disk at the same time, or else it is zero.
+    /// Addresses that were released up to here may begin their hold-down.
+    pub on_every_disk: Revision,
+}
+
+impl Gateway {
+    /// Says up to which revision its config would survive a power loss. Call it a few times a second.
+    pub fn findings(&mut self, on_disk: Revision, now: Duration) -> Findings {
+        self.on_disk = on_disk;
+        let Some(me) = self.id() else { return Findings::default() };
+        let gateways = &self.config.gateways;
+        let others = self.peering.reports(now).map(|report| report.standing);
+        let on_every_disk = self.peering.on_every_disk((me, on_disk), gateways, now);
+        Findings {
+            is_vouched_for: self.standing().is_vouched_for(others, gateways.len()),
+            on_every_disk: on_every_disk.unwrap_or_default(),
+        }
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        Standing { trust: self.trust, position: self.config.position }
+    }
+
+    fn health_report(&self, now: Duration) -> HealthReport {
+        self.health.report(self.in_service(), self.config.position, self.peering.silence, now)
+    }
+
+    /// When the next round of probes is due. A gateway that is alone has nobody to compare itself with.
+    pub(super) fn next_round(&self) -> Option<Duration> {
+        let has_peers = self.id().is_some() && self.config.gateways.len() > 1;
+        (has_peers && self.trust > Trust::Empty).then_some(self.peering.next_round)
+    }
+
+    pub(super) fn probe_peers(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+        let Some(me) = self.id() else { return };
+        let agents = (&self.config.gateways, &self.config.hosts);
+        let (request, probes) = self.peering.begin_round(me, agents, now);
+        for (by, gateway) in probes {
+            self.send_to_peer(by, gateway, PeeringMessage::Request(request), sink);
+        }
+    }
+
+    /// A probe from a gateway, which a host may have passed on.
+    pub(super) fn hear_peer(
+        &mut self,
+        header: &Header,
+        from: SocketAddr,
+        payload: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let (peer, by) = (header.source.port.into(), HostRef { id: header.sender, tunnel: from });
+        if header.tenant != TenantId::FLEET || !self.config.gateways.contains_key(&peer) {
+            return Err(DropReason::Unsupported);
+        }
+        match Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)? {
+            PeeringMessage::Request(request) if Some(peer) == self.id() => {
+                self.peering.take_echo(by, request);
+            }
+            PeeringMessage::Request(request) => {
+                let report = PeerReport {
+                    request,
+                    standing: self.standing(),
+                    on_disk: self.on_disk,
+                    restore: self.config.hold_down.restore(),
+                    health: self.health_report(now),
+                };
+                self.send_to_peer(by, peer, PeeringMessage::Report(report), sink);
+            }
+            PeeringMessage::Report(report) => {
+                if self.peering.take_report(peer, report, now) {
+                    self.health.compare(&self.health_report(now), peer, &report.health, now);
+                    let others = self.peering.reports(now).map(|report| report.restore);
+                    self.config.hold_down.compare(others, self.config.gateways.len());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A host's probe.
+    pub(super) fn answer_probe(
+        &mut self,
+        probe: &Header,
+        from: SocketAddr,
+        payload: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        let (secret, version) = self.config.secret(probe.tenant)?;
+        let reply = Header {
+            kind: Kind::ProbeReply,
+            tenant: probe.tenant,
+            sender: self.serving_as()?,
+            version,
+            sequence: self.peers.next_sequence(probe.sender),
+            ..Header::default()
+        };
+        sink.tunnel(from, &reply.seal(&secret, probe.sender, payload), payload);
+        self.stats.count(Counter::ProbesAnswered);
+        Ok(())
+    }
+
+    /// Tells a host to use another gateway.
+    pub(super) fn send_withdrawal(&mut self, host: HostRef, sink: &mut impl GatewaySink) {
+        let header =
+            Header { kind: Kind::ProbeReply, marks: Header::WITHDRAWN, ..Header::default() };
+        self.signal(host, header, &[], sink);
+    }
+
+    fn send_to_peer(
+        &mut self,
+        by: HostRef,
+        peer: HostId,
+        message: PeeringMessage,
+        sink: &mut impl GatewaySink,
+    ) {
+        let Some(me) = self.id() else { return };
+        let [source, destination] =
+            [me, peer].map(|id| End { port: Id(id.0), generation: Generation::NONE });
+        let (kind, marks) = (Kind::Probe, Header::PEERING);
+        let header = Header { kind, marks, source, destination, ..Header::default() };
+        self.signal(by, header, &message.encode(), sink);
+    }
+
+    /// Sends another agent a message about this gateway itself.
+    fn signal(&mut self, to: HostRef, header: Header, payload: &[u8], sink: &mut impl GatewaySink) {
+        let tenant = TenantId::FLEET;
+        let (Some(sender), Ok((secret, _))) = (self.id(), self.config.secret(tenant)) else {
+            return;
+        };
+        let header = Header { tenant, sender, sequence: self.peers.next_sequence(to.id), ..header };
+        sink.tunnel(to.tunnel, &header.seal(&secret, to.id, payload), payload);
+    }
+}

@@ -1,0 +1,80 @@
+//! Keeps a gateway's [`RestoreNote`]: in the runtime folder for a restart, and on the config disk for
+//! a reboot. A gateway that loses both carries nothing until the restore's hold-down is over.
+
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::mpsc::{self, Receiver, RecvTimeoutError, Sender},
+    time::Duration,
+};
+
+use meshgate_datapath::gateway::RestoreNote;
+use meshgate_schema::Message;
+
+use crate::{
+    config_disk::{self, ConfigDisk, open_private},
+    folders::Folders,
+};
+
+const NAME: &str = "restore.note";
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct NoteFiles {
+    in_memory: PathBuf,
+    to_disk: Sender<Vec<u8>>,
+}
+
+impl NoteFiles {
+    /// Also gives the note that was last saved.
+    pub fn open(folders: &Folders, disk: &ConfigDisk) -> io::Result<(Self, RestoreNote)> {
+        let (in_memory, on_disk) = (folders.runtime_file(NAME), disk.dir.join(NAME));
+        let (to_disk, notes) = mpsc::channel();
+        let saved = fs::read(&in_memory).ok().or_else(|| disk.read_file_in_time(NAME));
+        let note = saved.as_deref().and_then(decode).unwrap_or_default();
+        config_disk::spawn(move || copy_to_disk(&notes, &on_disk))?;
+        let files = Self { in_memory, to_disk };
+        // The last process may have ended before its disk had it.
+        if note != RestoreNote::default() {
+            files.save(&note);
+        }
+        Ok((files, note))
+    }
+
+    pub fn save(&self, note: &RestoreNote) {
+        let mut bytes = note.encode();
+        bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+        if replace(&self.in_memory, &bytes, false).is_err() {
+            let _ = fs::remove_file(&self.in_memory);
+        }
+        let _ = self.to_disk.send(bytes);
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<RestoreNote> {
+    let (note, checksum) = bytes.split_last_chunk()?;
+    RestoreNote::decode(note).ok().filter(|_| crc32c::crc32c(note).to_le_bytes() == *checksum)
+}
+
+/// Writes the latest note, again and again until the disk takes it.
+fn copy_to_disk(notes: &Receiver<Vec<u8>>, path: &Path) {
+    let mut unsaved = None;
+    loop {
+        match notes.recv_timeout(if unsaved.is_some() { RETRY_PAUSE } else { Duration::MAX }) {
+            Ok(note) => unsaved = Some(note),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        unsaved.take_if(|note| replace(path, note, true).is_ok());
+    }
+}
+
+fn replace(path: &Path, bytes: &[u8], sync: bool) -> io::Result<()> {
+    let next = path.with_extension("next");
+    let mut file = open_private(&next, true)?;
+    file.write_all(bytes)?;
+    if sync {
+        file.sync_all()?;
+    }
+    fs::rename(next, path)
+}
