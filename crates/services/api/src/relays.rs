@@ -172,7 +172,9 @@ impl Link {
                 }
             }
             ToApi::Lags { id, .. } | ToApi::Answer { id, .. } => {
-                let _ = askers.remove(&id).map(|asker| asker.send(message));
+                if let Some(asker) = askers.remove(&id) {
+                    let _ = asker.send(message);
+                }
             }
         }
         Ok(())
