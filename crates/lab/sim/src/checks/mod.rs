@@ -92,4 +92,6 @@ pub struct Arrival<'a> {
     pub version: Version,
     pub sent: Sent,
     pub connection: &'a Connection,
+    /// It was written to a device that the VM has left for good.
+    pub is_unread: bool,
 }

@@ -172,7 +172,9 @@ impl World {
         }
         let version = party.and_then(|vm| checks.order.held(agent, vm.tenant));
         let (version, all) = (version.unwrap_or(Version::ZERO), &self.guests.connections);
-        let arrival = Arrival { party, packet, version, sent, connection: &all[sent.connection] };
+        let is_unread = party.is_some_and(|vm| self.guests.has_left(vm, agent, &self.history, now));
+        let connection = &all[sent.connection];
+        let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;
         let relation = checks.connections.arrived(&arrival, all, &self.history, now)?;
         self.coverage.count("packet delivered");

@@ -216,6 +216,17 @@ impl Guests {
         self.vms.get(&vm).filter(|vm| vm.is_running).map(|vm| vm.place(now))
     }
 
+    /// Whether a VM runs elsewhere, and can never read what this host writes to its device. A guest that
+    /// has yet to resume there, or may still fall back to it, would find such frames queued.
+    pub fn has_left(&self, id: ObjectRef, host: usize, history: &History, now: Now) -> bool {
+        let target = history.port(id).and_then(|port| port.prepared);
+        let target = target.map(|to| Fleet::agent_at(to.host.tunnel));
+        self.vms.get(&id).is_some_and(|vm| {
+            let paused_on = vm.migrated_to.and(vm.paused_on);
+            ![Some(vm.host), Some(vm.place(now)), paused_on, target].contains(&Some(host))
+        })
+    }
+
     pub fn has_run_on(&self, vm: Party, host: usize) -> bool {
         vm.and_then(|vm| self.vms.get(&vm)).is_some_and(|vm| vm.hosts_ever.contains(&host))
     }
