@@ -15,7 +15,11 @@ use meshgate_wire::{
 };
 use mio::Registry;
 
-use super::{Edge, Inspect, Origin, Role, Uplink, protected::protected, restore_note::NoteFiles};
+use super::{
+    Edge, Inspect, Origin, Role, Uplink,
+    protected::{SHARED_RANGE, protected},
+    restore_note::NoteFiles,
+};
 use crate::{
     Args,
     folders::Folders,
@@ -48,11 +52,10 @@ struct Outputs<'a> {
 
 impl GatewayShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
-        let protected = protected(
-            &args.protect,
-            &args.private_outside,
-            args.relays.iter().chain([&args.tunnel]),
-        );
+        let mut outside = args.private_outside.clone();
+        outside.extend(args.outside_tun.is_none().then_some(ipnet::IpNet::V4(SHARED_RANGE)));
+        let protected =
+            protected(&args.protect, &outside, args.relays.iter().chain([&args.tunnel]));
         tracing::info!(
             ?protected,
             "tenants cannot reach these; see --protect and --private-outside"
