@@ -129,6 +129,42 @@ fn a_port_is_active_while_a_hypervisor_holds_its_tap() {
     eventually("it is DOWN", || reads(&cloud, "DOWN") && has(&cloud, "devices_missing"));
 }
 
+#[test]
+fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let restart = |cloud: &mut Cloud| {
+        cloud.kill("host-1");
+        cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    };
+    restart(&mut cloud);
+    let guest = Guest::new(Tenant::new(&cloud, "a").port(&cloud, "10.1.0.11", "host-1"));
+    let device = guest.device();
+    let figure = |cloud: &Cloud, kind, name| {
+        cloud.counters("host-1").unwrap_or_default()[kind][name].clone()
+    };
+    let reappearances = |cloud: &Cloud| {
+        eventually("the agent has the TAP", || figure(cloud, "gauges", "devices_attached") == 1);
+        figure(cloud, "counters", "guests_reappeared")
+    };
+    cloud.fleet.run(&format!("ip tuntap add {device} mode tap; ip link set {device} up"));
+    let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
+    assert_eq!(reappearances(&cloud), 0);
+    restart(&mut cloud);
+    assert_eq!(reappearances(&cloud), 0, "a restart of the agent ends no stay");
+
+    drop(hypervisor);
+    eventually("the agent notices", || reappearances(&cloud) == 1);
+    let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
+    restart(&mut cloud);
+    assert_eq!(reappearances(&cloud), 0);
+
+    cloud.kill("host-1");
+    drop(hypervisor);
+    let _hypervisor = tun::attach(&device, Kind::Tap).unwrap();
+    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    assert_eq!(reappearances(&cloud), 1, "the agent was down, and the kernel has counted");
+}
+
 /// What a hypervisor does between its TAP and its guest. It ends when the test drops them.
 fn shuttle(from: &Arc<File>, to: &Arc<File>) {
     let (from, to, mut frame) = (Arc::downgrade(from), Arc::downgrade(to), vec![0; 1 << 17]);

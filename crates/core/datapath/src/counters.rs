@@ -32,6 +32,8 @@ counters! {
     MigrationsCompleted = "migrations_completed": "Moves to this host that have stopped waiting for flows",
     MigrationsOverdue = "migrations_overdue": "Moves to this host that went on without word from the old one",
     MovesStartedByGuests = "moves_started_by_guests": "Moves to this host that began when the guest spoke here, before any activation",
+    GuestsReappeared = "guests_reappeared": "Times that a guest turned up on another device without a move that this host knew of",
+    FlowsDisputed = "flows_disputed": "Lost flows that were dropped because the gateways' reports disagreed",
     FlowsRecovered = "flows_recovered": "Lost flows that a gateway's record gave back",
     Held = "held": "Packets that waited for config, a move or a first fragment",
     Inbound = "inbound": "Packets sent on from the outside to a host",

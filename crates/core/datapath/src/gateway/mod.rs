@@ -4,22 +4,18 @@
 //! a VM on the way in, and checks the same map on the way out. So any gateway takes any packet.
 //! It also keeps a record of translated UDP and ICMP flows, for hosts that lose their own.
 
+mod bindings;
 mod claims;
 mod config;
-mod coverage;
-mod fences;
 mod forward;
 mod health;
 mod hold_down;
 mod identification;
-mod nat_record;
 mod peering;
 mod pools;
 mod probes;
 mod queues;
 mod recovery;
-mod saved_record;
-mod stay;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -30,7 +26,6 @@ use std::{
     time::Duration,
 };
 
-pub use fences::FENCE_BYTES;
 use ipnet::IpNet;
 use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, TenantId, Trust, Version};
 use meshgate_schema::Proto;
@@ -40,14 +35,11 @@ use meshgate_wire::{
     stream::{Update, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
-pub use saved_record::RECORD_BYTES;
 
 use self::{
     config::Config,
-    coverage::Coverage,
     health::Health,
     hold_down::HoldDown,
-    nat_record::NatRecord,
     peering::Peering,
     queues::{Outbound, Queues},
     vouching::Standing,
@@ -57,11 +49,13 @@ pub use self::{
     hold_down::RestoreNote,
     probes::Findings,
 };
+pub use crate::recovery::record::{FENCE_BYTES, RECORD_BYTES};
 use crate::{
     Arrival, Counter, DropReason, PersistentMemory, Stats,
     fragments::{Datagram, FragmentTable},
     overload::Admission,
     pending::Waiting,
+    recovery::record::{Coverage, NatRecord, SavedFences},
 };
 
 /// Adds what gateways tell each other in their probes, and what they save, to a `.proto` file.
@@ -173,7 +167,7 @@ impl Gateway {
     /// Lends it [`FENCE_BYTES`] of memory that outlives the process, and is all zeroes at first.
     #[must_use]
     pub fn with_fences(mut self, words: PersistentMemory) -> Self {
-        self.record.keep_fences_in(fences::SavedFences(Some(words)));
+        self.record.keep_fences_in(SavedFences(Some(words)));
         self
     }
 

@@ -3,8 +3,10 @@
 //! The walk meets such a table at the latest binding that it may belong to, but it may be older than
 //! any of the tables down to its own generation. So its flows are held until the walk has seen those.
 
-use meshgate_model::Generation;
-use meshgate_wire::packet::protocol;
+use foldhash::fast::FixedState;
+use hashbrown::HashSet;
+use meshgate_model::{Generation, HostId};
+use meshgate_wire::packet::{FlowKey, protocol};
 
 use crate::conntrack::{DisputedTuples, Flow, Knowledge, Ranges, Stay};
 
@@ -14,6 +16,8 @@ pub struct Unplaced {
     /// The earliest binding that any of them may belong to.
     generation: Generation,
     flows: Vec<Flow>,
+    /// The tuples of those flows, by the host that they came from.
+    tuples: HashSet<(HostId, FlowKey), FixedState>,
     /// What they knew, and the placed tables that the walk has taken since.
     knowledge: Knowledge,
 }
@@ -23,10 +27,21 @@ pub type Release = (Vec<Flow>, Knowledge);
 
 impl Unplaced {
     pub fn new(stay: Stay) -> Self {
-        Self { generation: stay.generation, flows: Vec::new(), knowledge: Knowledge::default() }
+        Self {
+            generation: stay.generation,
+            flows: Vec::new(),
+            tuples: HashSet::default(),
+            knowledge: Knowledge::default(),
+        }
     }
 
-    pub fn hold(&mut self, stay: Stay, flows: Vec<Flow>) {
+    /// One host's tables come in order, so a flow of its earlier table is no rival to a held one.
+    pub fn supersedes(&self, host: HostId, flow: &Flow) -> bool {
+        [flow.original, flow.reply].iter().any(|&tuple| self.tuples.contains(&(host, tuple)))
+    }
+
+    pub fn hold(&mut self, host: HostId, stay: Stay, flows: Vec<Flow>) {
+        self.tuples.extend(flows.iter().flat_map(|it| [(host, it.original), (host, it.reply)]));
         self.generation = self.generation.min(stay.generation);
         self.knowledge = self.knowledge.with(stay.knowledge);
         self.flows.extend(flows);
@@ -86,7 +101,7 @@ mod tests {
         ] {
             let (mut unplaced, mut disputed) =
                 (Unplaced::new(Stay::default()), DisputedTuples::default());
-            unplaced.hold(Stay::default(), held.into());
+            unplaced.hold(HostId(1), Stay::default(), held.into());
             let (mut flows, _) = unplaced.compare((vec![placed], knowledge), &mut disputed);
             flows.retain(|flow| !disputed.involves(flow));
             assert_eq!((flows, !disputed.is_empty()), (released, has_dispute), "{knowledge:?}");

@@ -66,3 +66,18 @@ fn flows_are_listed_with_their_translations() {
     assert_eq!((listing.total, flow.public), (2, Some(first.response.to.into())));
     assert_eq!((flow.state.as_str(), flow.outbound, flow.idle_ms), ("established", true, 3_000));
 }
+
+#[test]
+fn a_trace_says_why_a_datagram_waits_and_for_how_long() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.connect(vm, SERVER, UDP).unwrap();
+    world.gateways[1].is_dead = true;
+    world.restart(0, Disk::Empty);
+    world.wait(60_000);
+    let found = trace(&world, 0, &TraceQuery { protocol: 17, ..from(vm, "203.0.113.9") });
+    let detail = &found.steps.last().unwrap().detail;
+    assert!(detail.contains("have not reported: 6") && detail.contains("within 131 s"), "{detail}");
+    assert_eq!(found.outcome, TraceOutcome::Dropped { reason: "unconfirmed".into() });
+    assert_eq!(world.count("unconfirmed_ports"), 1);
+}

@@ -13,6 +13,7 @@ mod nat;
 mod overload;
 mod recovery;
 mod restarts;
+mod reuse;
 mod stale;
 mod switchover;
 mod tcp;

@@ -22,6 +22,8 @@ pub struct Link {
     pub name: String,
     pub is_up: bool,
     pub has_carrier: bool,
+    /// How often it has lost its carrier since it was made.
+    pub carrier_losses: u32,
     pub is_tun: bool,
 }
 
@@ -121,13 +123,18 @@ impl Kernel {
 
     fn ask_link(&self, request: LinkMessage) -> Option<Link> {
         let Message::NewLink(reply) = self.ask(Message::GetLink(request), 0)? else { return None };
-        let name = reply.attributes.into_iter().find_map(|attribute| match attribute {
-            LinkAttribute::IfName(name) => Some(name),
-            _ => None,
-        });
+        let (mut name, mut carrier_losses) = (String::new(), 0);
+        for attribute in reply.attributes {
+            match attribute {
+                LinkAttribute::IfName(it) => name = it,
+                LinkAttribute::CarrierDownCount(it) => carrier_losses = it,
+                _ => {}
+            }
+        }
         Some(Link {
             index: reply.header.index,
-            name: name.unwrap_or_default(),
+            name,
+            carrier_losses,
             is_up: reply.header.flags.contains(LinkFlags::Up),
             has_carrier: reply.header.flags.contains(LinkFlags::LowerUp),
             is_tun: reply.header.link_layer_type == LinkLayerType::None,

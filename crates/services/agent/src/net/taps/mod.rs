@@ -47,7 +47,9 @@ pub struct Taps {
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
-    /// The devices that have just been attached. The owner takes them before it reads any.
+    /// The ports whose device has its carrier from another process.
+    behind_hypervisors: BTreeSet<ObjectRef>,
+    /// The devices that have just been attached, or closed by their hypervisors. The owner takes them before it reads any.
     pub plugged: Vec<(ObjectRef, meshgate_datapath::Device)>,
     searching_since: Duration,
     next_search: Duration,
@@ -75,6 +77,7 @@ impl Taps {
             has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
+            behind_hypervisors: BTreeSet::new(),
             plugged: Vec::new(),
             searching_since: Duration::ZERO,
             next_search: Duration::ZERO,
@@ -107,6 +110,10 @@ impl Taps {
                     tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
                     *state = Device { carrier, since: clock::unix_seconds(), ..*state };
                     self.changed = true;
+                    if !carrier && self.behind_hypervisors.contains(&state.port) {
+                        let device = search::after_carrier_loss(&state.port.tap_name(), ifindex);
+                        self.plugged.push((state.port, device));
+                    }
                 }
             }
         }
@@ -122,11 +129,14 @@ impl Taps {
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
-        (!self.missing.is_empty()).then_some(self.next_search)
+        match self.plugged.is_empty() {
+            true => (!self.missing.is_empty()).then_some(self.next_search),
+            false => Some(Duration::ZERO),
+        }
     }
 
     pub fn on_timer(&mut self, now: Duration) {
-        if self.next_deadline().is_none_or(|deadline| now < deadline) {
+        if self.missing.is_empty() || now < self.next_search {
             return;
         }
         self.has_yet_to_search = false;
@@ -134,7 +144,8 @@ impl Taps {
         let taken: BTreeSet<_> = self.numbers.keys().map(|port| port.tap_name()).collect();
         let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
         let mut wanted = wanted.filter(|(name, _)| !taken.contains(name)).collect();
-        for (port, file, device) in self.search.run(&mut wanted) {
+        for (port, file, side, device) in self.search.run(&mut wanted) {
+            self.behind_hypervisors.extend((side == TapSide::Link).then_some(port));
             self.plugged.push((port, device));
             self.attach(port, file);
         }
@@ -201,6 +212,7 @@ impl Taps {
         if let Some(number) = self.numbers.remove(&port) {
             self.devices.remove(&number);
             self.states.remove(&port);
+            self.behind_hypervisors.remove(&port);
             self.changed = true;
         }
     }

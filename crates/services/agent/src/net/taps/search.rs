@@ -19,7 +19,7 @@ use meshgate_sys::{
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::{filter::Filters, history::History};
-use crate::{args::TapSide, folders::LastStart};
+use crate::{args::TapSide, folders::LastStart, net::routes::Kernel};
 
 pub(super) struct Search {
     side: TapSide,
@@ -32,7 +32,7 @@ pub(super) struct Search {
 }
 
 type Wanted = BTreeMap<String, ObjectRef>;
-type Found = Vec<(ObjectRef, File, Device)>;
+type Found = Vec<(ObjectRef, File, TapSide, Device)>;
 
 impl Search {
     pub fn new(
@@ -86,18 +86,19 @@ impl Search {
         let counts = FrameCounts::of_all_devices();
         for (port, (file, side)) in attached {
             let name = port.tap_name();
-            let id = tun::index(&name).and_then(NonZeroU32::new).unwrap_or(NonZeroU32::MAX);
+            let ifindex = tun::index(&name).unwrap_or(0);
+            let id = identify(ifindex, side);
             let is_unused = counts.get(&name).is_some_and(|&counts| match side {
                 TapSide::Link => {
-                    is_own_namespace && self.history.take_unused(id.get(), counts)
+                    is_own_namespace && self.history.take_unused(ifindex, counts)
                         || (counts.received, counts.dropped) == (0, 0)
                 }
                 TapSide::File => counts.sent == 0,
             });
             if side == TapSide::Link && is_own_namespace {
-                self.filters.add(name, id.get());
+                self.filters.add(name, ifindex);
             }
-            found.push((port, file, Device { id, is_unused }));
+            found.push((port, file, side, Device { id, is_unused }));
         }
     }
 
@@ -122,4 +123,20 @@ impl Search {
             tracing::warn!(device, %error, advice, "cannot attach yet");
         }
     }
+}
+
+/// A device whose hypervisor has just closed it. Whoever opens it next may bring a guest from elsewhere.
+pub(super) fn after_carrier_loss(name: &str, ifindex: u32) -> Device {
+    let counts = FrameCounts::of_all_devices().remove(name);
+    let is_unused = counts.is_some_and(|counts| (counts.received, counts.dropped) == (0, 0));
+    Device { id: identify(ifindex, TapSide::Link), is_unused }
+}
+
+/// A number that differs for each run of a guest on this machine, and outlasts a restart of the agent.
+/// A TAP that is kept between two hypervisor processes loses its carrier in between.
+fn identify(ifindex: u32, side: TapSide) -> NonZeroU32 {
+    let link = || Kernel::open().ok()?.link(ifindex);
+    // The agent itself holds the other kind, which loses its carrier at each restart.
+    let losses = if side == TapSide::Link { link().map_or(0, |it| it.carrier_losses) } else { 0 };
+    NonZeroU32::new(ifindex ^ losses.reverse_bits()).unwrap_or(NonZeroU32::MAX)
 }

@@ -8,19 +8,19 @@ use crate::conntrack::Millis;
 /// left. The new host waits longer than this before it goes on without the old one's flows.
 const MOVE_GRACE: Millis = 400;
 
-/// A VM's time on its present host.
+/// The bindings that a port has had since it came to its present host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Stay {
-    /// The generation that began it. A move that was rolled back does not end a stay, because the
+pub(super) struct CurrentBindings {
+    /// The generation under which it came. A move that was rolled back does not count, because the
     /// other host could only run the VM with this one's knowledge.
     first: Generation,
     /// The generation that it has now.
     last: Generation,
-    /// The generation that began the stay before, and until when it is still accepted.
+    /// The generation under which it came to the host before, and until when it is still accepted.
     grace: (Generation, Millis),
 }
 
-impl Stay {
+impl CurrentBindings {
     /// `known` is what the config said until now.
     pub fn of(port: &Port, known: Option<Self>, now: Millis) -> Self {
         let Some((binding, detail)) = port.binding.zip(port.detail.as_deref()) else {
@@ -44,7 +44,7 @@ impl Stay {
         Self { first, last: binding.generation, grace }
     }
 
-    /// Whether a move of this generation was prepared during the stay, and has been rolled back.
+    /// Whether a move of this generation was prepared since it came, and has been rolled back.
     pub fn spans(&self, generation: Generation) -> bool {
         self.first < generation && generation < self.last
     }

@@ -19,17 +19,29 @@ const MAX_REPORTED: usize = 262_144;
 
 /// None of it is saved. After a restart or a move, the host asks again.
 #[derive(Debug)]
-pub struct Recovery {
+pub struct Queries {
     /// The stay's number and generation, and the epoch of its config.
     pub asker: (u32, Generation, Epoch),
     round: u64,
     began: Millis,
     gateways: BTreeMap<HostId, Gateway>,
-    /// Each with the time at which it came.
-    reported: Vec<(Translation, Millis)>,
+    reported: Vec<Reported>,
     /// A flow that was not reported, or could not be kept, may be alive until then.
     incomplete_until: Millis,
     disputed: DisputedTuples,
+}
+
+#[derive(Debug)]
+pub struct Reported {
+    pub by: HostId,
+    pub translation: Translation,
+    came: Millis,
+}
+
+impl Reported {
+    pub fn flow(&self, port_index: PortIndex) -> Flow {
+        self.translation.flow(port_index, self.came)
+    }
 }
 
 /// How far one gateway has answered.
@@ -42,7 +54,7 @@ struct Gateway {
     retry: Millis,
 }
 
-impl Recovery {
+impl Queries {
     /// `seed` must differ from that of any earlier one.
     pub fn new(asker: (u32, Generation, Epoch), seed: u64, now: Millis) -> Self {
         Self {
@@ -109,7 +121,8 @@ impl Recovery {
         let incomplete_for = if fits { report.incomplete_for } else { DATAGRAM_IDLE };
         self.incomplete_until = self.incomplete_until.max(now.saturating_add(incomplete_for));
         if fits {
-            self.reported.extend(report.translations.into_iter().map(|it| (it, now)));
+            let reported = |translation| Reported { by: from, translation, came: now };
+            self.reported.extend(report.translations.into_iter().map(reported));
         }
     }
 
@@ -118,10 +131,24 @@ impl Recovery {
         self.is_answered() && now >= self.incomplete_until
     }
 
-    /// The reported flows on which all reports agree.
-    pub fn take_flows(&mut self, port_index: PortIndex) -> Vec<Flow> {
-        let reported = mem::take(&mut self.reported).into_iter();
-        self.disputed.sort_out(reported.map(|(it, came)| it.flow(port_index, came)).collect())
+    /// The gateways that have yet to report, and whether a report has a gap.
+    pub fn obstacles(&self, now: Millis) -> (Vec<HostId>, bool) {
+        let silent = self.gateways.iter().filter(|(_, gateway)| !gateway.is_done);
+        (silent.map(|(&id, _)| id).collect(), now < self.incomplete_until)
+    }
+
+    /// The reported flows on which all reports agree, and the number of the other reports.
+    pub fn take_flows(&mut self, port_index: PortIndex) -> (Vec<Flow>, usize) {
+        debug_assert!(self.is_answered(), "a later report might contradict them");
+        let reports = self.take_reports();
+        let agreed = self.disputed.sort_out(reports.iter().map(|it| it.flow(port_index)).collect());
+        let disputed = reports.len() - agreed.len();
+        (agreed, disputed)
+    }
+
+    /// What has been reported since the last call, whether or not the reports agree.
+    pub fn take_reports(&mut self) -> Vec<Reported> {
+        mem::take(&mut self.reported)
     }
 
     /// Once every agreed flow has been taken, the tuples of all the others that may be alive.
@@ -139,7 +166,7 @@ impl Recovery {
         self.is_answered() && self.gateways.values().all(|it| it.unused_spare == Some(spare))
     }
 
-    fn is_answered(&self) -> bool {
+    pub fn is_answered(&self) -> bool {
         !self.gateways.is_empty() && self.gateways.values().all(|gateway| gateway.is_done)
     }
 }

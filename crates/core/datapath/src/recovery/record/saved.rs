@@ -1,4 +1,4 @@
-//! A copy of the [record](super::nat_record) of translations, in memory that outlives the process.
+//! A copy of the [record](super) of translations, in memory that outlives the process.
 //!
 //! Without it a gateway that restarts could not say which flows it has carried. For the next three
 //! minutes no host that lost its state could translate a new datagram. The copy is written before
@@ -54,10 +54,10 @@ const MAX_IDLE_S: u16 = 0xfff;
 
 /// Where an [`Item`] is saved.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Slot(NonZeroU32);
+pub struct Slot(NonZeroU32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Item {
+pub enum Item {
     /// With the time of its last packet.
     Flow(ObjectRef, Translation, Millis),
     /// The newest range that has carried a packet while it was that port's spare.
@@ -67,7 +67,7 @@ pub(super) enum Item {
 }
 
 #[derive(Default)]
-pub(super) struct SavedRecord {
+pub struct SavedRecord {
     words: Option<PersistentMemory>,
     free: Vec<Slot>,
     /// The slots of the [`Item::Tenant`]s.

@@ -1,6 +1,6 @@
-//! How much of each port's life the [record](super::nat_record) of translations has seen.
+//! How much of each port's life the [record](super) of translations has seen.
 //!
-//! A gateway that starts without its [saved record](super::saved_record) knows nothing of the flows
+//! A gateway that starts without its [saved record](super::saved) knows nothing of the flows
 //! that its last process carried. That does not matter for a VM that came later, which ids show: a
 //! tenant's ids only rise, and bindings and NAT ranges draw theirs from the same counter.
 
@@ -10,12 +10,12 @@ use meshgate_model::{
     Epoch, Generation, Id, MAX_PREVIOUS_BINDINGS, Port, RangeState, TenantId, Version,
 };
 
-use super::nat_record::lifetime;
+use super::lifetime;
 use crate::conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
 
 /// The ids that date a port.
 #[derive(Clone, Copy, Default)]
-pub(super) struct PortIds {
+pub struct PortIds {
     first_generation: Option<Generation>,
     oldest_range: Option<Id>,
     pub newest_range: Id,
@@ -40,7 +40,7 @@ impl PortIds {
 
 /// How far the record of one port is known to be complete.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Covered {
+pub struct Covered {
     /// A flow from before the record began may be alive until then.
     pub unrecorded_until: Millis,
     /// Its spare range, if the record has seen every connection that could still be using it.
@@ -48,7 +48,7 @@ pub(super) struct Covered {
 }
 
 /// Where the record began. A later process can go on from this, if it has the record too.
-pub(super) struct Origin {
+pub struct Origin {
     pub began: Millis,
     pub downtime: Millis,
     pub restored_at: Millis,
@@ -66,7 +66,7 @@ impl Origin {
     }
 }
 
-pub(super) struct Coverage {
+pub struct Coverage {
     /// Flows may have passed unrecorded until then.
     began: Millis,
     /// How much longer than that this gateway is known to have carried nothing.

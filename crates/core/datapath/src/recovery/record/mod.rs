@@ -4,6 +4,10 @@
 //! from a port's current host is forwarded whether or not it can be recorded. What matters is that
 //! the record knows when it is incomplete, and says so.
 
+mod coverage;
+mod fences;
+mod saved;
+
 use std::{collections::BTreeMap, ops::Bound};
 
 use foldhash::fast::FixedState;
@@ -11,10 +15,15 @@ use hashbrown::HashMap;
 use meshgate_model::{Epoch, Generation, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
-use super::{
+use self::{
     coverage::Covered,
-    fences::{Fence, SavedFences},
-    saved_record::{Item, SavedRecord, Slot},
+    fences::Fence,
+    saved::{Item, SavedRecord, Slot},
+};
+pub use self::{
+    coverage::{Coverage, Origin, PortIds},
+    fences::{FENCE_BYTES, SavedFences},
+    saved::RECORD_BYTES,
 };
 use crate::{
     PersistentMemory,
@@ -37,10 +46,7 @@ const PAGES_PER_QUERY: usize = 21;
 const SWEEP_ROUND: Millis = 8_000;
 const SWEEP_STEP: Millis = 20;
 
-/// The replay window refuses a packet that was overtaken by more than this many.
-const MAX_OVERTAKEN: u64 = 64;
-
-pub(super) struct NatRecord {
+pub struct NatRecord {
     ports: HashMap<ObjectRef, PortRecord, FixedState>,
     /// How many flows each tenant has. A port counts as one more.
     shares: HashMap<TenantId, usize, FixedState>,
@@ -108,7 +114,7 @@ impl Entry {
 }
 
 /// As on a host, a timer may run a sixteenth longer.
-pub(super) fn lifetime(idle_limit: Millis) -> Millis {
+fn lifetime(idle_limit: Millis) -> Millis {
     idle_limit + idle_limit / 16
 }
 
@@ -163,9 +169,7 @@ impl NatRecord {
     pub fn is_fenced(&self, port: ObjectRef, header: &Header) -> bool {
         self.ports.get(&port).and_then(|record| record.fence).is_some_and(|fence| {
             let binding = (header.version.epoch(), header.source.generation);
-            let is_overtaken =
-                (1..=MAX_OVERTAKEN).contains(&fence.sequence.wrapping_sub(header.sequence));
-            binding < fence.binding || binding == fence.binding && is_overtaken
+            binding < fence.binding || binding == fence.binding && fence.has_overtaken(header)
         })
     }
 
@@ -211,6 +215,16 @@ impl NatRecord {
         }
     }
 
+    /// Only the host that asked last may correct the answer, and only after it asked.
+    pub fn forget(&mut self, port: ObjectRef, header: &Header, key: TranslationKey) {
+        let is_asker = |fence: Fence| fence.asker == header.sender && !fence.has_overtaken(header);
+        let record = self.ports.get_mut(&port).filter(|it| it.fence.is_some_and(is_asker));
+        if let Some(entry) = record.and_then(|record| record.flows.remove(&key)) {
+            self.copy.remove(entry.slot);
+            self.count(port.tenant, -1);
+        }
+    }
+
     pub fn note_spare_used(&mut self, port: ObjectRef, spare: Id, now: Millis) {
         let PortRecord { used_spare, spare_slot, .. } = *self.port(port, now);
         if spare > used_spare {
@@ -239,14 +253,16 @@ impl NatRecord {
             return Vec::new();
         }
         // A query may itself have been overtaken by a later one.
-        let later = self.port(port, now).fence.filter(|fence| {
-            fence.binding == binding
-                && fence.sequence.wrapping_sub(header.sequence) <= MAX_OVERTAKEN
-        });
-        let fence = later.unwrap_or(Fence { binding, sequence: header.sequence });
+        let later = self
+            .port(port, now)
+            .fence
+            .filter(|fence| fence.binding == binding && fence.has_overtaken(header));
+        let fence =
+            later.unwrap_or(Fence { binding, asker: header.sender, sequence: header.sequence });
         self.saved.save(port, fence);
         let unrecorded_until = unrecorded_until.max(self.unsaved_until);
         let record = self.port(port, now);
+        debug_assert!(record.fence.is_none_or(|old| old.binding <= binding), "a fence never falls");
         record.fence = Some(fence);
 
         let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);
@@ -325,6 +341,7 @@ impl NatRecord {
     }
 
     fn count(&mut self, tenant: TenantId, change: isize) {
+        debug_assert!(self.share_of(tenant).checked_add_signed(change).is_some(), "counted twice");
         self.total = self.total.saturating_add_signed(change);
         let share = self.shares.entry(tenant).or_default();
         *share = share.saturating_add_signed(change);
@@ -437,13 +454,14 @@ mod tests {
         let saved = || SavedFences(Some(PersistentMemory::Heap(memory.clone())));
         let [mut record, mut restarted] = [10, 10].map(record_of);
         record.keep_fences_in(saved());
-        query(&mut record, 1, 100, 0);
+        query(&mut record, 1, 1_100, 0);
         query(&mut record, 1, 90, 0);
         restarted.keep_fences_in(saved());
         for (epoch, generation, sequence, is_fenced) in [
-            (0, 4, 200, true),
+            (0, 4, 2_000, true),
+            (0, 5, 1_099, true),
             (0, 5, 99, true),
-            (0, 5, 101, false),
+            (0, 5, 1_101, false),
             (0, 6, 99, false),
             (1, 4, 99, false),
         ] {

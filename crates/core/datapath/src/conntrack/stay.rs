@@ -1,0 +1,141 @@
+//! One run of a guest on this host, and what its table of translations is known to have.
+
+use std::num::NonZeroU32;
+
+use meshgate_model::{Generation, Id};
+use meshgate_schema::Schema;
+
+use super::Millis;
+
+/// One unbroken run of a guest on one device of this host, and what its table is known to have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Stay {
+    /// It rises from one stay to the next on this host.
+    #[schema(1)]
+    pub number: u32,
+    /// Of the binding that it serves under.
+    #[schema(2)]
+    pub generation: Generation,
+    /// The guest may really have come under a later binding, which this host had yet to hear of.
+    #[schema(3)]
+    pub is_unplaced: bool,
+    /// The epoch of the config at its beginning, or at the guest's last frame.
+    #[schema(4)]
+    pub epoch: u32,
+    /// By this host's clock. A loss of the table counts as a new beginning.
+    #[schema(5)]
+    pub began: Millis,
+    /// `None` for an emulated VM, and until the agent has attached to one.
+    #[schema(6)]
+    pub device: Option<NonZeroU32>,
+    #[schema(7)]
+    pub guest: Guest,
+    /// Packets have been let through. Until then no other stay needs its table.
+    #[schema(8)]
+    pub has_served: bool,
+    /// It has had a translated flow, so losing the flow table would be a loss of state.
+    #[schema(9)]
+    pub has_translated: bool,
+    /// No earlier table may be taken any more, by this stay or by a later one.
+    #[schema(10)]
+    pub is_complete: bool,
+    #[schema(11)]
+    pub knowledge: Knowledge,
+    /// It has opened a translated flow, or taken one from the gateways.
+    #[schema(12)]
+    pub has_opened: bool,
+    /// The first later binding that this host has answered. No other before it has had this table.
+    #[schema(13)]
+    pub handed_to: Option<Generation>,
+}
+
+/// Whether a stay has met its guest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub enum Guest {
+    /// Not yet, and it may have come and gone unnoticed. Its first sign begins another stay.
+    #[default]
+    #[schema(1)]
+    Unseen,
+    /// The stay has begun ahead of it, so its arrival belongs to this one.
+    #[schema(2)]
+    Awaited,
+    #[schema(3)]
+    Seen,
+}
+
+impl Stay {
+    /// Whether the guest may have run under this generation, or a later one, during this stay.
+    pub fn may_reach(&self, generation: Generation) -> bool {
+        self.generation >= generation
+            || self.is_unplaced && self.handed_to.is_none_or(|next| generation < next)
+    }
+
+    /// Whether it has opened no flow of its own, knows nothing, and does not stand in for an earlier table.
+    pub fn is_blank(&self) -> bool {
+        let Knowledge { is_whole, ranges } = self.knowledge;
+        !(is_whole || ranges.are_known || self.has_opened || self.is_complete)
+    }
+
+    /// Whether no other stay can need anything of it. An unplaced stay has taken no earlier table.
+    pub fn is_empty(&self) -> bool {
+        self.is_unplaced && self.is_blank()
+    }
+
+    /// Notes the first later binding that is given its table.
+    pub fn hand_over_to(&mut self, generation: Generation) {
+        self.handed_to.get_or_insert(generation);
+    }
+
+    /// What is left of it without its flows. They were later than those of any earlier table.
+    #[must_use]
+    pub fn without_table(self, now: Millis) -> Self {
+        let ranges = Ranges { are_known: false, ..self.knowledge.ranges };
+        let knowledge = Knowledge { is_whole: false, ranges };
+        Self { began: now, is_complete: true, knowledge, ..self }
+    }
+}
+
+/// What a table is known to have. A new flow needs that, or it might take a live one's translation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Knowledge {
+    /// Every live translation that is not TCP.
+    #[schema(1)]
+    pub is_whole: bool,
+    #[schema(2)]
+    pub ranges: Ranges,
+}
+
+impl Knowledge {
+    pub const EVERYTHING: Self = Self { is_whole: true, ranges: Ranges::ALL };
+
+    /// That of a table with the flows of both.
+    #[must_use]
+    pub fn with(self, other: Self) -> Self {
+        Self { is_whole: self.is_whole || other.is_whole, ranges: self.ranges.max(other.ranges) }
+    }
+
+    /// Whether flows of every protocol may be opened.
+    pub fn is_enough(self) -> bool {
+        self.is_whole && self.ranges.are_known
+    }
+}
+
+/// Which SNAT ranges new TCP connections may take. Of two values, the greater knows more.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(skip_unknown)]
+pub struct Ranges {
+    /// The table has every connection on `spare` and, once that is active, on all active ranges.
+    #[schema(1)]
+    pub are_known: bool,
+    /// The newest spare range that may ever have carried a connection, or zero.
+    #[schema(2)]
+    pub spare: Id,
+}
+
+impl Ranges {
+    /// The table has every connection of the guest.
+    pub const ALL: Self = Self { are_known: true, spare: Id(0) };
+}

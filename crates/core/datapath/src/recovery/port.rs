@@ -1,0 +1,162 @@
+//! What an active port learns from the gateways, from the store and by waiting: rules 5 and 6 of
+//! [`crate::migration`].
+
+use meshgate_model::{HostId, HostRef, Port};
+
+use super::{Report, queries::Queries};
+use crate::{
+    Counter, DropReason,
+    conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, Millis, Ranges, Stay},
+    effects::{Context, Effect},
+    migration::Message,
+};
+
+/// Every flow from before a stay has timed out after this long, unless the stay has it.
+const WHOLE_AFTER: Millis = DATAGRAM_IDLE + DATAGRAM_IDLE / 16 + 1;
+
+#[derive(Debug, Default)]
+pub struct Recovery {
+    /// Only while the port is active and public, and its table lacks something.
+    queries: Option<Box<Queries>>,
+    /// The number of a stay that is whole only because its guest has booted, and has yet to hear from
+    /// every gateway.
+    booted_stay: Option<u32>,
+}
+
+impl Recovery {
+    pub fn expects_reports(&self, now: Millis) -> bool {
+        self.queries.as_ref().is_some_and(|queries| queries.expects_reports(now))
+    }
+
+    /// If the table lacks only flows on which the gateways disagree, their tuples.
+    pub fn only_missing(&self, now: Millis) -> Option<&DisputedTuples> {
+        self.queries.as_ref()?.only_missing(now)
+    }
+
+    /// When the table will be whole by waiting alone.
+    pub fn whole_at(stay: &Stay) -> Millis {
+        stay.began + WHOLE_AFTER
+    }
+
+    /// The gateways that have yet to report, and whether a report has a gap.
+    pub fn obstacles(&self, now: Millis) -> (Vec<HostId>, bool) {
+        self.queries.as_ref().map(|queries| queries.obstacles(now)).unwrap_or_default()
+    }
+
+    pub fn on_boot(&mut self, stay: u32) {
+        self.booted_stay = Some(stay);
+    }
+
+    pub fn stop(&mut self) {
+        self.queries = None;
+    }
+
+    pub fn on_report(&mut self, from: HostId, report: Report, now: Millis) {
+        if let Some(queries) = &mut self.queries {
+            queries.receive(from, report, now);
+        }
+    }
+
+    /// Returns whether it has put flows into the table.
+    #[must_use]
+    pub fn poll(&mut self, may_turn_to_spare: bool, cx: &mut Context) -> bool {
+        self.ask_gateways(cx);
+        let has_new_flows = match cx.stay().knowledge.is_whole {
+            false => self.recover_datagrams(cx),
+            true => self.needs_reports(cx) && self.settle_ended_flows(cx),
+        };
+        if !cx.stay().knowledge.ranges.are_known {
+            self.find_range(may_turn_to_spare, cx);
+        }
+        has_new_flows
+    }
+
+    fn needs_reports(&self, cx: &Context) -> bool {
+        !cx.stay().knowledge.is_whole || self.booted_stay == Some(cx.stay().number)
+    }
+
+    fn ask_gateways(&mut self, cx: &mut Context) {
+        let (stay, now) = (cx.stay(), cx.host.now);
+        let lacks_range = !stay.knowledge.ranges.are_known && cx.spare_range().is_some();
+        if !self.needs_reports(cx) && !lacks_range || !cx.config.is_some_and(Port::is_public) {
+            return self.stop();
+        }
+        // What the gateways have said to another stay or binding does not hold for this one.
+        let asker = (stay.number, stay.generation, cx.epoch());
+        self.queries.take_if(|queries| queries.asker != asker);
+        let start = || Box::new(Queries::new(asker, cx.host.nonces.draw(), now));
+        let queries = self.queries.get_or_insert_with(start);
+        for (gateway, query) in queries.poll(cx.host.gateways, now) {
+            cx.emit(Effect::Send(gateway, Message::Query(query)));
+        }
+        cx.emit(Effect::WakeAt(queries.due(now)));
+    }
+
+    fn recover_datagrams(&mut self, cx: &mut Context) -> bool {
+        let (timeout, now) = (Self::whole_at(&cx.stay()), cx.host.now);
+        let (mut is_whole, mut has_new_flows) = (now >= timeout, false);
+        if let Some(queries) = self.queries.as_mut().filter(|it| it.is_complete(now)) {
+            let (flows, disputed) = queries.take_flows(cx.index);
+            (0..disputed).for_each(|_| cx.emit(Effect::Count(Counter::FlowsDisputed)));
+            for flow in flows {
+                match resume(&flow, cx) {
+                    Ok(()) => cx.emit(Effect::Count(Counter::FlowsRecovered)),
+                    Err(_) => queries.give_up(&flow),
+                }
+                has_new_flows = true;
+            }
+            // Disputes are not saved, so a later process or stay has to ask again until they are over.
+            is_whole |= queries.only_missing(now).is_some_and(|it| now >= it.over_at());
+            cx.emit(Effect::WakeAt(queries.due(now)));
+        }
+        if is_whole {
+            cx.update_stay(|stay| stay.knowledge.is_whole = true);
+        } else {
+            cx.emit(Effect::WakeAt(timeout));
+        }
+        has_new_flows
+    }
+
+    /// After a boot, every reported flow that the table lacks has ended. If its tuples are free they are
+    /// kept out of use, because its server may still send. Otherwise its gateway is told to forget it.
+    fn settle_ended_flows(&mut self, cx: &mut Context) -> bool {
+        debug_assert!(cx.stay().knowledge.is_whole, "only a whole table can contradict a report");
+        let Some(queries) = &mut self.queries else { return false };
+        let (reports, now) = (queries.take_reports(), cx.host.now);
+        for report in &reports {
+            let flow = report.flow(cx.index);
+            if !cx.host.flows.contradicts(&flow, now) {
+                _ = resume(&flow, cx);
+            } else if let Some(&tunnel) = cx.host.gateways.get(&report.by) {
+                let gateway = HostRef { id: report.by, tunnel };
+                cx.emit(Effect::Send(gateway, Message::Forget(report.translation.key)));
+            }
+        }
+        if queries.is_answered() || now >= Self::whole_at(&cx.stay()) {
+            self.booted_stay = None;
+        }
+        !reports.is_empty()
+    }
+
+    /// Turns to the spare range, if no earlier stay can have a connection on it.
+    fn find_range(&self, may_turn: bool, cx: &mut Context) {
+        let Some(spare) = cx.spare_range() else { return };
+        if cx.host.flows.guard.is_new() {
+            // Config that comes after a reboot may show a spare that was used before it.
+            cx.update_stay(|stay| {
+                stay.knowledge.ranges.spare = stay.knowledge.ranges.spare.max(spare)
+            });
+        }
+        let used = cx.stay().knowledge.ranges.spare;
+        let is_unused = spare > used
+            || spare == used && self.queries.as_ref().is_some_and(|it| it.shows_unused(spare));
+        if is_unused && may_turn {
+            cx.update_stay(|stay| stay.knowledge.ranges = Ranges { are_known: true, spare });
+        }
+    }
+}
+
+fn resume(flow: &Flow, cx: &mut Context) -> Result<(), DropReason> {
+    cx.update_stay(|stay| (stay.has_translated, stay.has_opened) = (true, true));
+    cx.host.flows.import(flow, cx.host.now)
+}

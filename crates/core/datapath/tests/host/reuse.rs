@@ -1,0 +1,110 @@
+//! A guest opens a connection on the tuple of an earlier one. The VM starts on host 0.
+
+use meshgate_model::ObjectRef;
+
+use crate::{
+    recovery::{LONGEST_WAIT, send_discover},
+    world::*,
+};
+
+/// The host reboots and its guest boots. Before any gateway has answered, one of the guest's sockets
+/// calls the server again. Returns that new connection, and another from after the boot.
+fn reboot_and_reuse_a_socket(world: &mut World, vm: ObjectRef) -> [Connection; 2] {
+    let old = world.connect(vm, SERVER, UDP).unwrap();
+    world.ignore_queries();
+    world.restart(0, Disk::Blank);
+    send_discover(world, vm);
+    let (_, seen) = world.send(vm, &old.request).unwrap();
+    assert_ne!(seen.from, old.response.to, "the socket needs another translation for this test");
+    let reused = Connection { response: Packet { to: seen.from, ..old.response.clone() }, ..old };
+    assert!(world.works(&reused));
+    [reused, world.connect(vm, SERVER, UDP).unwrap()]
+}
+
+fn answer_queries(world: &mut World) {
+    world.gateways.iter_mut().for_each(|gateway| gateway.ignores_queries = false);
+}
+
+#[test]
+fn a_flow_on_which_reports_disagree_is_dropped_until_it_has_expired_and_no_other_is() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let [reused, other] = reboot_and_reuse_a_socket(&mut world, vm);
+    world.hosts[0].kill();
+    answer_queries(&mut world);
+    world.restart(0, Disk::Empty);
+    assert!(world.count("flows_disputed") >= 2);
+    // A dispute is not saved, so the next process and the next host must find it for themselves.
+    let steps: [fn(&mut World, ObjectRef); 3] = [
+        |_, _| {},
+        |world, _| world.restart(0, Disk::Kept),
+        |world, vm| world.edit(|cloud| cloud.bind(vm, 1)),
+    ];
+    for step in steps {
+        step(&mut world, vm);
+        world.wait(1_000);
+        assert!(world.is_dead(&reused));
+        assert!(world.works(&other) && world.connect(vm, SERVER, UDP).is_some());
+        world.wait(1_000);
+    }
+    world.wait(LONGEST_WAIT);
+    assert!(world.send(vm, &reused.request).is_some());
+}
+
+#[test]
+fn after_a_boot_the_gateways_forget_a_flow_whose_socket_has_another_translation() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let all = reboot_and_reuse_a_socket(&mut world, vm);
+    answer_queries(&mut world);
+    world.wait(1_000);
+    world.restart(0, Disk::Empty);
+    assert!(all.iter().all(|connection| world.works(connection)));
+    assert_eq!(world.count("flows_disputed"), 0);
+}
+
+#[test]
+fn a_syn_that_the_old_host_passes_on_late_does_not_replace_an_open_connection() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.bind(vm, 1));
+    let open = world.connect(vm, SERVER, TCP).unwrap();
+    let earlier = Packet::new(open.request.from, open.request.to, Kind::tcp("S", 1 << 30, 0));
+    world.inject_at(0, vm, &earlier.bytes());
+    assert_eq!(world.arrival(), None);
+    assert!(world.works(&open));
+}
+
+#[test]
+fn a_handshake_does_not_carry_the_segments_of_another_connection_from_its_socket() {
+    for has_floating_ip in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        if has_floating_ip {
+            world.edit(|cloud| cloud.float(vm, "198.18.1.1"));
+        }
+        let syn = world.packet(vm, SERVER, Kind::tcp("S", 99, 0));
+        let (server, seen) = world.send(vm, &syn).unwrap();
+        world.send(server, &seen.reply(Kind::tcp("SA", 499, 100))).unwrap();
+        let segment = |sequence| Packet::new(syn.from, syn.to, Kind::tcp("A", sequence, 500));
+        assert_eq!(world.send(vm, &segment(1 << 30)), None);
+        assert!(world.send(vm, &segment(100)).is_some());
+    }
+}
+
+#[test]
+fn a_flow_of_a_floating_ip_from_an_earlier_stay_is_not_used_while_the_host_between_is_silent() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.18.1.1"));
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.hosts[1].pause();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.wait(600);
+    assert!(world.is_dead(&connection));
+    world.wait(1_000);
+    world.hosts[1].resume(world.now);
+    world.wait(1_000);
+    assert!(world.works(&connection));
+}
