@@ -25,6 +25,9 @@ const NO_ECHO: u16 = 0;
 /// How long a peer's timestamp is echoed. Clocks that differ by 500 ppm drift 450 ms apart in it.
 const ECHO_LIFE_S: u16 = 900;
 
+/// The same if it may have come late. An echo that is no older is recent.
+const RECENT_S: u16 = 1;
+
 /// An echo that is this little ahead of the clock shows drift or rounding, and not a wrap.
 const MAX_DRIFT_TICKS: u16 = 250;
 
@@ -64,7 +67,7 @@ impl Timestamps {
 /// What one packet shows of the path to its sender and back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PathSample {
-    /// `None` if the sender has had no packet from this agent for 15 minutes.
+    /// `None` if the sender does not know this agent's clock.
     pub round_trip: Option<Duration>,
     /// The way there was measured in the last second or two, so the path is still like that.
     pub is_recent: bool,
@@ -85,19 +88,22 @@ impl PathSample {
 pub(super) struct PeerClock {
     /// Its latest timestamp, less this agent's clock when that came. The top bit is [`HAS_SENT`].
     offset: U16,
-    /// The [`second`] in which it came.
+    /// The [`second`] in which it came. The top bit is [`WAS_QUICK`].
     heard: U16,
 }
 
 /// The peer has been sent a timestamp. Until then, it echoes a clock from before a reboot.
 const HAS_SENT: u16 = 1 << TICK_BITS;
 
+/// The timestamp came in a packet whose own round trip was short.
+const WAS_QUICK: u16 = 1 << TICK_BITS;
+
 impl PeerClock {
     pub fn stamp(&mut self, now: Duration) -> Timestamps {
         self.offset |= U16::new(HAS_SENT);
         let sent = ticks(now);
         match self.silence_s(now) {
-            Some(silence_s) => Timestamps::new(sent, self.offset.get(), silence_s <= 1),
+            Some(silence_s) => Timestamps::new(sent, self.offset.get(), silence_s <= RECENT_S),
             None => Timestamps { sent, echo: NO_ECHO, is_echo_recent: false },
         }
     }
@@ -108,8 +114,8 @@ impl PeerClock {
         Timestamps::new(ticks(now), stamps.sent.wrapping_sub(ticks(came)), true)
     }
 
-    /// Only the peer's newest packet is remembered. One that is too old is not, unless nothing else is
-    /// known, because its echo would make all that goes the other way seem too old as well.
+    /// Only the peer's newest packet is remembered. The echo of one that was late would make all that
+    /// goes the other way seem late as well. So it never replaces one that is known to have been quick.
     pub fn measure(&mut self, stamps: Timestamps, is_newest: bool, came: Duration) -> PathSample {
         let (has_sent, clock) = (self.offset.get() & HAS_SENT, ticks(came));
         let round_trip = (has_sent != 0 && stamps.echo != NO_ECHO).then(|| {
@@ -117,22 +123,26 @@ impl PeerClock {
             let ticks = shifted.saturating_sub(MAX_DRIFT_TICKS);
             Duration::from_millis((u32::from(ticks) * TICK_MS).into())
         });
-        let is_first_this_second = is_newest && self.heard.get() != second(came);
-        let sample =
-            PathSample { round_trip, is_recent: stamps.is_echo_recent, is_first_this_second };
+        let is_first_this_second = is_newest && self.heard.get() & TICK_MASK != second(came);
         if is_newest {
-            if !sample.is_too_old() || self.silence_s(came).is_none() {
+            let was_quick = self.silence_s(came).is_some() && self.heard.get() & WAS_QUICK != 0;
+            let is_quick = round_trip.is_some_and(|time| time <= MAX_ROUND_TRIP / 2);
+            // A peer that echoes nothing may have rebooted, and have another clock.
+            let is_kept = was_quick && !is_quick && round_trip.is_some();
+            if !is_kept {
                 self.offset.set(stamps.sent.wrapping_sub(clock) & TICK_MASK | has_sent);
             }
-            self.heard.set(second(came));
+            self.heard.set(second(came) | if is_kept || is_quick { WAS_QUICK } else { 0 });
         }
-        sample
+        PathSample { round_trip, is_recent: stamps.is_echo_recent, is_first_this_second }
     }
 
     /// `None` if the peer has not been heard for so long that its clock is unknown.
     fn silence_s(&self, now: Duration) -> Option<u16> {
-        let silence_s = second(now).wrapping_sub(self.heard.get());
-        (self.heard != 0 && silence_s <= ECHO_LIFE_S).then_some(silence_s)
+        let heard = self.heard.get();
+        let silence_s = second(now).wrapping_sub(heard) & TICK_MASK;
+        let life_s = if heard & WAS_QUICK != 0 { ECHO_LIFE_S } else { RECENT_S };
+        (heard != 0 && silence_s <= life_s).then_some(silence_s)
     }
 }
 
@@ -143,7 +153,7 @@ fn ticks(time: Duration) -> u16 {
 
 /// Never zero.
 fn second(time: Duration) -> u16 {
-    (time.as_secs() as u16).max(1)
+    (time.as_secs() as u16 & TICK_MASK).max(1)
 }
 
 #[cfg(test)]
@@ -154,6 +164,7 @@ mod tests {
     fn round_trip(start: u64, ahead: u64, [there, held, back]: [u64; 3]) -> Option<u64> {
         let (mut at_a, mut at_b) = (PeerClock::default(), PeerClock::default());
         let ms = Duration::from_millis;
+        at_a.measure(at_b.stamp(ms(start + ahead)), true, ms(start));
         at_b.measure(at_a.stamp(ms(start)), true, ms(start + ahead + there));
         let reply = Timestamps::from_bits(at_b.stamp(ms(start + ahead + there + held)).to_bits());
         let sample = at_a.measure(reply, true, ms(start + there + held + back));
@@ -183,6 +194,15 @@ mod tests {
         assert!(!at_b.measure(at_a.answer(refused, s(11), s(11)), true, s(41)).is_too_old());
         assert!(!at_a.measure(at_b.stamp(s(41)), true, s(11)).is_too_old());
         assert!(!at_b.measure(at_a.stamp(s(11)), true, s(41)).is_too_old());
+    }
+
+    #[test]
+    fn a_first_packet_that_was_late_costs_no_later_one() {
+        let (mut at_a, mut at_b, s) =
+            (PeerClock::default(), PeerClock::default(), Duration::from_secs);
+        at_b.measure(at_a.stamp(s(10)), true, s(15));
+        assert!(at_a.measure(at_b.stamp(s(15)), true, s(15)).is_too_old(), "its own reply");
+        assert!(!at_a.measure(at_b.stamp(s(17)), true, s(17)).is_too_old());
     }
 
     #[test]
