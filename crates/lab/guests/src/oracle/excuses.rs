@@ -20,6 +20,8 @@ use crate::{
 
 /// How long the outside and the hosts may take to stop using a failed gateway.
 const GATEWAY_GRACE: Time = SECOND;
+/// How long the fleet may take to recover from an overload.
+const OVERLOAD_GRACE: Time = 5 * SECOND;
 /// Hosts may forget a connection whose handshake or close has hung for this long.
 const HANDSHAKE_TIMEOUT: Time = timeouts::TCP_TRANSITORY;
 /// Injected packet loss excuses a silence only if the chance that it caused that silence is above
@@ -51,6 +53,7 @@ impl Facts {
         self.change_explains(call, span)
             .or_else(|| self.pause_explains(call, span))
             .or_else(|| self.fault_explains(call, span, span, 1))
+            .or_else(|| self.overload_explains(span))
     }
 
     /// The excuse, if any, for a connection that was open during `life` and never worked.
@@ -61,6 +64,15 @@ impl Facts {
             .or_else(|| self.lost_disk(call, life).then_some(Excuse::HostFault))
             .or_else(|| self.pause_explains(call, when))
             .or_else(|| self.fault_explains(call, life, when, tries.count))
+            .or_else(|| self.overload_explains(life))
+    }
+
+    /// It never excuses an established connection that breaks.
+    fn overload_explains(&self, span: Span) -> Option<Excuse> {
+        let overloads = self.world.plan.surges.iter().filter(|surge| surge.overload);
+        let mut spans =
+            overloads.map(|it| Span::new(it.at as Time, it.until as Time + OVERLOAD_GRACE));
+        spans.any(|overload| overload.meets(span)).then_some(Excuse::Overload)
     }
 
     /// Why a FIN need never be answered. A host forgets a closed connection soon after its last ACK

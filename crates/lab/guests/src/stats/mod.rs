@@ -219,6 +219,8 @@ pub enum Excuse {
     Change,
     /// Its server had the tuple in TIME_WAIT, and it got through at once after resetting that.
     TimeWait,
+    /// More was offered than the fleet can carry, and new connections are then shed.
+    Overload,
 }
 
 /// How often something happened, and a few of the cases in words.

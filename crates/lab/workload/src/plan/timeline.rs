@@ -257,6 +257,8 @@ pub struct Surge {
     pub until: Micros,
     /// What the rate is multiplied by.
     pub factor: f64,
+    /// It is meant to be more than the fleet can carry.
+    pub overload: bool,
 }
 
 /// Some VMs send SYNs that they never complete.

@@ -33,8 +33,8 @@ pub(super) fn choose(plan: &mut Plan, random: &mut Random) {
             Event::Lose { share, .. } => {
                 (FaultKind::Lose(share), Victims::Agents((0..plan.agents()).collect()))
             }
-            Event::Surge { factor, .. } => {
-                plan.surges.push(Surge { at, until, factor });
+            Event::Surge { factor, overload, .. } => {
+                plan.surges.push(Surge { at, until, factor, overload });
                 continue;
             }
             _ => continue,

@@ -57,6 +57,8 @@ pub enum Event {
         at_s: f64,
         factor: f64,
         for_s: f64,
+        #[serde(default)]
+        overload: bool,
     },
     Flood {
         at_s: f64,
