@@ -84,8 +84,9 @@ def boot(rig, host, agent, port, device, router):
     name = "tap" + port["id"][:11]
     guest, inner = rig.namespace(name), name if device == "tap" else "eth0"
     veth = f"ip link add {name} up type veth peer eth0 netns {guest}"
+    attached = agent.figures()["devices_attached"]
     rig.shell(f"ip tuntap add {name} mode tap" if device == "tap" else veth, host)
-    until(lambda: agent.figures()["devices_attached"] == 1, "the agent has the device")
+    until(lambda: agent.figures()["devices_attached"] > attached, "the agent has the device")
     if device == "tap":
         rig.shell(f"ip link set {name} netns {guest}", host)
     rig.shell(f"""ip link set {inner} address {port["mac_address"]} mtu 1370 up

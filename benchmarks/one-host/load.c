@@ -1,14 +1,19 @@
-// Traffic for run.py. Each mode but `serve` prints one line of JSON.
+// Traffic for run.py. Each mode that ends prints one line of JSON.
 //
 //   load serve PORT                        answer one byte on each TCP connection, then close it
 //   load connect IP PORT THREADS SECONDS   open such connections, one after another on each thread
 //   load blast IP PORT FILE SECONDS        send FILE's datagrams round and round, as fast as possible
+//   load echo PORT                         answer each datagram with itself
+//   load probe IP PORT SECONDS             time one of those each millisecond, every second from a new port
+//   load flood IP PORT udp|syn             send small datagrams of one flow, or SYNs of many, as fast as possible
 //
 // FILE holds datagrams, each after its length as two little-endian bytes.
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <err.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdint.h>
@@ -99,14 +104,80 @@ static void blast(const char *path) {
   printf("{\"sent\":%ld}\n", sent);
 }
 
-int main(int argc, char **argv) {
-  if (argc == 3 && !strcmp(argv[1], "serve")) {
-    peer.sin_port = htons(atoi(argv[2]));
-    serve();
+static void echo(void) {
+  int server = socket(AF_INET, SOCK_DGRAM, 0);
+  if (bind(server, (void *)&peer, sizeof peer)) err(1, "bind");
+  for (;;) {
+    char bytes[64];
+    socklen_t size = sizeof peer;
+    int length = recvfrom(server, bytes, sizeof bytes, 0, (void *)&peer, &size);
+    if (length > 0) sendto(server, bytes, length, 0, (void *)&peer, size);
   }
-  if (argc != 6) errx(2, "see the top of load.c for its modes");
+}
+
+static int ascending(const void *a, const void *b) {
+  return (*(double *)a > *(double *)b) - (*(double *)a < *(double *)b);
+}
+
+// Socket 0 stays. The others are replaced in turn, so a new connection has 512 ms to be answered.
+static void probe(double seconds) {
+  enum { SOCKETS = 257 };
+  struct pollfd sockets[SOCKETS];
+  int count = seconds * 1000, sent = 0, answered = 0;
+  double start = now(), *times = calloc(count + 1, sizeof *times);
+  for (int i = 0; i < SOCKETS; i++) sockets[i] = (struct pollfd){socket(AF_INET, SOCK_DGRAM, 0), POLLIN, 0};
+  while (now() < start + seconds + 0.5) {
+    if (sent < count && now() >= start + sent / 1e3) {
+      int *sender = &sockets[sent % 2 ? 1 + sent / 2 % (SOCKETS - 1) : 0].fd;
+      if (sent++ % 2 && !close(*sender)) *sender = socket(AF_INET, SOCK_DGRAM, 0);
+      double time = now();
+      sendto(*sender, &time, sizeof time, 0, (void *)&peer, sizeof peer);
+    }
+    if (ppoll(sockets, SOCKETS, &(struct timespec){.tv_nsec = 200000}, NULL) <= 0) continue;
+    for (int i = 0; i < SOCKETS; i++) {
+      double time;
+      if (sockets[i].revents && recv(sockets[i].fd, &time, sizeof time, MSG_DONTWAIT) > 0 && answered < count)
+        times[answered++] = (now() - time) * 1e3;
+    }
+  }
+  qsort(times, answered, sizeof *times, ascending);
+  printf("{\"sent\":%d,\"lost\":%d,\"p50_ms\":%.2f,\"p99_ms\":%.2f}\n", sent, sent - answered,
+         times[answered / 2], times[answered * 99 / 100]);
+}
+
+static void flood(int is_syn) {
+  int sender = socket(AF_INET, is_syn ? SOCK_RAW : SOCK_DGRAM, is_syn ? IPPROTO_TCP : 0), checksum = 0;
+  struct sockaddr_in own;
+  if (connect(sender, (void *)&peer, sizeof peer)) err(1, "connect");
+  getsockname(sender, (void *)&own, &(socklen_t){sizeof own});
+  uint32_t ends[] = {ntohl(own.sin_addr.s_addr), ntohl(peer.sin_addr.s_addr)};
+  for (int i = 0; i < 2; i++) checksum += (ends[i] >> 16) + (ends[i] & 0xffff);
+  checksum += IPPROTO_TCP + sizeof(struct tcphdr) + ntohs(peer.sin_port) + 0x5002;
+  for (uint16_t port = 0;;) {
+    struct tcphdr segments[BATCH];
+    struct iovec parts[BATCH];
+    struct mmsghdr batch[BATCH];
+    for (int i = 0; i < BATCH; i++, port++) {
+      segments[i] = (struct tcphdr){.th_sport = htons(port), .th_dport = peer.sin_port, .th_off = 5, .th_flags = TH_SYN};
+      segments[i].th_sum = htons(0xffff - (checksum + port) % 0xffff);
+      parts[i] = (struct iovec){&segments[i], sizeof *segments};
+      batch[i].msg_hdr = (struct msghdr){.msg_iov = &parts[i], .msg_iovlen = 1};
+    }
+    sendmmsg(sender, batch, BATCH, 0);
+  }
+}
+
+int main(int argc, char **argv) {
+  if (argc == 3) {
+    peer.sin_port = htons(atoi(argv[2]));
+    if (!strcmp(argv[1], "serve")) serve();
+    if (!strcmp(argv[1], "echo")) echo();
+  }
+  if (argc != 5 && argc != 6) errx(2, "see the top of load.c for its modes");
   peer.sin_addr.s_addr = inet_addr(argv[2]);
   peer.sin_port = htons(atoi(argv[3]));
+  if (!strcmp(argv[1], "flood")) flood(!strcmp(argv[4], "syn"));
+  if (argc == 5) return probe(atof(argv[4])), 0;
   deadline = now() + atof(argv[5]);
   if (!strcmp(argv[1], "connect")) open_connections(atoi(argv[4]));
   else blast(argv[4]);

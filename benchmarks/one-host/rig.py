@@ -56,12 +56,12 @@ class Agent:
 class Rig(contextlib.ExitStack):
     """Ends all that it started."""
 
-    def start(self, programs, folder):
+    def start(self, programs, folder, flags):
         self.programs, self.folder = programs, folder
         self.load = folder / "load"
         subprocess.run(["cc", "-O2", "-pthread", HERE / "load.c", "-o", self.load], check=True)
         self.shell("ip link set lo up")
-        up = f"up --hosts 6 --no-tls --dir {folder}".split()
+        up = f"up {flags} --no-tls --dir {folder}".split()
         self.spawn([programs / "meshgate", *up], stop="terminate")
         until((folder / "cluster.json").exists, "the cluster is up")
         self.manifest = json.loads((folder / "cluster.json").read_text())
