@@ -1,8 +1,15 @@
 //! Reads the sockets, rings and devices, and works out how long each packet has waited there.
+//!
+//! While there are few, each goes straight to the datapath. Beyond that they are moved to a
+//! [`FairQueue`] as fast as they can be read, which is several times as fast as they can be forwarded.
+//! So the kernel's queues, which tenants share, stay short, and a flood is dropped from its own.
 
-use std::{net::UdpSocket, time::Duration};
+use std::{mem, net::UdpSocket, time::Duration};
 
-use meshgate_datapath::{Arrival, overload::MAX_WAIT};
+use meshgate_datapath::{
+    Arrival,
+    overload::{FairQueue, MAX_WAIT, Queued},
+};
 use meshgate_sys::udp::{Inbox, Received};
 
 use crate::{
@@ -15,6 +22,12 @@ use crate::{
 /// How many datagrams one batch takes from the rings. It is as many as from a socket.
 const RING_BATCH: usize = 16;
 
+/// How many packets of a turn go straight to the datapath, if none is queued.
+const DIRECT_PACKETS: usize = 64;
+
+/// How long a turn serves the queue for. Config, probes and other tenants' packets wait meanwhile.
+const SERVICE_TIME: Duration = Duration::from_micros(250);
+
 /// Long enough to empty a TAP's queue of packets that are only dropped.
 const FLUSH_TIME: Duration = Duration::from_millis(5);
 
@@ -26,8 +39,10 @@ pub struct Intake {
     datagram: Vec<u8>,
     /// How long the agent was last stalled for, and until when that is held against a device's frames.
     stall: (Duration, Duration),
+    /// Each packet with where it was read, and when it came to this machine.
+    queue: FairQueue<(Origin, Duration)>,
     /// How many packets have been read in this turn.
-    pub count: usize,
+    count: usize,
 }
 
 impl Intake {
@@ -39,13 +54,54 @@ impl Intake {
         }
     }
 
-    /// Takes one batch from a source, and returns whether more may be waiting.
-    pub fn read<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
+    /// Takes about `packets` from a source at most, and returns whether more may be waiting.
+    pub fn read<R: Role>(
+        &mut self,
+        source: Source,
+        packets: usize,
+        worker: &mut Worker<R>,
+    ) -> bool {
+        let end = self.count + packets;
+        while self.read_batch(source, worker) {
+            if self.count >= end {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Forwards queued packets for a while, and returns how many packets this turn has read.
+    pub fn end_turn<R: Role>(&mut self, Worker { role, uplink }: &mut Worker<R>) -> usize {
+        if self.has_queue() {
+            let mut time = now();
+            let end = time + SERVICE_TIME;
+            while time < end && self.has_queue() {
+                self.queue.serve_one(|Queued { context: (origin, came), mut bytes }| {
+                    let arrival = Arrival { now: time, waited: time.saturating_sub(came) };
+                    role.receive(origin, &mut bytes, arrival, uplink);
+                    time = now();
+                    time - arrival.now
+                });
+            }
+        }
+        mem::take(&mut self.count)
+    }
+
+    pub fn has_queue(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    fn read_batch<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
         let now = now();
-        let Self { inbox, reader, datagram, stall, count } = self;
+        let Self { inbox, reader, datagram, stall, queue, count } = self;
         let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited| {
             *count += 1;
-            worker.role.receive(origin, bytes, Arrival { now, waited }, &mut worker.uplink);
+            let arrival = Arrival { now, waited };
+            if source == Source::ControlSocket || *count <= DIRECT_PACKETS && queue.is_empty() {
+                worker.role.receive(origin, bytes, arrival, &mut worker.uplink);
+            } else {
+                enqueue(queue, worker, origin, bytes, arrival);
+            }
         };
         let mut read_socket = |worker: &mut _, socket: &UdpSocket, origin: fn(_) -> Origin| {
             let each = |Received { from, bytes, waited }: Received| {
@@ -71,7 +127,7 @@ impl Intake {
                     let read = reader.read(&device, inbox, |bytes, waited| {
                         take(worker, Origin::Device(number), bytes, waited.unwrap_or(guess));
                     });
-                    worker.role.read_losses().malformed += std::mem::take(&mut reader.malformed);
+                    worker.role.read_losses().malformed += mem::take(&mut reader.malformed);
                     read.unwrap_or_else(|error| {
                         worker.role.on_device_failure(number, &error, now);
                         false
@@ -79,5 +135,29 @@ impl Intake {
                 }
             },
         }
+    }
+}
+
+#[inline(never)]
+fn enqueue<R: Role>(
+    queue: &mut FairQueue<(Origin, Duration)>,
+    Worker { role, uplink }: &mut Worker<R>,
+    origin: Origin,
+    bytes: &mut [u8],
+    arrival: Arrival,
+) {
+    let owner = role.owner(&origin, bytes).unwrap_or_default();
+    if !queue.has_room(owner) {
+        role.read_losses().queue_full += 1;
+        return;
+    }
+    let origin = match origin {
+        Origin::Tunnel(from) => {
+            role.authenticate(from, bytes, arrival, uplink).map(Origin::Authenticated)
+        }
+        origin => Some(origin),
+    };
+    if let Some(origin) = origin {
+        queue.push(owner, (origin, arrival.now.saturating_sub(arrival.waited)), bytes);
     }
 }

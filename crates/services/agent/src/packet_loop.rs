@@ -11,6 +11,16 @@ use crate::{
 
 const MAX_EVENTS: usize = 64;
 
+/// How many packets a turn reads from a source that tenants share. That takes about half a
+/// millisecond, and outruns any one sender.
+const SHARED_PACKETS: usize = 1_024;
+
+/// The same for one VM's device. What is left there delays no other VM, and overflows at no cost.
+const VM_PACKETS: usize = 256;
+
+/// The same for probes and state messages, which are handled as they are read.
+const CONTROL_PACKETS: usize = 64;
+
 /// The packet loop's view of the control side: either the control loop itself, which is then polled
 /// from this thread, or the handle of the thread that runs it.
 pub trait ControlSide {
@@ -76,7 +86,8 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
         }
     }
 
-    /// Applies config, and then takes one bounded batch from each source, so that none starves another.
+    /// Applies config, and then reads a bounded number of packets from each source, so that none starves
+    /// another.
     /// Returns when it began to read.
     ///
     /// The VMs come before other agents, so that a migrating VM's last frames leave before its new
@@ -87,17 +98,22 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
 
         let start = now();
         intake.note_stall(start.saturating_sub(unread_since), start);
-        ready.edge.retain(|&source| intake.read(source, worker));
+        let shared = SHARED_PACKETS / ready.edge.len().max(1);
+        ready.edge.retain(|&source| {
+            let is_vm = R::HAS_VMS && matches!(source, Source::Device(_));
+            intake.read(source, if is_vm { shared.min(VM_PACKETS) } else { shared }, worker)
+        });
         if let Some(rings) = worker.role.rings() {
             if mem::take(&mut ready.ring_socket) {
                 rings.on_socket_event();
             }
             // They are read on every turn, because their doorbell is rung only while the agent sleeps.
-            ready.rings = intake.read(Source::RingDoorbell, worker);
+            ready.rings = intake.read(Source::RingDoorbell, SHARED_PACKETS, worker);
         }
-        ready.control_socket = ready.control_socket && intake.read(Source::ControlSocket, worker);
-        ready.tunnel = ready.tunnel && intake.read(Source::Tunnel, worker);
-        self.moderation.count(mem::take(&mut intake.count));
+        ready.control_socket =
+            ready.control_socket && intake.read(Source::ControlSocket, CONTROL_PACKETS, worker);
+        ready.tunnel = ready.tunnel && intake.read(Source::Tunnel, SHARED_PACKETS, worker);
+        self.moderation.count(intake.end_turn(worker));
 
         if worker.role.next_deadline().is_some_and(|deadline| deadline <= start) {
             worker.role.on_timer(now(), &mut worker.uplink);
@@ -111,7 +127,7 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
     /// packet wakes it.
     fn prepare_to_sleep(&mut self, now: Duration) -> Option<Duration> {
         let Ready { ref edge, rings, control_socket, tunnel, .. } = self.ready;
-        if tunnel || control_socket || rings || !edge.is_empty() {
+        if tunnel || control_socket || rings || !edge.is_empty() || self.intake.has_queue() {
             return Some(Duration::ZERO);
         }
         if let Some(nap) = self.moderation.on_idle(now) {

@@ -29,6 +29,10 @@ const PACKET_IGNORE_OUTGOING: i32 = 23;
 /// About what a TAP's own queue holds.
 const LINK_BUFFER_BYTES: usize = 4 << 20;
 
+/// The queue of a device that [`attach`] opens. All tenants share it, and in a flood the kernel's 500
+/// packets would overflow between two reads.
+const QUEUE_PACKETS: libc::c_int = 8_192;
+
 /// What a device carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -43,6 +47,12 @@ pub enum Kind {
 pub fn attach(name: &str, kind: Kind) -> io::Result<File> {
     let device = open(name, kind)?;
     set(&device, libc::TUNSETPERSIST, 1)?;
+    let mut request = request_for(name);
+    request.ifr_ifru.ifru_metric = QUEUE_PACKETS;
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    // It fails without CAP_NET_ADMIN, on a device that was made for this user. That one keeps its length.
+    // SAFETY: this request reads one `ifreq`, whose name ends in a zero.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::SIOCSIFTXQLEN as _, &raw const request) };
     Ok(device)
 }
 
@@ -80,17 +90,22 @@ fn open(name: &str, kind: Kind) -> io::Result<File> {
     let mut options = OpenOptions::new();
     let device =
         options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
-    // SAFETY: `ifreq` is plain C data, for which zeros are valid.
-    let mut request: libc::ifreq = unsafe { mem::zeroed() };
-    for (to, from) in request.ifr_name.iter_mut().zip(name.bytes()) {
-        *to = from as libc::c_char;
-    }
+    let mut request = request_for(name);
     let kind = if kind == Kind::Tap { libc::IFF_TAP } else { libc::IFF_TUN };
     request.ifr_ifru.ifru_flags = (kind | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as libc::c_short;
     // SAFETY: this request reads and writes one `ifreq`, whose name ends in a zero.
     check(unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETIFF, &raw mut request) })?;
     set(&device, libc::TUNSETOFFLOAD, (libc::TUN_F_CSUM | libc::TUN_F_TSO4).into())?;
     Ok(device)
+}
+
+fn request_for(name: &str) -> libc::ifreq {
+    // SAFETY: `ifreq` is plain C data, for which zeros are valid.
+    let mut request: libc::ifreq = unsafe { mem::zeroed() };
+    for (to, from) in request.ifr_name[..libc::IFNAMSIZ - 1].iter_mut().zip(name.bytes()) {
+        *to = from as libc::c_char;
+    }
+    request
 }
 
 fn set(device: &File, request: libc::Ioctl, value: libc::c_ulong) -> io::Result<()> {

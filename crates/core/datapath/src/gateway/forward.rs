@@ -16,7 +16,7 @@ use super::{
     queues::{Outbound, defer},
     recovery::millis,
 };
-use crate::{Counter, DropReason, fragments::Datagram, pending::Waiting};
+use crate::{Counter, DropReason, fragments::Datagram, overload::Offer, pending::Waiting};
 
 impl Gateway {
     pub(super) fn data(
@@ -186,7 +186,7 @@ impl Gateway {
             self.admission.check_new()?;
         }
         let ends = || self.config.me().zip(Some(self.config.port(owner)?.binding?.host));
-        self.admission.check_path(ends, &packet, is_new)
+        self.admission.check_path(ends, Offer { port: owner, packet, is_new })
     }
 
     /// A VM uses a new NAT range as soon as one gateway has it, and the reply may come to another.

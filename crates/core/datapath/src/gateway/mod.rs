@@ -31,7 +31,7 @@ use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, TenantId, Trus
 use meshgate_schema::Proto;
 use meshgate_wire::{
     admin::Counters,
-    packet::Ipv4,
+    packet::{IPV4_BYTES, Ipv4},
     stream::{Update, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
 };
@@ -53,7 +53,7 @@ pub use crate::recovery::record::{FENCE_BYTES, RECORD_BYTES};
 use crate::{
     Arrival, Counter, DropReason, PersistentMemory, Stats,
     fragments::{Datagram, FragmentTable},
-    overload::Admission,
+    overload::{Admission, Authenticated},
     pending::Waiting,
     recovery::record::{Coverage, NatRecord, SavedFences},
 };
@@ -276,12 +276,48 @@ impl Gateway {
         arrival: impl Into<Arrival>,
         sink: &mut impl GatewaySink,
     ) {
-        let arrival @ Arrival { now, .. } = arrival.into();
+        self.take_datagram((from, None), datagram, arrival.into(), sink);
+    }
+
+    /// The first half of [`from_tunnel`](Self::from_tunnel), for a tenant's packet that must then queue.
+    /// `None` if nothing is left to do.
+    pub fn authenticate(
+        &mut self,
+        from: SocketAddr,
+        datagram: &[u8],
+        arrival: Arrival,
+        sink: &mut impl GatewaySink,
+    ) -> Option<Authenticated> {
+        let header =
+            self.admission.preview(arrival).and_then(|()| self.verify(from, datagram, sink));
+        self.count(header.map(drop));
+        Some(Authenticated { header: header.ok()?, from })
+    }
+
+    /// The second half.
+    pub fn from_authenticated(
+        &mut self,
+        Authenticated { header, from }: Authenticated,
+        datagram: &[u8],
+        arrival: Arrival,
+        sink: &mut impl GatewaySink,
+    ) {
+        self.take_datagram((from, Some(header)), datagram, arrival, sink);
+    }
+
+    fn take_datagram(
+        &mut self,
+        (from, header): (SocketAddr, Option<Header>),
+        datagram: &[u8],
+        arrival @ Arrival { now, .. }: Arrival,
+        sink: &mut impl GatewaySink,
+    ) {
         if let Err(reason) = self.admission.arrive_by_tunnel(datagram, arrival) {
             return self.stats.drops.count(reason);
         }
         self.config.hold_down.expire(recovery::millis(now));
-        let result = self.authenticate(from, datagram, sink).and_then(|header| {
+        let header = header.map_or_else(|| self.verify(from, datagram, sink), Ok);
+        let result = header.and_then(|header| {
             let payload = &datagram[HEADER_BYTES..];
             if header.kind == Kind::Probe && header.marks & Header::PEERING != 0 {
                 return self.hear_peer(&header, from, payload, now, sink);
@@ -326,6 +362,13 @@ impl Gateway {
         self.update_marks(now);
         let result = self.serving_as().and_then(|_| self.inbound(packet, now, sink));
         self.count(result);
+    }
+
+    /// A port that has the public address which a packet from the outside is for. It checks nothing, and
+    /// is good only for choosing a queue. An address is shared only within one tenant.
+    pub fn owner_of(&self, packet: &[u8]) -> Option<ObjectRef> {
+        let &[.., a, b, c, d] = packet.first_chunk::<IPV4_BYTES>()?;
+        self.config.claims.first_on(Ipv4Addr::new(a, b, c, d)).map(|(_, owner)| owner)
     }
 
     /// Drops what has waited too long, and sends the probes that are due.
@@ -400,7 +443,7 @@ impl Gateway {
         self.id().filter(|_| is_current).ok_or(DropReason::OutOfService)
     }
 
-    fn authenticate(
+    fn verify(
         &mut self,
         from: SocketAddr,
         datagram: &[u8],

@@ -1,6 +1,8 @@
 //! Many agents on one link with an endless buffer, a millisecond at a time.
 
+use meshgate_model::{Id, ObjectRef, SplitMix};
 use meshgate_testkit::{Kind, Packet};
+use meshgate_wire::packet::Ipv4;
 
 use super::*;
 
@@ -21,8 +23,11 @@ fn datagram(port: u16, bytes: usize) -> Vec<u8> {
     packet.bytes()
 }
 
-fn sheds(agent: &mut Congestion, to: u64, packet: &[u8], is_new: bool, ms: u64) -> bool {
-    agent.sheds(address(to), &Ipv4::parse(packet).unwrap(), is_new, Duration::from_millis(ms))
+/// `new` is the number of the connection that the packet would open.
+fn sheds(agent: &mut Congestion, to: u64, packet: &[u8], new: Option<u64>, ms: u64) -> bool {
+    let port = ObjectRef { id: Id(new.unwrap_or(0)), ..ObjectRef::default() };
+    let offer = Offer { port, packet: Ipv4::parse(packet).unwrap(), is_new: new.is_some() };
+    agent.sheds(address(to), offer, Duration::from_millis(ms))
 }
 
 fn note(agent: &mut Congestion, from: u64, round_trip_ms: u64, follows_gap: bool, ms: u64) {
@@ -34,12 +39,13 @@ fn note(agent: &mut Congestion, from: u64, round_trip_ms: u64, follows_gap: bool
 struct Second {
     longest_ms: u64,
     completed: u64,
+    /// At their first try.
     shed: u64,
 }
 
 enum Event {
     /// A guest sends a SYN, and again after this long if it is shed.
-    Try { timeout: u64 },
+    Try { number: u64, timeout: u64 },
     /// A packet's answer comes, and this many are still to be sent.
     Answer { round_trip: u64, left: u64 },
 }
@@ -56,17 +62,19 @@ fn run(seconds: u64, load: impl Fn(u64) -> u64) -> Vec<Second> {
         for _ in 0..(load(ms / 1_000) * CAPACITY / PACKETS + random.next_u64() % 100) / 100 {
             // A few hosts are far busier than the rest.
             let agent = (0..2).map(|_| random.next_u64() as usize % AGENTS).product::<usize>();
-            due.push((agent / AGENTS, Event::Try { timeout: 200 }));
+            due.push((agent / AGENTS, Event::Try { number: random.next_u64(), timeout: 200 }));
         }
         let second = &mut results[ms as usize / 1_000];
         for (agent, event) in due {
             let peer = random.next_u64() % 64;
             let mut later = |wait, event| events.entry(ms + wait).or_default().push((agent, event));
             let left = match event {
-                Event::Try { timeout } if sheds(&mut agents[agent], peer, &packet, true, ms) => {
-                    second.shed += 1;
+                Event::Try { number, timeout }
+                    if sheds(&mut agents[agent], peer, &packet, Some(number), ms) =>
+                {
+                    second.shed += u64::from(timeout == 200);
                     if timeout <= 3_200 {
-                        later(timeout, Event::Try { timeout: 2 * timeout });
+                        later(timeout, Event::Try { number, timeout: 2 * timeout });
                     }
                     continue;
                 }
@@ -96,8 +104,7 @@ fn a_full_link_stays_short_and_busy_and_recovers() {
         assert!(longest(&seconds) < 1_500 && longest(&seconds[8..]) < 200, "{seconds:?}");
         let completed: u64 = seconds[..30].iter().map(|it| it.completed).sum();
         assert!(completed > 30_000 * CAPACITY / PACKETS * 9 / 10, "{seconds:?}");
-        // Guests try again for 6 s, and the link stays full until that backlog has gone.
-        assert!(seconds[42..].iter().all(|it| it.shed == 0), "{seconds:?}");
+        assert!(seconds[35..].iter().all(|it| it.shed == 0), "{seconds:?}");
     }
 }
 
@@ -112,7 +119,7 @@ fn shed_by_path(sample: impl Fn(u64, u64) -> (u64, bool)) -> [u64; 4] {
     for ms in 0..5_000 {
         let (path, (round_trip, follows_gap)) = (ms % 4, sample(ms % 4, ms));
         note(&mut agent, path, round_trip, follows_gap, ms);
-        shed[path as usize] += u64::from(sheds(&mut agent, path, &packet, true, ms));
+        shed[path as usize] += u64::from(sheds(&mut agent, path, &packet, Some(ms), ms));
     }
     shed.map(|count: u64| (count * 100).div_ceil(1_250))
 }
@@ -143,10 +150,24 @@ fn bulk_is_shed_and_other_established_flows_only_when_config_is_in_danger() {
         let (bulk, light) = (datagram(1, 1_300), datagram(2, 100));
         for ms in 0..2_000 {
             note(&mut agent, 1, round_trip, false, ms);
-            shed[0] += (0..10).filter(|_| sheds(&mut agent, 1, &bulk, false, ms)).count();
-            shed[1] += usize::from(ms % 10 == 0 && sheds(&mut agent, 1, &light, false, ms));
+            shed[0] += (0..10).filter(|_| sheds(&mut agent, 1, &bulk, None, ms)).count();
+            shed[1] += usize::from(ms % 10 == 0 && sheds(&mut agent, 1, &light, None, ms));
         }
-        assert!((15_000..19_500).contains(&shed[0]) && shed[1] < 160, "{shed:?}");
+        assert!((13_000..19_500).contains(&shed[0]) && shed[1] < 160, "{shed:?}");
         assert_eq!(shed[1] == 0, is_spared);
     }
+}
+
+#[test]
+fn a_segment_is_not_sent_again_within_one_round_trip() {
+    let mut agent = Congestion::new(1);
+    let (from, to) = ("10.0.0.1:1".parse().unwrap(), "10.0.0.2:80".parse().unwrap());
+    let [ack, data] = [0, 9]
+        .map(|bytes| Packet::new(from, to, Kind::tcp("A", 1, 1)).with_data(vec![0; bytes]).bytes());
+    let passed = (0..2_000).filter(|&ms| {
+        note(&mut agent, 1, 450, false, ms);
+        assert!(!sheds(&mut agent, 1, &ack, None, ms));
+        ms >= 1_000 && ms % 200 == 0 && !sheds(&mut agent, 1, &data, None, ms)
+    });
+    assert_eq!(Vec::from_iter(passed), [1_000, 1_600]);
 }

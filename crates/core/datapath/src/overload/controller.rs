@@ -1,14 +1,24 @@
 //! How much to shed, to hold the delay of one path at its target.
 //!
 //! It is a proportional-integral controller, like PIE's (RFC 8033), but at the sender. Its output is
-//! a *level*, and the share of new connections that passes is e to the minus that. So the loop's
-//! gain is the same however much is offered, and however many agents share the link.
+//! a *level*, and the share of packets that passes is e to the minus that. So the loop's gain is the
+//! same however much is offered, and however many agents share the link.
+//!
+//! There are two levels, with different targets. So nothing of the higher priority is shed for long
+//! while shedding the lower is enough.
 
 use std::time::Duration;
 
-/// The round trip to hold. It is far enough under TCP's shortest timeout of 200 ms that guests do
-/// not send everything twice. All delays here are in seconds.
-const TARGET: f32 = 0.06;
+/// Which of the two levels applies to a packet.
+#[derive(Clone, Copy)]
+pub enum Priority {
+    Low,
+    High,
+}
+
+/// The round trips to hold, by priority. They are far enough under TCP's shortest timeout of 200 ms
+/// that guests do not send everything twice. All delays here are in seconds.
+const TARGETS: [f32; 2] = [0.04, 0.09];
 
 /// Nothing is shed until every round trip has been above this, for this many intervals in a row.
 const ONSET: f32 = 0.1;
@@ -16,6 +26,9 @@ const ONSET_INTERVALS: u8 = 4;
 
 /// The least round trip of each interval counts, so that a stray late packet does not.
 const INTERVAL: Duration = Duration::from_millis(50);
+
+/// An interval counts as at most this long, or a quiet host would overreact to each packet.
+const MAX_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Level for each second of delay above the target.
 const PROPORTIONAL_GAIN: f32 = 4.0;
@@ -27,16 +40,20 @@ const INTEGRAL_GAIN: f32 = 8.0;
 const MAX_ERROR: f32 = 0.15;
 
 /// The share of the integral that is lost each second, so that agents on one link come to agree.
-const LEAK: f32 = 0.1;
+const LEAK: f32 = 0.05;
 
-/// The level that is given back each second while the queue is empty, or nothing is heard.
+/// The level that is given back each second while the delay is below [`EMPTY`], or nothing is heard.
 const RECOVERY: f32 = 2.0;
+const EMPTY: f32 = 0.015;
 
-/// An interval is at most this long. The rest is time in which nothing was heard.
-const SILENCE: Duration = Duration::from_millis(500);
+/// The levels hold for this long after the last packet.
+const SILENCE: Duration = Duration::from_secs(1);
 
-/// One new connection in 70 passes even at this level, and keeps the path measured.
-pub const MAX_LEVEL: f32 = 4.5;
+/// The least that each integral can be. The high priority's goes below zero, so that it lets a short
+/// rise of the delay pass while the low priority's catches up.
+const FLOORS: [f32; 2] = [0.0, -0.2];
+
+pub const MAX_LEVEL: f32 = 5.5;
 
 #[derive(Clone, Copy, Default)]
 pub struct Controller {
@@ -47,7 +64,8 @@ pub struct Controller {
     delay: f32,
     /// It sheds once this is [`ONSET_INTERVALS`].
     late_intervals: u8,
-    integral: f32,
+    /// By priority.
+    integrals: [f32; 2],
 }
 
 impl Controller {
@@ -66,47 +84,52 @@ impl Controller {
     }
 
     fn end_interval(&mut self, round_trip: f32, now: Duration) {
-        let lasted = now.saturating_sub(self.began).min(SILENCE).as_secs_f32();
-        self.delay = self.least.min(round_trip);
+        let lasted = now.saturating_sub(self.began).min(MAX_INTERVAL).as_secs_f32();
+        let (delay, faded) = (self.least.min(round_trip), self.faded(now));
         if self.late_intervals < ONSET_INTERVALS {
-            self.late_intervals =
-                if Self::is_late(self.delay) { self.late_intervals + 1 } else { 0 };
+            self.late_intervals = if Self::is_late(delay) { self.late_intervals + 1 } else { 0 };
         } else {
-            let error = (self.delay - TARGET).min(MAX_ERROR);
-            let recovery = if self.delay < TARGET / 4.0 { RECOVERY } else { 0.0 };
-            let slope = INTEGRAL_GAIN * error - LEAK * self.integral - recovery;
-            self.integral =
-                (self.integral + slope * lasted - self.faded(now)).clamp(0.0, MAX_LEVEL);
-            if self.integral == 0.0 && error <= 0.0 {
+            let recovery = if delay < EMPTY { RECOVERY } else { 0.0 };
+            for ((integral, target), floor) in self.integrals.iter_mut().zip(TARGETS).zip(FLOORS) {
+                let slope =
+                    INTEGRAL_GAIN * (delay - target).min(MAX_ERROR) - LEAK * *integral - recovery;
+                *integral = (*integral + slope * lasted - faded).clamp(floor, MAX_LEVEL);
+            }
+            if self.integrals[0] == 0.0 && delay <= TARGETS[0] {
                 self.late_intervals = 0;
             }
         }
-        (self.began, self.least) = (now, round_trip);
+        (self.began, self.least, self.delay) = (now, round_trip, delay);
     }
 
-    /// What the level has lost through silence.
+    /// What the levels have lost through silence.
     fn faded(&self, now: Duration) -> f32 {
         RECOVERY * now.saturating_sub(self.began + SILENCE).as_secs_f32()
     }
 
-    /// Zero while nothing is to be shed.
-    pub fn level(&self, now: Duration) -> f32 {
+    /// Zero while nothing is to be shed. The low priority's is never below the other.
+    pub fn level(&self, priority: Priority, now: Duration) -> f32 {
         if self.late_intervals < ONSET_INTERVALS {
             return 0.0;
         }
-        let level = self.integral + PROPORTIONAL_GAIN * (self.delay - TARGET);
+        let (integral, target) = (self.integrals[priority as usize], TARGETS[priority as usize]);
+        let level = integral + PROPORTIONAL_GAIN * (self.delay - target);
         (level.min(MAX_LEVEL) - self.faded(now)).max(0.0)
     }
 
-    /// The latest round trip, while it sheds.
-    pub fn delay(&self, now: Duration) -> f32 {
-        if self.level(now) > 0.0 { self.delay } else { 0.0 }
+    pub fn is_shedding(&self, now: Duration) -> bool {
+        self.level(Priority::Low, now) > 0.0
+    }
+
+    /// The latest round trip.
+    pub fn delay(&self) -> f32 {
+        self.delay
     }
 
     /// Whether it remembers nothing that matters.
     pub fn is_idle(&self, now: Duration) -> bool {
         let is_calm = self.late_intervals == 0 && !Self::is_late(self.least);
         is_calm && now >= self.began + INTERVAL
-            || now >= self.began + 2 * SILENCE && self.level(now) == 0.0
+            || now >= self.began + 2 * SILENCE && !self.is_shedding(now)
     }
 }

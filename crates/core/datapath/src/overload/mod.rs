@@ -4,24 +4,33 @@
 //! because refusing one packet there saves all that would have followed it.
 //!
 //! ```text
+//! fair_queue.rs   whose packet is next, when there are more than the agent can take at once
 //! backlog.rs      whether this agent has fallen behind, from how long its packets wait
 //! congestion.rs   whether a path is full, from the round trips that the tunnel measures
 //! controller.rs   how much to shed, to hold one path's delay at its target
+//! shedding.rs     which packets those are
 //! ```
 
 mod backlog;
 mod congestion;
 mod controller;
+mod fair_queue;
+mod recent;
+mod shedding;
 
-use std::{net::IpAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use meshgate_model::HostRef;
 use meshgate_wire::{
     admin::Counters,
-    packet::Ipv4,
     tunnel::{End, Header, Kind, Peers, is_control},
 };
 
+pub use self::fair_queue::{FairQueue, Queued};
+pub(crate) use self::shedding::Offer;
 use self::{backlog::Backlog, congestion::Congestion};
 use crate::DropReason;
 
@@ -41,6 +50,16 @@ impl From<Duration> for Arrival {
     fn from(now: Duration) -> Self {
         Self { now, waited: Duration::ZERO }
     }
+}
+
+/// Proof that a tunnel packet has passed its tag and its replay window.
+///
+/// A [`FairQueue`] reorders one sender's packets by far more than that window. So a packet is
+/// authenticated before it goes in, and waits with this.
+#[derive(Debug)]
+pub struct Authenticated {
+    pub(crate) header: Header,
+    pub(crate) from: SocketAddr,
 }
 
 /// Decides which of the tenants' packets an agent takes on. Hosts and gateways both use it.
@@ -72,6 +91,15 @@ impl Admission {
     pub fn arrive(&mut self, arrival: Arrival) {
         self.arrival = arrival;
         self.backlog.note(arrival);
+    }
+
+    /// The same for a packet that is only being authenticated, and will [arrive](Self::arrive) later.
+    pub fn preview(&mut self, arrival: Arrival) -> Result<(), DropReason> {
+        self.arrival = arrival;
+        if self.check_wait().is_err() {
+            self.backlog.note(arrival);
+        }
+        self.check_wait()
     }
 
     /// A datagram has come from another agent. A control message is taken however long it has waited.
@@ -114,13 +142,12 @@ impl Admission {
     pub fn check_path(
         &mut self,
         ends: impl FnOnce() -> Option<(HostRef, HostRef)>,
-        packet: &Ipv4<&[u8]>,
-        is_new: bool,
+        offer: Offer,
     ) -> Result<(), DropReason> {
         let Some(congestion) = &mut self.congestion else { return Ok(()) };
         let is_shed = ends().is_some_and(|(from, to)| {
             from.tunnel.ip() != to.tunnel.ip()
-                && congestion.sheds(to.tunnel.ip(), packet, is_new, self.arrival.now)
+                && congestion.sheds(to.tunnel.ip(), offer, self.arrival.now)
         });
         if is_shed { Err(DropReason::Congested) } else { Ok(()) }
     }

@@ -102,15 +102,18 @@ pub struct Losses {
     pub not_attached: u64,
     /// A datagram without a port's id, or an impossible offload request.
     pub malformed: u64,
+    /// Its tenant had as many packets waiting for this agent as it may.
+    pub queue_full: u64,
 }
 
 impl Losses {
     pub fn report(self, counters: &mut Counters) {
-        let Self { send_failed, not_attached, malformed } = self;
+        let Self { send_failed, not_attached, malformed, queue_full } = self;
         let all = [
             ("send_failed", send_failed),
             ("not_attached", not_attached),
             ("malformed", malformed),
+            ("queue_full", queue_full),
         ];
         for (reason, count) in all {
             *counters.drops.entry(reason.into()).or_default() += count;

@@ -6,12 +6,14 @@ use anyhow::Context;
 use meshgate_datapath::{
     Arrival,
     gateway::{Findings, Gateway, GatewaySettings, GatewaySink, UplinkState, Withdrawal},
+    overload::Authenticated,
 };
-use meshgate_model::{HostId, Revision, TenantId, Trust, Version};
+use meshgate_model::{HostId, ObjectRef, Revision, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
     packet::Ipv4,
     stream::{FromAgent, Update, Want},
+    tunnel::Sealed,
 };
 use mio::Registry;
 
@@ -129,6 +131,8 @@ impl GatewayShell {
 }
 
 impl Role for GatewayShell {
+    const HAS_VMS: bool = false;
+
     fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink) {
         self.gateway.apply(update, now, &mut Outputs { outside: &mut self.outside, uplink });
     }
@@ -163,6 +167,29 @@ impl Role for GatewayShell {
         self.outside.rings()
     }
 
+    fn owner(&self, origin: &Origin, bytes: &[u8]) -> Option<ObjectRef> {
+        match *origin {
+            Origin::Tunnel(_) | Origin::Authenticated(_) => {
+                Sealed::parse(bytes).ok().map(|sealed| ObjectRef {
+                    tenant: sealed.claimed().tenant,
+                    id: sealed.claimed().source.port,
+                })
+            }
+            Origin::Guests(_) | Origin::Device(_) => self.gateway.owner_of(bytes),
+        }
+    }
+
+    fn authenticate(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        arrival: Arrival,
+        uplink: &mut Uplink,
+    ) -> Option<Authenticated> {
+        let mut out = Outputs { outside: &mut self.outside, uplink };
+        self.gateway.authenticate(from, datagram, arrival, &mut out)
+    }
+
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink) {
         let Self { gateway, outside, .. } = self;
         if let Origin::Guests(from) = origin
@@ -173,6 +200,9 @@ impl Role for GatewayShell {
         let mut out = Outputs { outside, uplink };
         match origin {
             Origin::Tunnel(from) => gateway.from_tunnel(from, bytes, arrival, &mut out),
+            Origin::Authenticated(proof) => {
+                gateway.from_authenticated(proof, bytes, arrival, &mut out)
+            }
             Origin::Guests(_) | Origin::Device(_) => gateway.from_outside(bytes, arrival, &mut out),
         }
     }

@@ -2,12 +2,15 @@
 
 use std::{io, net::SocketAddr, time::Duration};
 
-use meshgate_datapath::{Arrival, FlowCursor, FlowPage, Host, Settings, Sink};
+use meshgate_datapath::{
+    Arrival, FlowCursor, FlowPage, Host, Settings, Sink, overload::Authenticated,
+};
 use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     stream::{Devices, FromAgent, Update, Want},
-    vm::TAG_BYTES,
+    tunnel::Sealed,
+    vm::{TAG_BYTES, VmDatagram},
 };
 use mio::Registry;
 
@@ -43,6 +46,8 @@ impl HostShell {
 }
 
 impl Role for HostShell {
+    const HAS_VMS: bool = true;
+
     fn set_trust(&mut self, trust: Trust) {
         self.host.set_current(trust == Trust::Confirmed);
     }
@@ -87,10 +92,37 @@ impl Role for HostShell {
         self.vms.socket.as_mut()?.rings()
     }
 
+    fn owner(&self, origin: &Origin, bytes: &[u8]) -> Option<ObjectRef> {
+        match *origin {
+            Origin::Tunnel(_) | Origin::Authenticated(_) => {
+                Sealed::parse(bytes).ok().map(|sealed| ObjectRef {
+                    tenant: sealed.claimed().tenant,
+                    id: sealed.claimed().destination.port,
+                })
+            }
+            Origin::Guests(_) => VmDatagram::parse(bytes).map(|datagram| datagram.port),
+            Origin::Device(number) => self.vms.port_of(number),
+        }
+    }
+
+    fn authenticate(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        arrival: Arrival,
+        uplink: &mut Uplink,
+    ) -> Option<Authenticated> {
+        let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
+        self.host.authenticate(from, datagram, arrival, &mut out)
+    }
+
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink) {
         let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
         let (port, skip) = match origin {
             Origin::Tunnel(from) => return self.host.from_tunnel(from, bytes, arrival, &mut out),
+            Origin::Authenticated(proof) => {
+                return self.host.from_authenticated(proof, bytes, arrival, &mut out);
+            }
             Origin::Guests(from) => {
                 (out.vms.socket.as_mut().and_then(|vms| vms.accept(from, bytes)), TAG_BYTES)
             }

@@ -16,7 +16,9 @@ use std::{
 
 pub use gateway::GatewayShell;
 pub use host::HostShell;
-use meshgate_datapath::{Arrival, FlowCursor, FlowPage, gateway::Findings};
+use meshgate_datapath::{
+    Arrival, FlowCursor, FlowPage, gateway::Findings, overload::Authenticated,
+};
 use meshgate_model::{HostId, ObjectRef, Revision, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
@@ -30,10 +32,11 @@ use crate::{
 };
 
 /// Where a packet was read.
-#[derive(Clone, Copy)]
 pub enum Origin {
     /// From another agent.
     Tunnel(SocketAddr),
+    /// The same, and its tag and sequence have been checked.
+    Authenticated(Authenticated),
     /// From emulated guests, by a socket or a ring.
     Guests(SocketAddr),
     /// From the TAP or TUN of this number.
@@ -48,6 +51,9 @@ pub enum Edge {
 
 /// What the packet loop drives.
 pub trait Role: Inspect {
+    /// Whether each of its devices leads to one VM.
+    const HAS_VMS: bool;
+
     /// Puts one update of config into use.
     fn apply(&mut self, update: &Update<'_>, now: Duration, uplink: &mut Uplink);
 
@@ -65,6 +71,18 @@ pub trait Role: Inspect {
 
     /// The shared-memory rings to emulated guests, if any are in use.
     fn rings(&mut self) -> Option<&mut Rings>;
+
+    /// The port in whose queue a packet waits, if it names one. Nothing has been checked yet.
+    fn owner(&self, origin: &Origin, bytes: &[u8]) -> Option<ObjectRef>;
+
+    /// Checks a tenant's packet from another agent before it is queued. `None` if nothing is left to do.
+    fn authenticate(
+        &mut self,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        arrival: Arrival,
+        uplink: &mut Uplink,
+    ) -> Option<Authenticated>;
 
     /// Takes one packet.
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink);

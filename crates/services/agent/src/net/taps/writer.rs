@@ -20,6 +20,10 @@ use crate::net::{Losses, device::write};
 /// A batch with fewer writes than this is not worth waking the second thread for.
 const MIN_HANDED_WRITES: usize = 4;
 
+/// One with this many is handed over at once. So a tenant that floods its own guests waits for the
+/// second thread in its own turn, and others' frames are never behind more than a millisecond of writes.
+const MAX_WRITES: usize = 32;
+
 /// With this many batches unwritten, the first thread waits, and the socket's queue takes the rest.
 const MAX_HANDED_BATCHES: usize = 8;
 
@@ -66,6 +70,9 @@ impl Writer {
             self.device = Some(Arc::clone(device));
         }
         self.coalescer.push(frame, |bytes| self.batch.push(device, bytes));
+        if self.batch.writes.len() >= MAX_WRITES {
+            self.flush();
+        }
     }
 
     pub fn flush(&mut self) {
