@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddrV4, ops::RangeInclusive};
 
-use meshgate_workload::{ChangeIx, HostIx, PUBLIC_RANGE, Protocol};
+use meshgate_workload::{ChangeIx, HostIx, OPEN_UDP_PORT, PUBLIC_RANGE, Protocol};
 
 use super::{Case, Oracle, translations::Holder};
 use crate::{
@@ -80,6 +80,9 @@ impl Oracle {
             && receiver == mark.callee
             && receiver.vm().is_none();
         let renewed = may_time_out.then(|| self.idle_times.observe(&segment, now)).flatten();
+        if self.has_outlived_its_port(&segment, now) {
+            return None;
+        }
         if let Err(why) = self.check_addresses(&segment, renewed) {
             let opened = self.syn_sources.get(&(mark.caller, mark.caller_port, mark.callee), now);
             match why == CHANGED && opened.is_some_and(|source| *source == segment.source) {
@@ -112,6 +115,23 @@ impl Oracle {
             self.defer(pending);
         }
         Some(segment)
+    }
+
+    /// Whether an outside server's datagram has reached another socket of the right VM, so long after
+    /// its request that NAT may rightly have given the public port to that socket.
+    fn has_outlived_its_port(&self, segment: &Segment, now: Time) -> bool {
+        let mark = &segment.mark;
+        let kept = if segment.source.port() == OPEN_UDP_PORT {
+            timeouts::DNS_QUIET
+        } else {
+            timeouts::UDP_SHORT
+        };
+        segment.protocol != Protocol::Tcp
+            && mark.sender() == mark.callee
+            && mark.callee.vm().is_none()
+            && now - mark.sent >= kept
+            && *segment.destination.ip() == self.world.address(mark.caller)
+            && segment.destination.port() != mark.caller_port
     }
 
     /// An answer came from another port or address than its connection called.

@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use crate::{
-    call::{Party, SECOND, Time},
+    call::{NEVER, Party, SECOND, Time},
     expiring::Expiring,
     packet::Segment,
     timeouts,
@@ -26,6 +26,8 @@ struct Flow {
     is_stream: bool,
     /// The translation that it has had since the entry last may have timed out.
     renewed: Option<SocketAddrV4>,
+    /// When the frame arrived that showed it. Frames that were sent before may have an older one.
+    renewed_at: Time,
 }
 
 /// Kept at the outside servers.
@@ -37,9 +39,19 @@ impl IdleTimes {
     pub fn observe(&mut self, datagram: &Segment, now: Time) -> Option<SocketAddrV4> {
         let mark = &datagram.mark;
         let key = (mark.caller, mark.caller_port, datagram.destination);
-        let new = Flow { last_sent: mark.sent, answered_by: None, is_stream: false, renewed: None };
+        let new = Flow {
+            last_sent: mark.sent,
+            answered_by: None,
+            is_stream: false,
+            renewed: None,
+            renewed_at: -NEVER,
+        };
         let flow = match self.0.get(&key, now) {
-            _ if mark.seen_port == 0 => new,
+            None if mark.seen_port == 0 => new,
+            // A copy of the first request can be held up until the flow that was answered has timed out.
+            Some(&mut flow) if mark.seen_port == 0 && now - flow.last_sent < SHORT_TIMEOUT => {
+                Flow { renewed: flow.renewed, renewed_at: flow.renewed_at, ..new }
+            }
             Some(&mut flow) if now - flow.last_sent < flow.timeout() => Flow {
                 last_sent: flow.last_sent.max(mark.sent),
                 answered_by: flow.answered_by.or(Some(now)),
@@ -47,10 +59,10 @@ impl IdleTimes {
                     || flow.answered_by.is_some_and(|at| mark.sent >= at + STREAM_AFTER),
                 ..flow
             },
-            _ => Flow { renewed: Some(datagram.source), ..new },
+            _ => Flow { renewed: Some(datagram.source), renewed_at: now, ..new },
         };
         self.0.insert(key, flow, now + STREAM_TIMEOUT);
-        flow.renewed
+        if mark.sent < flow.renewed_at { Some(datagram.source) } else { flow.renewed }
     }
 
     pub fn sweep_some(&mut self, now: Time) {

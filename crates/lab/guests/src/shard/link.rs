@@ -200,7 +200,12 @@ impl Shard {
     fn stamp(&mut self, segment: &mut Segment, agent: HostIx) {
         let mark = &mut segment.mark;
         let serial = &mut self.serials[self.world.home(mark.addressee()) as usize];
-        (mark.serial, mark.sent) = (*serial, self.now);
+        mark.serial = *serial;
+        // An outside server's datagram keeps its request's time, which bounds how long NAT has kept its port.
+        if segment.protocol == Protocol::Tcp || mark.callee.vm().is_some() || mark.turn.is_callers()
+        {
+            mark.sent = self.now;
+        }
         *serial = serial.wrapping_add(1);
         self.oracle.stats.work.frames_sent += 1;
         let opens = segment.protocol != Protocol::Tcp && mark.part == 0

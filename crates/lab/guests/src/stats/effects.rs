@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use meshgate_workload::{ChangeIx, HostIx, Micros, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::{Findings, Stats};
+use super::{Findings, Stats, Violation};
 
 /// What one prober saw of one change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +84,15 @@ impl Stats {
     /// Cases where an agent showed a tenant's later change without an earlier one. Call it on the
     /// merged stats; `clock_error` is how far two generators' clocks may differ.
     pub fn out_of_order(&self, plan: &Plan, clock_error: Micros) -> Findings {
+        // A rule that is added again also passes on a host that has yet to remove it. Only the 3 s rule
+        // that out, so if changes were late such a probe proves nothing.
+        let were_late = [Violation::AppliedLate, Violation::WronglyAllowed]
+            .iter()
+            .any(|it| self.violations.contains_key(it));
+        let proves = |probe: &ProbeResult| {
+            let mut earlier = plan.change(probe.change).after.iter();
+            !were_late || earlier.all(|&it| plan.change(it).action.opens())
+        };
         let mut by_decider = BTreeMap::<_, Vec<_>>::new();
         for probe in &self.probes {
             let tenant = plan.change(probe.change).tenant;
@@ -99,6 +108,7 @@ impl Stats {
                 };
                 let shown_first = |later: &&&ProbeResult| {
                     later.sent_at > saved
+                        && proves(later)
                         && later.proved_new_at.is_some_and(|new| new + clock_error < old)
                 };
                 if let Some(later) = probes.iter().find(shown_first) {

@@ -164,6 +164,12 @@ fn a_udp_connection_gets_a_new_translation_only_after_its_idle_time() {
         // It was sent in time, but may have waited in a queue before its host saw it.
         (&[(1, 34, 2)], true),
         (&[(35, 35, 2), (36, 36, 3)], false),
+        // A datagram from before the second renewal is overtaken by one from after it.
+        (&[(35, 35, 2), (70, 70, 3), (36, 71, 2), (72, 72, 3)], true),
+        (&[(35, 35, 2), (70, 70, 3), (71, 71, 2)], false),
+        // A copy of the first request waited until the first translation had gone.
+        (&[(0, 35, 2), (36, 36, 2)], true),
+        (&[(0, 20, 2), (21, 21, 2)], false),
         // By now it is a stream.
         (&[(1, 1, 1), (3, 3, 1), (182, 182, 2)], false),
         (&[(1, 1, 1), (3, 3, 1), (183, 183, 2)], true),
@@ -320,4 +326,32 @@ fn a_syn_that_is_repeated_across_a_release_may_get_another_translation() {
     assert_eq!(judge(true, true), []);
     assert_eq!(judge(false, true), [Mistranslated]);
     assert_eq!(judge(true, false), [Mistranslated]);
+}
+
+#[test]
+fn only_a_late_dns_reply_may_reach_another_socket_and_only_of_its_own_vm() {
+    let plan = plan("", &["churn.vm_boots_per_s=0"]);
+    let judge = |protocol, receiver, took: Time| {
+        let mut rig = Rig::new(&plan);
+        let mut reply = rig.frame(rig.call(Party::Vm(0), SERVER, protocol), 5000, Turn::Reply, 0);
+        reply.destination = SocketAddrV4::new(rig.world.address(receiver), 5001);
+        rig.arrive(reply, receiver, took * SECOND);
+        found(&rig.finish())
+    };
+    assert_eq!(judge(Protocol::Udp, Party::Vm(0), 15), []);
+    assert_eq!(judge(Protocol::Udp, Party::Vm(0), 4), [Mistranslated]);
+    assert_eq!(judge(Protocol::Udp, Party::Vm(1), 15), [Mistranslated]);
+    assert_eq!(judge(Protocol::Tcp, Party::Vm(0), 15), [Mistranslated]);
+}
+
+#[test]
+fn a_rule_that_a_late_host_never_lost_does_not_show_a_wrong_order() {
+    let events = "[[event]]\nat_s = 0\nkind = 'edit_firewall'\ncount = 60\nover_s = 14";
+    let plan =
+        plan(events, &["duration_s=15", "traffic.connections_per_s=10", "churn.vm_moves_per_s=0"]);
+    let mut fabric = Fabric::new(plan.clone(), 2, |_| {});
+    fabric.apply_time = Box::new(|_| 9 * SECOND);
+    let stats = fabric.run();
+    assert!(found(&stats).contains(&WronglyAllowed));
+    assert_eq!(stats.out_of_order(&plan, 0).examples, Vec::<String>::new());
 }
