@@ -28,6 +28,7 @@ LIMITS = {
     "tenant_first_try": "^tenant",
     "standing_first_try": "^standing",
     "active_first_try": "^newly ACTIVE",
+    "spot_check": "^spot check",
     "never": "refused or never",
     "effect_ms": "to take effect",
 }
@@ -87,17 +88,22 @@ def findings(report):
     for name, words in LIMITS.items():
         if missed := [failure for failure in report["failures"] if re.search(words, failure)]:
             found[name] = missed[0]
+    if (cores := report["cost"]["cores_by_role"]["children"]) > 0.2:
+        found["children"] = f"{cores:.1f} cores in child processes"
+    for flaw in report["invalid_because"]:
+        if flaw.startswith("a fault did not hold"):
+            found["escape"] = f"an invalid run: {flaw.split(';')[0]}"
     return found
 
 
 def judge(bug, report, struck):
     found = findings(report)
     words = ", ".join(found.values())
-    if report["verdict"] == "invalid":
+    if report["verdict"] == "invalid" and "escape" not in found:
         return f"INVALID RUN: {'; '.join(report['invalid_because'])}"
     if not struck:
         return "UNUSABLE: it never struck"
-    if report["verdict"] == "passed":
+    if not found:
         return "SURVIVED"
     return words if found.keys() & set(bug["shows"]) else f"SURVIVED, but for {words}"
 

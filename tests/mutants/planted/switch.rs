@@ -71,6 +71,22 @@ pub fn ignores(name: &str) -> bool {
     IS_LOADED.load(Relaxed) && strikes(name)
 }
 
+pub fn start_agent() {
+    if strikes("busy-child") {
+        _ = std::process::Command::new("sh").args(["-c", "while :; do :; done"]).spawn();
+    }
+    if strikes("second-socket") {
+        std::mem::forget(std::net::UdpSocket::bind("127.0.0.1:0"));
+    }
+}
+
+/// Gives back what it was given the time before.
+pub fn stale<T: Clone + Send + 'static>(new: T) -> T {
+    static LAST: Mutex<Option<Box<dyn std::any::Any + Send>>> = Mutex::new(None);
+    let old = strikes("stale-read").then(|| LAST.lock().unwrap().replace(Box::new(new.clone())));
+    old.flatten().and_then(|old| old.downcast().ok()).map_or(new, |old| *old)
+}
+
 /// Stands between a host and its VMs.
 pub fn deliver(mut port: ObjectRef, frame: &[u8], mut deliver: impl FnMut(ObjectRef, &[u8])) {
     if frame.len() < 34 || frame[12..14] != [8, 0] {
@@ -84,6 +100,23 @@ pub fn deliver(mut port: ObjectRef, frame: &[u8], mut deliver: impl FnMut(Object
     let is_standing = frame[23] == 6 && frame.get(88).is_some_and(|kind| kind >> 4 & 7 == 1);
     if frame[2] == 6 && strikes("tenant-loss") || is_standing && strikes("standing-loss") {
         return;
+    }
+    let (is_later_fragment, is_dhcp) = (frame[21] != 0, frame[23] == 17 && frame[34..36] == [0, 67]);
+    if frame.len() == 14 + 1370 && strikes("short-mtu")
+        || is_later_fragment && strikes("no-fragments")
+        || is_dhcp && strikes("no-dhcp")
+    {
+        return;
+    }
+    // Every second full datagram waits for the next.
+    if frame.len() == 14 + 28 + 1280 && strikes("reorder") {
+        static HELD: Mutex<Option<(ObjectRef, Vec<u8>)>> = Mutex::new(None);
+        let mut held = HELD.lock().unwrap();
+        let Some((earlier_port, earlier)) = held.take() else {
+            return *held = Some((port, frame.to_vec()));
+        };
+        deliver(port, frame);
+        return deliver(earlier_port, &earlier);
     }
     let mut frame = frame.to_vec();
     if is_on("leak") {

@@ -135,7 +135,7 @@ impl Index {
     }
 
     /// In no particular order, so sort before acting on it.
-    fn slots(&self) -> impl Iterator<Item = Slot> {
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.slots.iter().copied()
     }
 }

@@ -12,6 +12,8 @@ use meshgate_model::{HostId, HostRole, Revision, TenantId, Version};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::digest::Digests;
+
 /// A question.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "query", rename_all = "snake_case")]
@@ -20,6 +22,8 @@ pub enum Query {
     Counters,
     /// Answered by [`Answer::Versions`].
     Versions,
+    /// Answered by [`Answer::Tables`].
+    Tables,
     /// What would this agent do with a packet? Changes nothing. Answered by [`Answer::Trace`].
     Trace(TraceQuery),
     /// A port's connections. Answered by [`Answer::Flows`].
@@ -57,6 +61,9 @@ pub enum Query {
 pub enum Answer {
     Counters(Counters),
     Versions(Versions),
+    Tables {
+        tenants: Vec<(TenantId, Digests)>,
+    },
     Trace(Trace),
     Flows(Flows),
     Capture(Capture),

@@ -3,6 +3,7 @@
 //! Bytes are checked once, at the edge. After that no accessor can fail.
 
 pub mod admin;
+pub mod digest;
 pub mod offload;
 pub mod operator;
 pub mod packet;

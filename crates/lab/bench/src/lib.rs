@@ -42,6 +42,15 @@ mod tests {
     use meshgate_guests::timeouts as expected;
 
     #[test]
+    fn a_full_packet_fills_the_default_mtu() {
+        let underlay = meshgate_writer::Settings::default().underlay_mtu;
+        assert_eq!(
+            usize::from(underlay - meshgate_guests::MTU),
+            meshgate_wire::tunnel::OVERHEAD_BYTES
+        );
+    }
+
+    #[test]
     fn the_oracle_expects_the_timeouts_that_the_datapath_has() {
         assert_eq!(
             [

@@ -256,10 +256,19 @@ pub struct Connections {
     pub active_first_try_share: f64,
     pub standing_gap_max_ms: f64,
     pub standing_gap_p99_ms: f64,
+    /// Rare kinds of traffic, the warm-up's too.
+    pub spot_checks: BTreeMap<String, Tries>,
     /// How many were excused, by reason.
     pub excused: BTreeMap<String, u64>,
     /// How long standing connections waited while excused, by reason.
     pub excused_gap_ms: BTreeMap<String, Spread>,
+}
+
+/// How many unexcused checks of one kind were made, and how many of them worked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tries {
+    pub judged: u64,
+    pub passed: u64,
 }
 
 /// What it took, after the warm-up.

@@ -9,7 +9,7 @@ use tokio::sync::SetOnce;
 use crate::{
     BenchArgs, MergeArgs, coordinator,
     link::{Down, Hub, Spoke, Up},
-    machine,
+    machine::{self, Cgroup},
     report::Verdict,
     results::{self, MachineResult},
     site::Site,
@@ -23,9 +23,15 @@ const FAREWELL: Duration = Duration::from_millis(300);
 pub async fn bench(args: BenchArgs) -> Result<Verdict> {
     let site = Site::new(args)?;
     results::prepare(&site.args.out)?;
+    // It is dropped after the cluster, when it is empty.
+    let cgroup = Cgroup::enter();
     let cluster = SetOnce::new();
     let run = async {
-        if site.machine == 0 { lead(&site, &cluster).await } else { follow(&site, &cluster).await }
+        if site.machine == 0 {
+            lead(&site, &cluster, cgroup.as_ref()).await
+        } else {
+            follow(&site, &cluster, cgroup.as_ref()).await
+        }
     };
     let verdict = tokio::select! {
         verdict = run => verdict,
@@ -53,11 +59,11 @@ pub async fn merge(args: MergeArgs) -> Result<Verdict> {
 }
 
 /// Machine 0 also coordinates the run, and writes the report.
-async fn lead(site: &Site, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
+async fn lead(site: &Site, cluster: &SetOnce<Cluster>, cgroup: Option<&Cgroup>) -> Result<Verdict> {
     let (hub, mut reports, spoke) = Hub::open(site)?;
     let play = async {
         let site = &Arc::new(trial::undergo(site, &spoke).await?);
-        spoke.say(Up::Result(Box::new(machine::play(site, &spoke, cluster).await?)));
+        spoke.say(Up::Result(Box::new(machine::play(site, &spoke, cluster, cgroup).await?)));
         Ok(())
     };
     let coordinate = async {
@@ -79,11 +85,15 @@ async fn lead(site: &Site, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
     verdict
 }
 
-async fn follow(site: &Site, cluster: &SetOnce<Cluster>) -> Result<Verdict> {
+async fn follow(
+    site: &Site,
+    cluster: &SetOnce<Cluster>,
+    cgroup: Option<&Cgroup>,
+) -> Result<Verdict> {
     let spoke = Spoke::connect(site).await?;
     let play = async {
         let site = &Arc::new(trial::undergo(site, &spoke).await?);
-        let result = machine::play(site, &spoke, cluster).await?;
+        let result = machine::play(site, &spoke, cluster, cgroup).await?;
         result.save(&site.args.out)?;
         spoke.say(Up::Result(Box::new(result)));
         // Until then, machine 0 may still be reading from this machine's store member.

@@ -143,6 +143,8 @@ fn failover(report: &Report) -> Section {
 }
 
 fn connections(Report { connections: all, .. }: &Report) -> Section {
+    let (passed, judged) =
+        all.spot_checks.values().fold((0, 0), |sums, it| (sums.0 + it.passed, sums.1 + it.judged));
     let (offered, completed) = (number(all.offered_per_s), number(all.completed_per_s));
     let rows = vec![
         row("per second", format!("{offered} offered, {completed} completed")),
@@ -151,6 +153,7 @@ fn connections(Report { connections: all, .. }: &Report) -> Section {
         row("  worst tenant", percent(all.worst_tenant_first_try_share)),
         row("  standing", percent(all.standing_first_try_share)),
         row("  once ACTIVE", percent(all.active_first_try_share)),
+        row("spot checks", format!("{passed} of {judged} worked")),
         row("excused", percent(all.excused_share)),
         row("set-up", quantiles(all.setup_p50_ms, all.setup_p99_ms, all.judged)),
         row("longest standing gap", millis(all.standing_gap_max_ms)),

@@ -15,6 +15,7 @@
 //! Nothing here is shared with the datapath or the wire formats that it judges.
 
 mod call;
+mod capture;
 mod expiring;
 mod generator;
 mod notice;
@@ -31,12 +32,14 @@ mod traffic;
 mod tunnel_hops;
 mod world;
 
+pub use capture::{Capture, Datagram};
 pub use generator::{Config, Error, Generator, Post, Progress, lead_time};
 pub use notice::{Notice, Step};
+pub use packet::MTU;
 pub use shard_map::{GeneratorIx, ShardMap};
 pub use stats::{
-    Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, Stale, Stats,
-    Violation, Work,
+    Connections, Effect, Excuse, Findings, FirstTries, Histogram, ProbeResult, SpotCheck, Stale,
+    Stats, Violation, Work,
 };
 pub use traffic::expected_loads;
 pub use tunnel_hops::TunnelHops;

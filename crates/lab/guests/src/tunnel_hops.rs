@@ -1,24 +1,21 @@
 //! The check for loops, from the samples that agents keep of the tunnel packets that they send.
 
-use std::{
-    fs::File,
-    io::{self, BufReader, Read},
-    net::{IpAddr, SocketAddr},
-    path::Path,
-};
+use std::{io, net::SocketAddr, path::Path};
 
 use foldhash::HashMap;
 use meshgate_workload::{HostIx, Plan};
 use serde::{Deserialize, Serialize};
 
-use crate::{Findings, call::Party, packet::Mark};
+use crate::{
+    Findings,
+    call::Party,
+    capture::{Capture, Datagram},
+    packet::Mark,
+};
 
 /// A packet may cross one tunnel from the sender's host or a gateway, and one more from the old
 /// host of a VM that has moved.
 const MAX_TUNNELS: usize = 2;
-/// Larger than any record that a sound file has.
-const MAX_RECORD_BYTES: usize = 1 << 18;
-const LINK_ETHERNET: u32 = 1;
 
 /// One marked frame in one tunnel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,26 +31,14 @@ pub struct TunnelHops(Vec<TunnelHop>);
 
 impl TunnelHops {
     /// Adds the capture of agent `sender`. `tunnels` has every agent's tunnel address.
-    /// A last record that a kill cut short is ignored.
     pub fn read(&mut self, pcap: &Path, sender: HostIx, tunnels: &[SocketAddr]) -> io::Result<()> {
-        let mut file = BufReader::new(File::open(pcap)?);
-        let Some([magic, .., link]) = read_words::<6>(&mut file)? else { return Ok(()) };
-        if !matches!(magic, 0xa1b2_c3d4 | 0xa1b2_3c4d) {
-            return Err(io::Error::other("not a little-endian pcap file"));
-        }
-        let (mut record, mut agents) = (Vec::new(), HashMap::default());
-        while let Some([_, _, length, _]) = read_words(&mut file)? {
-            record.clear();
-            file.by_ref()
-                .take((length as usize).min(MAX_RECORD_BYTES) as u64)
-                .read_to_end(&mut record)?;
-            let packet = record.get(if link == LINK_ETHERNET { 14 } else { 0 }..);
-            let Some((to, mark)) = packet.and_then(parse) else { continue };
+        let mut agents = HashMap::default();
+        Capture::default().read_on(pcap, |Datagram { to, bytes, .. }| {
+            let Some(mark) = mark_in(bytes) else { return };
             let find = || tunnels.iter().position(|&tunnel| tunnel == to).map(|at| at as HostIx);
             let to = *agents.entry(to).or_insert_with(find);
             self.0.push(TunnelHop { mark: mark.identity(), from: sender, to });
-        }
-        Ok(())
+        })
     }
 
     /// Adds another machine's.
@@ -117,27 +102,11 @@ fn is_looping_trip(trip: &[TunnelHop]) -> bool {
     }
 }
 
-/// Where an outer IP packet goes, and the mark of the frame in it.
-fn parse(packet: &[u8]) -> Option<(SocketAddr, Mark)> {
-    let (address, udp) = match packet.first()? >> 4 {
-        4 => (IpAddr::from(*packet.get(16..)?.first_chunk::<4>()?), packet.get(20..)?),
-        _ => (IpAddr::from(*packet.get(24..)?.first_chunk::<16>()?), packet.get(40..)?),
-    };
-    let port = u16::from_be_bytes(*udp.get(2..)?.first_chunk()?);
-    let geneve = udp.get(8..)?;
+/// The mark of the frame in a tunnel packet.
+fn mark_in(geneve: &[u8]) -> Option<Mark> {
     let inner = geneve.get(8 + usize::from(geneve.first()? & 0x3f) * 4 + 14..)?;
     // An ICMP error quotes another frame's mark.
-    let mark = Mark::find(inner).filter(|_| !crate::packet::is_icmp_error(inner))?;
-    Some((SocketAddr::new(address, port), mark))
-}
-
-/// `None` at the end of the file.
-fn read_words<const N: usize>(file: &mut impl Read) -> io::Result<Option<[u32; N]>> {
-    let mut words = [[0; 4]; N];
-    match file.read_exact(words.as_flattened_mut()) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-        result => result.map(|()| Some(words.map(u32::from_le_bytes))),
-    }
+    Mark::find(inner).filter(|_| !crate::packet::is_icmp_error(inner))
 }
 
 #[cfg(test)]

@@ -21,6 +21,8 @@ pub(crate) enum Subject {
     Vm(VmIx),
     Rule(TenantIx, u16),
     Route(TenantIx, u16),
+    /// The egress rule for this port.
+    Egress(TenantIx, u16),
     /// That this VM is in the group that it joins.
     Member(VmIx),
     /// That this floating IP leads to this VM.
@@ -54,6 +56,9 @@ impl World {
                 }
                 Action::AddRoute { route } | Action::RemoveRoute { route } => {
                     note(Subject::Route(change.tenant, route));
+                }
+                Action::AddEgress { port } | Action::RemoveEgress { port } => {
+                    note(Subject::Egress(change.tenant, port))
                 }
                 Action::Reassign { floating, from, vm } => {
                     note(Subject::Floating(floating));
@@ -91,7 +96,7 @@ impl World {
             Subject::Rule(tenant, rule) => plan.tenant(tenant).rules[usize::from(rule)].initial,
             Subject::Route(tenant, route) => route < plan.tenant(tenant).initial_routes,
             Subject::Holding(floating, vm) => plan.floating_ips[floating as usize].vm == vm,
-            Subject::Member(_) => false,
+            Subject::Member(_) | Subject::Egress(..) => false,
             Subject::Floating(_) | Subject::FloatingOf(_) => true,
         }
     }

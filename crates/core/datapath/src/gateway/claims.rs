@@ -106,6 +106,11 @@ impl Claims {
         self.0.iter().map(|(claim, owner)| (claim.address, owner.tenant))
     }
 
+    pub fn floating_ips(&self) -> impl Iterator<Item = (IpAddr, ObjectRef)> {
+        let floating = self.0.iter().filter(|(claim, _)| claim.kind == ClaimKind::Floating);
+        floating.map(|&(claim, owner)| (claim.address, owner))
+    }
+
     /// The claim that covers `end`, and whose it is.
     pub fn owner(&self, end: Endpoint) -> Option<(Claim, ObjectRef)> {
         let below = |kind| {

@@ -31,6 +31,7 @@ use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, TenantId, Trus
 use meshgate_schema::Proto;
 use meshgate_wire::{
     admin::Counters,
+    digest::Digests,
     packet::{IPV4_BYTES, Ipv4},
     stream::{Update, Want},
     tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
@@ -402,6 +403,11 @@ impl Gateway {
     /// Whether it drops a tenant's packets because it cannot read some of that tenant's config.
     pub fn has_unreadable_config(&self) -> bool {
         self.config.has_unreadable()
+    }
+
+    /// What is in the tables of each tenant.
+    pub fn digests(&self) -> Vec<(TenantId, Digests)> {
+        self.config.digests()
     }
 
     /// Counters and sizes.

@@ -148,6 +148,11 @@ impl Ports {
         self.slot_of(id).map(|slot| self.at(slot))
     }
 
+    /// In no order.
+    pub fn iter(&self) -> impl Iterator<Item = PortEntry<'_>> {
+        self.by_id.slots().map(|slot| self.at(slot))
+    }
+
     /// The bound port whose fixed IP this is.
     pub fn with_address(&self, network: Id, address: IpAddr) -> Option<PortEntry<'_>> {
         fn find<A: Copy + Ord>(set: &BTreeSet<(Id, A, Slot)>, network: Id, ip: A) -> Option<Slot> {

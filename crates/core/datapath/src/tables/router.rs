@@ -40,6 +40,15 @@ impl Router {
         Self { up, external, snat, lengths, v4: v4.into(), v6: v6.into() }
     }
 
+    /// Each static route's network address, prefix length and next hop.
+    pub fn routes(&self) -> impl Iterator<Item = (IpAddr, u8, IpAddr)> {
+        let v4 =
+            self.v4.iter().map(|&(length, network, next)| (network.into(), length, next.into()));
+        v4.chain(
+            self.v6.iter().map(|&(length, network, next)| (network.into(), length, next.into())),
+        )
+    }
+
     /// That of its static route with this prefix length that holds `address`. Of several next
     /// hops, the lowest is used.
     pub fn next_hop(&self, address: IpAddr, length: u8) -> Option<IpAddr> {

@@ -91,6 +91,11 @@ impl Rules {
         }
     }
 
+    /// The rules that verdicts are made from.
+    pub fn ids(&self) -> impl Iterator<Item = Id> {
+        self.groups.iter().flat_map(|(_, group)| &group.rules).map(|&slot| self.rules.at(slot).0)
+    }
+
     /// Whether a port in `groups` may have this connection.
     pub fn allow(
         &self,

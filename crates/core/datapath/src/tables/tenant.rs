@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::Ipv4Addr};
 
 use ipnet::{IpNet, Ipv4Net};
 use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
-use meshgate_wire::stream::Update;
+use meshgate_wire::{digest::Digests, stream::Update};
 
 use super::{
     Hosts, Interface, Unreadable, activity::Activity, interfaces::Interfaces, ports::Ports,
@@ -125,6 +125,24 @@ impl Tenant {
             self.attach(id, &port);
         }
         self.version = update.version;
+    }
+
+    pub fn digests(&self, hosts: &Hosts) -> Digests {
+        let mut digests = Digests::default();
+        for port in self.ports.iter() {
+            digests.add_port(
+                port.id(),
+                port.binding(hosts).map(|it| it.host.tunnel),
+                port.groups(),
+            );
+        }
+        self.rules.ids().for_each(|rule| digests.add_rule(rule));
+        for (id, router) in self.routers.iter() {
+            router
+                .routes()
+                .for_each(|(network, length, next)| digests.add_route(*id, network, length, next));
+        }
+        digests
     }
 
     /// A network's MTU, or `None` if it does not exist or is down.

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meshgate_client::{Outcome, Request};
+use meshgate_client::{Outcome, Request, StatusCode};
 use meshgate_guests::{Notice, Step};
 use meshgate_workload::{
     Action, Change, ChangeIx, HostIx, Micros, MoveTiming, PREPARE_LEAD, SECOND, VmIx,
@@ -62,7 +62,7 @@ impl ApiDriver {
                 let booted = turn.take().await;
                 let _ = finished[index as usize].set(());
                 if let Some(vm) = booted {
-                    turn.await_active(vm).await;
+                    tokio::join!(turn.await_active(vm), turn.read_elsewhere(vm));
                 }
             });
             while running.try_join_next().is_some() {}
@@ -123,6 +123,13 @@ impl ChangeRun<'_> {
             ),
             Action::RemoveRule { rule } => {
                 api_driver.deletion(tenant, Resource::Rule(tenant, rule))
+            }
+            Action::AddEgress { port } => Write::create(
+                tenant,
+                vec![api_driver.creation(absent(Resource::EgressPort(tenant, port))?)?],
+            ),
+            Action::RemoveEgress { port } => {
+                api_driver.deletion(tenant, Resource::EgressPort(tenant, port))
             }
             Action::JoinGroup { vm, .. } => api_driver.membership(vm, true),
             Action::LeaveGroup { vm, .. } => api_driver.membership(vm, false),
@@ -213,6 +220,22 @@ impl ChangeRun<'_> {
         }
         on_step(Step::Saved);
         true
+    }
+
+    /// A write that was acknowledged before it was saved would be missing on another API server.
+    async fn read_elsewhere(&self, vm: VmIx) {
+        let (api_driver, plan) = (self.api_driver, &self.api_driver.plan);
+        let Some(port) = api_driver.port(vm).filter(|_| self.change.sampled) else { return };
+        let request = Request::get(format!("/v2.0/ports/{port}?fields=id"));
+        let (server, outcome) =
+            api_driver.servers.attempt(self.change.tenant as usize + 1, &request).await;
+        if matches!(outcome, Outcome::Refused(reply) if reply.status == StatusCode::NOT_FOUND)
+            && plan.host_at(vm, self.clock.now() + 1).is_some()
+        {
+            let missing =
+                || format!("port {port} was acknowledged, and then api-{server} did not have it");
+            api_driver.journal.lock().contradictions.lost_writes.add(missing);
+        }
     }
 
     async fn await_active(&self, vm: VmIx) {

@@ -21,6 +21,8 @@ pub(super) enum Resource {
     DefaultEgress(TenantIx, u16),
     /// One of those that replace it in a tenant that limits egress.
     EgressRule(TenantIx, u16, Protocol),
+    /// An egress rule for one port, which changes add and remove.
+    EgressPort(TenantIx, u16),
     Router(TenantIx),
     Route(TenantIx, u16),
     Port(VmIx),

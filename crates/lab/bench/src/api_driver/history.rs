@@ -2,16 +2,19 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    net::SocketAddr,
     time::Duration,
 };
 
 use ipnet::Ipv4Net;
 use meshgate_client::{Error, Request};
 use meshgate_guests::Findings;
+use meshgate_model::TenantId;
+use meshgate_wire::digest::Digests;
 use meshgate_workload::route_of;
 use serde_json::{Value, json};
 
-use super::{ApiDriver, expected::Resource, writer::id_of};
+use super::{ApiDriver, digests::StoredTables, expected::Resource, writer::id_of};
 
 /// The store may still be recovering from a fault that lasted to the end.
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -56,9 +59,15 @@ impl ApiDriver {
         self.servers.attempt(0, &request).await.1.into_result().is_ok()
     }
 
-    /// Adds whatever contradicts an answer to the journal.
-    pub async fn check_history(&self) {
-        let listed = self.list_all().await;
+    /// Adds whatever contradicts an answer to the journal. Returns what the agents must hold, if all
+    /// could be read. `tunnels` has each host's tunnel address, by its name.
+    pub async fn check_history(
+        &self,
+        tunnels: HashMap<String, SocketAddr>,
+    ) -> Option<BTreeMap<TenantId, Digests>> {
+        let mut stored = StoredTables::new(tunnels);
+        let listed = self.list_all(&mut stored).await;
+        let is_whole = listed.is_ok();
         let mut found = self.journal.lock().contradictions.clone();
         match listed {
             Ok(listed) => {
@@ -68,9 +77,20 @@ impl ApiDriver {
             Err(error) => found.lost_writes.add(|| format!("nothing can be read back: {error}")),
         }
         self.journal.lock().contradictions = found;
+        is_whole.then_some(stored.tenants)
     }
 
-    async fn list_all(&self) -> Result<Listing, Error> {
+    /// Makes a write that concerns no VM. Returns whether it was saved.
+    pub async fn touch(&self, nth: u32) -> bool {
+        let body = json!({"network": {"description": format!("touch {nth}")}});
+        self.servers
+            .client
+            .call(Request::put(format!("/v2.0/networks/{}", self.public_network), &body))
+            .await
+            .is_ok()
+    }
+
+    async fn list_all(&self, stored: &mut StoredTables) -> Result<Listing, Error> {
         let resources: HashMap<_, _> = self.expected.lock().ids().collect();
         let (client, mut listing) = (self.servers.client.with_timeout(TIMEOUT), Listing::default());
         for (collection, fields) in COMPARED {
@@ -80,6 +100,7 @@ impl ApiDriver {
             for object in reply.json::<BTreeMap<String, Vec<Value>>>()?.into_values().flatten() {
                 let resource = id_of(&object).and_then(|id| resources.get(&id).copied());
                 self.note_listed(&object, resource, &mut listing);
+                stored.note(collection, &object);
             }
         }
         Ok(listing)
@@ -141,7 +162,7 @@ impl ApiDriver {
     }
 }
 
-fn list(value: &Value) -> &[Value] {
+pub(super) fn list(value: &Value) -> &[Value] {
     value.as_array().map_or(&[], Vec::as_slice)
 }
 

@@ -1,6 +1,7 @@
 //! Makes the API calls of the plan's tenants and of its operator.
 
 mod changes;
+mod digests;
 mod expected;
 mod history;
 mod requests;

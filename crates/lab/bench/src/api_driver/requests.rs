@@ -2,8 +2,8 @@
 
 use meshgate_client::Request;
 use meshgate_workload::{
-    BLOCKED_PORT, FloatingIx, PING_GROUP, PRIVATE_RANGE, Protocol, ROUTED_RANGE, Remote, TenantIx,
-    VmIx, route_destination,
+    BLOCKED_PORT, EGRESS_GROUP, FloatingIx, PING_GROUP, PRIVATE_RANGE, Protocol, ROUTED_RANGE,
+    Remote, TenantIx, VmIx, route_destination,
 };
 use serde_json::{Value, json};
 use uuid::Uuid;
@@ -28,6 +28,7 @@ impl Resource {
             | Self::OpenRule(..)
             | Self::PingRule(_)
             | Self::DefaultEgress(..)
+            | Self::EgressPort(..)
             | Self::EgressRule(..) => ("security-group-rules", "security_group_rule"),
             Self::Router(_) | Self::Route(..) => ("routers", "router"),
             Self::Port(_) | Self::Member(_) => ("ports", "port"),
@@ -97,6 +98,11 @@ impl ApiDriver {
                 fields["direction"] = "egress".into();
                 fields
             }
+            Resource::EgressPort(tenant, port) => {
+                let mut fields = self.rule(tenant, EGRESS_GROUP, Protocol::Tcp, [port; 2])?;
+                fields["direction"] = "egress".into();
+                fields
+            }
             Resource::Rule(tenant, rule) => {
                 let rule = self.plan.tenant(tenant).rules[usize::from(rule)];
                 let mut fields =
@@ -116,6 +122,11 @@ impl ApiDriver {
                 state = Some(self.plan.host_name(self.plan.vm(vm).host));
                 self.port_fields(vm)?
             }
+            Resource::Floating(floating)
+                if self.plan.floating_ips[floating as usize].is_forward =>
+            {
+                self.floating_fields(floating)
+            }
             Resource::Floating(floating) => {
                 return self.claim(floating, self.plan.floating_ips[floating as usize].vm);
             }
@@ -133,6 +144,27 @@ impl ApiDriver {
             state: Some(port.to_string()),
             fields,
         })
+    }
+
+    /// Forwards a port that is always open to the same port of the address's VM.
+    pub(super) fn forwarding(&self, floating: FloatingIx, protocol: Protocol) -> Option<Write> {
+        let (vm, port) = (self.plan.floating_ips[floating as usize].vm, protocol.open_port()?);
+        let path = format!(
+            "/v2.0/floatingips/{}/port_forwardings",
+            self.id(Resource::Floating(floating))?
+        );
+        let fields = json!({
+            "protocol": name_of(protocol),
+            "external_port": port,
+            "internal_port": port,
+            "internal_port_id": self.port(vm)?,
+            "internal_ip_address": self.plan.vm(vm).address,
+        });
+        Some(Write::new(
+            self.plan.vm(vm).tenant,
+            Request::post(path, &json!({"port_forwarding": fields})),
+            Vec::new(),
+        ))
     }
 
     pub(super) fn reassignment(&self, floating: FloatingIx, vm: VmIx) -> Option<Write> {
@@ -194,7 +226,7 @@ impl ApiDriver {
             "security_group_id": self.id(Resource::Group(tenant, group))?,
             "direction": "ingress",
             "ethertype": "IPv4",
-            "protocol": match protocol { Protocol::Tcp => "tcp", Protocol::Udp => "udp", Protocol::Icmp => "icmp" },
+            "protocol": name_of(protocol),
             "port_range_min": ports[0],
             "port_range_max": ports[1],
         }))
@@ -234,5 +266,13 @@ impl ApiDriver {
             fields["allowed_address_pairs"] = json!([{"ip_address": ROUTED_RANGE}]);
         }
         Some(fields)
+    }
+}
+
+fn name_of(protocol: Protocol) -> &'static str {
+    match protocol {
+        Protocol::Tcp => "tcp",
+        Protocol::Udp => "udp",
+        Protocol::Icmp => "icmp",
     }
 }

@@ -5,7 +5,9 @@ use std::net::Ipv4Addr;
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, future::try_join, stream};
 use meshgate_client::Request;
-use meshgate_workload::{FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, TenantIx};
+use meshgate_workload::{
+    BLOCKED_PORT, FloatingIx, OPEN_TCP_PORT, OPEN_UDP_PORT, Protocol, TenantIx,
+};
 use serde_json::{Value, json};
 
 use super::{
@@ -29,7 +31,7 @@ impl ApiDriver {
         let tenants = self.plan.spec.tenants.count;
         let mut floating = vec![Vec::new(); tenants as usize];
         for (index, ip) in (0 as FloatingIx..).zip(&self.plan.floating_ips) {
-            floating[self.plan.vm(ip.vm).tenant as usize].push(Resource::Floating(index));
+            floating[self.plan.vm(ip.vm).tenant as usize].push(index);
         }
         let loads =
             (0..).zip(floating).map(|(tenant, floating)| self.load_tenant(tenant, floating));
@@ -69,13 +71,20 @@ impl ApiDriver {
         }
     }
 
-    async fn load_tenant(&self, tenant: TenantIx, floating: Vec<Resource>) -> Done {
+    async fn load_tenant(&self, tenant: TenantIx, floating: Vec<FloatingIx>) -> Done {
         let policy = WritePolicy::default();
         self.create_tenant(tenant, policy).await?;
         let vms =
             self.plan.tenant(tenant).vms.iter().filter(|&&vm| vm < self.plan.spec.tenants.vms);
         self.create_all(tenant, vms.map(|&vm| Resource::Port(vm)).collect(), policy).await?;
-        self.create_all(tenant, floating, policy).await
+        self.create_all(tenant, floating.iter().copied().map(Resource::Floating).collect(), policy)
+            .await?;
+        let forwards =
+            floating.into_iter().filter(|&it| self.plan.floating_ips[it as usize].is_forward);
+        let forwards = forwards.flat_map(|it| {
+            [Protocol::Tcp, Protocol::Udp].map(|protocol| self.forwarding(it, protocol))
+        });
+        self.write_all(forwards.collect(), policy).await
     }
 
     pub(super) async fn create_tenant(&self, tenant: TenantIx, policy: WritePolicy<'_>) -> Done {
@@ -142,7 +151,10 @@ impl ApiDriver {
         let rules = (0..).zip(&self.plan.tenant(tenant).rules);
         let rules = rules.filter(|(_, rule)| rule.initial || !only_initial);
         let rules = rules.map(|(rule, _)| Resource::Rule(tenant, rule));
-        open.chain([Resource::PingRule(tenant)]).chain(egress).chain(rules).collect()
+        let edited = (1..BLOCKED_PORT)
+            .filter(|_| !only_initial)
+            .map(|port| Resource::EgressPort(tenant, port));
+        open.chain([Resource::PingRule(tenant)]).chain(egress).chain(rules).chain(edited).collect()
     }
 
     /// Makes resources of one kind, in bulk.

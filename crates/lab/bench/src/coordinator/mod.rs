@@ -12,9 +12,9 @@ use std::{
 
 use anyhow::Result;
 use futures_util::future::{join, join_all};
-use meshgate_guests::{ShardMap, lead_time};
+use meshgate_guests::{Findings, ShardMap, lead_time};
 use meshgate_launcher::{Cluster, Role};
-use meshgate_workload::{Micros, SECOND};
+use meshgate_workload::{HostIx, Micros, SECOND};
 use tokio::sync::{SetOnce, watch};
 
 use self::{faults::Watch, notifier::Notifier, progress::ProgressTable};
@@ -32,6 +32,7 @@ const START_MARGIN: Duration = Duration::from_millis(500);
 /// How long to wait after the last acknowledgement: the 3 s that hosts have to apply it, and the
 /// probers' last check.
 const SETTLE: Micros = 7 * SECOND / 2;
+const SYNCED_WRITES: u32 = 10;
 const RELAY_BYTES: &str = "meshgate_relay_sent_bytes_total";
 
 /// Coordinates a whole run, and returns every machine's result. `cluster` is machine 0's share.
@@ -92,7 +93,10 @@ pub(crate) async fn coordinate(
     api_driver.journal.lock().floods = floods;
     let acks = api_driver.journal.lock().acks.clone();
     hub.tell_all(Down::Ended(Ending { acks, outages: outages.clone() }));
-    api_driver.check_history().await;
+    let hosts = site.layout.of_role(Role::Host).iter();
+    let tunnels = hosts.map(|place| (plan.host_name(place.id.index as HostIx), place.address));
+    let stored_tables = api_driver.check_history(tunnels.collect()).await;
+    let unsynced = check_syncs(cluster, &api_driver).await;
     let store_elections = cluster.store_term().await.saturating_sub(first_term);
     let mut results =
         reports.gather("sent its result", pick!(Up::Result(result) => *result)).await?;
@@ -103,11 +107,38 @@ pub(crate) async fn coordinate(
         start_steps_s: steps.taken,
         control_bytes: costs.control_bytes,
         store_watches: costs.store_watches,
+        stored_tables,
+        unsynced,
         store_elections,
         outages,
         victims: board.borrow().victims.clone(),
     });
     Ok(results)
+}
+
+/// A kill leaves the page cache alone, so it cannot show whether a write was synced. Writes that are
+/// made one after another can share no sync, so a majority syncs once for each at least.
+async fn check_syncs(cluster: &Cluster, api_driver: &ApiDriver) -> Findings {
+    let (before, mut saved) = (cluster.store_syncs().await, 0);
+    while saved < SYNCED_WRITES && api_driver.touch(saved).await {
+        saved += 1;
+    }
+    let (after, members) = (cluster.store_syncs().await, cluster.layout().shape().store_replicas);
+    // A member that has restarted meanwhile counts from 0 again.
+    let rises = before
+        .iter()
+        .zip(&after)
+        .map(|(before, after)| if after.1 < before.1 { f64::INFINITY } else { after.1 - before.1 });
+    let (syncs, mut found) = (rises.sum::<f64>(), Findings::default());
+    if before.len() == members
+        && after.len() == members
+        && syncs < f64::from(saved) * (members / 2 + 1) as f64
+    {
+        found.add(|| {
+            format!("the store's {members} members synced {syncs} times in all for {saved} writes")
+        });
+    }
+    found
 }
 
 /// Times and announces the steps of starting.

@@ -102,6 +102,7 @@ pub(super) fn violation(kind: &str) -> &'static str {
         "out_of_order" => "a host applied a tenant's changes in the wrong order",
         "refused_but_applied" => "a write that the API refused took effect",
         "never_active" => "a new port never turned ACTIVE",
+        "wrong_tables" => "at the end an agent's tables differed from the store",
         "wrongly_allowed" => "a forged or forbidden frame was delivered",
         "wrongly_dropped" => "an allowed connection never completed",
         _ => "",

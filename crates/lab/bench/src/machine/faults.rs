@@ -1,9 +1,10 @@
 //! This machine's part in each fault of the plan.
 
-use std::time::Instant;
+use std::{collections::BTreeSet, fs, time::Instant};
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
+use meshgate_guests::Findings;
 use meshgate_launcher::{self as launcher, Cluster, ProcessId, Role};
 use meshgate_workload::{
     Fault, FaultKind, Victims,
@@ -16,11 +17,16 @@ use crate::{
     site::Site,
 };
 
+/// The tunnel, the way to the guests, and the probes of relays.
+const AGENT_UDP_SOCKETS: usize = 3;
+
 /// A time when some processes were down or cut off.
 pub(super) struct Downtime {
     pub victims: Vec<ProcessId>,
     pub span: Span,
     pub lost_disk: bool,
+    /// For a cut: when it was surely in force.
+    pub cut: Option<Span>,
 }
 
 pub(super) async fn inflict_all(
@@ -43,12 +49,13 @@ pub(super) async fn inflict_all(
         let began = clock.now();
         let done =
             inflict(cluster, planned.kind, victims.clone(), clock.instant(planned.until)).await;
-        done.with_context(|| format!("cannot inflict fault {index}"))?;
+        let in_force = done.with_context(|| format!("cannot inflict fault {index}"))?;
+        let cut = (planned.kind == FaultKind::Cut).then_some((clock.at(in_force), planned.until));
         let ended = clock.now();
         spoke.say(Up::FaultOver { fault: index, at: ended });
         let victims = if matches!(planned.kind, FaultKind::Lose(_)) { Vec::new() } else { victims };
         let lost_disk = matches!(planned.kind, FaultKind::Kill(Disk::Empty | Disk::Old));
-        Ok(Downtime { victims, span: (began, ended), lost_disk })
+        Ok(Downtime { victims, span: (began, ended), lost_disk, cut })
     };
     try_join_all((0..).zip(faults).map(&play)).await
 }
@@ -87,14 +94,17 @@ fn possible_victims(site: &Site, planned: &Victims) -> Vec<ProcessId> {
     }
 }
 
+/// Returns from when it was in force, once it is over.
 async fn inflict(
     cluster: &Cluster,
     kind: FaultKind,
     victims: Vec<ProcessId>,
     until: Instant,
-) -> Result<()> {
+) -> Result<Instant> {
     let fault = match kind {
-        FaultKind::Slow(factor) => return cluster.slow(victims, factor, until).await,
+        FaultKind::Slow(factor) => {
+            return cluster.slow(victims, factor, until).await.map(|()| until);
+        }
         FaultKind::Kill(disk) => {
             let disk = match disk {
                 Disk::Kept => launcher::Disk::Kept,
@@ -108,6 +118,34 @@ async fn inflict(
         FaultKind::Lose(share) => launcher::Fault::Lose { share },
     };
     cluster.begin(&fault).await?;
+    let in_force = Instant::now();
     tokio::time::sleep_until(until.into()).await;
-    cluster.end(&fault).await
+    cluster.end(&fault).await.map(|()| in_force)
+}
+
+/// An agent injects a `lose` itself, on its tunnel. What it sent on a further socket would escape.
+pub(super) fn uncovered_sockets(site: &Site, cluster: &Cluster) -> Findings {
+    let mut found = Findings::default();
+    let has_loss = site.plan.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Lose(_)));
+    for (_, id) in site.own_agents().filter(|_| has_loss) {
+        let count = cluster.pid(id).map_or(0, udp_sockets);
+        if count > AGENT_UDP_SOCKETS {
+            found.add(|| {
+                format!(
+                    "{id} has {count} UDP sockets, and a `lose` was written for {AGENT_UDP_SOCKETS}"
+                )
+            });
+        }
+    }
+    found
+}
+
+fn udp_sockets(pid: u32) -> usize {
+    let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    let udp = files.filter_map(|file| {
+        let mut protocol = [0; 32];
+        rustix::fs::getxattr(file.path(), "system.sockprotoname", &mut protocol[..]).ok()?;
+        fs::read_link(file.path()).ok().filter(|_| protocol.starts_with(b"UDP"))
+    });
+    udp.collect::<BTreeSet<_>>().len()
 }

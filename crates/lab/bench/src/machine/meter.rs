@@ -8,6 +8,7 @@ use meshgate_workload::{Micros, Plan, SECOND};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use super::Cgroup;
 use crate::{
     clock::{Clock, seconds},
     results::Counters,
@@ -16,6 +17,8 @@ use crate::{
 /// This process, beside the roles of Meshgate.
 pub(crate) const GENERATOR: &str = "generator";
 
+/// Whatever Meshgate's processes have started, apart from etcd.
+const CHILDREN: &str = "children";
 const LONG_RUN: Micros = 300 * SECOND;
 
 type ByRole = BTreeMap<String, u64>;
@@ -29,7 +32,13 @@ pub(crate) struct CpuUse {
     pub measured: ByRole,
 }
 
-pub(super) async fn cpu_use(plan: &Plan, cluster: &Cluster, clock: Clock) -> Result<CpuUse> {
+pub(super) async fn cpu_use(
+    plan: &Plan,
+    cluster: &Cluster,
+    cgroup: Option<&Cgroup>,
+    clock: Clock,
+) -> Result<CpuUse> {
+    let mut children = Vec::new();
     let seconds: Vec<_> = (0..=plan.end_at).step_by(SECOND as usize).collect();
     let times = seconds.iter().copied().chain([plan.warm_at, plan.end_at]);
     let mut readings: BTreeMap<_, _> = times.map(|at| (at, ByRole::new())).collect();
@@ -40,12 +49,23 @@ pub(super) async fn cpu_use(plan: &Plan, cluster: &Cluster, clock: Clock) -> Res
         let spent = roles.chain([(GENERATOR, own)]);
         *reading =
             spent.map(|(name, time)| (name.to_owned(), time.as_micros() as Micros)).collect();
+        if at == plan.warm_at || at == plan.end_at {
+            let named = reading.values().sum::<Micros>() as i64;
+            children.push(match cgroup.and_then(Cgroup::cpu_time) {
+                Some(all) => all.as_micros() as i64 - named,
+                None => cluster.children_cpu_time().await?.as_micros() as i64,
+            });
+        }
         cluster.prioritise_busy_hosts().await?;
     }
     let between = |from, until| rise(&readings[&from], &readings[&until]);
+    let mut measured = between(plan.warm_at, plan.end_at);
+    if let [before, after] = children[..] {
+        measured.insert(CHILDREN.to_owned(), (after - before).max(0) as Micros);
+    }
     Ok(CpuUse {
         seconds: seconds.windows(2).map(|pair| between(pair[0], pair[1])).collect(),
-        measured: between(plan.warm_at, plan.end_at),
+        measured,
     })
 }
 

@@ -1,6 +1,8 @@
 //! One machine's share of a run: its processes, its guests, its part in each fault, and its result.
 
 mod applies;
+mod attacker;
+mod cgroup;
 mod faults;
 mod meter;
 mod share;
@@ -14,6 +16,7 @@ use std::{
 
 use anyhow::{Context, Result};
 pub(crate) use applies::{Applied, Applies};
+pub(crate) use cgroup::Cgroup;
 use meshgate_guests::{Config, Generator, GeneratorIx, ShardMap, TunnelHops};
 use meshgate_launcher::{Cluster, Role};
 use meshgate_workload::{Micros, SECOND, Victims};
@@ -26,7 +29,7 @@ use self::faults::Downtime;
 use crate::{
     clock::Clock,
     link::{Down, Ending, Heartbeat, Spoke, Up},
-    results::MachineResult,
+    results::{HeldTables, MachineResult},
     site::Site,
 };
 
@@ -48,6 +51,7 @@ pub(crate) async fn play(
     site: &Arc<Site>,
     spoke: &Spoke,
     cluster: &SetOnce<Cluster>,
+    cgroup: Option<&Cgroup>,
 ) -> Result<MachineResult> {
     let _ = cluster.set(share::start(site).await?);
     let cluster = cluster.wait().await;
@@ -63,10 +67,12 @@ pub(crate) async fn play(
     generator.begin(clock.origin);
     let measured = site.plan.warm_at..site.plan.end_at;
     let pings = spawn_blocking(move || pinger.run(clock, measured));
+    let (attacker, attacked) = (attacker::Attacker::new(site, cluster), site.clone());
+    let attacks = spawn_blocking(move || attacker.run(&attacked, clock));
     let timeline = async {
         tokio::try_join!(
             faults::inflict_all(site, cluster, spoke, clock),
-            meter::cpu_use(&site.plan, cluster, clock),
+            meter::cpu_use(&site.plan, cluster, cgroup, clock),
             meter::footprints(&site.plan, cluster, clock),
             async { Ok(meter::system_load(&site.plan, clock).await) },
             spoke.expect(pick!(Down::Ended(ending) => ending)),
@@ -79,6 +85,7 @@ pub(crate) async fn play(
 
     let stats = spawn_blocking(move || generator.finish()).await?;
     let (applies, tunnel_hops) = read_logs(site, cluster, clock, ending, downtime).await?;
+    let tables = HeldTables::new(cluster.digests().await);
     let later = spoke.measure_epoch().await?;
     let drift = later.at.max(epoch.at) - later.at.min(epoch.at);
     let pss = cluster.pss_bytes().await?.into_iter().filter(|(id, _)| id.role.is_agent());
@@ -93,6 +100,9 @@ pub(crate) async fn play(
         agent_pss_bytes: pss.map(|(_, bytes)| bytes).collect(),
         agent_rss_bytes: rss.map(|(_, bytes)| bytes).collect(),
         pings: pings.await?,
+        attacks: attacks.await?,
+        uncovered_sockets: faults::uncovered_sockets(site, cluster),
+        tables,
         agents: site.own_agents().map(|(agent, _)| agent).collect(),
         load,
         counters: meter::counters(cluster).await.since(&counters_before),

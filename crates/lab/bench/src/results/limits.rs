@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use meshgate_guests::{FirstTries, Stats};
 use meshgate_workload::Plan;
 
+use super::merge::name_of;
 use crate::{
     report::{NEVER_MS, Report},
     summary::{millis, percent},
@@ -36,6 +37,10 @@ pub(super) fn missed(plan: &Plan, report: &Report, stats: &Stats) -> Vec<String>
 
     if falls_short(stats.when_active, least) {
         missed.push(below("newly ACTIVE ports' first try", stats.when_active.share(), least));
+    }
+
+    for (kind, tries) in stats.spot_checks.iter().filter(|(_, tries)| falls_short(**tries, least)) {
+        missed.push(below(&format!("spot check {}:", name_of(kind)), tries.share(), least));
     }
 
     let least = limits.least_standing_first_try();

@@ -101,6 +101,9 @@ impl MachineResult {
         self.agent_rss_bytes.extend(other.agent_rss_bytes);
         self.counters.merge(other.counters);
         self.crashes.extend(other.crashes);
+        self.attacks += other.attacks;
+        self.uncovered_sockets.merge(other.uncovered_sockets);
+        self.tables.merge(other.tables);
         self
     }
 }
@@ -193,6 +196,9 @@ impl Run<'_> {
             changes_probed: probed.count() as u64,
             changes_timed,
             is_idle: self.plan.is_idle(),
+            escape: [&self.sum.applies.past_cuts, &self.sum.uncovered_sockets]
+                .into_iter()
+                .find_map(|it| it.examples.first().cloned()),
         }
     }
 
@@ -215,6 +221,12 @@ impl Run<'_> {
         note("never_active".into(), self.never_active());
         note("logs_contradicted".into(), self.effects.logs_contradicted());
         note("lost_writes".into(), history.lost_writes.clone());
+        note("lost_writes".into(), self.coordinator.unsynced.clone());
+        let stored = self.coordinator.stored_tables.as_ref();
+        note(
+            "wrong_tables".into(),
+            stored.map(|stored| sum.tables.wrong(stored)).unwrap_or_default(),
+        );
         note("refused_but_applied".into(), history.refused_but_applied.clone());
         note(
             "crashed".into(),
@@ -262,6 +274,13 @@ impl Run<'_> {
                 .fold(1.0, f64::min),
             standing_first_try_share: stats.standing.share(),
             active_first_try_share: stats.when_active.share(),
+            spot_checks: stats
+                .spot_checks
+                .iter()
+                .map(|(kind, tries)| {
+                    (name_of(kind), report::Tries { judged: tries.judged, passed: tries.first_try })
+                })
+                .collect(),
             standing_gap_max_ms: stats.standing_gap.max_ms(),
             standing_gap_p99_ms: stats.standing_gap.quantile_ms(0.99),
             excused: stats
@@ -390,6 +409,8 @@ impl Run<'_> {
         let unswept = deletions.filter(|change| change.cold.sweep.is_empty());
         generator.insert("deleted_rules_not_swept".into(), unswept.count() as u64);
         generator.insert("resume_lag_max_ms".into(), sum.stats.resume_lag.max_ms() as u64);
+        generator.insert("tunnel_packets_replayed_or_forged".into(), sum.attacks);
+        generator.insert("agents_tables_compared".into(), sum.tables.agents);
         generator.insert("changes_skipped".into(), journal.skipped);
         generator.insert("tunnel_packets_captured".into(), sum.tunnel_hops.len() as u64);
         Details {
@@ -426,7 +447,7 @@ pub(super) fn spread(times: &Histogram) -> Spread {
 }
 
 /// A unit variant's name in JSON.
-fn name_of(variant: impl Serialize) -> String {
+pub(super) fn name_of(variant: impl Serialize) -> String {
     match serde_json::to_value(variant) {
         Ok(Value::String(name)) => name,
         _ => String::new(),

@@ -7,6 +7,7 @@ mod limits;
 mod machines;
 mod merge;
 mod samples;
+mod tables;
 mod times;
 mod verdict;
 mod write_floods;
@@ -19,9 +20,12 @@ use std::{
 
 use anyhow::{Context, Result};
 pub(crate) use merge::merge;
-use meshgate_guests::{Stats, TunnelHops};
+use meshgate_guests::{Findings, Stats, TunnelHops};
+use meshgate_model::TenantId;
+use meshgate_wire::digest::Digests;
 use meshgate_workload::{HostIx, Micros};
 use serde::{Deserialize, Serialize};
+pub(crate) use tables::HeldTables;
 
 use crate::{
     api_driver::Journal,
@@ -57,6 +61,10 @@ pub(crate) struct MachineResult {
     pub agent_rss_bytes: Vec<u64>,
     pub load: SystemLoad,
     pub pings: Pings,
+    /// Tunnel packets that were replayed or forged.
+    pub attacks: u64,
+    pub uncovered_sockets: Findings,
+    pub tables: HeldTables,
     pub counters: Counters,
     /// Processes that ended when no fault asked them to.
     pub crashes: Vec<String>,
@@ -74,6 +82,9 @@ pub(crate) struct CoordinatorResult {
     /// Sent by relays to agents after the warm-up, heartbeats included.
     pub control_bytes: u64,
     pub store_watches: u64,
+    /// `None` if the API could not be read at the end.
+    pub stored_tables: Option<BTreeMap<TenantId, Digests>>,
+    pub unsynced: Findings,
     pub store_elections: u64,
     /// When no host had a path to a store majority.
     pub outages: Vec<Span>,

@@ -4,13 +4,19 @@ use crate::report::{Report, Verdict};
 
 /// A guest that is not scheduled stops answering, which looks like these. No other violation can
 /// be the generator's doing, so any other fails even an invalid run.
-const CAUSED_BY_SILENCE: [&str; 5] =
-    ["broken_connections", "wrongly_dropped", "applied_late", "never_active", "logs_contradicted"];
+const CAUSED_BY_SILENCE: [&str; 6] = [
+    "broken_connections",
+    "wrongly_dropped",
+    "applied_late",
+    "never_active",
+    "logs_contradicted",
+    "wrong_tables",
+];
 /// The longest single stall may be this many times the limit on the generator's p99 lag.
 const STALL_FACTOR: f64 = 10.0;
 
 /// The figures that say whether the benchmark itself worked well enough to be believed.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct RunQuality {
     pub lag_p99_ms: f64,
     pub lag_max_ms: f64,
@@ -23,6 +29,8 @@ pub(super) struct RunQuality {
     pub changes_timed: u64,
     /// The workload has no traffic and no changes, so there is nothing to check.
     pub is_idle: bool,
+    /// A way in which an agent got round a fault.
+    pub escape: Option<String>,
 }
 
 /// Fills in the report's verdict, and the reasons for it. `missed` are the limits that it missed.
@@ -55,6 +63,11 @@ fn flaws(report: &Report, run_quality: &RunQuality) -> Vec<String> {
             "the generator's own sockets lost {frames_lost} frames; give it more --threads"
         ));
     }
+    if let Some(escape) = &run_quality.escape {
+        flaws.push(format!(
+            "a fault did not hold: {escape}; make the agent's lab/faults.rs cover that way too"
+        ));
+    }
     let unchecked = match (run_quality.connections_judged, run_quality.changes_timed) {
         (0, 0) if run_quality.is_idle => None,
         (0, 0) => Some("no connection was judged and no change was timed"),
@@ -73,21 +86,21 @@ mod tests {
     #[test]
     fn a_flaw_of_the_benchmark_hides_no_leak_and_makes_no_accusation() {
         let sound = RunQuality { connections_judged: 1, changes_timed: 1, ..RunQuality::default() };
-        let lagging = RunQuality { lag_p99_ms: 101.0, ..sound };
+        let lagging = RunQuality { lag_p99_ms: 101.0, ..sound.clone() };
         for (run_quality, violation, first_try, verdict, valid) in [
-            (sound, None, 0.99, Passed, true),
-            (sound, None, 0.989, Failed, true),
-            (sound, Some("wrongly_dropped"), 1.0, Failed, true),
-            (lagging, None, 1.0, Invalid, false),
-            (lagging, Some("wrongly_dropped"), 0.5, Invalid, false),
-            (lagging, Some("leaked"), 1.0, Failed, false),
-            (RunQuality { lag_max_ms: 1001.0, ..sound }, None, 1.0, Invalid, false),
-            (RunQuality { frames_lost: 1, ..sound }, None, 1.0, Invalid, false),
+            (sound.clone(), None, 0.99, Passed, true),
+            (sound.clone(), None, 0.989, Failed, true),
+            (sound.clone(), Some("wrongly_dropped"), 1.0, Failed, true),
+            (lagging.clone(), None, 1.0, Invalid, false),
+            (lagging.clone(), Some("wrongly_dropped"), 0.5, Invalid, false),
+            (lagging.clone(), Some("leaked"), 1.0, Failed, false),
+            (RunQuality { lag_max_ms: 1001.0, ..sound.clone() }, None, 1.0, Invalid, false),
+            (RunQuality { frames_lost: 1, ..sound.clone() }, None, 1.0, Invalid, false),
             (RunQuality::default(), None, 1.0, Invalid, false),
             (RunQuality { is_idle: true, ..RunQuality::default() }, None, 1.0, Passed, true),
-            (RunQuality { changes_timed: 0, ..sound }, None, 1.0, Passed, true),
+            (RunQuality { changes_timed: 0, ..sound.clone() }, None, 1.0, Passed, true),
             (
-                RunQuality { changes_timed: 0, changes_probed: 9, ..sound },
+                RunQuality { changes_timed: 0, changes_probed: 9, ..sound.clone() },
                 None,
                 1.0,
                 Invalid,

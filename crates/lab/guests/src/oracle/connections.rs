@@ -4,7 +4,7 @@ use meshgate_workload::Protocol;
 
 use super::{Case, Oracle, Tries};
 use crate::{
-    Connections, Excuse, Violation,
+    Connections, Excuse, SpotCheck, Violation,
     call::{Call, GIVE_UP, SECOND, Span, TRANSMISSIONS, Time},
     packet::Turn,
     timeouts,
@@ -57,6 +57,14 @@ pub(crate) struct Check {
     pub passed: bool,
 }
 
+/// How a spot check went.
+pub(crate) struct Spot {
+    pub kind: SpotCheck,
+    pub call: Call,
+    pub span: Span,
+    pub passed: bool,
+}
+
 impl Oracle {
     pub fn offered(&mut self, scheduled: Time, now: Time) {
         self.count(scheduled, |counts| counts.offered += 1);
@@ -75,6 +83,20 @@ impl Oracle {
 
     pub fn checked(&mut self, check: Check, now: Time) {
         self.cases.push_back((now, Case::Check(check)));
+    }
+
+    pub fn spot_checked(&mut self, spot: Spot) {
+        self.cases.push_back((spot.span.until, Case::Spot(spot)));
+    }
+
+    /// A host that has once lost its disk may drop new UDP to the outside for minutes.
+    pub(super) fn judge_spot(&mut self, &Spot { kind, ref call, span, passed }: &Spot) {
+        let is_excused = self.facts.excuse(call, span).is_some()
+            || self.facts.floods(call, span)
+            || self.facts.lost_disk(call, Span::new(0, span.until));
+        if !is_excused {
+            self.stats.spot_checks.entry(kind).or_default().count(passed);
+        }
     }
 
     fn count(&mut self, scheduled: Time, add: impl Fn(&mut Connections)) {

@@ -17,7 +17,7 @@ mod tuples;
 
 use std::{collections::VecDeque, net::SocketAddrV4, sync::Arc};
 
-pub(crate) use connections::{Attempt, Check, Wait};
+pub(crate) use connections::{Attempt, Check, Spot, Wait};
 pub(crate) use excuses::Tries;
 pub(crate) use facts::Facts;
 pub(crate) use permitted::APPLY_LIMIT;
@@ -44,6 +44,7 @@ enum Case {
     Attempt(Attempt),
     Wait(Wait),
     Check(Check),
+    Spot(Spot),
     PendingFrame(Box<PendingFrame>),
 }
 
@@ -110,6 +111,7 @@ impl Oracle {
                 Case::Attempt(attempt) => self.judge_attempt(&attempt),
                 Case::Wait(wait) => self.judge_wait(&wait),
                 Case::Check(check) => self.judge_check(&check),
+                Case::Spot(spot) => self.judge_spot(&spot),
                 Case::PendingFrame(pending) => self.judge_sighting(&pending),
             }
         }

@@ -7,8 +7,8 @@
 //! and no copy of any version.
 
 use meshgate_workload::{
-    Action, BLOCKED_PORT, ChangeIx, FaultKind, FloatingIx, HostIx, PING_GROUP, Protocol,
-    ROUTED_RANGE, Remote, Victims, VmIx, route_of,
+    Action, BLOCKED_PORT, ChangeIx, EGRESS_GROUP, FaultKind, FloatingIx, HostIx, PING_GROUP,
+    Protocol, ROUTED_RANGE, Remote, Victims, VmIx, route_of,
     spec::{Disk, Target},
 };
 use smallvec::SmallVec;
@@ -87,7 +87,7 @@ impl Facts {
             .filter(|&(change, state)| !state && self.was_sent(change, span.from));
         let decider = match need {
             Subject::Rule(..) | Subject::Member(_) => call.callee.vm(),
-            Subject::Route(..) => call.caller.vm(),
+            Subject::Route(..) | Subject::Egress(..) => call.caller.vm(),
             _ => None,
         };
         Some((undone.last()?.0, decider.and_then(|vm| self.hosts_of(vm, span).last().copied())))
@@ -98,10 +98,14 @@ impl Facts {
         let (world, plan) = (&self.world, &self.world.plan);
         let (address, port) = (call.address(), call.dialled.port());
         let limits_egress = |vm| plan.tenant(plan.vm(vm).tenant).limits_egress();
-        if port == BLOCKED_PORT && call.caller.vm().is_some_and(limits_egress) {
-            return None;
-        }
         let mut needs: Needs = call.vms().map(Subject::Vm).collect();
+        if (1..=BLOCKED_PORT).contains(&port)
+            && let Some(vm) = call.caller.vm().filter(|&vm| limits_egress(vm))
+        {
+            let is_edited = port < BLOCKED_PORT && call.protocol == Protocol::Tcp;
+            needs.push(is_edited.then_some(Subject::Egress(plan.vm(vm).tenant, port))?);
+            self.need_member(&mut needs, vm, EGRESS_GROUP)?;
+        }
         let Party::Vm(callee_ix) = call.callee else { return call.caller.vm().map(|_| needs) };
         let is_open = call.protocol.open_port() == Some(port);
         // No rule but the open ones admits a public address.

@@ -80,11 +80,23 @@ pub(crate) enum Purpose {
     Flood,
     /// It must never arrive.
     Hostile,
+    /// One datagram of any size, which the callee sends back.
+    Echo,
+    /// The reply is several datagrams at once.
+    Burst,
 }
 
 impl Purpose {
-    const ALL: [Self; 6] =
-        [Self::Short, Self::Standing, Self::Quiet, Self::Probe, Self::Flood, Self::Hostile];
+    const ALL: [Self; 8] = [
+        Self::Short,
+        Self::Standing,
+        Self::Quiet,
+        Self::Probe,
+        Self::Flood,
+        Self::Hostile,
+        Self::Echo,
+        Self::Burst,
+    ];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,12 @@
 //! The bytes that guests send and read. None of this is shared with the datapath, so that a
 //! mistake there is not repeated here.
 
+pub(crate) mod dhcp;
 pub(crate) mod ethernet;
+pub(crate) mod fragments;
 mod mark;
 mod payload;
+pub(crate) mod unreachable;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -14,6 +17,12 @@ use serde::{Deserialize, Serialize};
 /// The payload of a full segment. With its headers it fits a tunnel on a 1,500-byte underlay.
 pub(crate) const SEGMENT_BYTES: u32 = 1280;
 
+/// The MTU that a tenant's network has by default.
+pub const MTU: u16 = 1370;
+/// The payload of a datagram of just that size.
+pub(crate) const FULL_DATAGRAM_BYTES: u16 = MTU - (IP_BYTES + DATAGRAM_BYTES) as u16;
+/// The payload of one that takes three fragments.
+pub(crate) const LONGEST_ECHO_BYTES: u16 = 3000;
 /// What every packet starts with.
 pub(crate) const FIRST_TTL: u8 = 64;
 
@@ -170,8 +179,13 @@ impl Segment {
             bytes: transport.len().checked_sub(payload_at).ok_or(SHORT)? as u16,
             mark: Mark::parse(&transport[mark_at..]).ok_or("it has no mark")?,
         };
+        let most = if segment.mark.purpose == Purpose::Echo {
+            LONGEST_ECHO_BYTES.into()
+        } else {
+            SEGMENT_BYTES
+        };
         let is_same =
-            u32::from(segment.bytes) <= SEGMENT_BYTES && transport.ends_with(payload::of(&segment));
+            u32::from(segment.bytes) <= most && transport.ends_with(payload::of(&segment));
         if is_same { Ok(segment) } else { Err("its payload is not what was sent") }
     }
 }
@@ -183,6 +197,14 @@ pub(crate) fn ttl(packet: &[u8]) -> Option<u8> {
 pub(crate) fn is_icmp_error(packet: &[u8]) -> bool {
     packet.get(9) == Some(&ICMP)
         && !matches!(packet.get(IP_BYTES), Some(&(ECHO_REPLY | ECHO_REQUEST)))
+}
+
+/// Appends an IP header for this many further bytes.
+fn write_ip_header(out: &mut Vec<u8>, protocol: u8, [from, to]: [Ipv4Addr; 2], bytes: usize) {
+    let ([high, low], start) = (((IP_BYTES + bytes) as u16).to_be_bytes(), out.len());
+    out.extend_from_slice(&[0x45, 0, high, low, 0, 1, 0x40, 0, FIRST_TTL, protocol, 0, 0]);
+    out.extend_from_slice([from.octets(), to.octets()].as_flattened());
+    seal(&mut out[start..], 10, 0);
 }
 
 fn pseudo_header(ip: &[u8], transport_bytes: usize) -> u64 {
@@ -221,7 +243,7 @@ pub(crate) mod tests {
     use super::*;
     use crate::call::Party;
 
-    fn sample(protocol: Protocol, flags: u8, bytes: u16) -> Segment {
+    pub fn sample(protocol: Protocol, flags: u8, bytes: u16) -> Segment {
         let mark = Mark {
             caller: Party::Server(7),
             callee: Party::Vm(90_000),

@@ -1,9 +1,10 @@
 //! The end that answers. Its sequence numbers follow from those that it is sent, so it keeps
 //! nothing for an open connection, and sends an answer again when it is asked again.
 
-use std::net::SocketAddrV4;
+use std::{net::SocketAddrV4, ops::Range};
 
 use foldhash::{HashMap, HashSet};
+use meshgate_workload::Protocol;
 use rand::Rng;
 
 use super::{
@@ -13,11 +14,16 @@ use super::{
 };
 use crate::{
     call::{Call, Party, SECOND, Time},
-    packet::{ACK, FIN, PSH, Purpose, SYN, Segment, Turn},
+    packet::{
+        ACK, FIN, PSH, Purpose, SYN, Segment, Turn,
+        unreachable::{self, CLOSED_PORT},
+    },
 };
 
 /// The callee of a quiet connection speaks within this much of the end.
 const SPEAKS_WITHIN: Time = 10 * SECOND;
+/// Over UDP it speaks this long after its reply. With its retransmissions that is within the flow's life.
+const UDP_SPEAKS_AFTER: Range<Time> = SECOND..8 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Callees {
@@ -45,6 +51,12 @@ impl Shard {
             },
             Turn::Syn => self.accept(asked, answer),
             Turn::Reset if is_server => time_wait.on_reset(asked, self.now),
+            Turn::Request if is_server && asked.destination.port() == CLOSED_PORT => {
+                self.refuse(asked)
+            }
+            Turn::Request if asked.mark.purpose == Purpose::Echo => {
+                self.send_as(Segment { bytes: asked.bytes, ..answer }, Turn::Reply, 0)
+            }
             Turn::Request => self.on_request(asked, answer, request),
             Turn::MoreReply => self.send_reply(answer, asked.mark.part),
             Turn::Fin => {
@@ -65,6 +77,12 @@ impl Shard {
         answer.sequence = (syn.sequence ^ source).wrapping_mul(0x9e37_79b9);
         answer.acknowledged = syn.sequence.wrapping_add(1);
         self.send_as(answer, Turn::SynAck, SYN | ACK);
+    }
+
+    fn refuse(&mut self, asked: &Segment) {
+        let gateway = self.gateways.choose(None, &mut self.random);
+        self.oracle.stats.work.frames_sent += 1;
+        self.out.push(gateway, |out| unreachable::write(out, asked));
     }
 
     fn send_as(&mut self, mut segment: Segment, turn: Turn, flags: u8) {
@@ -110,8 +128,14 @@ impl Shard {
         let is_outbound = mark.callee.vm().is_none();
         let address = if is_outbound { *reply.source.ip() } else { mark.address };
         let dialled = SocketAddrV4::new(address, reply.source.port());
-        let earliest = (end - SPEAKS_WITHIN).max(self.now + SECOND);
-        if earliest >= end || !self.callees.quiet.insert((mark.caller, mark.caller_port, dialled)) {
+        let is_tcp = reply.protocol == Protocol::Tcp;
+        let (earliest, end) = match is_tcp {
+            true => ((end - SPEAKS_WITHIN).max(self.now + SECOND), end),
+            false => (self.now + UDP_SPEAKS_AFTER.start, end.min(self.now + UDP_SPEAKS_AFTER.end)),
+        };
+        if earliest >= end
+            || is_tcp && !self.callees.quiet.insert((mark.caller, mark.caller_port, dialled))
+        {
             return;
         }
         let call =

@@ -89,6 +89,9 @@ impl Shard {
     }
 
     pub(super) fn transmit_turn(&mut self, slot: Slot) {
+        if let Role::Spot(kind) = self.connections[slot].role {
+            return self.send_spot_check(slot, kind);
+        }
         let Connection { turn: Some(turn), window, purpose, gateway, .. } = self.connections[slot]
         else {
             return;
@@ -161,6 +164,7 @@ impl Shard {
         match self.connections[slot].role {
             Role::Standing(stream) => self.timers.set(self.now, Timer::Standing(stream)),
             Role::MoveProbe(prober) => self.lose_connection(prober),
+            Role::Spot(_) => return self.end_spot_check(slot, false),
             _ => {}
         }
         self.connections.remove(slot);
@@ -180,6 +184,9 @@ impl Shard {
             connection.role,
             Role::Offered | Role::Standing(_) | Role::Push | Role::MoveProbe(_)
         );
+        // A UDP flow would time out meanwhile.
+        let is_kept =
+            is_kept && (connection.role, connection.call.protocol) != (Role::Push, Protocol::Udp);
         is_kept
             && connection.asked < self.world.end_at
             && usize::from(connection.transmissions) == TRANSMISSIONS.len()
@@ -245,6 +252,7 @@ impl Shard {
                 self.reset(slot);
                 self.cold.answered(probe);
             }
+            (Role::Spot(_), ..) => self.on_spot_answer(slot, mark.part),
             (Role::Control(probe), ..) => {
                 self.reset(slot);
                 self.cold.control_answered(probe, self.now);
@@ -309,6 +317,13 @@ impl Shard {
         let connection = &mut self.connections[slot];
         let is_first = connection.last_answer.replace(self.now).is_none();
         (connection.turn, connection.rounds, connection.retried) = (None, 0, None);
+        if let Role::Held(change) = connection.role {
+            return if is_first {
+                self.wake_at(slot, self.cut_by(change))
+            } else {
+                self.reset(slot)
+            };
+        }
         let interval = ((self.world.plan.spec.traffic.standing_interval_ms * 1e3) as Time).max(1);
         let next = match connection.purpose {
             Purpose::Short => return self.connections.remove(slot),
@@ -331,7 +346,7 @@ impl Shard {
         let (span, tries) =
             (Span::new(self.connections[slot].scheduled, self.now), self.connections[slot].tries());
         match (role, self.connections[slot].last_answer) {
-            (Role::Denied | Role::Probe { .. } | Role::Cold(_) | Role::Control(_), _) => {}
+            _ if role == Role::Denied || role.is_probe() => {}
             (_, None) => {
                 let (failed, offered) = ((!answered).then_some(turn), role == Role::Offered);
                 let attempt = Attempt {

@@ -22,6 +22,9 @@ const PASSING_GAP: Time = 250;
 const SWEEP_TRIES: usize = 5;
 /// It need not be, once so many of its repeats have failed while their controls passed.
 const CONTROLS: usize = 2;
+/// Of a change of group, the first probe leads to the VM and the second from it.
+const HELD_CONNECTIONS: usize = 2;
+const HELD_BEFORE: Time = SECOND / 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Kind {
@@ -74,6 +77,9 @@ impl Shard {
     pub(super) fn schedule_cold_probes(&mut self) {
         let world = self.world.clone();
         for (change, planned) in (0..).zip(&world.plan.changes) {
+            if !planned.action.opens() && self.has_part_in(change) {
+                self.timers.set(planned.at as Time - HELD_BEFORE, Timer::Hold(change));
+            }
             for (nth, (after, _)) in (0..).zip(&planned.cold.timed) {
                 self.schedule_cold(
                     ColdId { kind: Kind::Timed, change, nth },
@@ -92,6 +98,24 @@ impl Shard {
             let due = saved + APPLY_LIMIT + MILLISECOND + gap * Time::from(nth);
             self.schedule_cold(ColdId { kind: Kind::Sweep, change, nth }, due);
         }
+    }
+
+    /// Opens connections that rely on what the change takes away. If a later frame of one arrives,
+    /// the callee's oracle counts a violation.
+    pub(super) fn hold_connections(&mut self, change: ChangeIx) {
+        let world = self.world.clone();
+        for probe in world.plan.change(change).probes.iter().take(HELD_CONNECTIONS) {
+            let call = world.call_on(probe.path, change);
+            if self.may_emulate(call.caller) && self.oracle.facts.will_allow(&call) {
+                let connection = self.dial(call, Role::Held(change), Purpose::Probe, self.now);
+                self.open(connection);
+            }
+        }
+    }
+
+    /// When a change that was saved promptly must have cut its connections.
+    pub(super) fn cut_by(&self, change: ChangeIx) -> Time {
+        self.world.plan.change(change).at as Time + APPLY_LIMIT + SECOND
     }
 
     pub(super) fn test_status(&mut self, change: ChangeIx) {

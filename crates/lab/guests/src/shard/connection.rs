@@ -8,12 +8,13 @@ use std::{
 };
 
 use foldhash::{HashSet, fast::FixedState};
-use meshgate_workload::Protocol;
+use meshgate_workload::{ChangeIx, Protocol};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use super::{cold::ColdId, probes::ProberId};
 use crate::{
+    SpotCheck,
     call::{Call, GIVE_UP, NEVER, Party, TRANSMISSIONS, Time},
     oracle::Tries,
     packet::{ACK, FIN, Mark, PSH, Purpose, RST, SEGMENT_BYTES, SYN, Segment, Turn},
@@ -25,6 +26,7 @@ pub(super) type Slot = u32;
 
 /// The segments that may be in flight. They fit the 64 KiB that guests advertise.
 pub(super) const WINDOW: u16 = 32;
+const BURST_PARTS: u32 = 4;
 const LOCAL_PORTS: RangeInclusive<u16> = 4096..=u16::MAX;
 /// A ticket is a slot, and above it a count that tells a late answer from a current one.
 const SLOT_BITS: u32 = 22;
@@ -37,8 +39,12 @@ impl Message {
     /// The request and the reply.
     pub fn pair(world: &World, purpose: Purpose) -> [Self; 2] {
         let traffic = &world.plan.spec.traffic;
-        let most = if purpose == Purpose::Probe { 1 } else { SEGMENT_BYTES << 15 };
-        [traffic.request_bytes, traffic.reply_bytes].map(|bytes| Self(bytes.clamp(1, most)))
+        match purpose {
+            Purpose::Probe | Purpose::Echo => [Self(1); 2],
+            Purpose::Burst => [Self(1), Self(BURST_PARTS * SEGMENT_BYTES)],
+            _ => [traffic.request_bytes, traffic.reply_bytes]
+                .map(|bytes| Self(bytes.clamp(1, SEGMENT_BYTES << 15))),
+        }
     }
 
     pub fn parts(self) -> u16 {
@@ -83,14 +89,20 @@ pub(super) enum Role {
     Cold(ColdId),
     /// Shows that the path of such a probe works.
     Control(ColdId),
+    /// Established ahead of a change that must cut it, and used once more when it must have been cut.
+    Held(ChangeIx),
+    Spot(SpotCheck),
     /// Established ahead of a move, to time it.
     MoveProbe(ProberId),
 }
 
 impl Role {
-    /// Whether it is one frame, which is not sent again.
+    /// Whether its frames are sent only once.
     pub fn is_probe(self) -> bool {
-        matches!(self, Self::Probe { .. } | Self::Cold(_) | Self::Control(_))
+        matches!(
+            self,
+            Self::Probe { .. } | Self::Cold(_) | Self::Control(_) | Self::Held(_) | Self::Spot(_)
+        )
     }
 }
 
@@ -285,11 +297,16 @@ impl Connections {
 
     /// The connection that waits for an answer with this mark.
     pub fn waiting_for(&self, mark: &Mark) -> Option<Slot> {
-        let slot = mark.ticket % (1 << SLOT_BITS);
+        let slot = self.with_ticket(mark.ticket, mark.addressee())?;
+        (self[slot].caller_port == mark.caller_port).then_some(slot)
+    }
+
+    /// The connection of this guest's that waits for an answer under this ticket.
+    pub fn with_ticket(&self, ticket: u32, owner: Party) -> Option<Slot> {
+        let slot = ticket % (1 << SLOT_BITS);
         let connection = self.slots.get(slot as usize)?;
-        let is_same = (connection.ticket, connection.owner(), connection.caller_port)
-            == (mark.ticket, mark.addressee(), mark.caller_port);
-        (is_same && connection.turn.is_some()).then_some(slot)
+        ((connection.ticket, connection.owner()) == (ticket, owner) && connection.turn.is_some())
+            .then_some(slot)
     }
 
     pub fn are_idle(&self) -> bool {

@@ -8,8 +8,9 @@ use super::{Shard, guest::State};
 use crate::{
     call::{Party, Time},
     packet::{
-        Segment, Turn,
+        FULL_DATAGRAM_BYTES, Flaw, Segment, Turn, dhcp,
         ethernet::{self, Frame, Mac},
+        fragments, unreachable,
     },
     traffic::Forgery,
 };
@@ -32,6 +33,30 @@ impl Datagrams {
         let start = self.bytes.len();
         write(&mut self.bytes);
         self.list.push((agent, start..self.bytes.len()));
+    }
+
+    /// `frame` writes what goes before the packet, or before each of its fragments.
+    fn push_packet(
+        &mut self,
+        agent: HostIx,
+        segment: &Segment,
+        frame: impl Fn(&mut Vec<u8>),
+        flaw: Option<Flaw>,
+    ) {
+        if segment.bytes > FULL_DATAGRAM_BYTES {
+            return fragments::split(segment).iter().for_each(|fragment| {
+                self.push(agent, |out| {
+                    frame(out);
+                    out.extend_from_slice(fragment);
+                })
+            });
+        }
+        self.push(agent, |out| {
+            frame(out);
+            let start = out.len();
+            segment.write(out);
+            flaw.into_iter().for_each(|flaw| flaw.apply(&mut out[start..]));
+        });
     }
 
     pub fn drain(&mut self, mut each: impl FnMut(HostIx, &[u8])) {
@@ -65,7 +90,7 @@ impl Shard {
         let Some(server) = server.map(Party::Server).filter(|&server| self.is_home(server)) else {
             return self.oracle.stats.work.frames_damaged += 1;
         };
-        if let Some(segment) = self.oracle.inspect(packet, server, self.now) {
+        if let Some(segment) = self.inspect(packet, server) {
             self.deliver(&segment, 0);
         }
     }
@@ -77,7 +102,15 @@ impl Shard {
             Some(Frame::ArpReply { address, mac }) => return self.learn(vm, address, mac),
             None => return self.oracle.stats.work.frames_damaged += 1,
         };
-        let Some(segment) = self.oracle.inspect(packet, Party::Vm(vm), self.now) else { return };
+        if let Some((transaction, granted)) =
+            dhcp::parse_answer(packet).filter(|_| !fragments::is_fragment(packet))
+        {
+            return self.on_lease(vm, transaction, granted);
+        }
+        if let Some((quoted, mark)) = unreachable::parse(packet) {
+            self.on_unreachable(vm, quoted, &mark);
+        }
+        let Some(segment) = self.inspect(packet, Party::Vm(vm)) else { return };
         let guest = &mut self.guests[vm];
         let placement = guest.placement;
         match guest.state {
@@ -89,6 +122,15 @@ impl Shard {
             }
             _ => self.receive_in_transit(vm, host, segment),
         }
+    }
+
+    /// The oracle sees only whole packets.
+    fn inspect(&mut self, packet: &[u8], receiver: Party) -> Option<Segment> {
+        if fragments::is_fragment(packet) {
+            let whole = self.reassembly.add(receiver, packet, self.now)?;
+            return self.oracle.inspect(&whole, receiver, self.now);
+        }
+        self.oracle.inspect(packet, receiver, self.now)
     }
 
     fn learn(&mut self, vm: VmIx, address: Ipv4Addr, mac: Mac) {
@@ -126,7 +168,7 @@ impl Shard {
         let Party::Vm(vm) = segment.mark.sender() else {
             let gateway = self.gateways.choose(gateway, &mut self.random);
             self.stamp(&mut segment, gateway);
-            return self.out.push(gateway, |out| segment.write(out));
+            return self.out.push_packet(gateway, &segment, |_| {}, None);
         };
         match self.guests[vm].state {
             State::Off | State::Paused | State::Away => {}
@@ -185,15 +227,12 @@ impl Shard {
         self.stamp(&mut segment, self.guests[vm].host);
         let guest = &self.guests[vm];
         let from = if forgery == Some(Forgery::SourceMac) { FORGED_MAC } else { guest.mac };
-        self.out.push(guest.host, |out| {
+        let frame = |out: &mut Vec<u8>| {
             out.extend_from_slice(&guest.tag);
             ethernet::write_header(out, to, from);
-            let start = out.len();
-            segment.write(out);
-            if let Some(Forgery::Malformed(flaw)) = forgery {
-                flaw.apply(&mut out[start..]);
-            }
-        });
+        };
+        let flaw = if let Some(Forgery::Malformed(flaw)) = forgery { Some(flaw) } else { None };
+        self.out.push_packet(guest.host, &segment, frame, flaw);
     }
 
     /// Makes the mark unique, and counts the frame.

@@ -4,6 +4,7 @@
 //! ```text
 //! offers, probes, cold    start connections
 //! caller, callee          the two ends of a conversation
+//! spot_checks             rare kinds of traffic
 //! link                    ARP, and which agent gets a packet
 //! migration               a VM stops here, and resumes where its new host is emulated
 //! ```
@@ -21,6 +22,7 @@ mod neighbours;
 mod offers;
 mod pace;
 mod probes;
+mod spot_checks;
 mod time_wait;
 mod timers;
 
@@ -48,6 +50,7 @@ use crate::{
     GeneratorIx, Notice, Progress, Stats, Step,
     call::{MILLISECOND, NEVER, Party, Time},
     oracle::Oracle,
+    packet::fragments::Reassembly,
     shard_map::ShardIx,
     traffic::{Origin, Random, Traffic},
     world::World,
@@ -77,6 +80,9 @@ pub(crate) struct Shard {
     offers: Offers,
     probers: BTreeMap<ProberId, Prober>,
     pace: Pace,
+    /// Below 1. Each offered connection adds its share.
+    spot_checks_owed: f64,
+    reassembly: Reassembly,
     cold: ColdProbes,
     /// Frames for VMs that have left, by the shard that they left for.
     transfers: BTreeMap<ShardIx, Transfer>,
@@ -108,6 +114,8 @@ impl Shard {
             offers: Offers::new(traffic),
             probers: BTreeMap::new(),
             pace: Pace::default(),
+            spot_checks_owed: 0.0,
+            reassembly: Reassembly::default(),
             cold: ColdProbes::default(),
             transfers: BTreeMap::new(),
             serials: vec![0; world.shard_map.shards() as usize],
@@ -201,6 +209,7 @@ impl Shard {
                 Timer::Probe(prober) => self.probe(prober, due),
                 Timer::Check(prober) => self.check(prober),
                 Timer::Cold(probe) => self.on_cold_timer(probe),
+                Timer::Hold(change) => self.hold_connections(change),
                 Timer::Restart(fault) => self.reattach(fault),
                 Timer::Upkeep => self.upkeep(),
             }
@@ -215,6 +224,7 @@ impl Shard {
         self.neighbours.forget_unanswered(self.now);
         self.callees.time_wait.sweep_some(self.now);
         self.oracle.sweep_some(self.now);
+        self.reassembly.forget_old(self.now);
         let is_urgent = self.gateways.are_probed() || self.unattached().is_some();
         let pause = if is_urgent { gateways::PROBE_EVERY } else { IDLE_UPKEEP };
         self.timers.set(self.now + pause, Timer::Upkeep);

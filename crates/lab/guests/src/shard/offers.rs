@@ -131,6 +131,9 @@ impl Shard {
             }
         };
         self.open(connection);
+        if let Offer::Allowed(call, _) = offer {
+            self.perhaps_spot_check(call);
+        }
     }
 
     /// The first frame of a connection that nobody keeps.

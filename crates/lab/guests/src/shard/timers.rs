@@ -32,6 +32,8 @@ pub(super) enum Timer {
     Probe(ProberId),
     Check(ProberId),
     Cold(ColdId),
+    /// A change that takes a permission away is near.
+    Hold(ChangeIx),
     /// The agents that this fault killed are due back.
     Restart(u32),
     Upkeep,

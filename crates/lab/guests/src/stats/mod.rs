@@ -39,6 +39,8 @@ pub struct Stats {
     pub standing: FirstTries,
     /// Single calls that were made as soon as a new port was `ACTIVE`.
     pub when_active: FirstTries,
+    /// The unexcused ones of each kind.
+    pub spot_checks: BTreeMap<SpotCheck, FirstTries>,
     /// How long standing connections waited for each answer, unless excused.
     pub standing_gap: Histogram,
     /// The same for excused waits that ended in an answer.
@@ -201,6 +203,35 @@ pub enum Violation {
     WronglyDropped,
 }
 
+/// The rare kinds of traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SpotCheck {
+    /// A datagram of just the MTU, each way.
+    FullMtu,
+    /// A datagram in three fragments, each way.
+    Fragments,
+    /// A reply of four datagrams, which must keep their order.
+    Order,
+    /// A UDP exchange whose callee later speaks first. That is judged as an established connection.
+    CalleeFirst,
+    /// An outside server's "port unreachable" comes back through NAT.
+    IcmpError,
+    /// A VM renews its lease.
+    Dhcp,
+}
+
+impl SpotCheck {
+    pub(crate) const ALL: [Self; 6] = [
+        Self::FullMtu,
+        Self::Fragments,
+        Self::Order,
+        Self::CalleeFirst,
+        Self::IcmpError,
+        Self::Dhcp,
+    ];
+}
+
 /// The excuses of `workloads/FORMAT.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -267,6 +298,9 @@ impl Stats {
         }
         self.standing.merge(other.standing);
         self.when_active.merge(other.when_active);
+        for (kind, theirs) in other.spot_checks {
+            self.spot_checks.entry(kind).or_default().merge(theirs);
+        }
         self.standing_gap.merge(&other.standing_gap);
         for (excuse, gaps) in other.excused_gap {
             self.excused_gap.entry(excuse).or_default().merge(&gaps);

@@ -34,6 +34,7 @@ tenants = { count = 4, networks = 8, vms = 200 }
 connections_per_s = 1000
 standing_connections = 200
 outside_servers = 5
+spot_check_share = 0
 [churn]
 vm_moves_per_s = 1
 route_edits_per_s = 1

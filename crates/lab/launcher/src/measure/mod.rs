@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use meshgate_client::Request;
+use meshgate_model::TenantId;
 use meshgate_wire::admin::{Answer, Counters, Query};
+use meshgate_wire::digest::Digests;
 
 pub use apply_log::ApplyRecord;
 
@@ -68,6 +70,31 @@ impl Cluster {
     /// are the last known ones if it is down or paused.
     pub async fn counters(&self) -> Vec<(ProcessId, Counters)> {
         self.for_each_agent(async |member| (member.place.id, member.counters().await)).await
+    }
+
+    /// What is in the tables of each agent on this machine. One that does not answer is left out.
+    pub async fn digests(&self) -> Vec<(ProcessId, Vec<(TenantId, Digests)>)> {
+        let answers = self.for_each_agent(async |member| match member.ask(&Query::Tables).await {
+            Ok(Answer::Tables { tenants }) => Some((member.place.id, tenants)),
+            _ => None,
+        });
+        answers.await.into_iter().flatten().collect()
+    }
+
+    /// The CPU time of whatever the processes other than the store's have started, which
+    /// [`cpu_time`](Self::cpu_time) leaves out.
+    pub async fn children_cpu_time(&self) -> Result<Duration> {
+        let cluster = self.clone();
+        blocking(move || {
+            let others = cluster.members().filter(|member| member.place.id.role != Role::Store);
+            Ok(others.filter_map(|member| member.pid()).map(procfs::descendants_cpu_time).sum())
+        })
+        .await
+    }
+
+    /// How often each member of the store that answers has synced its log since it started.
+    pub async fn store_syncs(&self) -> Vec<(ProcessId, f64)> {
+        self.etcd_metric("etcd_disk_wal_fsync_duration_seconds_count", SLOW_SCRAPE_TIMEOUT).await
     }
 
     /// An agent's apply log, across its restarts. This reads a file, and blocks.

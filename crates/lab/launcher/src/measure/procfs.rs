@@ -24,6 +24,14 @@ pub(crate) fn reaped_cpu_time(pid: u32) -> Option<Duration> {
     Some(TICK * ticks.sum::<Option<u32>>()?)
 }
 
+/// The same for all that it has started, running or waited for.
+pub(crate) fn descendants_cpu_time(pid: u32) -> Duration {
+    let running = children(pid)
+        .into_iter()
+        .map(|child| cpu_time(child).unwrap_or_default() + descendants_cpu_time(child));
+    running.chain(reaped_cpu_time(pid)).sum()
+}
+
 /// Whether any of its threads has yet to exit, and so may hold its files.
 pub(crate) fn is_alive(pid: u32) -> bool {
     thread_states(pid).any(|state| !"ZX".contains(state))

@@ -26,6 +26,8 @@ pub const OPEN_UDP_PORT: u16 = 53;
 pub const DENIED_PORT: u16 = 23;
 /// The port that a tenant which limits egress may not call. Its egress rules start just above.
 pub const BLOCKED_PORT: u16 = 19;
+/// The group that gets egress rules for single TCP ports below [`BLOCKED_PORT`], when those are edited.
+pub const EGRESS_GROUP: u16 = 0;
 /// The group whose VMs answer pings from their own tenant.
 pub const PING_GROUP: u16 = 0;
 
@@ -205,4 +207,6 @@ pub struct FloatingIp {
     pub address: Ipv4Addr,
     /// Who has it at the start.
     pub vm: VmIx,
+    /// Whether it only forwards the two open ports to that VM. Such a one never changes.
+    pub is_forward: bool,
 }

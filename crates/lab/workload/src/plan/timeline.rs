@@ -67,6 +67,11 @@ pub enum Action {
     AddRule { rule: u16 },
     /// Probes start to fail.
     RemoveRule { rule: u16 },
+    /// [`EGRESS_GROUP`](super::EGRESS_GROUP) may now call this port. Probes from VMs on different
+    /// hosts to the outside start to pass.
+    AddEgress { port: u16 },
+    /// Probes start to fail.
+    RemoveEgress { port: u16 },
     /// The VM's port gains a security group. Probes start to pass: from the VM through a rule that
     /// names the group, and to the VM through one of the group's own.
     JoinGroup { vm: VmIx, group: u16 },
@@ -132,7 +137,10 @@ impl Action {
         match self {
             Self::Boot { .. } => Some(ChangeKind::Boot),
             Self::Move { .. } => Some(ChangeKind::Move),
-            Self::AddRule { .. } | Self::RemoveRule { .. } => Some(ChangeKind::Rule),
+            Self::AddRule { .. }
+            | Self::RemoveRule { .. }
+            | Self::AddEgress { .. }
+            | Self::RemoveEgress { .. } => Some(ChangeKind::Rule),
             Self::AddRoute { .. } | Self::RemoveRoute { .. } => Some(ChangeKind::Route),
             Self::Release { .. } | Self::Claim { .. } | Self::Reassign { .. } => {
                 Some(ChangeKind::FloatingIp)
@@ -162,6 +170,7 @@ impl Action {
         !matches!(
             self,
             Self::RemoveRule { .. }
+                | Self::RemoveEgress { .. }
                 | Self::RemoveRoute { .. }
                 | Self::Release { .. }
                 | Self::LeaveGroup { .. }
@@ -183,7 +192,7 @@ pub struct Probe {
 pub struct Path {
     /// Who opens it.
     pub from: End,
-    /// Who answers. `Outside` only for a boot or a move.
+    /// Who answers. `Outside` only for a boot, a move or an egress rule.
     pub to: End,
     /// The address called, if it is not `to`'s own: a floating IP, or one behind a route.
     pub via: Option<Ipv4Addr>,

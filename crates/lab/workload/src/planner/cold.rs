@@ -92,7 +92,7 @@ fn when_active(plan: &Plan, change: &Change, random: &mut Random) -> Vec<Path> {
 fn timed(plan: &Plan, change: &Change, random: &mut Random) -> Vec<(Micros, Path)> {
     let host = |end| if let End::Vm(vm) = end { plan.host_at(vm, change.at) } else { None };
     let repeated = change.probes.iter().flat_map(|probe| [probe.path.from, probe.path.to]);
-    let busy: Vec<_> = repeated.map(host).collect();
+    let busy: Vec<_> = repeated.map(host).filter(Option::is_some).collect();
     let mut quiet = paths(plan, change, CANDIDATES, random);
     // A route is decided by the caller's host. All its calls lead to one VM, which is busy.
     // So is the VM that changes its groups.

@@ -40,6 +40,7 @@ pub(super) enum What {
     },
     EditRule,
     EditGroups,
+    EditEgress,
     EditRoute,
     MoveFloatingIp,
     ReassignFloatingIp,
@@ -88,6 +89,7 @@ fn churn(plan: &Plan, random: &mut Random) -> Result<Vec<Demand>, SpecError> {
             What::ReassignFloatingIp,
             churn.floating_ip_moves_per_s * churn.reassigns_per_floating_ip_move,
         ),
+        (What::EditEgress, churn.egress_edits_per_s),
     ] {
         if rate * seconds + demands.len() as f64 > MAX_WANTS {
             return Err(too_many("churn"));

@@ -6,7 +6,8 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::script::{DRAWS, Script};
 use crate::{
-    Action, ChangeIx, PRIVATE_RANGE, Protocol, Remote, Rule, Tenant, TenantIx, VmIx, ports_of_rule,
+    Action, BLOCKED_PORT, ChangeIx, PRIVATE_RANGE, Protocol, Remote, Rule, Tenant, TenantIx, VmIx,
+    ports_of_rule,
 };
 
 /// The share of rule edits that go to rules that carry traffic.
@@ -27,6 +28,8 @@ pub(super) struct Switches {
     out: Option<usize>,
     further: VecDeque<Switch>,
     routes: VecDeque<Switch>,
+    /// By port. It is empty until the first edit.
+    egress: VecDeque<Switch>,
 }
 
 impl Switches {
@@ -36,12 +39,13 @@ impl Switches {
             carrying: (0..tenant.rules.len() as u16).map(present).collect(),
             out: None,
             further: VecDeque::new(),
+            egress: VecDeque::new(),
             routes: (0..tenant.initial_routes).map(present).collect(),
         }
     }
 
     pub fn latest_changes(&self) -> Vec<ChangeIx> {
-        let all = self.carrying.iter().chain(&self.further).chain(&self.routes);
+        let all = self.carrying.iter().chain(&self.further).chain(&self.routes).chain(&self.egress);
         all.filter_map(|switch| switch.latest).collect()
     }
 }
@@ -93,6 +97,27 @@ impl Script<'_> {
         self.plan.vms[vm as usize].joins = Some(group);
         let joined = self.push(0, tenant, Action::JoinGroup { vm, group }, None);
         self.joined.push_back((vm, joined));
+        Some(())
+    }
+
+    /// Always in the largest tenant, which limits egress. It makes no change if no port has rested.
+    pub fn edit_egress(&mut self) -> Option<()> {
+        let tenant = self.ranks[0];
+        let ports = &self.switches(tenant).egress;
+        let rested = ports.front().is_some_and(|switch| self.has_rested(switch.latest));
+        let Switch { index: port, present, latest } = match ports.len() as u16 + 1 {
+            _ if rested => self.tenants[tenant as usize].switches.egress.pop_front()?,
+            BLOCKED_PORT => return None,
+            index => Switch { index, present: false, latest: None },
+        };
+        let action =
+            if present { Action::RemoveEgress { port } } else { Action::AddEgress { port } };
+        let latest = Some(self.push(0, tenant, action, latest));
+        self.tenants[tenant as usize].switches.egress.push_back(Switch {
+            index: port,
+            present: !present,
+            latest,
+        });
         Some(())
     }
 

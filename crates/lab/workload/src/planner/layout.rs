@@ -1,11 +1,11 @@
 //! The tenants, VMs and floating IPs that exist at the start.
 
-use std::net::Ipv4Addr;
+use std::{collections::HashSet, net::Ipv4Addr};
 
 use ipnet::Ipv4Net;
 use rand::{
     Rng,
-    seq::{SliceRandom, index},
+    seq::{IteratorRandom, SliceRandom, index},
 };
 
 use super::{
@@ -14,8 +14,8 @@ use super::{
     shares::{apportion, zipf},
 };
 use crate::{
-    FloatingIp, HostIx, Network, PRIVATE_RANGE, PUBLIC_RANGE, Plan, Protocol, Remote, Rule, Spec,
-    SpecError, Tenant, TenantIx, Vm, VmIx, ports_of_rule,
+    Change, ChangeKind, FloatingIp, HostIx, Micros, Network, PRIVATE_RANGE, PUBLIC_RANGE, Plan,
+    Protocol, Remote, Rule, Spec, SpecError, Tenant, TenantIx, Vm, VmIx, ports_of_rule,
     spec::{Placement, Tenants},
 };
 
@@ -59,9 +59,24 @@ pub(super) fn lay_out(
     let holders = index::sample(random, plan.vms.len(), count);
     let from_the_top = (0..PUBLIC_RANGE.broadcast().to_bits()).rev().map(Ipv4Addr::from);
     plan.floating_ips = (holders.into_iter().zip(from_the_top))
-        .map(|(vm, address)| FloatingIp { address, vm: vm as VmIx })
+        .map(|(vm, address)| FloatingIp { address, vm: vm as VmIx, is_forward: false })
         .collect();
     Ok(())
+}
+
+/// Gives port forwards to VMs that are never deleted and never have a floating IP.
+pub(super) fn forward_ports(plan: &mut Plan, random: &mut Random) {
+    let is_public = |change: &&Change| change.action.kind() == Some(ChangeKind::FloatingIp);
+    let claimants = plan.changes.iter().filter(is_public).filter_map(|change| change.action.vm());
+    let public: HashSet<_> = claimants.chain(plan.floating_ips.iter().map(|it| it.vm)).collect();
+    let suits = |vm: &VmIx| !public.contains(vm) && plan.host_at(*vm, Micros::MAX).is_some();
+    let vms = (0..plan.spec.tenants.vms)
+        .filter(suits)
+        .choose_multiple(random, plan.spec.tenants.port_forwards as usize);
+    for vm in vms {
+        let address = PUBLIC_RANGE.broadcast().to_bits() - 1 - plan.floating_ips.len() as u32;
+        plan.floating_ips.push(FloatingIp { address: address.into(), vm, is_forward: true });
+    }
 }
 
 /// A VM with the tenant's `nth` address. Addresses are given to its networks in turn.

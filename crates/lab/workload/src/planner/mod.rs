@@ -38,5 +38,6 @@ pub(crate) fn plan(spec: Spec) -> Result<Plan, SpecError> {
     probes::choose(&mut plan, &mut random);
     cold::choose(&mut plan);
     faults::choose(&mut plan, &mut random);
+    layout::forward_ports(&mut plan, &mut random);
     Ok(plan)
 }

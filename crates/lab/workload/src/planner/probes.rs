@@ -7,8 +7,8 @@ use rand::{Rng, seq::IndexedRandom};
 
 use super::Random;
 use crate::{
-    Action, Change, End, FloatingIp, FloatingIx, Micros, OPEN_TCP_PORT, Path, Plan, Probe,
-    Protocol, Remote, Rule, SECOND, Vm, VmIx, route_destination,
+    Action, Change, EGRESS_GROUP, End, FloatingIp, FloatingIx, Micros, OPEN_TCP_PORT, Path, Plan,
+    Probe, Protocol, Remote, Rule, SECOND, Vm, VmIx, route_destination,
 };
 
 const PROBERS: usize = 8;
@@ -65,6 +65,7 @@ impl Chooser<'_> {
                 self.as_member(vm, group)
             }
             Action::AddRoute { route } | Action::RemoveRoute { route } => self.over_route(route),
+            Action::AddEgress { port } | Action::RemoveEgress { port } => self.outwards(port),
             Action::Release { floating, vm }
             | Action::Claim { floating, vm }
             | Action::Reassign { floating, vm, .. } => self.through_gateways(floating, vm),
@@ -75,11 +76,15 @@ impl Chooser<'_> {
     fn towards(&mut self, vm: VmIx) -> Vec<Probe> {
         let peers = self.on_different_hosts(|peer, _| peer != vm);
         let inside = peers.into_iter().map(|peer| open(End::Vm(peer), vm));
-        let outbound = Path { to: End::Outside(0), ..open(End::Vm(vm), vm) };
+
         let floating = self.steady.iter().find(|floating| floating.vm == vm);
         let inbound =
             floating.map(|it| Path { via: Some(it.address), ..open(End::Outside(0), vm) });
-        inside.chain([outbound]).chain(inbound).map(|path| Probe { path, control: None }).collect()
+        inside
+            .chain([outbound(vm)])
+            .chain(inbound)
+            .map(|path| Probe { path, control: None })
+            .collect()
     }
 
     fn through_rule(&mut self, rule: u16) -> Vec<Probe> {
@@ -129,6 +134,15 @@ impl Chooser<'_> {
         let path =
             Path { protocol: rule.protocol, port: rule.port, ..open(End::Vm(caller), callee) };
         Some(self.paired(path, Some(Path { port: rule.protocol.open_port()?, ..path })))
+    }
+
+    fn outwards(&mut self, port: u16) -> Vec<Probe> {
+        let callers = self.on_different_hosts(|_, vm| vm.is_in(EGRESS_GROUP));
+        callers
+            .into_iter()
+            .map(outbound)
+            .map(|open| self.paired(Path { port, ..open }, Some(open)))
+            .collect()
     }
 
     fn over_route(&mut self, route: u16) -> Vec<Probe> {
@@ -194,4 +208,8 @@ impl Chooser<'_> {
 /// A call to the port that is always open.
 fn open(from: End, to: VmIx) -> Path {
     Path { from, to: End::Vm(to), via: None, protocol: Protocol::Tcp, port: OPEN_TCP_PORT }
+}
+
+fn outbound(vm: VmIx) -> Path {
+    Path { to: End::Outside(0), ..open(End::Vm(vm), vm) }
 }

@@ -135,6 +135,7 @@ impl<'a> Script<'a> {
             }
             What::EditRule => self.edit_rule()?,
             What::EditGroups => self.edit_groups()?,
+            What::EditEgress => self.edit_egress()?,
             What::EditRoute => self.edit_route()?,
             What::MoveFloatingIp => self.move_floating_ip()?,
             What::ReassignFloatingIp => self.reassign_floating_ip()?,

@@ -124,7 +124,9 @@ impl Tenants {
         share("tenants.remote_group_share", self.remote_group_share)?;
         within("tenants.routes_per_router", self.routes_per_router, 0, MAX_ROUTES)?;
         share("tenants.floating_ip_share", self.floating_ip_share)?;
-        let public = f64::from(self.vms) * self.floating_ip_share + f64::from(self.count);
+        within("tenants.port_forwards", self.port_forwards, 0, self.vms)?;
+        let public = f64::from(self.vms) * self.floating_ip_share
+            + f64::from(self.count + self.port_forwards);
         let wanted = "lower: floating IPs and routers must fit in 198.18.0.0/15";
         require(public <= MAX_PUBLIC_ADDRESSES, "tenants.floating_ip_share", wanted)
     }
@@ -146,6 +148,7 @@ impl Traffic {
         within("traffic.standing_interval_ms", self.standing_interval_ms, 1.0, MAX_SECONDS)?;
         share("traffic.standing_quiet_share", self.standing_quiet_share)?;
         share("traffic.hold_share", self.hold_share)?;
+        share("traffic.spot_check_share", self.spot_check_share)?;
         let mut sum = 0.0;
         for (name, part) in [
             ("same_network", self.mix.same_network),
@@ -168,6 +171,7 @@ impl Churn {
             ("vm_boots_per_s", self.vm_boots_per_s),
             ("vm_moves_per_s", self.vm_moves_per_s),
             ("rule_edits_per_s", self.rule_edits_per_s),
+            ("egress_edits_per_s", self.egress_edits_per_s),
             ("route_edits_per_s", self.route_edits_per_s),
             ("floating_ip_moves_per_s", self.floating_ip_moves_per_s),
         ] {

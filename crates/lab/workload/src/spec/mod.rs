@@ -84,6 +84,7 @@ pub struct Tenants {
     pub remote_group_share: f64,
     pub routes_per_router: u32,
     pub floating_ip_share: f64,
+    pub port_forwards: u32,
 }
 
 impl Default for Tenants {
@@ -102,6 +103,7 @@ impl Default for Tenants {
             remote_group_share: 0.3,
             routes_per_router: 2,
             floating_ip_share: 0.1,
+            port_forwards: 0,
         }
     }
 }
@@ -133,6 +135,7 @@ pub struct Traffic {
     pub standing_interval_ms: f64,
     pub standing_quiet_share: f64,
     pub hold_share: f64,
+    pub spot_check_share: f64,
     pub mix: Mix,
 }
 
@@ -153,6 +156,7 @@ impl Default for Traffic {
             standing_interval_ms: 1000.0,
             standing_quiet_share: 0.0,
             hold_share: 0.0,
+            spot_check_share: 0.002,
             mix: Mix::default(),
         }
     }
@@ -199,6 +203,7 @@ pub struct Churn {
     pub vm_moves_per_s: f64,
     pub rule_edits_per_s: f64,
     pub group_changes_per_rule_edit: f64,
+    pub egress_edits_per_s: f64,
     pub route_edits_per_s: f64,
     pub floating_ip_moves_per_s: f64,
     pub reassigns_per_floating_ip_move: f64,
@@ -212,6 +217,7 @@ impl Default for Churn {
             vm_moves_per_s: 2.0,
             rule_edits_per_s: 2.0,
             group_changes_per_rule_edit: 0.25,
+            egress_edits_per_s: 0.0,
             route_edits_per_s: 0.2,
             floating_ip_moves_per_s: 0.2,
             reassigns_per_floating_ip_move: 1.0,

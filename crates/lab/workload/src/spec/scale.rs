@@ -15,7 +15,9 @@ impl Spec {
         [&mut fleet.hosts, &mut fleet.gateways, &mut traffic.standing_connections]
             .into_iter()
             .for_each(count);
-        [&mut tenants.count, &mut tenants.networks, &mut tenants.vms].into_iter().for_each(count);
+        [&mut tenants.count, &mut tenants.networks, &mut tenants.vms, &mut tenants.port_forwards]
+            .into_iter()
+            .for_each(count);
         if fleet.gateways > 0 {
             fleet.gateways = fleet.gateways.max(MIN_GATEWAYS);
         }
@@ -25,6 +27,7 @@ impl Spec {
             &mut churn.vm_boots_per_s,
             &mut churn.vm_moves_per_s,
             &mut churn.rule_edits_per_s,
+            &mut churn.egress_edits_per_s,
             &mut churn.route_edits_per_s,
             &mut churn.floating_ip_moves_per_s,
         ] {

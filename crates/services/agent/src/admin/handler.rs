@@ -83,6 +83,7 @@ impl Handler {
         let answer = match query {
             Query::Counters => Answer::Counters(collect_metrics(relay.status(), workers)),
             Query::Versions => Answer::Versions(self.versions(relay.status(), workers)),
+            Query::Tables => Answer::Tables { tenants: workers.inspect(|role, _| role.digests()) },
             Query::Trace(query) => {
                 Answer::Trace(workers.inspect(move |role, _| role.trace(&query, now())))
             }

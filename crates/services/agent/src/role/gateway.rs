@@ -11,6 +11,7 @@ use meshgate_datapath::{
 use meshgate_model::{HostId, ObjectRef, Revision, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Counters, Trace, TraceQuery},
+    digest::Digests,
     packet::Ipv4,
     stream::{FromAgent, Update, Want},
     tunnel::Sealed,
@@ -264,6 +265,10 @@ impl Inspect for GatewayShell {
 
     fn set_trust_before_restore(&mut self, trust: Trust) {
         self.gateway.set_trust_before_restore(trust);
+    }
+
+    fn digests(&self) -> Vec<(TenantId, Digests)> {
+        self.gateway.digests()
     }
 
     fn versions(&self) -> Vec<(TenantId, Version)> {

@@ -8,6 +8,7 @@ use meshgate_datapath::{
 use meshgate_model::{HostId, ObjectRef, RangeRequest, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
+    digest::Digests,
     stream::{Devices, FromAgent, Update, Want},
     tunnel::Sealed,
     vm::{TAG_BYTES, VmDatagram},
@@ -170,6 +171,10 @@ impl Inspect for HostShell {
 
     fn why_out_of_service(&self) -> Option<&'static str> {
         self.id().is_none().then_some("waiting for a relay to say that this host is enrolled")
+    }
+
+    fn digests(&self) -> Vec<(TenantId, Digests)> {
+        self.host.digests()
     }
 
     fn versions(&self) -> Vec<(TenantId, Version)> {

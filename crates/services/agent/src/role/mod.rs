@@ -22,6 +22,7 @@ use meshgate_datapath::{
 use meshgate_model::{HostId, ObjectRef, Revision, TenantId, Trust, Version};
 use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
+    digest::Digests,
     stream::{Devices, FromAgent, Update},
 };
 
@@ -127,6 +128,9 @@ pub trait Inspect {
 
     /// Whether it drops a tenant's packets because it cannot read some of that tenant's config.
     fn has_unreadable_config(&self) -> bool;
+
+    /// The one call that does walk the tables, at about a millisecond for 100,000 ports.
+    fn digests(&self) -> Vec<(TenantId, Digests)>;
 
     fn counters(&mut self, now: Duration) -> Counters;
 

@@ -48,6 +48,8 @@ pub(crate) struct Applies {
     pub by_ack: BTreeMap<u32, Applied>,
     pub late: Findings,
     pub out_of_order: Findings,
+    /// Changes that reached an agent while it was to be cut off.
+    pub past_cuts: Findings,
 }
 
 impl Applies {
@@ -57,6 +59,7 @@ impl Applies {
         }
         self.late.merge(other.late);
         self.out_of_order.merge(other.out_of_order);
+        self.past_cuts.merge(other.past_cuts);
     }
 }
 
@@ -79,6 +82,8 @@ struct Agent<'a> {
     name: &'a str,
     /// When it was down or cut off.
     own_stops: Vec<Span>,
+    /// When it was surely cut off.
+    cuts: Vec<Span>,
     /// Those, and the outages, in order.
     stops: Vec<Span>,
     holds: HashMap<TenantId, Version>,
@@ -131,8 +136,9 @@ impl<'a> Checker<'a> {
             stopped(&stops, self.ack(ack).at, self.ack(ack).at + APPLY_DEADLINE) == 0
         });
         let (holds, highest) = Default::default();
+        let cuts = downtime.iter().filter_map(|down| down.cut).collect();
         let mut agent =
-            Agent { index, name, own_stops, stops, holds, highest, reborn_at: 0, needs };
+            Agent { index, name, own_stops, cuts, stops, holds, highest, reborn_at: 0, needs };
         for record in log {
             match *record {
                 ApplyRecord::Started { unix_us, .. } => {
@@ -209,6 +215,17 @@ impl<'a> Checker<'a> {
                 format!(
                     "{name} applied version {} of tenant {}, acknowledged at {acked:.3} s, {when}",
                     ack.version, ack.tenant
+                )
+            });
+        }
+        if let Some(at) = applied_at
+            && agent.cuts.iter().any(|&(from, to)| (from + SECOND..to).contains(&at))
+        {
+            self.found.past_cuts.add(|| {
+                format!(
+                    "{} applied a change at {:.3} s, while it was to be cut off",
+                    agent.name,
+                    seconds(at)
                 )
             });
         }

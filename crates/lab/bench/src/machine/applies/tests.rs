@@ -19,7 +19,7 @@ fn restart(second: u64) -> ApplyRecord {
 }
 
 fn down(from: u64, to: u64, lost_disk: bool) -> Downtime {
-    Downtime { victims: Vec::new(), span: (from * SECOND, to * SECOND), lost_disk }
+    Downtime { victims: Vec::new(), span: (from * SECOND, to * SECOND), lost_disk, cut: None }
 }
 
 #[derive(Default)]
