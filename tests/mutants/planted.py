@@ -35,7 +35,7 @@ LIMITS = {
 
 
 def plant(hook):
-    """Searches the whole crate, so that moving code between files breaks no hook."""
+    """Searches the whole crate, so that moving code breaks no hook. Returns why it does not fit."""
     put = hook.get("put") or f"{hook['find']}\n{hook['after']}"
     put = put.replace("planted::", "meshgate_model::planted::")
     planted = {}
@@ -45,7 +45,7 @@ def plant(hook):
         except Unusable:
             pass
     if len(planted) != 1:
-        raise Unusable(f"`{hook['find']}` must be in crates/{hook['crate']} exactly once")
+        return f"`{hook['find']}` must be in crates/{hook['crate']} exactly once"
     for path, source in planted.items():
         path.write_text(source)
 
@@ -56,8 +56,8 @@ def build_with(hooks):
     shutil.copy2(HERE / "switch.rs", model / "planted.rs")
     with open(model / "lib.rs", "a") as lib:
         lib.write("pub mod planted;\n")
-    for hook in hooks:
-        plant(hook)
+    if misfits := list(filter(None, map(plant, hooks))):
+        raise Unusable(".\n".join(misfits))
     build("build", "-p", "meshgate-cli", "-p", "meshgate-lab", "-p", "meshgate-agent")
     BIN.mkdir(exist_ok=True)
     built = [TARGET / "debug" / name for name in ("meshgate", "meshgate-lab", "meshgate-agent")]

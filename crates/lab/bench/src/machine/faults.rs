@@ -17,8 +17,8 @@ use crate::{
     site::Site,
 };
 
-/// The tunnel, the way to the guests, and the probes of relays.
-const AGENT_UDP_SOCKETS: usize = 3;
+/// The tunnel's two, the way to the guests, and the probes of relays.
+const AGENT_UDP_SOCKETS: usize = 4;
 
 /// A time when some processes were down or cut off.
 pub(super) struct Downtime {
