@@ -59,6 +59,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [time-to-effect](time-to-effect.md): making the headline harder to flatter, and calling a run invalid.
 - [many-machines](many-machines.md): keeping the benchmark from being its own bottleneck.
 - [soak](soak.md): what grew over an hour, and what only seemed to.
+- [blind-spots](blind-spots.md): what work on speed could have broken unseen, and the checks that now see it.
 - [oracle](oracle.md): judging every frame while generating the traffic.
 - [simulator](simulator.md): the real cores under seeded faults, and the bugs that it found.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.

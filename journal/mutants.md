@@ -122,3 +122,8 @@ In an earlier pass, `dead-when-cut` showed only 2 broken connections and `move-l
 shared a workload in which so many VMs moved that the cut hosts had an excuse for most calls. Each now has its
 own. The moves were made denser again after the 5 in the table. In those two workloads first try has no limit,
 since a starved control failed on it and their bugs must show as violations.
+
+### The second set
+
+[blind-spots.md](blind-spots.md) says which checks these are for.
+
