@@ -95,6 +95,11 @@ impl LogCopy {
         self.next().map(|(at, _)| at)
     }
 
+    /// Nothing is written before this, so a copier that sleeps until then need not be woken.
+    pub fn pause_ends(&self) -> Now {
+        self.write_at
+    }
+
     /// The step that is due. There is no other until it has been passed to [`end`](Self::end).
     pub fn begin(&mut self, now: Now) -> Option<Step> {
         let (_, step) = self.next().filter(|(at, _)| *at <= now)?;

@@ -19,7 +19,8 @@ use crate::{
     config_disk::{self, ConfigDisk, open_private},
 };
 
-const CHUNK_BYTES: usize = 64 << 10;
+/// Small, because the thread's heap keeps it.
+const CHUNK_BYTES: usize = 8 << 10;
 
 /// It is never locked during I/O.
 struct Shared {
@@ -79,7 +80,9 @@ impl Writer {
         loop {
             let mut state = lock(shared);
             let (step, log) = (state.copy.begin(now()), state.log.clone());
-            let (wakes_at, had_failed) = (state.copy.deadline(), state.copy.has_failed());
+            let pause_ends = Some(state.copy.pause_ends()).filter(|at| *at > now());
+            let (wakes_at, had_failed) =
+                (state.copy.deadline().or(pause_ends), state.copy.has_failed());
             state.wakes_at = wakes_at;
             drop(state);
             let Some(step) = step else {
