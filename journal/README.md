@@ -24,6 +24,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [keeper](keeper.md): keeping an old disk from voting.
 - [dead-member](dead-member.md): letting a store member reboot while another is dead.
 - [reboots](reboots.md): forwarding after a reboot without the store, and without a leak.
+- [config-disk](config-disk.md): forwarding and applying changes while a disk is full, read-only or stalled.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
 - [nova](nova.md): when a port is `ACTIVE`, and what real Nova must be told and when.

@@ -55,7 +55,8 @@ being logged, so two gateways with the same config would have disagreed.
 A gateway's disk is evidence only if it holds all that the gateway confirmed. Syncing before each confirmation
 would put a disk on the path to `ACTIVE`. So a thread syncs at most twice a second, and the gateway reports that
 separately. Only the reuse of addresses waits for it. A checkpoint keeps the old log under a second name until
-the new one is on disk, because not every file system orders a rename after the data.
+the new one is on disk, because not every file system orders a rename after the data. (The log has since moved to memory,
+and the disk holds [a copy](config-disk.md).)
 
 ## Results
 

@@ -23,7 +23,7 @@ The bytes are ordinary protobuf. One test compares them with prost's, and anothe
 
 ## The rules, and why
 
-- **Fields are numbered by position.** Explicit numbers would double the length of every struct. The danger,
+- **Fields were numbered by position,** until the review below. Explicit numbers would double the length of every struct. The danger,
   that someone inserts a field in the middle, is caught by the test that the schema only grows.
 - **A number above 1000 must be understood.** The mark has to be visible to a reader that has never heard of the
   field, so it is part of the number, as in CoAP's critical options. A field at its zero value is not written,
@@ -47,8 +47,25 @@ change: 94,000 against 67,000. That comparison includes other changes made at th
 and time to effect did not move by more than the spread between runs. Starting and loading the fleet took 12.9
 to 14.4 s against 11.7 to 12.5, in the rounds that were valid.
 
-## What is not shown yet
+## The holes that a review found
 
-`crates/cli/tests/commands/newer_release.rs` writes a new field into every record, and a record of a new kind,
-and then has real processes edit, move, stream and trace them. It plays the newer release by hand. Two real
-builds have not run side by side.
+A reviewer tried four changes that the rules allowed, and each broke something.
+
+| what was tried | what happened | now |
+|---|---|---|
+| a new field of an enum type in `Rule` | Enums were silently required, so upgraded servers found the store damaged. No test noticed. | An enum's `#[default]` is its zero. The schema marks required fields, and its test refuses a new one. |
+| a new field in `Common`, then an edit through an old server | The field was erased, since only some types kept unknown fields. | The derive does not compile a type that leaves that unsaid. |
+| removing a field | Impossible with positions. `NatKind::Lost = 5` was also 4 on the wire. | Explicit numbers, and `reserved`. I had been wrong to save those lines. No byte changed. |
+| rolling a host back | It dropped a tenant while `status` said "All is well". | Agents send their warnings through the relay. `status` and an admin's 409 name whoever holds an upgrade back. |
+
+The review asked for two choices, `unknown` or `closed`. There are three. A batch or a progress report is read once and never written
+back, so `closed` would freeze it and `unknown` would only cost it `Copy`. Such a type says `skip_unknown`, and a test refuses that
+anywhere inside what is stored. Small stored values such as a binding or a route are `closed` for the sake of `Copy`. Their readers
+*refuse* an unknown field, so nothing is ever erased, and they can still gain one that must be understood.
+
+The fixtures of stream and state messages are generated from the schema, with every field and variant set. Written by hand, they would
+have had to follow every change of a message, and would have missed the fields that nobody thought of. They show that a message is
+still read, and the schema's test shows that it means the same. The backup and the config log come from a running cluster.
+
+`crates/cli/tests/commands/newer_release.rs` plays a newer release by hand. `make upgrade` takes a loaded cluster from one real build
+to another and back, a process at a time.
