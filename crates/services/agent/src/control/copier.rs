@@ -79,18 +79,16 @@ impl Writer {
     fn run(mut self, shared: &Mutex<Shared>) {
         loop {
             let mut state = lock(shared);
-            let (step, log) = (state.copy.begin(now()), state.log.clone());
-            let pause_ends = Some(state.copy.pause_ends()).filter(|at| *at > now());
-            let (wakes_at, had_failed) =
-                (state.copy.deadline().or(pause_ends), state.copy.has_failed());
-            state.wakes_at = wakes_at;
-            drop(state);
-            let Some(step) = step else {
-                drop(log);
-                wakes_at
-                    .map_or_else(thread::park, |at| thread::park_timeout(at.saturating_sub(now())));
+            let Some(step) = state.copy.begin(now()) else {
+                let pause_ends = Some(state.copy.pause_ends()).filter(|at| *at > now());
+                state.wakes_at = state.copy.deadline().or(pause_ends);
+                let sleep = state.wakes_at.map(|at| at.saturating_sub(now()));
+                drop(state);
+                sleep.map_or_else(thread::park, thread::park_timeout);
                 continue;
             };
+            let (log, had_failed) = (state.log.clone(), state.copy.has_failed());
+            drop(state);
             let outcome = self.take(step, &log);
             lock(shared).copy.end(step, outcome.is_ok(), now());
             let dir = self.disk.dir.display();

@@ -34,7 +34,9 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
         };
         let mut entries = BTreeMap::new();
         entries.extend(text.split_inclusive('\n').enumerate().filter_map(entry));
+        // Without room for a new file, it goes on with the old one.
         let file = rewrite(&path, &mut entries)
+            .or_else(|_| File::options().append(true).create(true).open(&path))
             .with_context(|| format!("cannot write to {}; check --runtime-dir", path.display()))?;
         Ok(Self { lines: entries.len(), entries, path, file })
     }
