@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use meshgate_launcher::Loopback;
 use meshgate_pki::{Authority, Secret};
 use meshgate_store::{Store, StoreArgs, testing::etcd_binary};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tempfile::TempDir;
 
 const MESHGATE: &str = env!("CARGO_BIN_EXE_meshgate");
@@ -133,6 +133,10 @@ impl Members {
     pub fn signal(&self, member: usize, signal: Signal) {
         kill_process_group(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal)
             .unwrap();
+    }
+
+    pub fn signal_supervisor(&self, member: usize, signal: Signal) {
+        kill_process(Pid::from_child(self.supervisors[member].as_ref().unwrap()), signal).unwrap();
     }
 
     /// Kills only the supervisor, and waits until its etcd has died with it.

@@ -1,5 +1,7 @@
 //! What a client sees while members die, freeze or fill up.
 
+use std::time::Duration;
+
 use meshgate_model::{Id, Outcome, Refusal};
 use meshgate_store::Feed;
 use rustix::process::Signal;
@@ -120,4 +122,40 @@ async fn a_store_full_of_records_lets_them_be_deleted() {
         writer.store.size().is_some_and(|size| size.used_bytes < size.quota_bytes / 2)
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_supervisors_replace_a_failed_leader_but_not_one_whose_supervisor_alone_is_frozen() {
+    let mut members = Members::new(3);
+    // So long that Raft's own timer does not get there first, even on a busy machine.
+    members.flags = vec!["--election-timeout-ms=4000".into()];
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    let elections = |members: &Members| {
+        let started = |member| members.log(member).matches("starting an election").count();
+        (0..3).map(started).sum::<usize>()
+    };
+    // Longer than it takes to start watching a leader, and to give up on one.
+    let settle = async || tokio::time::sleep(Duration::from_secs(3)).await;
+
+    let leader = members.leader().await;
+    members.signal_supervisor(leader, Signal::STOP);
+    members.signal((leader + 1) % 3, Signal::STOP);
+    settle().await;
+    members.signal(leader, Signal::CONT);
+    members.signal((leader + 1) % 3, Signal::CONT);
+    settle().await;
+    assert_eq!((elections(&members), members.leader().await), (0, leader));
+
+    members.signal(leader, Signal::STOP);
+    writer.save(1).await;
+    assert_eq!(elections(&members), 1);
+    members.signal(leader, Signal::CONT);
+    members.serving(&[0, 1, 2]).await;
+    settle().await;
+
+    members.kill(members.leader().await);
+    writer.save(1).await;
+    assert_eq!(elections(&members), 2);
+    writer.check().await;
 }

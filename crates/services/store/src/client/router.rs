@@ -16,7 +16,7 @@ use crate::etcd::membership::{GetStatus, Status};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A member that takes longer to give its status is left.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
@@ -139,7 +139,10 @@ impl Router {
     /// Makes a call once, and gives up on it if another member proves better meanwhile.
     pub async fn attempt<C: Call>(&self, route: &Route, call: C) -> Result<C::Response, CallError> {
         let suspect = async {
-            sleep(SUSPECT_AFTER).await;
+            // A follower may be passing the call on to a leader that has just died.
+            if route.choice.is_leader {
+                sleep(SUSPECT_AFTER).await;
+            }
             loop {
                 self.pause().await;
             }

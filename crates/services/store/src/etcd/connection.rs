@@ -14,6 +14,7 @@ use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tonic::body::Body;
@@ -94,13 +95,15 @@ impl From<tonic::Status> for CallError {
 pub(crate) struct Connection {
     sender: SendRequest<Body>,
     origin: Uri,
+    /// Its sender is dropped when the connection ends.
+    open: watch::Receiver<()>,
 }
 
 impl Connection {
     pub async fn open(address: &str, tls: &Tls) -> Result<Self, ConnectError> {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let origin = format!("{scheme}://{address}").parse().map_err(io::Error::other)?;
-        let sender = match tls {
+        let (sender, open) = match tls {
             None => handshake(dial(address).await?).await?,
             Some(config) => {
                 let mut config = ClientConfig::clone(config);
@@ -108,7 +111,12 @@ impl Connection {
                 handshake(dial_tls(address, Arc::new(config)).await?).await?
             }
         };
-        Ok(Self { sender, origin })
+        Ok(Self { sender, origin, open })
+    }
+
+    /// Returns when the connection has ended, as it does at once when the member's process dies.
+    pub async fn closed(&self) {
+        let _ = self.open.clone().changed().await;
     }
 
     pub async fn call<C: Call>(&self, call: C) -> Result<C::Response, CallError> {
@@ -172,13 +180,14 @@ pub(crate) async fn dial_tls(
 
 async fn handshake(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-) -> io::Result<SendRequest<Body>> {
+) -> io::Result<(SendRequest<Body>, watch::Receiver<()>)> {
     let (sender, connection) = Builder::new(TokioExecutor::new())
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .handshake(TokioIo::new(stream))
         .await
         .map_err(io::Error::other)?;
-    tokio::spawn(connection);
-    Ok(sender)
+    let (while_open, open) = watch::channel(());
+    tokio::spawn(async move { drop((connection.await, while_open)) });
+    Ok((sender, open))
 }

@@ -125,6 +125,16 @@ impl Call for GetStatus {
     type Response = Status;
 }
 
+/// gRPC's own health check. Unlike a status, it waits for no lock of the database.
+#[derive(Clone, Message)]
+pub(crate) struct Ping {}
+
+impl Call for Ping {
+    const PATH: &'static str = "/grpc.health.v1.Health/Check";
+    const NEEDS_LEADER: bool = false;
+    type Response = Done;
+}
+
 #[derive(Clone, Message)]
 pub(crate) struct Defragment {}
 

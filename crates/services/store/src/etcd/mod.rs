@@ -3,9 +3,11 @@
 mod connection;
 pub(crate) mod kv;
 pub(crate) mod membership;
+mod raft;
 mod release;
 
 pub(crate) use connection::{CallError, ConnectError, Connection, Tls, dial_tls};
+pub(crate) use raft::RaftMessage;
 pub(crate) use release::check_release;
 
 /// A request that gets one response.

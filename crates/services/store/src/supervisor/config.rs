@@ -4,10 +4,14 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meshgate_pki::Credentials;
 use meshgate_telemetry::MetricsArgs;
+
+/// Election timeouts are drawn in whole heartbeats, so more of them means fewer split votes.
+const HEARTBEATS_PER_ELECTION: u32 = 12;
 
 /// Runs one member of the store.
 #[derive(Clone, Debug, clap::Args)]
@@ -38,7 +42,7 @@ pub struct Args {
     #[arg(long, value_name = "MIB", default_value_t = 8192,
         value_parser = clap::value_parser!(u64).range(1..1 << 20))]
     pub quota_mib: u64,
-    /// How long a leader may be silent. Writes resume within twice this
+    /// How long a leader may send no heartbeat. One that answers nothing at all is replaced sooner
     #[arg(long, value_name = "MS", default_value_t = 600,
         value_parser = clap::value_parser!(u64).range(100..=50_000))]
     pub election_timeout_ms: u64,
@@ -128,6 +132,14 @@ impl Config {
     /// Where the supervisor reaches its own etcd.
     pub fn local(&self) -> SocketAddr {
         Some(self.listen()).filter(|it| !it.ip().is_unspecified()).unwrap_or(self.own().address)
+    }
+
+    pub fn election_timeout(&self) -> Duration {
+        Duration::from_millis(self.args.election_timeout_ms)
+    }
+
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.election_timeout() / HEARTBEATS_PER_ELECTION
     }
 
     pub fn quota_bytes(&self) -> u64 {

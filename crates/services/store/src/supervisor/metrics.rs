@@ -19,6 +19,7 @@ pub(super) struct Metrics {
     pub unverified: Gauge,
     pub starts: Counter,
     pub rejoins: Counter,
+    pub early_elections: Counter,
     pub compactions: Counter,
 }
 
@@ -41,6 +42,7 @@ impl Metrics {
         for (name, help, counter) in [
             ("starts", "Times that etcd was started", &self.starts),
             ("rejoins", "Times that the member came back as a learner", &self.rejoins),
+            ("early_elections", "Elections that this supervisor started", &self.early_elections),
             ("compactions", "Compactions that this supervisor asked for", &self.compactions),
         ] {
             registry.register(name, help, counter.clone());

@@ -2,12 +2,14 @@
 //!
 //! A disk that the [`guard`] proves current starts at once. Any other waits in [`admission`]
 //! until [`decision`] lets it start or has it [`rejoin`]. While etcd runs, [`monitor`] and
-//! [`maintenance`] look after it, and [`quorum`] notes which members are out of touch.
+//! [`maintenance`] look after it, [`election`] replaces a leader that has failed, and [`quorum`]
+//! notes which members are out of touch.
 
 mod admission;
 mod config;
 mod data;
 mod decision;
+mod election;
 mod force_start;
 mod guard;
 mod maintenance;
@@ -140,6 +142,7 @@ impl EtcdRunner {
             () = alone => None,
             never = keep_guard_current(supervisor, &mut self.guard) => match never {},
             never = monitor::monitor(supervisor) => match never {},
+            never = election::watch_leader(supervisor) => match never {},
             never = quorum::track(supervisor) => match never {},
             () = maintenance::maintenance(supervisor) => None,
         };
@@ -152,7 +155,8 @@ impl EtcdRunner {
     async fn stop(&mut self) {
         let Some(mut etcd) = self.etcd.take() else { return };
         self.supervisor.say(Some("etcd is not running".into()));
-        self.supervisor.metrics.observe(None);
+        self.supervisor.observe(None);
+        *self.supervisor.leaderless.lock() = None;
         process::stop(&mut etcd).await;
         let _ = update_guard(&self.supervisor, &mut self.guard);
     }

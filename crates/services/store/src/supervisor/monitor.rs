@@ -42,7 +42,7 @@ async fn poll(supervisor: &Supervisor) -> Infallible {
         // etcd accepts no client until it has had a leader once.
         if let Ok(own) = supervisor.connect(supervisor.config.local()).await {
             while let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, own.call(GetStatus {})).await {
-                supervisor.metrics.observe(Some(&status));
+                supervisor.observe(Some(&status));
                 supervisor.set_stage(if status.leader == 0 { Stage::Started } else { Stage::Led });
                 supervisor.say(tend(supervisor, &own, &status).await);
                 if status.is_serving() && !turn_ended {
@@ -53,7 +53,7 @@ async fn poll(supervisor: &Supervisor) -> Infallible {
             }
             // It may be paused in the middle of an election.
             supervisor.set_stage(Stage::Led);
-            supervisor.metrics.observe(None);
+            supervisor.observe(None);
             supervisor.say(Some("etcd does not answer".into()));
         }
         sleep(UNSETTLED_INTERVAL).await;

@@ -28,6 +28,8 @@ pub(super) enum Ask {
     Report,
     /// Answered by a `Result<(), String>`.
     ForceStart(ForceStart),
+    /// Answered by an `Option<Leaderless>`.
+    Leaderless,
 }
 
 pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) {
@@ -46,6 +48,10 @@ async fn answer(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Resul
     let mut stream = acceptor.accept(stream).await?;
     match receive(&mut stream).await? {
         Ask::Report => send(&mut stream, &supervisor.report()).await,
+        Ask::Leaderless => {
+            let answer = *supervisor.leaderless.lock();
+            send(&mut stream, &answer).await
+        }
         Ask::ForceStart(force_start) => {
             send(&mut stream, &supervisor.force_start(force_start)).await
         }

@@ -18,8 +18,6 @@ use crate::etcd::check_release;
 
 /// Time to hand over leadership. etcd would also wait for its watchers to leave, which they don't.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Election timeouts are drawn in whole heartbeats, so more of them means fewer split votes.
-const HEARTBEATS_PER_ELECTION: u64 = 12;
 
 /// More threads only spin, on a machine that the member shares.
 const MAX_THREADS: usize = 8;
@@ -134,10 +132,9 @@ fn cluster_flags(config: &Config, launch: &Launch) -> Vec<String> {
 }
 
 fn tuning_flags(config: &Config) -> Vec<String> {
-    let election_ms = config.args.election_timeout_ms;
     vec![
-        format!("--election-timeout={election_ms}"),
-        format!("--heartbeat-interval={}", election_ms / HEARTBEATS_PER_ELECTION),
+        format!("--election-timeout={}", config.election_timeout().as_millis()),
+        format!("--heartbeat-interval={}", config.heartbeat_interval().as_millis()),
         format!("--max-txn-ops={MAX_TRANSACTION_KEYS}"),
         format!("--max-request-bytes={}", MAX_TRANSACTION_BYTES + (1 << 20)),
     ]

@@ -13,8 +13,10 @@ use tokio::time::timeout;
 use super::config::Config;
 use super::data::DataDir;
 use super::decision::{Disk, Report, Stage};
+use super::election::Leaderless;
 use super::metrics::Metrics;
 use crate::etcd::Connection;
+use crate::etcd::membership::Status;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -32,6 +34,10 @@ pub(super) struct Supervisor {
     pub data: Mutex<DataDir>,
     pub stage: Mutex<Stage>,
     pub forced: watch::Sender<Option<ForceStart>>,
+    /// What etcd last said of itself, if it answers.
+    pub status: watch::Sender<Option<Status>>,
+    /// Set while this member would vote for a new leader at once.
+    pub leaderless: Mutex<Option<Leaderless>>,
     pub metrics: Metrics,
     pub health: Health,
     said: Mutex<Option<String>>,
@@ -45,6 +51,8 @@ impl Supervisor {
             data: Mutex::new(data),
             stage: Mutex::new(stage),
             forced: watch::Sender::new(None),
+            status: watch::Sender::new(None),
+            leaderless: Mutex::default(),
             metrics: Metrics::default(),
             health: Health::default(),
             said: Mutex::default(),
@@ -73,6 +81,11 @@ impl Supervisor {
         let stage = *self.stage.lock();
         let mut data = self.data.lock();
         Report { stage, disk: data.inspect(), last_quorum: data.last_quorum() }
+    }
+
+    pub fn observe(&self, status: Option<&Status>) {
+        self.metrics.observe(status);
+        self.status.send_replace(status.cloned());
     }
 
     pub fn set_stage(&self, stage: Stage) {
