@@ -27,11 +27,25 @@ pub const SILENCE: Duration = ms(1300);
 /// A relay is stale when the store's leader has not confirmed it for this long.
 pub const STALE: Duration = ms(1200);
 
-/// How long an agent collects probe replies, unless its first choice answers sooner.
+/// How long an agent waits for a better reply to its probes. A later one counts as it comes.
 pub const PROBE_WAIT: Duration = ms(60);
 
 /// The least and the most time between an agent's rounds of probes.
 pub const PROBE_PAUSE: (Duration, Duration) = (ms(200), ms(400));
+
+/// The same for an agent that is well. Its probes tell the other relays whom it follows, and keep
+/// the way open for their calls through a firewall, which Linux does for 30 s.
+pub const CHECK_IN_PAUSE: (Duration, Duration) = (ms(15_000), ms(25_000));
+
+/// How often a relay probes a peer that has not yet served all that it has itself.
+pub const PEER_PROBE_PAUSE: Duration = ms(50);
+
+/// A relay calls the agents of a peer that has been behind it for this long.
+pub const PEER_LAG: Duration = ms(240);
+
+/// What a change should take at most when its relay has just frozen. The promise does not rest on
+/// it: if no call comes, the agent's own timers still keep that.
+const FREEZE_TARGET: Duration = ms(800);
 
 /// An agent that has rebooted waits this long for the store's leader to confirm its relay. After
 /// that it is sent what the relay has, as unconfirmed.
@@ -57,6 +71,8 @@ const _: () = {
         STALE.as_millis() + MERGE_PERIOD.as_millis() + seek <= PROMISE.as_millis(),
         "a relay without a store"
     );
+    let call = 2 * PEER_PROBE_PAUSE.as_millis() + PEER_LAG.as_millis() + PROBE_WAIT.as_millis();
+    assert!(2 * call <= FREEZE_TARGET.as_millis(), "half is left for the move and the change");
     assert!(
         LEADER_WAIT.as_millis() + MERGE_PERIOD.as_millis() < RELAY_WAIT.as_millis(),
         "a relay's config goes before a disk's, which may be older"

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use meshgate_model::Revision;
 use meshgate_sync::follow::{Action, RelaySelector};
+use meshgate_sync::timing::PROBE_WAIT;
 use meshgate_wire::stream::RelayProbe;
 
 const RELAYS: usize = 16;
@@ -49,6 +50,7 @@ impl Agent {
             while let Some(action) = self.selector.poll(Revision(1), now) {
                 match action {
                     Action::Connect(relay) => (self.relay, connects) = (Some(relay), connects + 1),
+                    Action::StandBy(_) => {}
                     Action::Ask(relay, asked) => {
                         if let Some(stale_ms) = relays(relay) {
                             let revision = Revision(if self.behind == Some(relay) { 1 } else { 2 });
@@ -133,7 +135,6 @@ fn a_reply_that_comes_after_the_first_choices_still_confirms_the_config() {
         let asked: Vec<_> = std::iter::from_fn(|| selector.poll(Revision(1), now)).collect();
         for action in asked {
             let Action::Ask(_, probe) = action else { panic!("{action:?}") };
-            assert!(selector.is_asking(now), "seed {seed}");
             selector.reply(RelayProbe { revision: Revision(2), ..probe }, now);
             selector.poll(Revision(1), now);
         }
@@ -146,4 +147,15 @@ fn agents_spread_over_the_relays() {
     let mut load = [0; RELAYS];
     (0..1600).filter_map(|seed| Agent::settled(seed).relay).for_each(|relay| load[relay] += 1);
     assert!(load.iter().all(|agents| (60..140).contains(agents)), "{load:?}");
+}
+
+#[test]
+fn a_reply_that_misses_its_round_is_acted_on_as_it_comes() {
+    let (mut selector, late) = (RelaySelector::new(2, 1), PROBE_WAIT + Duration::from_millis(20));
+    let Some(Action::Ask(relay, asked)) = selector.poll(Revision(1), Duration::ZERO) else {
+        panic!("it did not ask")
+    };
+    while selector.poll(Revision(1), PROBE_WAIT).is_some() {}
+    selector.reply(RelayProbe { revision: Revision(2), ..asked }, late);
+    assert_eq!(selector.poll(Revision(1), late), Some(Action::Connect(relay)));
 }

@@ -12,7 +12,7 @@ use meshgate_wire::{
     admin::{Answer, Query},
     offload::{Coalescer, Framing, expand},
     packet::{Arp, Ethernet, Ipv4, checksum::Sum},
-    stream::{FromAgent, FromApi, RelayProbe, ToAgent, ToApi, take_message},
+    stream::{FromAgent, FromApi, RelayCall, RelayProbe, ToAgent, ToApi, take_message},
     tunnel::Sealed,
     vm::{Announcement, VmDatagram},
 };
@@ -63,6 +63,7 @@ pub fn datagram(input: &[u8]) {
     let opened = Sealed::parse(input).and_then(|sealed| sealed.verify(&Secret([9; 16]), HostId(9)));
     assert!(opened.is_err(), "a tag was forged");
     black_box((VmDatagram::parse(input), Announcement::parse(input), RelayProbe::decode(input)));
+    black_box(RelayCall::decode(input));
 }
 
 pub fn stream(input: &[u8]) {

@@ -43,13 +43,7 @@ impl ControlLoop {
     ) -> anyhow::Result<Self> {
         let admin = Admin::open(args, registry)?;
         let read_saved = || folders.take_saved_log();
-        let mut relay = RelayClient::open(
-            &args.control(),
-            read_saved,
-            registry,
-            Source::Relay.into(),
-            workers,
-        )?;
+        let mut relay = RelayClient::open(&args.control(), read_saved, registry, workers)?;
         relay.set_cut(args.start_cut);
         Ok(Self { relay, relay_is_ready: false, admin, unspill_at: Instant::now() })
     }
@@ -86,6 +80,7 @@ impl ControlSide for ControlLoop {
     fn mark_ready(&mut self, source: Source) {
         match source {
             Source::Relay => self.relay_is_ready = true,
+            Source::OtherRelays => self.relay.hear_other_relays(),
             Source::Admin(socket) => self.admin.mark_ready(socket),
             _ => {}
         }

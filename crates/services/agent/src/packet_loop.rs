@@ -143,9 +143,10 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
 
     fn mark_ready(&mut self, token: Token) {
         match Source::from(token) {
-            source @ (Source::Relay | Source::Admin(_) | Source::OtherThread) => {
-                self.control.mark_ready(source)
-            }
+            source @ (Source::Relay
+            | Source::OtherRelays
+            | Source::Admin(_)
+            | Source::OtherThread) => self.control.mark_ready(source),
             Source::ControlSocket => self.ready.control_socket = true,
             Source::Tunnel => self.ready.tunnel = true,
             Source::RingSocket => self.ready.ring_socket = true,

@@ -3,14 +3,21 @@
 //! Its buffers are given back when they are empty, because thousands of these sit idle.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::time::Duration;
 
 use meshgate_schema::Message;
 use meshgate_wire::stream::{PREFIX_BYTES, put_message};
 use mio::{Interest, Registry, Token, net::TcpStream};
 use rustls::{Connection, pki_types::CertificateDer};
+use socket2::{SockRef, TcpKeepalive};
 
 /// A buffer that grew beyond this is freed once it is empty.
 const IDLE_BUFFER_BYTES: usize = 4096;
+
+/// An idle stream is probed after this long, so that each end learns if the other's machine has
+/// gone, and no firewall between them forgets it.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
 
 /// A good size for the scratch space that [`Channel::receive`] reads into.
 pub const SCRATCH_BYTES: usize = 32 << 10;
@@ -37,8 +44,14 @@ impl Channel {
     ) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         meshgate_sys::mark_as_control(&socket);
+        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), outbox_sent: 0 })
+    }
+
+    /// Has its events reported under another token.
+    pub fn retag(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.reregister(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     /// Whether the peer has yet to prove who it is.

@@ -5,6 +5,7 @@
 //! a fleet gets more by running more relays.
 
 mod metrics;
+mod probes;
 mod router;
 mod server;
 mod streams;

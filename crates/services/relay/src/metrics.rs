@@ -14,6 +14,8 @@ pub(crate) struct Metrics {
     pub batches: Counter,
     pub sent_bytes: Counter,
     pub wants: Counter,
+    pub calls: Counter,
+    pub joins: Counter,
     pub bad_streams: Counter,
     agents: Gauge,
     lag: Seconds,
@@ -31,6 +33,8 @@ impl Metrics {
             ("batches", "Batches sent to agents, heartbeats included", &metrics.batches),
             ("sent_bytes", "Bytes of those batches, before TLS", &metrics.sent_bytes),
             ("wants", "Priority hints from agents", &metrics.wants),
+            ("calls", "Calls to the agents of a peer that had fallen behind", &metrics.calls),
+            ("joins", "Times that an agent has come to this relay", &metrics.joins),
             (
                 "bad_streams",
                 "Streams closed as malformed, unauthenticated or stuck",

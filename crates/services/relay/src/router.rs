@@ -51,7 +51,7 @@ impl MessageRouter {
         now: Now,
     ) {
         match message {
-            FromAgent::Hello { .. } | FromAgent::Unknown => {}
+            FromAgent::Hello { .. } | FromAgent::Relays { .. } | FromAgent::Unknown => {}
             FromAgent::Applied => fanout.applied(stream),
             FromAgent::Synced(revision) => fanout.synced(stream, revision),
             FromAgent::Warnings(warnings) => fanout.set_warnings(stream, warnings),

@@ -12,14 +12,14 @@ use meshgate_pki::Peer;
 use meshgate_store::Feed;
 use meshgate_sync::fanout::{Fanout, StreamId, Transmit};
 use meshgate_sync::timing::Now;
-use meshgate_wire::stream::{FromAgent, MAX_UP_BYTES, RelayProbe, ToAgent};
-use mio::net::UdpSocket;
-use mio::{Events, Interest, Poll, Token, Waker};
+use meshgate_wire::stream::{FromAgent, MAX_UP_BYTES, ToAgent};
+use mio::{Events, Poll, Token, Waker};
 use rustls::ServerConfig;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
 use crate::{
     metrics::Metrics,
+    probes::ProbePort,
     router::MessageRouter,
     streams::{Message, Streams},
 };
@@ -31,7 +31,10 @@ const LISTENER: Token = Token(2);
 const EVENTS_PER_TURN: usize = 64;
 const SENDS_PER_TURN: usize = 512;
 const HANDSHAKES_PER_TURN: usize = 2;
-const PROBES_PER_TURN: usize = 256;
+
+/// A turn sends new agents their first batches until it has sent this many, or this many bytes.
+const JOINS_PER_TURN: usize = 32;
+const JOIN_BYTES_PER_TURN: usize = 256 << 10;
 
 /// A long fan-out looks at the store's feed this often, for a change with more urgent recipients.
 const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
@@ -43,7 +46,7 @@ pub(crate) struct Server {
     started: Instant,
     poll: Poll,
     feed: Receiver<Feed>,
-    probes: UdpSocket,
+    probes: ProbePort,
     streams: Streams,
     handshakes: VecDeque<StreamId>,
     fanout: Fanout,
@@ -66,17 +69,12 @@ impl Server {
     ) -> io::Result<(Self, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), FEED)?;
-        let mut probes = UdpSocket::bind(address)?;
-        meshgate_sys::mark_as_control(&probes);
-        // Room for a probe from every agent of a fleet that lost a relay; the kernel may cap it.
-        let _ = socket2::SockRef::from(&probes).set_recv_buffer_size(4 << 20);
-        poll.registry().register(&mut probes, PROBES, Interest::READABLE)?;
         let server = Self {
             started: Instant::now(),
             streams: Streams::listen(address, tls, poll.registry(), LISTENER)?,
+            probes: ProbePort::bind(address, poll.registry(), PROBES)?,
             poll,
             feed,
-            probes,
             handshakes: VecDeque::new(),
             fanout,
             router: MessageRouter::default(),
@@ -91,7 +89,7 @@ impl Server {
 
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        let (mut busy, mut probes_wait) = (false, false);
+        let mut busy = false;
         loop {
             let wait = if busy {
                 Duration::ZERO
@@ -106,20 +104,25 @@ impl Server {
             for event in &events {
                 match event.token() {
                     FEED => {}
-                    PROBES => probes_wait = true,
+                    PROBES => self.probes.is_readable = true,
                     LISTENER => self.accept(),
                     Token(id) => self.on_event(StreamId(id as u64)),
                 }
             }
-            probes_wait = probes_wait && self.answer_probes();
+            let now = self.now();
+            self.probes.receive(&self.fanout, &mut self.scratch, now);
             for _ in 0..HANDSHAKES_PER_TURN {
                 if let Some(stream) = self.handshakes.pop_front() {
                     self.serve(stream);
                 }
             }
             self.run_timers();
-            busy = self.send_urgent()? | self.send_one(self.streams.has_room_for_joins());
-            busy |= probes_wait || !self.handshakes.is_empty();
+            busy = self.send_urgent()?;
+            if !busy && !self.probes.is_readable {
+                self.probes.peers.tick(self.fanout.revision(), self.now());
+            }
+            busy |= self.probes.send(&self.metrics) | self.send_joins();
+            busy |= self.probes.is_readable || !self.handshakes.is_empty();
             for (stream, bytes) in std::mem::take(&mut self.router.outbox) {
                 self.write(stream, |channel| channel.send_encoded(&bytes));
             }
@@ -180,6 +183,21 @@ impl Server {
         Ok(true)
     }
 
+    /// Says whether more may be waiting.
+    fn send_joins(&mut self) -> bool {
+        let mut bytes = 0;
+        for _ in 0..JOINS_PER_TURN {
+            if !self.send_one(self.streams.has_room_for_joins()) {
+                return false;
+            }
+            bytes += self.out.len();
+            if bytes >= JOIN_BYTES_PER_TURN {
+                break;
+            }
+        }
+        true
+    }
+
     fn send_one(&mut self, joins: bool) -> bool {
         let mut out = std::mem::take(&mut self.out);
         out.clear();
@@ -232,7 +250,11 @@ impl Server {
             match message {
                 Message::Api(message) => self.router.on_api(&self.fanout, id, message, now),
                 Message::Agent(FromAgent::Hello { resume, .. }) => {
+                    self.metrics.joins.inc();
                     self.fanout.open(id, stream.name().to_owned(), resume, now);
+                }
+                Message::Agent(FromAgent::Relays { addresses }) => {
+                    self.probes.peers.learn(&addresses, now);
                 }
                 Message::Agent(message) => {
                     self.metrics.wants.inc_by(matches!(message, FromAgent::Want(_)).into());
@@ -241,6 +263,9 @@ impl Server {
             }
         }
         stream.channel.consume(used);
+        if let Some(earlier) = self.streams.note_standby(id) {
+            self.close(earlier, &ErrorKind::ConnectionAborted.into());
+        }
         Ok(())
     }
 
@@ -258,23 +283,6 @@ impl Server {
         } else {
             tracing::debug!(peer, %error, "a stream ended");
         }
-    }
-
-    /// Says whether more may be waiting.
-    fn answer_probes(&mut self) -> bool {
-        let (revision, stale_ms) = (self.fanout.revision(), self.fanout.stale_ms(self.now()));
-        for _ in 0..PROBES_PER_TURN {
-            let Ok((length, from)) = self.probes.recv_from(&mut self.scratch) else {
-                return false;
-            };
-            if let Some(RelayProbe { nonce, .. }) =
-                RelayProbe::decode(&self.scratch[..length]).filter(RelayProbe::is_question)
-            {
-                let _ =
-                    self.probes.send_to(&RelayProbe { nonce, revision, stale_ms }.encode(), from);
-            }
-        }
-        true
     }
 
     fn run_timers(&mut self) {

@@ -19,7 +19,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 /// A whole fleet may connect in the same moment.
 const LISTEN_BACKLOG: i32 = 4096;
 
-/// A stream is closed after this long without a hello, or without taking what it was sent.
+/// A stream is closed after this long without a first message, or without taking what it was sent.
 const STUCK: Duration = Duration::from_secs(15);
 
 /// While this much waits for slow subscribers, no new agent is sent its first batch.
@@ -35,6 +35,8 @@ pub(crate) struct Stream {
     pub peer: Option<Peer>,
     /// The newest that the client supports, once it has said hello.
     format: Option<Format>,
+    /// An agent has listed its relays. It may then put off its hello for as long as it likes.
+    may_stand_by: bool,
     /// Since when the relay has been waiting for it.
     waiting_since: Option<Now>,
 }
@@ -48,6 +50,10 @@ pub(crate) enum Message {
 impl Stream {
     pub fn name(&self) -> &str {
         self.peer.as_ref().map_or("unknown", Peer::name)
+    }
+
+    fn is_standby(&self) -> bool {
+        self.may_stand_by && self.format.is_none()
     }
 
     /// The message after the `used` bytes of the inbox, which it adds to.
@@ -68,11 +74,15 @@ impl Stream {
         Ok(Some(message))
     }
 
-    /// A stream has one hello, at its start.
+    /// A stream has one hello, and only an agent's list of relays may come before it.
     fn check_greeting(&mut self, message: &Message) -> io::Result<()> {
         let formats = match *message {
             Message::Agent(FromAgent::Hello { formats, .. })
             | Message::Api(FromApi::Hello { formats }) => Some(formats),
+            Message::Agent(FromAgent::Relays { .. }) if !self.may_stand_by => {
+                self.may_stand_by = true;
+                return Ok(());
+            }
             _ => None,
         };
         match (self.format, formats) {
@@ -106,6 +116,8 @@ pub(crate) struct Streams {
     listener: TcpListener,
     tls: Arc<ServerConfig>,
     open: HashMap<StreamId, Stream>,
+    /// The latest stream that each agent has left idle.
+    standbys: HashMap<String, StreamId>,
     next_id: u64,
     backlog_bytes: usize,
 }
@@ -129,6 +141,7 @@ impl Streams {
             listener,
             tls,
             open: HashMap::new(),
+            standbys: HashMap::new(),
             next_id: token.0 as u64 + 1,
             backlog_bytes: 0,
         })
@@ -167,7 +180,8 @@ impl Streams {
             let tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
             let channel =
                 Channel::open(socket, tls.into(), registry, Token(self.next_id as usize))?;
-            let stream = Stream { channel, peer: None, format: None, waiting_since: Some(now) };
+            let (peer, format, waiting_since) = (None, None, Some(now));
+            let stream = Stream { channel, peer, format, may_stand_by: false, waiting_since };
             self.open.insert(StreamId(self.next_id), stream);
             self.next_id += 1;
         }
@@ -175,6 +189,13 @@ impl Streams {
 
     pub fn get_mut(&mut self, id: StreamId) -> Option<&mut Stream> {
         self.open.get_mut(&id)
+    }
+
+    /// An agent may have one standby stream. If this is a new one, returns the one that it replaces.
+    pub fn note_standby(&mut self, id: StreamId) -> Option<StreamId> {
+        let name = self.open.get(&id).filter(|stream| stream.is_standby())?.name();
+        let earlier = self.standbys.insert(name.to_owned(), id).filter(|earlier| *earlier != id)?;
+        self.open.get(&earlier).is_some_and(Stream::is_standby).then_some(earlier)
     }
 
     /// Runs a write on a stream, and says whether the stream is now blocked.
@@ -189,13 +210,16 @@ impl Streams {
         let result = write(&mut stream.channel);
         self.backlog_bytes += stream.channel.backlog_bytes();
         let blocked = stream.channel.is_blocked();
-        stream.waiting_since =
-            (blocked || stream.format.is_none()).then(|| stream.waiting_since.unwrap_or(now));
+        let is_mute = stream.format.is_none() && !stream.may_stand_by;
+        stream.waiting_since = (blocked || is_mute).then(|| stream.waiting_since.unwrap_or(now));
         result.map(|()| blocked)
     }
 
     pub fn remove(&mut self, id: StreamId) -> Option<Stream> {
         let stream = self.open.remove(&id)?;
+        if self.standbys.get(stream.name()) == Some(&id) {
+            self.standbys.remove(stream.name());
+        }
         self.backlog_bytes -= stream.channel.backlog_bytes();
         Some(stream)
     }

@@ -13,6 +13,8 @@ pub(super) struct Catalog {
     pub tenants: BTreeMap<TenantId, Tenant>,
     roster: BTreeMap<String, (HostId, HostRole)>,
     names: BTreeMap<HostId, String>,
+    /// The tenants that have a port on each host.
+    placements: BTreeSet<(HostId, TenantId)>,
 }
 
 impl Catalog {
@@ -20,14 +22,26 @@ impl Catalog {
         let mut catalog = Self { revision, ..Self::default() };
         for whole in tenants {
             catalog.update_roster(&whole);
-            catalog.tenants.insert(whole.tenant, Tenant::from_snapshot(whole));
+            let (id, tenant) = (whole.tenant, Tenant::from_snapshot(whole));
+            catalog.placements.extend(tenant.hosts().map(|host| (host, id)));
+            catalog.tenants.insert(id, tenant);
         }
         catalog
     }
 
     pub fn advance(&mut self, change: Change) -> Impact {
         self.update_roster(&change);
-        self.tenants.entry(change.tenant).or_default().advance(change)
+        let id = change.tenant;
+        let tenant = self.tenants.entry(id).or_default();
+        let impact = tenant.advance(change);
+        for &host in &impact.own_hosts {
+            if tenant.is_placed_on(host) {
+                self.placements.insert((host, id));
+            } else {
+                self.placements.remove(&(host, id));
+            }
+        }
+        impact
     }
 
     fn update_roster(&mut self, change: &Change) {
@@ -56,9 +70,10 @@ impl Catalog {
 
     /// The tenants that an agent must hold.
     pub fn needed_by(&self, host: HostId, role: HostRole) -> BTreeSet<TenantId> {
-        let needed = |id, tenant: &Tenant| {
-            role == HostRole::Gateway || id == TenantId::FLEET || tenant.is_placed_on(host)
-        };
-        self.tenants.iter().filter(|(id, tenant)| needed(**id, tenant)).map(|(id, _)| *id).collect()
+        if role == HostRole::Gateway {
+            return self.tenants.keys().copied().collect();
+        }
+        let placed = self.placements.range((host, TenantId(0))..).take_while(|it| it.0 == host);
+        placed.map(|(_, id)| *id).chain([TenantId::FLEET]).collect()
     }
 }

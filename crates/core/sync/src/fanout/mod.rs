@@ -12,6 +12,7 @@ mod catalog;
 mod devices;
 mod dispatch;
 mod encoded;
+mod peers;
 mod progress;
 mod queues;
 mod subscriber;
@@ -22,7 +23,8 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use meshgate_model::{HostId, RESTED_EPOCH_KEY, Revision, TenantId, TokenBucket, decode_stored};
-use meshgate_wire::stream::{Devices, ToAgent, put_message};
+use meshgate_wire::stream::{Devices, RelayProbe, ToAgent, put_message};
+pub use peers::{Datagram, PeerWatch};
 pub use progress::Presence;
 
 use self::{
@@ -61,6 +63,8 @@ pub struct Fanout {
     catalog: Catalog,
     /// When the last read began that showed this copy to be complete.
     fresh_at: Option<Now>,
+    /// What it held when it last had nothing urgent left to send.
+    served: Revision,
     subscribers: BTreeMap<StreamId, Subscriber>,
     by_host: BTreeMap<HostId, StreamId>,
     gateways: BTreeSet<StreamId>,
@@ -94,6 +98,12 @@ impl Fanout {
     /// How long ago the store's leader last confirmed that it lacked nothing.
     pub fn stale_ms(&self, now: Now) -> u32 {
         self.fresh_at.map_or(u32::MAX, |at| whole_ms(now.saturating_sub(at)))
+    }
+
+    /// The reply to a probe.
+    pub fn answer(&self, RelayProbe { nonce, .. }: RelayProbe, now: Now) -> RelayProbe {
+        let (revision, stale_ms) = (self.revision(), self.stale_ms(now));
+        RelayProbe { nonce, revision, stale_ms, served: self.served, follows: None }
     }
 
     /// A linearizable read that began at `asked_at` showed that this copy lacks nothing.
@@ -205,11 +215,15 @@ impl Fanout {
         }
         let stale_ms = self.stale_ms(now);
         loop {
-            let (priority, stream) = self.queues.pop(|priority| match priority {
+            let next = self.queues.pop(|priority| match priority {
                 Priority::Paced => self.next_paced <= now,
                 Priority::Join => joins,
                 Priority::Own | Priority::Prompt | Priority::Turn => true,
-            })?;
+            });
+            let Some((priority, stream)) = next else {
+                self.served = self.catalog.revision;
+                return None;
+            };
             // A subscriber that moved to a better queue left its old place behind.
             let Some(subscriber) = self
                 .subscribers

@@ -241,6 +241,11 @@ impl Tenant {
         self.host_refs.get(&host).is_some_and(|refs| refs.placements > 0)
     }
 
+    /// The hosts on which one is.
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> {
+        self.host_refs.iter().filter(|(_, refs)| refs.placements > 0).map(|(host, _)| *host)
+    }
+
     /// Whether a port is on the host or lately was.
     pub fn names(&self, host: HostId) -> bool {
         self.host_refs.contains_key(&host)

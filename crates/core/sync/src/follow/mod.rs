@@ -5,6 +5,7 @@ mod copy;
 mod devices;
 mod follower;
 pub mod log;
+mod probes;
 mod selector;
 
 pub use copy::{LogCopy, LogEnd, Step};

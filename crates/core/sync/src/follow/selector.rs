@@ -1,15 +1,24 @@
 //! Chooses an agent's relay, and decides when to leave it.
 //!
-//! An agent leaves a relay only for one that has answered a probe: at once if its own is silent,
-//! and on a second look if its own is merely stale and the other is fresh or further on. So a store
-//! election, which makes every relay stale together, moves nobody who lacks nothing.
+//! An agent leaves a relay only for one that has answered a probe: at once if its own is gone or
+//! silent, or if another has called it over and its own is indeed behind; and on a second look if its
+//! own is merely stale and the other is fresh or further on. So a store election, which makes every
+//! relay stale together, moves nobody who lacks nothing.
+//!
+//! A failed relay frees hundreds of agents at once, and their handshakes would take most of a second.
+//! So each keeps idle *standby* streams to the relays that it would choose next.
 
 use std::time::Duration;
 
-use meshgate_model::{Revision, SplitMix};
+use meshgate_model::{Revision, SplitMix, TokenBucket};
 use meshgate_wire::stream::RelayProbe;
 
-use crate::timing::{Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale};
+use super::probes::Probes;
+use crate::timing::{CHECK_IN_PAUSE, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale};
+
+/// An agent keeps a stream to this many relays: one in use, and the others on standby. When half of
+/// eight relays fail, one in seven of their agents then needs a handshake.
+const PREFERRED_RELAYS: usize = 3;
 
 /// The first rounds ask more than half of the relays, so that losing half hides no good one.
 const WIDE_ROUNDS: u32 = 2;
@@ -23,40 +32,41 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 /// After this many rounds without a reply, the agent connects blindly in case UDP is filtered.
 const ROUNDS_BEFORE_BLIND: u32 = 4;
 
-/// How long, at least, before an agent that had to leave its first choice tries to go back.
-const HOMING_PAUSE: Duration = Duration::from_secs(5);
+/// A lost stream or a call starts a round at once: so many in a burst, and then one a second.
+const HURRIED_ROUNDS: usize = 4;
+
+/// The least and the most time after a move until the other relays are told of it.
+const SETTLE_PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration::from_secs(1));
+
+/// The same between attempts to open the missing standby streams, and to go back to the first choice.
+const REPAIR_PAUSE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(8));
+
+/// An agent that is called away twice in twice this time stays away for this long, because a starved
+/// relay looks well until its agents return.
+const HOLD_DOWN: Duration = Duration::from_secs(60);
 
 /// What the shell must do. Relays are numbered as in the agent's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Send this to the relay's UDP port.
+    /// Send this to the relay's UDP port, with the address of [`RelaySelector::relay`] filled in
+    /// if that is another.
     Ask(usize, RelayProbe),
-    /// Drop the stream, if there is one, and open one to this relay.
+    /// Drop the stream in use, if there is one, and say hello to this relay: on its standby stream, or
+    /// else on a new one.
     Connect(usize),
+    /// Open a stream to this relay, and leave it idle.
+    StandBy(usize),
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Link {
     relay: usize,
+    opened: Now,
     /// It counts as silent from here on.
     silent_at: Now,
     /// A stream that is still joining is not left before this while its relay answers probes.
     join_deadline: Now,
     stale: bool,
-}
-
-#[derive(Debug)]
-struct Round {
-    nonce: u64,
-    ends: Now,
-    replies: Vec<(usize, RelayProbe)>,
-}
-
-impl Round {
-    /// Whether a reply that has missed this round still counts.
-    fn is_recent(&self, now: Now) -> bool {
-        now <= self.ends + 2 * PROBE_PAUSE.1
-    }
 }
 
 /// An agent's choice of relay.
@@ -66,17 +76,24 @@ pub struct RelaySelector {
     order: Vec<usize>,
     random: SplitMix,
     link: Option<Link>,
-    round: Option<Round>,
-    /// The round before, with the replies that have come since it ended.
-    last_round: Option<Round>,
+    standbys: Vec<usize>,
+    probes: Probes,
+    /// When the replies are next looked at, if a round is under way.
+    decide_at: Option<Now>,
+    /// Until then, a late reply has them looked at again.
+    open_until: Now,
+    /// The next round of an agent in trouble, and of one that is well.
     next_round: Now,
-    next_homing: Now,
+    next_check_in: Now,
+    hurry: TokenBucket,
     /// Rounds since the link was last healthy.
     rounds: u32,
-    /// A relay that the last round found fresh while this agent's own was stale.
-    fresher: Option<usize>,
-    /// The highest revision that each relay has answered with, or zero.
-    answers: Vec<Revision>,
+    /// A relay that was found fresh while this agent's own was stale, and first in which round.
+    fresher: Option<(usize, u32)>,
+    /// The revision that a call said its relay lacks, during the round that looks into it.
+    called: Option<Revision>,
+    called_away_at: Option<Now>,
+    stays_away_until: Now,
     actions: Vec<Action>,
 }
 
@@ -87,13 +104,18 @@ impl RelaySelector {
             order: (0..relays).collect(),
             random: SplitMix::new(seed),
             link: None,
-            round: None,
-            last_round: None,
+            standbys: Vec::new(),
+            probes: Probes::new(relays),
+            decide_at: None,
+            open_until: Now::ZERO,
             next_round: Now::ZERO,
-            next_homing: Now::ZERO,
+            next_check_in: Now::ZERO,
+            hurry: TokenBucket::default(),
             rounds: 0,
             fresher: None,
-            answers: vec![Revision::ZERO; relays],
+            called: None,
+            called_away_at: None,
+            stays_away_until: Now::ZERO,
             actions: Vec::new(),
         };
         for last in (1..relays).rev() {
@@ -101,6 +123,11 @@ impl RelaySelector {
             selector.order.swap(last, other as usize);
         }
         selector
+    }
+
+    /// The relay in use.
+    pub fn relay(&self) -> Option<usize> {
+        self.link.map(|link| link.relay)
     }
 
     /// Bytes came on the stream, be it only part of a large batch.
@@ -121,41 +148,43 @@ impl RelaySelector {
 
     /// The stream ended.
     pub fn lost(&mut self, now: Now) {
-        self.link = None;
-        // A relay's death frees all its agents at once; do not let them arrive elsewhere together.
-        self.next_round = self.next_round.max(now + self.jitter(Duration::ZERO, PROBE_WAIT));
+        let may_hurry = self.hurry.take(1, 1, HURRIED_ROUNDS, now);
+        self.drop_link(if may_hurry { now } else { self.next_round.max(now) });
     }
 
     /// The relay turned the agent away, so others will too.
     pub fn refused(&mut self, now: Now) {
-        self.link = None;
-        self.next_round = now + self.jitter(SILENCE, 2 * SILENCE);
+        let pause = self.jitter((SILENCE, 2 * SILENCE));
+        self.drop_link(now + pause);
     }
 
-    /// Whether a reply to a probe may still come, and so whether their socket is worth reading.
-    pub fn is_asking(&self, now: Now) -> bool {
-        self.round.is_some() || self.last_round.as_ref().is_some_and(|last| last.is_recent(now))
+    fn drop_link(&mut self, next_round: Now) {
+        (self.link, self.next_round) = (None, next_round);
+        (self.decide_at, self.open_until, self.called) = (None, Now::ZERO, None);
+    }
+
+    /// The standby stream to this relay ended.
+    pub fn lost_standby(&mut self, relay: usize, now: Now) {
+        self.standbys.retain(|other| *other != relay);
+        self.next_check_in = self.next_check_in.min(now + self.jitter(REPAIR_PAUSE));
+    }
+
+    /// Another relay says that `relay` should have served `revision` by now.
+    pub fn called(&mut self, relay: usize, revision: Revision, now: Now) {
+        let is_looking = self.called.is_some() && self.decide_at.is_some();
+        if self.relay() == Some(relay) && !is_looking && self.hurry.take(1, 1, HURRIED_ROUNDS, now)
+        {
+            self.ask(Some(revision), now);
+        }
     }
 
     /// A probe came back.
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
-        let sender = |round: &Round| {
-            let relay = usize::try_from(probe.nonce ^ round.nonce).ok();
-            relay.filter(|relay| *relay < self.order.len())
-        };
-        let in_time = self.round.as_ref().and_then(sender);
-        let Some(relay) = in_time.or_else(|| sender(self.last_round.as_ref()?)) else { return };
-        // The first choice's reply ends a round, and there may be no next one. What the other
-        // relays say is still needed to confirm the agent's config.
-        self.answers[relay] = probe.revision.max(self.answers[relay]);
-        if let Some(round) = self.round.as_mut().filter(|_| in_time.is_some()) {
-            round.replies.insert(0, (relay, probe));
-            if self.order.first() == Some(&relay) && !is_stale(probe.stale_ms) {
-                round.ends = now;
-            }
-        } else if let Some(last) = self.last_round.as_mut().filter(|last| last.is_recent(now)) {
-            // A reply that missed its round counts in the next, or a distant relay never would.
-            self.round.as_mut().unwrap_or(last).replies.push((relay, probe));
+        let Some(relay) = self.probes.note(probe).filter(|_| now < self.open_until) else { return };
+        let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
+        let is_good_enough = is_ready && !is_stale(probe.stale_ms) && !self.is_connected(now);
+        if is_good_enough || self.decide_at.is_none() {
+            self.decide_at = Some(now);
         }
     }
 
@@ -164,40 +193,31 @@ impl RelaySelector {
     /// Whatever the agent held before then came from one of them, so it was no newer. A relay that
     /// has restarted since has either read the store again, or has no copy and does not count.
     pub fn no_relay_is_ahead_of(&self, revision: Revision) -> bool {
-        self.answers.iter().all(|answer| (Revision(1)..=revision).contains(answer))
+        self.probes.all_have_answered_up_to(revision)
     }
 
     /// When [`poll`](Self::poll) next has something to do.
     pub fn deadline(&self) -> Now {
-        match (&self.round, self.link) {
-            (Some(round), _) => round.ends,
-            (None, Some(link)) if !link.stale && self.is_home(link) => {
-                link.silent_at.max(self.next_round)
-            }
+        match (self.decide_at, self.link) {
+            _ if !self.actions.is_empty() => Now::ZERO,
+            (Some(at), _) => at,
             (None, Some(link)) if !link.stale => {
-                link.silent_at.min(self.next_homing).max(self.next_round)
+                link.silent_at.min(self.next_check_in).max(self.next_round)
             }
             (None, _) => self.next_round,
         }
     }
 
-    /// The next thing to do, for an agent that holds `revision`. Read the stream first: an agent
+    /// The next thing to do, for an agent that holds `revision`. Read the sockets first: an agent
     /// that was itself paused has not been left in silence.
     pub fn poll(&mut self, revision: Revision, now: Now) -> Option<Action> {
         if self.actions.is_empty() && self.deadline() <= now {
-            match self.round.take() {
-                Some(round) => {
-                    self.last_round = Some(Round { ends: now, replies: Vec::new(), ..round });
-                    self.decide(&round.replies, revision, now);
-                }
-                None => self.ask(now),
+            match self.decide_at.take() {
+                Some(_) => self.decide(revision, now),
+                None => self.ask(None, now),
             }
         }
         self.actions.pop()
-    }
-
-    fn is_home(&self, link: Link) -> bool {
-        self.order.first() == Some(&link.relay)
     }
 
     /// Whether it has a relay that still speaks.
@@ -209,110 +229,128 @@ impl RelaySelector {
         self.link.is_some_and(|link| !link.stale && now < link.silent_at)
     }
 
-    fn ask(&mut self, now: Now) {
+    fn preferred(&self) -> impl Iterator<Item = usize> {
+        self.order.iter().copied().take(PREFERRED_RELAYS)
+    }
+
+    fn ask(&mut self, called: Option<Revision>, now: Now) {
         let count =
             if self.rounds < WIDE_ROUNDS { self.order.len() / 2 + 1 } else { PROBES_PER_ROUND };
         let skip = self.rounds as usize * PROBES_PER_ROUND % self.order.len().max(1);
-        let mut asked: Vec<_> =
-            self.order.iter().copied().take(1).chain(self.link.map(|link| link.relay)).collect();
-        if !self.is_healthy(now) {
-            asked.extend(self.order.iter().cycle().skip(skip).take(count));
-            asked.extend(self.fresher);
-            self.rounds += 1;
-        }
+        let mut asked: Vec<_> = self.order.iter().copied().cycle().skip(skip).take(count).collect();
+        asked.extend(self.preferred().chain(self.relay()).chain(self.fresher.map(|it| it.0)));
         asked.sort_unstable();
         asked.dedup();
-        let nonce = self.random.next_u64();
-        self.actions = asked
-            .into_iter()
-            .map(|relay| {
-                Action::Ask(
-                    relay,
-                    RelayProbe { nonce: nonce ^ relay as u64, ..RelayProbe::default() },
-                )
-            })
-            .collect();
-        let last = self.last_round.as_mut().filter(|last| last.is_recent(now));
-        let replies = last.map(|last| std::mem::take(&mut last.replies)).unwrap_or_default();
-        self.round = Some(Round { nonce, ends: now + PROBE_WAIT, replies });
+        self.rounds += u32::from(!self.is_healthy(now));
+        let question = self.probes.begin(self.random.next_u64());
+        self.actions.extend(asked.into_iter().map(|relay| Action::Ask(relay, question(relay))));
+        self.called = called;
+        self.decide_at = Some(now + PROBE_WAIT);
+        self.next_round = now + PROBE_WAIT + self.jitter(PROBE_PAUSE);
+        self.open_until = self.next_round;
     }
 
-    fn decide(&mut self, replies: &[(usize, RelayProbe)], revision: Revision, now: Now) {
-        self.next_round = now + self.jitter(PROBE_PAUSE.0, PROBE_PAUSE.1);
-        self.next_homing = now + self.jitter(HOMING_PAUSE, 2 * HOMING_PAUSE);
-        let answered =
-            |relay: usize| replies.iter().find(|(from, _)| *from == relay).map(|(_, probe)| probe);
-        let fresh = self
-            .order
-            .iter()
-            .copied()
-            .find(|relay| answered(*relay).is_some_and(|probe| !is_stale(probe.stale_ms)));
-        let choice = match self.link {
-            Some(link) if self.is_healthy(now) => {
-                fresh.filter(|relay| self.order.first() == Some(relay) && *relay != link.relay)
+    fn decide(&mut self, revision: Revision, now: Now) {
+        let choice = self.answer_call(now).or_else(|| match self.link {
+            Some(link) if self.is_healthy(now) => self.check_in(link, now),
+            Some(link) if now < link.silent_at => self.replace_stale(link, revision),
+            Some(link)
+                if now < link.join_deadline && self.probes.reply_of(link.relay).is_some() =>
+            {
+                None
             }
-            Some(link) if now < link.silent_at => {
-                let own = answered(link.relay);
-                // An election may have made a relay stale that still has more to give than this one.
-                let ahead = || {
-                    let more = Revision(own?.revision.0.saturating_add(1));
-                    self.fallback(replies, more.max(revision))
-                };
-                let fresher =
-                    fresh.or_else(ahead).filter(|_| own.is_none_or(|own| is_stale(own.stale_ms)));
-                let second_look = self.fresher.is_some();
-                // A reply that is late or lost does not undo the first look.
-                let was_heard = own.is_some() && self.fresher.and_then(answered).is_some();
-                if fresher.is_some() || was_heard {
-                    self.fresher = fresher;
-                }
-                fresher.filter(|_| second_look)
-            }
-            Some(link) if now < link.join_deadline && answered(link.relay).is_some() => None,
             _ => {
                 // With nothing better, wait at a relay that is still reading the store. A whole
                 // fleet's handshakes are then over by the time it has something to send.
-                let is_loading = |relay: &usize| {
-                    answered(*relay).is_some_and(|it| it.revision == Revision::ZERO)
-                };
-                let loading = self.order.iter().copied().find(is_loading);
+                let loading = self.first(|it| it.revision == Revision::ZERO);
                 let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS);
-                fresh.or_else(|| self.fallback(replies, revision)).or(loading)
+                self.fresh().or_else(|| self.fallback(revision)).or(loading)
             }
-        };
-        if let Some(relay) = choice {
-            self.link = Some(Link {
-                relay,
-                silent_at: now + PROBE_PAUSE.1,
-                join_deadline: now + JOIN_TIMEOUT,
-                stale: false,
-            });
-            self.fresher = None;
-            self.actions.push(Action::Connect(relay));
+        });
+        let Some(relay) = choice else { return };
+        let (silent_at, join_deadline) = (now + PROBE_PAUSE.1, now + JOIN_TIMEOUT);
+        self.link = Some(Link { relay, opened: now, silent_at, join_deadline, stale: false });
+        (self.fresher, self.called, self.open_until) = (None, None, Now::ZERO);
+        self.next_check_in = now + self.jitter(SETTLE_PAUSE);
+        self.standbys.retain(|other| *other != relay);
+        self.actions.push(Action::Connect(relay));
+    }
+
+    /// A relay that has served what a call spoke of, unless this agent's own has too.
+    fn answer_call(&mut self, now: Now) -> Option<usize> {
+        let revision = self.called?;
+        if self.probes.reply_of(self.relay()?).is_some_and(|own| own.served >= revision) {
+            return None;
         }
+        let other = self.first(|it| it.served >= revision)?;
+        if self.called_away_at.replace(now).is_some_and(|last| now < last + 2 * HOLD_DOWN) {
+            self.stays_away_until = now + HOLD_DOWN;
+        }
+        Some(other)
+    }
+
+    /// While all is well: opens the standby streams, and goes back to the first choice over one.
+    fn check_in(&mut self, link: Link, now: Now) -> Option<usize> {
+        let home = *self.order.first()?;
+        let is_fresh = |relay| self.probes.reply_of(relay).is_some_and(|it| !is_stale(it.stale_ms));
+        // Neither is urgent, and a crowd that has just moved must not do them together.
+        let has_settled = link.opened + REPAIR_PAUSE.0 <= now && self.called.is_none();
+        let may_go_home =
+            has_settled && link.relay != home && is_fresh(home) && self.stays_away_until <= now;
+        if may_go_home && self.standbys.contains(&home) {
+            return Some(home);
+        }
+        let is_missing = |relay: &usize| *relay != link.relay && !self.standbys.contains(relay);
+        let (to_open, left): (Vec<_>, Vec<_>) =
+            self.preferred().filter(is_missing).partition(|relay| has_settled && is_fresh(*relay));
+        let pause = match may_go_home {
+            true => SETTLE_PAUSE,
+            false if link.relay == home && left.is_empty() => CHECK_IN_PAUSE,
+            false => REPAIR_PAUSE,
+        };
+        self.next_check_in = now + self.jitter(pause);
+        self.actions.extend(to_open.iter().copied().map(Action::StandBy));
+        self.standbys.extend(to_open);
+        None
+    }
+
+    /// A relay that two rounds have found better than this agent's stale one.
+    fn replace_stale(&mut self, link: Link, revision: Revision) -> Option<usize> {
+        let own = self.probes.reply_of(link.relay);
+        // An election may have made a relay stale that still has more to give than this one.
+        let ahead = || self.fallback(Revision(own?.revision.0.saturating_add(1)).max(revision));
+        let fresh = self.fresh();
+        let fresher = fresh.or_else(ahead).filter(|_| own.is_none_or(|own| is_stale(own.stale_ms)));
+        let first_look = self.fresher.map_or(self.rounds, |(_, round)| round);
+        // A reply that is late or lost does not undo the first look.
+        let was_heard = own.and(self.fresher).and_then(|it| self.probes.reply_of(it.0)).is_some();
+        if fresher.is_some() || was_heard {
+            self.fresher = fresher.map(|relay| (relay, first_look));
+        }
+        let second_look = first_look < self.rounds;
+        fresher.filter(|_| second_look)
+    }
+
+    /// The most preferred relay that has given such a reply.
+    fn first(&self, suits: impl Fn(RelayProbe) -> bool) -> Option<usize> {
+        self.order.iter().copied().find(|relay| self.probes.reply_of(*relay).is_some_and(&suits))
+    }
+
+    fn fresh(&self) -> Option<usize> {
+        self.first(|it| !is_stale(it.stale_ms))
     }
 
     /// With no fresh relay: the most advanced one that is not behind this agent.
-    fn fallback(&self, replies: &[(usize, RelayProbe)], revision: Revision) -> Option<usize> {
-        if replies.is_empty() && self.rounds.is_multiple_of(ROUNDS_BEFORE_BLIND) {
-            return self
-                .order
-                .iter()
-                .copied()
-                .cycle()
-                .nth((self.rounds / ROUNDS_BEFORE_BLIND) as usize % self.order.len().max(1));
-        }
-        let best = replies
-            .iter()
-            .map(|(_, probe)| probe.revision)
-            .max()
-            .filter(|best| *best >= revision)?;
-        self.order.iter().copied().find(|relay| {
-            replies.iter().any(|(from, probe)| from == relay && probe.revision == best)
-        })
+    fn fallback(&self, revision: Revision) -> Option<usize> {
+        let Some(best) = self.probes.best() else {
+            let turn = (self.rounds / ROUNDS_BEFORE_BLIND) as usize % self.order.len().max(1);
+            let is_time = self.rounds > 0 && self.rounds.is_multiple_of(ROUNDS_BEFORE_BLIND);
+            return self.order.get(turn).copied().filter(|_| is_time);
+        };
+        self.first(|it| it.revision == best && best >= revision)
     }
 
-    fn jitter(&mut self, least: Duration, most: Duration) -> Duration {
+    fn jitter(&mut self, (least, most): (Duration, Duration)) -> Duration {
         least + (most - least) * (self.random.next_u64() % 1024) as u32 / 1024
     }
 }

@@ -1,6 +1,9 @@
 //! Messages between a relay and an agent.
 
-use std::{net::IpAddr, time::Duration};
+use std::{
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use meshgate_model::{Epoch, Formats, RangeRequest, Revision, TenantId, Version};
 use meshgate_schema::Schema;
@@ -12,7 +15,7 @@ use super::{Devices, IdSet, Update};
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub enum FromAgent {
-    /// Opens the stream, saying where to resume.
+    /// Puts the stream into use, saying where to resume.
     #[schema(1)]
     Hello {
         /// What the client can speak. The relay refuses it if they share none.
@@ -53,6 +56,14 @@ pub enum FromAgent {
     /// From a gateway: all the gateways have had this revision on disk at the same time.
     #[schema(9)]
     OnEveryDisk(Revision),
+    /// The agent's relays, which then watch each other. It comes before the hello, and until that
+    /// follows the stream is a standby.
+    #[schema(10)]
+    Relays {
+        /// As in its `--relays`.
+        #[schema(1)]
+        addresses: Vec<SocketAddr>,
+    },
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,

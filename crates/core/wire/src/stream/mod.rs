@@ -17,7 +17,7 @@ pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warn
 pub use control::{FromApi, HostLag, Progress, ToApi};
 pub use devices::{Device, Devices, MAX_DEVICES};
 pub use id_set::IdSet;
-pub use probe::RelayProbe;
+pub use probe::{RelayCall, RelayProbe};
 pub use update::{Entries, Entry, EntryList, Update, UpdateKind, put_entry};
 
 /// The longest message from a relay. A relay splits its batches far below this.

@@ -1,21 +1,31 @@
-//! How an agent finds a live relay without paying for a TLS handshake with each.
+//! The datagrams on a relay's UDP port, by which an agent finds a relay that works without paying
+//! for a TLS handshake with each.
 //!
-//! It sends a probe to the UDP port with the relay's number, and the relay fills it in and sends
-//! it back. The reply is only a hint about where to connect, and no larger than the question.
+//! They are not authenticated, so each is only a hint about where to connect. No answer is larger
+//! than its question.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use meshgate_model::Revision;
 
-const MAGIC: [u8; 4] = *b"MGB1";
+const PROBE_MAGIC: [u8; 4] = *b"MGB2";
+const CALL_MAGIC: [u8; 4] = *b"MGC1";
+const ADDRESS_BYTES: usize = 18;
 
-/// A question or its reply.
+/// A question to a relay, or its reply.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayProbe {
-    /// Chosen by the agent and echoed, to pair the two.
+    /// Chosen by the asker and echoed, to pair the two.
     pub nonce: u64,
     /// What the relay holds.
     pub revision: Revision,
     /// How long ago the store's leader last confirmed that.
     pub stale_ms: u32,
+    /// What it held when it last had nothing urgent left to send.
+    pub served: Revision,
+    /// In an agent's question: the other relay that it follows. It wants one [`RelayCall`] if that
+    /// relay falls behind.
+    pub follows: Option<SocketAddr>,
 }
 
 impl RelayProbe {
@@ -27,22 +37,85 @@ impl RelayProbe {
     /// The datagram.
     pub fn encode(&self) -> Vec<u8> {
         [
-            &MAGIC[..],
+            &PROBE_MAGIC[..],
             &self.nonce.to_le_bytes(),
             &self.revision.0.to_le_bytes(),
             &self.stale_ms.to_le_bytes(),
+            &self.served.0.to_le_bytes(),
+            &self.follows.map_or(vec![0; ADDRESS_BYTES], encode_address),
         ]
         .concat()
     }
 
     /// The inverse of [`encode`](Self::encode).
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (nonce, rest) = bytes.strip_prefix(&MAGIC)?.split_first_chunk()?;
+        let (nonce, rest) = bytes.strip_prefix(&PROBE_MAGIC)?.split_first_chunk()?;
         let (revision, rest) = rest.split_first_chunk()?;
+        let (stale_ms, rest) = rest.split_first_chunk()?;
+        let (served, rest) = rest.split_first_chunk()?;
         Some(Self {
             nonce: u64::from_le_bytes(*nonce),
             revision: Revision(u64::from_le_bytes(*revision)),
-            stale_ms: u32::from_le_bytes(rest.try_into().ok()?),
+            stale_ms: u32::from_le_bytes(*stale_ms),
+            served: Revision(u64::from_le_bytes(*served)),
+            follows: Some(decode_address(rest)?).filter(|address| address.port() != 0),
         })
+    }
+}
+
+/// From a relay to an agent that follows another: that one has fallen behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RelayCall {
+    /// The relay that is behind.
+    pub relay: SocketAddr,
+    /// What it should have served by now.
+    pub revision: Revision,
+}
+
+impl RelayCall {
+    /// The datagram.
+    pub fn encode(&self) -> Vec<u8> {
+        [&CALL_MAGIC[..], &self.revision.0.to_le_bytes(), &encode_address(self.relay)].concat()
+    }
+
+    /// The inverse of [`encode`](Self::encode).
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (revision, rest) = bytes.strip_prefix(&CALL_MAGIC)?.split_first_chunk()?;
+        Some(Self {
+            relay: decode_address(rest)?,
+            revision: Revision(u64::from_le_bytes(*revision)),
+        })
+    }
+}
+
+fn encode_address(address: SocketAddr) -> Vec<u8> {
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    [&ip.octets()[..], &address.port().to_le_bytes()].concat()
+}
+
+fn decode_address(bytes: &[u8]) -> Option<SocketAddr> {
+    let (ip, port) = bytes.split_first_chunk::<16>()?;
+    let port = u16::from_le_bytes(port.try_into().ok()?);
+    Some(SocketAddr::new(Ipv6Addr::from(*ip).to_canonical(), port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_families_survive_and_a_call_is_shorter_than_its_question() {
+        for relay in ["10.0.0.1:9697", "[fd00::1]:9697"].map(|text| text.parse().unwrap()) {
+            let question = RelayProbe { follows: Some(relay), ..RelayProbe::default() };
+            let call = RelayCall { relay, revision: Revision(7) };
+            assert_eq!(RelayProbe::decode(&question.encode()), Some(question));
+            assert_eq!(RelayCall::decode(&call.encode()), Some(call));
+            assert!(call.encode().len() <= question.encode().len());
+        }
+        let reply = RelayProbe { served: Revision(3), ..RelayProbe::default() };
+        assert_eq!(RelayProbe::decode(&reply.encode()), Some(reply));
     }
 }

@@ -159,7 +159,15 @@ impl Relays {
 
     /// What every connected agent has applied; `None` without a working relay.
     pub fn applied(&self, view: &View, now: Duration) -> Option<Revision> {
-        self.relays.values().filter(|relay| relay.counts(view, now)).map(|r| r.applied).min()
+        let counted = || self.relays.values().filter(|relay| relay.counts(view, now));
+        // A relay that has just frozen still looks well, but its agents may all have left.
+        let is_deserted = |relay: &Relay| {
+            let ahead = || counted().filter(|other| other.applied > relay.applied);
+            let mut agents = relay.agents.iter().chain(relay.arriving.keys());
+            ahead().next().is_some()
+                && agents.all(|agent| ahead().any(|other| other.agents.contains(agent)))
+        };
+        counted().filter(|relay| !is_deserted(relay)).map(|relay| relay.applied).min()
     }
 
     pub fn confirmed(&self, gateway: HostId) -> Revision {

@@ -115,6 +115,17 @@ fn a_dead_relay_is_waited_for_until_its_hosts_have_moved_or_for_three_seconds() 
 }
 
 #[test]
+fn a_frozen_relay_is_not_waited_for_once_its_hosts_have_moved() {
+    let (mut rig, port, _, after) = booted();
+    report(&mut rig, 0, after, true);
+    assert_eq!(rig.get("a", &port)["status"], "DOWN");
+    let presence = vec![(rig.agent("host-1"), true)];
+    let progress = Progress { applied: after, presence, ..Progress::default() };
+    rig.servers[0].cache.on_progress(0, &progress, rig.now);
+    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+}
+
+#[test]
 fn a_host_that_returns_must_catch_up_before_its_ports_are_active() {
     let (mut rig, port, before, after) = booted();
     report(&mut rig, 0, after, false);

@@ -2,7 +2,7 @@
 
 mod peers;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{cell::RefCell, collections::BTreeMap, net::SocketAddr, rc::Rc};
 
 use meshgate_datapath::gateway::UplinkState;
 use meshgate_model::{HostRole, Revision, Trust};
@@ -41,8 +41,7 @@ pub struct Agent {
     follower: Follower,
     selector: RelaySelector,
     stream: Option<Stream>,
-    /// Replies that wait in the socket, which is read only while the relay selector is asking.
-    probes: Vec<RelayProbe>,
+    relays: Vec<SocketAddr>,
     disk: Rc<RefCell<Disk>>,
     devices: Rc<RefCell<HostDevices>>,
     started: Now,
@@ -72,7 +71,7 @@ impl Agent {
             follower,
             selector: RelaySelector::new(fleet.relays, io.random.random()),
             stream: None,
-            probes: Vec::new(),
+            relays: (0..fleet.relays).map(Node::Relay).map(Fleet::probe_address).collect(),
             disk,
             devices,
             started: io.now,
@@ -190,10 +189,8 @@ impl Agent {
         }
     }
 
-    fn read_probes(&mut self, io: &Io) {
-        if self.selector.is_asking(io.now) {
-            self.probes.drain(..).for_each(|probe| self.selector.reply(probe, io.now));
-        }
+    fn list_relays(&self, relay: Node, stream: StreamId, io: &mut Io) {
+        io.send(relay, Message::Up(stream, FromAgent::Relays { addresses: self.relays.clone() }));
     }
 
     fn hang_up(&mut self, io: &mut Io) {
@@ -215,9 +212,13 @@ impl Process for Agent {
             Message::Down(stream, bytes) if id == Some(stream) => self.read(&bytes, io),
             Message::Closed(stream) if id == Some(stream) => self.lose_stream(io),
             Message::Gone if relay == Some(from) => self.lose_stream(io),
-            Message::RelayProbe(probe) => {
-                self.probes.push(probe);
-                self.read_probes(io);
+            Message::Gone if let Node::Relay(other) = from => {
+                self.selector.lost_standby(other, io.now);
+            }
+            Message::RelayProbe(probe) => self.selector.reply(probe, io.now),
+            Message::RelayCall(call) => {
+                let Node::Relay(behind) = Fleet::node_at(call.relay) else { return };
+                self.selector.called(behind, call.revision, io.now);
             }
             packet => {
                 let mut out = self.outputs(io);
@@ -256,18 +257,22 @@ impl Process for Agent {
             self.role.on_timer(io.now, &mut self.outputs(io));
         }
         self.consult_peers(io);
-        self.read_probes(io);
         while let Some(action) = self.selector.poll(self.follower.floor(), io.now) {
             match action {
                 Action::Ask(relay, probe) => {
-                    io.send(Node::Relay(relay), Message::RelayProbe(probe))
+                    let other = self.selector.relay().filter(|own| *own != relay);
+                    let probe = RelayProbe { follows: other.map(|own| self.relays[own]), ..probe };
+                    io.send(Node::Relay(relay), Message::RelayProbe(probe));
                 }
+                // Streams have no handshake here, so a standby only changes the selector's choices.
+                Action::StandBy(relay) => self.list_relays(Node::Relay(relay), StreamId(0), io),
                 Action::Connect(relay) => {
                     self.hang_up(io);
                     self.devices.borrow_mut().report.on_new_stream();
                     let (relay, id) = (Node::Relay(relay), StreamId(io.random.random()));
                     self.stream =
                         Some(Stream { relay, id, is_served: false, synced: Revision::ZERO });
+                    self.list_relays(relay, id, io);
                     io.send(relay, Message::Up(id, self.follower.hello(io.now - self.started)));
                 }
             }

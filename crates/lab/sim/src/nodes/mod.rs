@@ -20,7 +20,7 @@ use meshgate_model::{
     Transaction, Version,
 };
 use meshgate_sync::{fanout::StreamId, timing::Now};
-use meshgate_wire::stream::{FromAgent, Progress, RelayProbe, UpdateKind};
+use meshgate_wire::stream::{FromAgent, Progress, RelayCall, RelayProbe, UpdateKind};
 use meshgate_writer::{Answer, Write};
 use rand::rngs::SmallRng;
 pub use relay::Relay;
@@ -86,6 +86,7 @@ pub enum Message {
     Down(StreamId, Vec<u8>),
     Closed(StreamId),
     RelayProbe(RelayProbe),
+    RelayCall(RelayCall),
     // Between an API server and a relay.
     Relink,
     Progress(Progress),

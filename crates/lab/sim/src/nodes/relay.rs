@@ -4,10 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use meshgate_model::Revision;
 use meshgate_sync::{
-    fanout::{Fanout, Presence, StreamId, Transmit},
+    fanout::{Datagram, Fanout, PeerWatch, Presence, StreamId, Transmit},
     timing::Now,
 };
-use meshgate_wire::stream::{FromAgent, Progress, RelayProbe};
+use meshgate_wire::stream::{FromAgent, Progress};
 use rand::Rng;
 
 use super::{Io, Message, Process};
@@ -26,6 +26,7 @@ struct Link {
 
 pub struct Relay {
     fanout: Fanout,
+    peers: PeerWatch,
     streams: BTreeMap<StreamId, Node>,
     apis: Vec<Link>,
     next_tick: Now,
@@ -35,7 +36,8 @@ impl Relay {
     pub fn start(fleet: Fleet, io: &mut Io) -> Self {
         io.send(Node::Store, Message::Watch);
         let apis = vec![Link::default(); fleet.apis];
-        Self { fanout: Fanout::default(), streams: BTreeMap::new(), apis, next_tick: io.now }
+        let peers = PeerWatch::new(io.random.random());
+        Self { fanout: Fanout::default(), peers, streams: BTreeMap::new(), apis, next_tick: io.now }
     }
 
     fn hear(&mut self, agent: usize, stream: StreamId, message: FromAgent, io: &mut Io) {
@@ -44,6 +46,7 @@ impl Relay {
                 self.streams.insert(stream, Node::Agent(agent));
                 self.fanout.open(stream, Fleet::name(agent), resume, io.now);
             }
+            FromAgent::Relays { addresses } => self.peers.learn(&addresses, io.now),
             FromAgent::Applied => self.fanout.applied(stream),
             FromAgent::Devices(devices) => self.fanout.set_devices(stream, devices),
             FromAgent::Warnings(warnings) => self.fanout.set_warnings(stream, warnings),
@@ -111,9 +114,11 @@ impl Process for Relay {
             (_, Message::Fresh { revision, asked_at }) => {
                 fanout.confirm_fresh(revision, asked_at, now);
             }
-            (_, Message::RelayProbe(RelayProbe { nonce, .. })) => {
-                let (revision, stale_ms) = (fanout.revision(), fanout.stale_ms(now));
-                io.send(from, Message::RelayProbe(RelayProbe { nonce, revision, stale_ms }));
+            (_, Message::RelayProbe(probe)) => {
+                self.peers.receive(Fleet::probe_address(from), probe, now);
+                if probe.is_question() {
+                    io.send(from, Message::RelayProbe(fanout.answer(probe, now)));
+                }
             }
             (Node::Agent(agent), Message::Up(stream, message)) => {
                 self.hear(agent, stream, message, io);
@@ -138,5 +143,13 @@ impl Process for Relay {
         self.fanout.tick(io.now);
         self.flush(io);
         self.report(io);
+        self.peers.tick(self.fanout.revision(), io.now);
+        while let Some((to, datagram)) = self.peers.poll() {
+            let message = match datagram {
+                Datagram::Probe(probe) => Message::RelayProbe(probe),
+                Datagram::Call(call) => Message::RelayCall(call),
+            };
+            io.send(Fleet::node_at(to), message);
+        }
     }
 }

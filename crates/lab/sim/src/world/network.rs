@@ -27,7 +27,7 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn is_datagram(&self) -> bool {
-        matches!(self.message, Message::Tunnel(_) | Message::RelayProbe(_))
+        matches!(self.message, Message::Tunnel(_) | Message::RelayProbe(_) | Message::RelayCall(_))
     }
 }
 

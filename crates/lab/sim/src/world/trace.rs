@@ -67,7 +67,10 @@ fn describe_message(message: &Message) -> Option<String> {
         }
         Message::Up(_, message) => format!("{message:?}"),
         Message::Request(call, _) => format!("call {call}"),
-        Message::Closed(_) | Message::RelayProbe(_) | Message::Outcome(..) => {
+        Message::Closed(_)
+        | Message::RelayProbe(_)
+        | Message::RelayCall(_)
+        | Message::Outcome(..) => {
             format!("{message:?}")
         }
         _ => return None,

@@ -14,7 +14,9 @@ use meshgate_model::{
 use meshgate_neutron::Resource;
 use meshgate_schema::{MUST_UNDERSTAND, Message, Proto};
 use meshgate_sync::follow::log;
-use meshgate_wire::stream::{Batch, EntryList, FromAgent, FromApi, RelayProbe, ToAgent, ToApi};
+use meshgate_wire::stream::{
+    Batch, EntryList, FromAgent, FromApi, RelayCall, RelayProbe, ToAgent, ToApi,
+};
 
 use crate::{
     proto::{parse, parts},
@@ -161,11 +163,25 @@ fn protoc_reads_a_record_by_the_published_schema() {
 #[test]
 fn what_has_no_schema_never_changes() {
     let uuid = ObjectRef { tenant: TenantId::of_project("red"), id: Id(4) }.uuid();
-    let probe = RelayProbe { nonce: 5, revision: Revision(3), stale_ms: 6 }.encode();
+    let relay = ([10, 0, 0, 1], 7).into();
+    let probe = RelayProbe {
+        nonce: 5,
+        revision: Revision(3),
+        stale_ms: 6,
+        served: Revision(2),
+        follows: Some(relay),
+    }
+    .encode();
+    let call = RelayCall { relay, revision: Revision(3) }.encode();
     let mut logged = log::header(9);
     let batch = Batch { revision: Revision(3), stale_ms: 8, confirm: true, ..Batch::default() };
     log::put_record(&mut logged, &batch);
     assert_eq!(uuid.to_string(), "fc9d4cc3-bb0e-8408-b506-1366d65a89e1");
-    assert_eq!(hex::encode(probe), "4d4742310500000000000000030000000000000006000000");
+    assert_eq!(
+        hex::encode(probe),
+        "4d47423205000000000000000300000000000000060000000200000000000000\
+         00000000000000000000ffff0a0000010700"
+    );
+    assert_eq!(hex::encode(call), "4d474331030000000000000000000000000000000000ffff0a0000010700");
     assert_eq!(hex::encode(logged), "4d474c4f47320900000000000000060000000803100818017e924afa");
 }

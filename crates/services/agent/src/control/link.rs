@@ -12,12 +12,13 @@ use meshgate_model::Revision;
 use meshgate_pki::{Credentials, Peer, control_name};
 use meshgate_sync::follow::{Action, DeviceReport, Follower, RelaySelector};
 use meshgate_sync::timing::{Now, PROBE_PAUSE};
-use meshgate_wire::stream::{Devices, FromAgent, MAX_DOWN_BYTES, RelayProbe, Warnings};
+use meshgate_wire::stream::{Devices, FromAgent, MAX_DOWN_BYTES, RelayCall, RelayProbe, Warnings};
 use mio::net::{TcpStream, UdpSocket};
-use mio::{Interest, Registry, Token};
+use mio::{Interest, Registry};
 use rustls::{ClientConfig, ClientConnection};
 
 use super::ControlOptions;
+use crate::net::Source;
 
 struct Stream {
     relay: SocketAddr,
@@ -35,10 +36,11 @@ pub(super) struct Link {
     relays: Vec<SocketAddr>,
     tls: Arc<ClientConfig>,
     registry: Registry,
-    token: Token,
     selector: RelaySelector,
     probes: UdpSocket,
     stream: Option<Stream>,
+    /// Idle streams, each with the number of its relay.
+    standbys: Vec<(usize, Channel)>,
     /// How many streams it has opened, which identifies the latest.
     pub streams_opened: u64,
     devices: DeviceReport,
@@ -48,11 +50,7 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(
-        options: &ControlOptions,
-        registry: &Registry,
-        token: Token,
-    ) -> anyhow::Result<Self> {
+    pub fn new(options: &ControlOptions, registry: &Registry) -> anyhow::Result<Self> {
         let credentials = Credentials::load(&options.credentials)?;
         ensure!(
             credentials.holder() == Some(&Peer::Agent(options.name.clone())),
@@ -68,19 +66,19 @@ impl Link {
         };
         let mut probes = UdpSocket::bind(SocketAddr::new(any, 0))?;
         meshgate_sys::mark_as_control(&probes);
-        registry.register(&mut probes, token, Interest::READABLE)?;
+        registry.register(&mut probes, Source::OtherRelays.into(), Interest::READABLE)?;
         Ok(Self {
             started: Instant::now(),
             relays: options.relays.clone(),
             tls: credentials.client_config(),
             registry: registry.try_clone()?,
-            token,
             selector: RelaySelector::new(
                 options.relays.len(),
                 RandomState::new().hash_one(&options.name),
             ),
             probes,
             stream: None,
+            standbys: Vec::new(),
             streams_opened: 0,
             devices: DeviceReport::default(),
             scratch: vec![0; SCRATCH_BYTES],
@@ -129,21 +127,48 @@ impl Link {
 
     pub fn set_cut(&mut self, cut: bool) {
         self.cut = cut;
+        self.hear_other_relays();
     }
 
-    /// Reads both sockets. What came before an error is still in the inbox.
+    /// Reads the probes' socket and the standby streams.
+    pub fn hear_other_relays(&mut self) {
+        if self.cut {
+            return;
+        }
+        self.read_probes();
+        let now = self.now();
+        self.standbys.retain_mut(|(relay, channel)| {
+            let is_open =
+                channel.receive(&mut self.scratch, 0).and_then(|_| channel.flush()).is_ok();
+            if !is_open {
+                self.selector.lost_standby(*relay, now);
+            }
+            is_open
+        });
+    }
+
+    pub fn read_probes(&mut self) {
+        let now = self.now();
+        while !self.cut
+            && let Ok((length, _)) = self.probes.recv_from(&mut self.scratch)
+        {
+            let datagram = &self.scratch[..length];
+            if let Some(probe) = RelayProbe::decode(datagram) {
+                self.selector.reply(probe, now);
+            } else if let Some(call) = RelayCall::decode(datagram)
+                && let Some(relay) = self.relays.iter().position(|relay| *relay == call.relay)
+            {
+                self.selector.called(relay, call.revision, now);
+            }
+        }
+    }
+
+    /// Reads the stream in use. What came before an error is still in the inbox.
     pub fn receive(&mut self) -> io::Result<()> {
         if self.cut {
             return Ok(());
         }
         let now = self.now();
-        while self.selector.is_asking(now)
-            && let Ok((length, _)) = self.probes.recv_from(&mut self.scratch)
-        {
-            if let Some(probe) = RelayProbe::decode(&self.scratch[..length]) {
-                self.selector.reply(probe, now);
-            }
-        }
         let Some(stream) = &mut self.stream else { return Ok(()) };
         if stream.channel.receive(&mut self.scratch, MAX_DOWN_BYTES)? {
             self.selector.heard(now);
@@ -229,28 +254,40 @@ impl Link {
         while let Some(action) = self.selector.poll(follower.floor(), self.now()) {
             match action {
                 Action::Ask(relay, probe) if !self.cut => {
-                    drop(self.probes.send_to(&probe.encode(), self.relays[relay]))
+                    let other = self.selector.relay().filter(|own| *own != relay);
+                    let probe = RelayProbe { follows: other.map(|own| self.relays[own]), ..probe };
+                    let _ = self.probes.send_to(&probe.encode(), self.relays[relay]);
                 }
                 Action::Connect(relay) if !self.cut => {
-                    if let Err(error) = self.connect(self.relays[relay], follower) {
+                    if let Err(error) = self.connect(relay, follower) {
                         self.fail(&error);
                     }
                 }
+                Action::StandBy(relay) => match (!self.cut).then(|| self.open(relay)) {
+                    Some(Ok(channel)) => self.standbys.push((relay, channel)),
+                    _ => self.selector.lost_standby(relay, self.now()),
+                },
                 Action::Ask(..) => {}
                 // As in a real partition, the relay never hears that its stream was given up.
-                Action::Connect(_) => self.selector.lost(self.now() + PROBE_PAUSE.0),
+                Action::Connect(relay) => {
+                    self.standbys.retain(|(other, _)| *other != relay);
+                    self.selector.lost(self.now() + PROBE_PAUSE.0);
+                }
             }
         }
     }
 
-    fn connect(&mut self, relay: SocketAddr, follower: &Follower) -> io::Result<()> {
+    fn connect(&mut self, index: usize, follower: &Follower) -> io::Result<()> {
         self.stream = None;
         self.streams_opened += 1;
         self.devices.on_new_stream();
-        let tls =
-            ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
-        let mut channel =
-            Channel::open(TcpStream::connect(relay)?, tls.into(), &self.registry, self.token)?;
+        let standby = self.standbys.extract_if(.., |(other, _)| *other == index).next();
+        let mut channel = match standby {
+            Some((_, channel)) => channel,
+            None => self.open(index)?,
+        };
+        channel.retag(&self.registry, Source::Relay.into())?;
+        let relay = self.relays[index];
         channel.send(&follower.hello(self.now()))?;
         self.stream = Some(Stream {
             relay,
@@ -260,5 +297,16 @@ impl Link {
             warnings: Warnings::default(),
         });
         Ok(())
+    }
+
+    /// A new stream, which is a standby until it carries a hello.
+    fn open(&self, relay: usize) -> io::Result<Channel> {
+        let tls =
+            ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
+        let socket = TcpStream::connect(self.relays[relay])?;
+        let mut channel =
+            Channel::open(socket, tls.into(), &self.registry, Source::OtherRelays.into())?;
+        channel.send(&FromAgent::Relays { addresses: self.relays.clone() })?;
+        Ok(channel)
     }
 }

@@ -26,7 +26,7 @@ use meshgate_sync::{follow::Follower, timing::RELAY_WAIT};
 use meshgate_wire::stream::{
     Batch, Devices, FromAgent, MAX_DOWN_BYTES, ToAgent, Update, Warnings, take_message,
 };
-use mio::{Registry, Token};
+use mio::Registry;
 
 use self::{apply_log::ApplyLog, config_log::ConfigLog, link::Link};
 use crate::{
@@ -120,15 +120,14 @@ struct State {
 }
 
 impl RelayClient {
-    /// Replays the log into `workers`, if it is current. All its sockets use `token`.
+    /// Replays the log into `workers`, if it is current.
     pub fn open(
         options: &ControlOptions,
         read_saved: impl FnOnce() -> Vec<u8>,
         registry: &Registry,
-        token: Token,
         workers: &mut impl Workers,
     ) -> anyhow::Result<Self> {
-        let link = Link::new(options, registry, token)?;
+        let link = Link::new(options, registry)?;
         let mut untrimmed_bytes = 0;
         // No packet is read before this returns, so the trust can follow in a call of its own.
         let (log, follower) = ConfigLog::open(options, read_saved, |updates| {
@@ -158,7 +157,7 @@ impl RelayClient {
         Ok(Self { link, state, peers_due, queries: VecDeque::new() })
     }
 
-    /// Takes in all that has arrived. Call it on each event for the token.
+    /// Takes in all that has arrived. Call it on each event for the stream in use.
     pub fn receive(&mut self, workers: &mut impl Workers) {
         self.state.read_at = clock::now();
         let received = self.link.receive();
@@ -179,6 +178,11 @@ impl RelayClient {
         }
     }
 
+    /// Reads the probes' socket and the standby streams. Call it on each event for them.
+    pub fn hear_other_relays(&mut self) {
+        self.link.hear_other_relays();
+    }
+
     /// When [`on_timer`](Self::on_timer) is next due.
     pub fn deadline(&self) -> Instant {
         self.peers_due.into_iter().fold(self.relay_deadline(), Instant::min)
@@ -193,6 +197,7 @@ impl RelayClient {
         self.consult_peers(workers);
         if self.relay_deadline() <= Instant::now() {
             self.receive(workers);
+            self.link.read_probes();
             self.link.seek(&self.state.follower);
             if self.state.waits_until.take_if(|until| *until <= Instant::now()).is_some() {
                 tracing::warn!(

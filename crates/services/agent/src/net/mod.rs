@@ -27,8 +27,10 @@ pub use uplink_check::{Traffic, UplinkCheck, Verdict};
 /// Something that a thread waits on with epoll.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
-    /// The stream to a relay, or the socket that probes the relays.
+    /// The stream to the relay in use.
     Relay,
+    /// A standby stream to another relay, or the socket that probes the relays.
+    OtherRelays,
     /// A wake-up between the control thread and the packet thread.
     OtherThread,
     /// The socket for tenants' packets from other agents.
@@ -57,6 +59,7 @@ impl From<Source> for Token {
             Source::OtherThread => 8,
             Source::ControlSocket => 9,
             Source::Relay => 0,
+            Source::OtherRelays => 15,
             Source::Tunnel => 1,
             Source::EdgeSocket => 2,
             Source::Links => 3,
@@ -72,6 +75,7 @@ impl From<Token> for Source {
     fn from(Token(token): Token) -> Self {
         match token % KINDS {
             0 => Self::Relay,
+            15 => Self::OtherRelays,
             1 => Self::Tunnel,
             2 => Self::EdgeSocket,
             3 => Self::Links,

@@ -1,0 +1,155 @@
+//! Relays watch each other, so that thousands of agents need not each be sent frequent heartbeats.
+//!
+//! An agent's probes tell more than half of the relays whom it follows. While one of them has served
+//! a revision that this peer has not, it probes the peer. If the peer stays behind, because it is
+//! frozen, starved or cut off from the store, it calls the peer's agents, which then look for
+//! themselves. So nothing is sent while nothing changes, and a store election accuses nobody.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use meshgate_model::{Revision, SplitMix};
+use meshgate_wire::stream::{RelayCall, RelayProbe};
+
+use crate::timing::{CHECK_IN_PAUSE, Now, PEER_LAG, PEER_PROBE_PAUSE};
+
+/// Beyond this many, the peer that was listed longest ago is forgotten.
+const MAX_PEERS: usize = 64;
+
+/// Further agents are not noted, and leave a frozen relay by their own timers.
+const MAX_AGENTS: usize = 1 << 17;
+
+/// An agent is forgotten after two lost probes in a row.
+const AGENT_LIFE: Duration = CHECK_IN_PAUSE.1.saturating_mul(3);
+
+/// A peer that only this relay cannot reach has its agents called no more often than this.
+const MAX_PATIENCE: Duration = Duration::from_secs(8);
+
+/// A relay that was itself held up for this long accuses nobody: the whole machine may be slow.
+const OWN_STALL: Duration = PEER_PROBE_PAUSE.saturating_mul(3);
+
+/// What a [`PeerWatch`] sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Datagram {
+    /// To a peer.
+    Probe(RelayProbe),
+    /// To an agent.
+    Call(RelayCall),
+}
+
+#[derive(Debug)]
+struct Peer {
+    listed_at: Now,
+    /// Pairs its replies with it, whichever of its addresses they come from.
+    nonce: u64,
+    has_agents: bool,
+    served: Revision,
+    /// A revision that this relay has served and the peer has not, and since when.
+    owes: Option<(Revision, Now)>,
+    /// How long it may owe one. It doubles with each call in a row.
+    patience: Duration,
+}
+
+/// One relay's watch on the others.
+#[derive(Debug)]
+pub struct PeerWatch {
+    random: SplitMix,
+    peers: BTreeMap<SocketAddr, Peer>,
+    /// By the address of its probes: the peer that an agent follows, and when it said so.
+    agents: BTreeMap<SocketAddr, (SocketAddr, Now)>,
+    last_round: Now,
+    next_expiry: Now,
+    outbox: VecDeque<(SocketAddr, Datagram)>,
+}
+
+impl PeerWatch {
+    /// It knows no peer yet. The seed should be random.
+    pub fn new(seed: u64) -> Self {
+        let (peers, agents, last_round, next_expiry, outbox) = Default::default();
+        Self { random: SplitMix::new(seed), peers, agents, last_round, next_expiry, outbox }
+    }
+
+    /// An authenticated agent listed its relays. No other address is ever probed.
+    pub fn learn(&mut self, relays: &[SocketAddr], now: Now) {
+        for relay in relays.iter().take(MAX_PEERS) {
+            let new = || Peer {
+                listed_at: now,
+                nonce: self.random.next_u64(),
+                has_agents: false,
+                served: Revision::ZERO,
+                owes: None,
+                patience: PEER_LAG,
+            };
+            self.peers.entry(*relay).or_insert_with(new).listed_at = now;
+        }
+        while self.peers.len() > MAX_PEERS
+            && let Some((&oldest, _)) = self.peers.iter().min_by_key(|(_, peer)| peer.listed_at)
+        {
+            self.peers.remove(&oldest);
+        }
+    }
+
+    /// A probe came: an agent's question, or a peer's reply.
+    pub fn receive(&mut self, from: SocketAddr, probe: RelayProbe, now: Now) {
+        if probe.is_question() {
+            self.agents.remove(&from);
+            if let Some(relay) = probe.follows.filter(|_| self.agents.len() < MAX_AGENTS)
+                && let Some(peer) = self.peers.get_mut(&relay)
+            {
+                peer.has_agents = true;
+                self.agents.insert(from, (relay, now));
+            }
+        } else if let Some(peer) = self.peers.values_mut().find(|peer| peer.nonce == probe.nonce) {
+            peer.served = probe.served;
+            if peer.owes.take_if(|(revision, _)| *revision <= probe.served).is_some() {
+                peer.patience = PEER_LAG;
+            }
+        }
+    }
+
+    /// Call it every few milliseconds, but only while this relay has nothing urgent left to send,
+    /// with the revision that it holds.
+    pub fn tick(&mut self, served: Revision, now: Now) {
+        if now < self.last_round + PEER_PROBE_PAUSE {
+            return;
+        }
+        let has_stalled = std::mem::replace(&mut self.last_round, now) + OWN_STALL < now;
+        if self.next_expiry <= now {
+            self.expire(now);
+        }
+        for (&relay, peer) in &mut self.peers {
+            let is_behind = peer.has_agents && peer.served < served;
+            peer.owes.take_if(|_| has_stalled || !is_behind);
+            if !is_behind {
+                continue;
+            }
+            let (revision, since) = *peer.owes.get_or_insert((served, now));
+            if now < since + peer.patience {
+                let probe = RelayProbe { nonce: peer.nonce, ..RelayProbe::default() };
+                self.outbox.push_front((relay, Datagram::Probe(probe)));
+                continue;
+            }
+            // Each question earns one call, so a forged one cannot be turned into a flood.
+            let agents = self.agents.extract_if(.., |_, (follows, _)| *follows == relay);
+            let call = Datagram::Call(RelayCall { relay, revision });
+            self.outbox.extend(agents.map(|(agent, _)| (agent, call)));
+            (peer.has_agents, peer.owes) = (false, None);
+            peer.patience = MAX_PATIENCE.min(2 * peer.patience);
+        }
+    }
+
+    fn expire(&mut self, now: Now) {
+        self.next_expiry = now + CHECK_IN_PAUSE.1;
+        self.peers.values_mut().for_each(|peer| peer.has_agents = false);
+        self.agents.retain(|_, (relay, asked_at)| {
+            let peer = self.peers.get_mut(relay).filter(|_| now < *asked_at + AGENT_LIFE);
+            peer.map(|peer| peer.has_agents = true).is_some()
+        });
+    }
+
+    /// The next datagram to send, and where to.
+    pub fn poll(&mut self) -> Option<(SocketAddr, Datagram)> {
+        self.outbox.pop_front()
+    }
+}

@@ -1,0 +1,54 @@
+//! An agent's rounds of probes, and what the relays have answered.
+
+use meshgate_model::Revision;
+use meshgate_wire::stream::RelayProbe;
+
+#[derive(Debug)]
+pub(super) struct Probes {
+    /// Of this round and of the one before. A reply that has missed its own round counts in the
+    /// next, or a distant relay's never would.
+    nonces: [Option<u64>; 2],
+    /// Each relay's latest reply since this round began.
+    replies: Vec<Option<RelayProbe>>,
+    /// The highest revision that each relay has ever answered with, or zero.
+    highest: Vec<Revision>,
+}
+
+impl Probes {
+    pub fn new(relays: usize) -> Self {
+        Self {
+            nonces: [None; 2],
+            replies: vec![None; relays],
+            highest: vec![Revision::ZERO; relays],
+        }
+    }
+
+    /// Begins a round, and returns what makes its question for each relay.
+    pub fn begin(&mut self, nonce: u64) -> impl Fn(usize) -> RelayProbe + use<> {
+        self.nonces = [Some(nonce), self.nonces[0]];
+        self.replies.fill(None);
+        move |relay| RelayProbe { nonce: nonce ^ relay as u64, ..RelayProbe::default() }
+    }
+
+    /// Notes a reply, and says whose it is.
+    pub fn note(&mut self, probe: RelayProbe) -> Option<usize> {
+        let senders = self.nonces.iter().flatten().map(|nonce| probe.nonce ^ nonce);
+        let relay = senders.flat_map(usize::try_from).find(|it| *it < self.replies.len())?;
+        self.replies[relay] = Some(probe);
+        self.highest[relay] = probe.revision.max(self.highest[relay]);
+        Some(relay)
+    }
+
+    pub fn reply_of(&self, relay: usize) -> Option<RelayProbe> {
+        *self.replies.get(relay)?
+    }
+
+    /// The highest revision in this round's replies, if there are any.
+    pub fn best(&self) -> Option<Revision> {
+        self.replies.iter().flatten().map(|probe| probe.revision).max()
+    }
+
+    pub fn all_have_answered_up_to(&self, revision: Revision) -> bool {
+        self.highest.iter().all(|answer| (Revision(1)..=revision).contains(answer))
+    }
+}

@@ -1,0 +1,264 @@
+//! Agents' selectors and relays' watches on each other, joined in memory.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use meshgate_model::Revision;
+use meshgate_sync::fanout::{Datagram, PeerWatch};
+use meshgate_sync::follow::{Action, RelaySelector};
+use meshgate_wire::stream::RelayProbe;
+
+const RELAYS: usize = 8;
+const AGENTS: usize = 200;
+const STEP_MS: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum State {
+    Well,
+    Frozen,
+    Dead,
+    /// It answers, and sends heartbeats, but its queue never empties.
+    Starved,
+    /// It works, but no other relay can reach it.
+    Hidden,
+}
+
+struct Relay {
+    state: State,
+    served: Revision,
+    peers: PeerWatch,
+}
+
+struct Agent {
+    selector: RelaySelector,
+    standbys: BTreeSet<usize>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Counts {
+    moves: usize,
+    /// The moves that needed a handshake.
+    cold_moves: usize,
+    peer_probes: usize,
+    calls: usize,
+}
+
+struct Fleet {
+    relays: Vec<Relay>,
+    agents: Vec<Agent>,
+    ms: u64,
+    revision: Revision,
+    is_idle: bool,
+    counts: Counts,
+}
+
+fn address(number: usize) -> SocketAddr {
+    ([10, 0, 0, 1], number as u16 + 1).into()
+}
+
+fn number(address: SocketAddr) -> usize {
+    usize::from(address.port()) - 1
+}
+
+impl Relay {
+    fn answer(&self, question: RelayProbe, revision: Revision) -> Option<RelayProbe> {
+        let reply = RelayProbe { revision, served: self.served, follows: None, ..question };
+        self.is_running().then_some(reply)
+    }
+
+    fn is_running(&self) -> bool {
+        !matches!(self.state, State::Frozen | State::Dead)
+    }
+}
+
+impl Fleet {
+    fn settled() -> Self {
+        let all: Vec<_> = (0..RELAYS).map(address).collect();
+        let relay = |seed| {
+            let mut peers = PeerWatch::new(seed as u64);
+            peers.learn(&all, Duration::ZERO);
+            Relay { state: State::Well, served: Revision(1), peers }
+        };
+        let agent = |seed| Agent {
+            selector: RelaySelector::new(RELAYS, seed as u64),
+            standbys: BTreeSet::new(),
+        };
+        let mut fleet = Self {
+            relays: (0..RELAYS).map(relay).collect(),
+            agents: (0..AGENTS).map(agent).collect(),
+            ms: 0,
+            revision: Revision(1),
+            is_idle: false,
+            counts: Counts::default(),
+        };
+        assert_eq!(fleet.run(10_000).moves, AGENTS);
+        fleet
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_millis(self.ms)
+    }
+
+    fn set(&mut self, relays: impl IntoIterator<Item = usize>, state: State) {
+        relays.into_iter().for_each(|relay| self.relays[relay].state = state);
+    }
+
+    fn agents_of(&self, state: State) -> usize {
+        let relays = self.agents.iter().filter_map(|agent| agent.selector.relay());
+        relays.filter(|relay| self.relays[*relay].state == state).count()
+    }
+
+    fn run(&mut self, ms: u64) -> Counts {
+        for _ in 0..ms / STEP_MS {
+            self.ms += STEP_MS;
+            self.revision.0 += u64::from(!self.is_idle);
+            (0..RELAYS).for_each(|relay| self.step_relay(relay));
+            (0..AGENTS).for_each(|agent| self.step_agent(agent));
+        }
+        std::mem::take(&mut self.counts)
+    }
+
+    fn step_relay(&mut self, index: usize) {
+        let (now, revision) = (self.now(), self.revision);
+        if !matches!(self.relays[index].state, State::Well | State::Hidden) {
+            return;
+        }
+        self.relays[index].served = revision;
+        self.relays[index].peers.tick(revision, now);
+        while let Some((to, datagram)) = self.relays[index].peers.poll() {
+            match datagram {
+                Datagram::Probe(question) => {
+                    self.counts.peer_probes += 1;
+                    let peer =
+                        Some(&self.relays[number(to)]).filter(|it| it.state != State::Hidden);
+                    if let Some(reply) = peer.and_then(|peer| peer.answer(question, revision)) {
+                        self.relays[index].peers.receive(to, reply, now);
+                    }
+                }
+                Datagram::Call(call) => {
+                    self.counts.calls += 1;
+                    let selector = &mut self.agents[number(to) - RELAYS].selector;
+                    selector.called(number(call.relay), call.revision, now);
+                }
+            }
+        }
+    }
+
+    fn step_agent(&mut self, index: usize) {
+        let now = self.now();
+        let Agent { selector, standbys } = &mut self.agents[index];
+        let is_dead = |relay: &usize| self.relays[*relay].state == State::Dead;
+        standbys.extract_if(.., is_dead).for_each(|relay| selector.lost_standby(relay, now));
+        match selector.relay() {
+            Some(relay) if is_dead(&relay) => selector.lost(now),
+            Some(relay) if self.relays[relay].is_running() => {
+                selector.heard(now);
+                selector.served(0);
+            }
+            _ => {}
+        }
+        while let Some(action) = selector.poll(Revision(1), now) {
+            match action {
+                Action::StandBy(relay) => assert!(standbys.insert(relay)),
+                Action::Connect(relay) => {
+                    self.counts.moves += 1;
+                    self.counts.cold_moves += usize::from(!standbys.remove(&relay));
+                }
+                Action::Ask(to, question) => {
+                    let follows = selector.relay().filter(|own| *own != to).map(address);
+                    let (relay, question) =
+                        (&mut self.relays[to], RelayProbe { follows, ..question });
+                    if let Some(reply) = relay.answer(question, self.revision) {
+                        relay.peers.receive(address(RELAYS + index), question, now);
+                        selector.reply(reply, now);
+                    }
+                }
+            }
+        }
+    }
+}
+
+const HALVES: [[usize; 4]; 3] = [[0, 1, 2, 3], [1, 3, 5, 7], [0, 3, 5, 6]];
+
+#[test]
+fn any_half_is_left_without_waiting_for_silence_and_mostly_without_a_handshake() {
+    for (state, limit_ms) in [(State::Dead, 80), (State::Frozen, 400), (State::Starved, 420)] {
+        for half in HALVES {
+            let mut fleet = Fleet::settled();
+            fleet.set(half, state);
+            let stranded = fleet.agents_of(state);
+            let Counts { moves, cold_moves, .. } = fleet.run(limit_ms);
+            assert_eq!((moves, fleet.agents_of(state)), (stranded, 0), "{state:?} {half:?}");
+            assert!(cold_moves < moves / 4, "{cold_moves} of {moves}");
+
+            fleet.set(half, State::Well);
+            let back = fleet.run(20_000);
+            assert_eq!((back.moves, back.cold_moves), (moves, 0));
+            assert!(fleet.agents.iter().all(|agent| agent.standbys.len() == 2));
+        }
+    }
+}
+
+#[test]
+fn relays_that_keep_up_call_nobody_and_idle_ones_do_not_even_probe() {
+    let mut fleet = Fleet::settled();
+    let busy = fleet.run(60_000);
+    assert_eq!((busy.moves, busy.calls), (0, 0));
+    fleet.is_idle = true;
+    fleet.run(100);
+    assert_eq!(fleet.run(100_000), Counts::default());
+
+    // The first change after a long quiet still finds the frozen relay out.
+    fleet.set([0], State::Frozen);
+    fleet.is_idle = false;
+    fleet.run(400);
+    assert_eq!(fleet.agents_of(State::Frozen), 0);
+}
+
+#[test]
+fn a_wrong_call_moves_nobody_and_is_repeated_ever_more_seldom() {
+    let mut fleet = Fleet::settled();
+    fleet.set([0], State::Hidden);
+    let (first, _, last) = (fleet.run(4000), fleet.run(20_000), fleet.run(4000));
+    assert_eq!(first.moves + last.moves, 0);
+    assert!(last.calls < first.calls / 2, "{first:?}, {last:?}");
+}
+
+#[test]
+fn relays_that_are_all_slow_do_not_pass_agents_around() {
+    let mut fleet = Fleet::settled();
+    // Each gets through its queue once in 800 ms, in turn.
+    for relay in (0..RELAYS).cycle().take(200) {
+        fleet.set(0..RELAYS, State::Starved);
+        fleet.set([relay], State::Well);
+        assert_eq!(fleet.run(100).moves, 0);
+    }
+}
+
+#[test]
+fn agents_do_not_keep_returning_to_a_relay_that_starves_once_it_has_them() {
+    let mut fleet = Fleet::settled();
+    let its_agents = |fleet: &Fleet| {
+        fleet.agents.iter().filter(|agent| agent.selector.relay() == Some(0)).count()
+    };
+    let (agents, mut moves) = (its_agents(&fleet), 0);
+    for _ in 0..600 {
+        fleet.set([0], if its_agents(&fleet) > 0 { State::Starved } else { State::Well });
+        moves += fleet.run(100).moves;
+    }
+    assert!(moves <= 3 * agents, "{moves} moves of {agents} agents");
+}
+
+#[test]
+fn a_forged_question_earns_one_call_at_most_and_no_probe_of_a_stranger() {
+    let mut peers = PeerWatch::new(1);
+    peers.learn(&[address(0)], Duration::ZERO);
+    for (victim, follows) in [(100, 0), (101, 50)] {
+        let question = RelayProbe { follows: Some(address(follows)), ..RelayProbe::default() };
+        peers.receive(address(victim), question, Duration::ZERO);
+    }
+    (0..6000).for_each(|step| peers.tick(Revision(step), Duration::from_millis(10 * step)));
+    let sent = std::iter::from_fn(|| peers.poll()).map(|(to, _)| number(to));
+    assert_eq!(Vec::from_iter(sent.filter(|to| *to != 0)), [100]);
+}
