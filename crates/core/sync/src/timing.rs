@@ -15,8 +15,8 @@ pub const PROMISE: Duration = ms(3000);
 /// The periodic round visits each agent once in this time, and merges what came in between.
 pub const MERGE_PERIOD: Duration = ms(200);
 
-/// A relay that has nothing to say still speaks this often.
-pub const HEARTBEAT: Duration = ms(3 * 200);
+/// A relay that has nothing to say still speaks this often. It is most of what an idle fleet costs.
+pub const HEARTBEAT: Duration = ms(5 * 200);
 
 /// The same for a gateway, which must know within a second that it is cut off.
 pub const GATEWAY_HEARTBEAT: Duration = MERGE_PERIOD;
@@ -37,7 +37,7 @@ pub const PROBE_PAUSE: (Duration, Duration) = (ms(200), ms(400));
 /// the way open for their calls through a firewall, which Linux does for 30 s.
 pub const CHECK_IN_PAUSE: (Duration, Duration) = (ms(15_000), ms(25_000));
 
-/// How often a relay probes a peer that has not yet served all that it has itself.
+/// How often a relay probes a peer that has not yet shown all that it holds itself.
 pub const PEER_PROBE_PAUSE: Duration = ms(50);
 
 /// A relay calls the agents of a peer that has been behind it for this long.
@@ -60,8 +60,8 @@ const SLACK: Duration = ms(900);
 const _: () = {
     let seek = 2 * PROBE_WAIT.as_millis() + PROBE_PAUSE.1.as_millis() + SLACK.as_millis();
     assert!(
-        2 * HEARTBEAT.as_millis() < SILENCE.as_millis(),
-        "one late heartbeat must not move an agent"
+        HEARTBEAT.as_millis() + MERGE_PERIOD.as_millis() < SILENCE.as_millis(),
+        "a heartbeat that is a turn late must not move an agent"
     );
     assert!(
         MERGE_PERIOD.as_millis() + SILENCE.as_millis() + seek <= PROMISE.as_millis(),

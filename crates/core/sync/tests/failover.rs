@@ -18,15 +18,16 @@ enum State {
     Well,
     Frozen,
     Dead,
-    /// It answers, and sends heartbeats, but its queue never empties.
     Starved,
+    /// It answers, and sends heartbeats, but hears nothing from the store.
+    CutOff,
     /// It works, but no other relay can reach it.
     Hidden,
 }
 
 struct Relay {
     state: State,
-    served: Revision,
+    revision: Revision,
     peers: PeerWatch,
 }
 
@@ -62,8 +63,9 @@ fn number(address: SocketAddr) -> usize {
 }
 
 impl Relay {
-    fn answer(&self, question: RelayProbe, revision: Revision) -> Option<RelayProbe> {
-        let reply = RelayProbe { revision, served: self.served, follows: None, ..question };
+    fn answer(&self, question: RelayProbe) -> Option<RelayProbe> {
+        let is_starved = self.state == State::Starved;
+        let reply = RelayProbe { revision: self.revision, is_starved, follows: None, ..question };
         self.is_running().then_some(reply)
     }
 
@@ -78,7 +80,7 @@ impl Fleet {
         let relay = |seed| {
             let mut peers = PeerWatch::new(seed as u64);
             peers.learn(&all, Duration::ZERO);
-            Relay { state: State::Well, served: Revision(1), peers }
+            Relay { state: State::Well, revision: Revision(1), peers }
         };
         let agent = |seed| Agent {
             selector: RelaySelector::new(RELAYS, seed as u64),
@@ -121,18 +123,20 @@ impl Fleet {
 
     fn step_relay(&mut self, index: usize) {
         let (now, revision) = (self.now(), self.revision);
-        if !matches!(self.relays[index].state, State::Well | State::Hidden) {
-            return;
+        let relay = &mut self.relays[index];
+        if relay.is_running() && relay.state != State::CutOff {
+            relay.revision = revision;
         }
-        self.relays[index].served = revision;
-        self.relays[index].peers.tick(revision, now);
+        if relay.is_running() && relay.state != State::Starved {
+            relay.peers.tick(relay.revision, now);
+        }
         while let Some((to, datagram)) = self.relays[index].peers.poll() {
             match datagram {
                 Datagram::Probe(question) => {
                     self.counts.peer_probes += 1;
                     let peer =
                         Some(&self.relays[number(to)]).filter(|it| it.state != State::Hidden);
-                    if let Some(reply) = peer.and_then(|peer| peer.answer(question, revision)) {
+                    if let Some(reply) = peer.and_then(|peer| peer.answer(question)) {
                         self.relays[index].peers.receive(to, reply, now);
                     }
                 }
@@ -161,7 +165,7 @@ impl Fleet {
         while let Some(action) = selector.poll(Revision(1), now) {
             match action {
                 Action::StandBy(relay) => assert!(standbys.insert(relay)),
-                Action::Connect(relay) => {
+                Action::Connect(relay, _) => {
                     self.counts.moves += 1;
                     self.counts.cold_moves += usize::from(!standbys.remove(&relay));
                 }
@@ -169,7 +173,7 @@ impl Fleet {
                     let follows = selector.relay().filter(|own| *own != to).map(address);
                     let (relay, question) =
                         (&mut self.relays[to], RelayProbe { follows, ..question });
-                    if let Some(reply) = relay.answer(question, self.revision) {
+                    if let Some(reply) = relay.answer(question) {
                         relay.peers.receive(address(RELAYS + index), question, now);
                         selector.reply(reply, now);
                     }
@@ -183,7 +187,9 @@ const HALVES: [[usize; 4]; 3] = [[0, 1, 2, 3], [1, 3, 5, 7], [0, 3, 5, 6]];
 
 #[test]
 fn any_half_is_left_without_waiting_for_silence_and_mostly_without_a_handshake() {
-    for (state, limit_ms) in [(State::Dead, 80), (State::Frozen, 400), (State::Starved, 420)] {
+    for (state, limit_ms) in
+        [(State::Dead, 80), (State::Frozen, 400), (State::Starved, 420), (State::CutOff, 420)]
+    {
         for half in HALVES {
             let mut fleet = Fleet::settled();
             fleet.set(half, state);
@@ -226,28 +232,38 @@ fn a_wrong_call_moves_nobody_and_is_repeated_ever_more_seldom() {
 }
 
 #[test]
-fn relays_that_are_all_slow_do_not_pass_agents_around() {
+fn relays_that_stall_together_call_nobody() {
     let mut fleet = Fleet::settled();
-    // Each gets through its queue once in 800 ms, in turn.
-    for relay in (0..RELAYS).cycle().take(200) {
-        fleet.set(0..RELAYS, State::Starved);
-        fleet.set([relay], State::Well);
-        assert_eq!(fleet.run(100).moves, 0);
+    for _ in 0..20 {
+        // The agents share the machine, and stall too.
+        fleet.ms += 1000;
+        let counts = fleet.run(500);
+        assert_eq!((counts.calls, counts.moves), (0, 0));
     }
 }
 
 #[test]
-fn agents_do_not_keep_returning_to_a_relay_that_starves_once_it_has_them() {
+fn relays_that_stall_in_turn_soon_stop_calling() {
     let mut fleet = Fleet::settled();
-    let its_agents = |fleet: &Fleet| {
-        fleet.agents.iter().filter(|agent| agent.selector.relay() == Some(0)).count()
+    let mut stall = |half: std::ops::Range<usize>| {
+        fleet.set(0..RELAYS, State::Well);
+        fleet.set(half, State::Frozen);
+        fleet.run(600).calls
     };
-    let (agents, mut moves) = (its_agents(&fleet), 0);
-    for _ in 0..600 {
-        fleet.set([0], if its_agents(&fleet) > 0 { State::Starved } else { State::Well });
-        moves += fleet.run(100).moves;
+    let calls = Vec::from_iter([0..4, 4..8].into_iter().cycle().take(30).map(&mut stall));
+    assert!(calls[5..].iter().all(|calls| *calls == 0), "{calls:?}");
+}
+
+#[test]
+fn agents_that_starve_whichever_relay_they_go_to_are_not_passed_around() {
+    let (mut fleet, mut moves) = (Fleet::settled(), 0);
+    for half in [0..4, 4..8].into_iter().cycle().take(20) {
+        fleet.set(0..RELAYS, State::Well);
+        fleet.set(half, State::Starved);
+        moves += fleet.run(1000).moves;
     }
-    assert!(moves <= 3 * agents, "{moves} moves of {agents} agents");
+    // Each may leave twice, and go home once.
+    assert!(moves <= 3 * AGENTS, "{moves} moves");
 }
 
 #[test]

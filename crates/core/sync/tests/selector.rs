@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshgate_model::Revision;
-use meshgate_sync::follow::{Action, RelaySelector};
+use meshgate_sync::follow::{Action, Reason, RelaySelector};
 use meshgate_sync::timing::PROBE_WAIT;
 use meshgate_wire::stream::RelayProbe;
 
@@ -49,7 +49,9 @@ impl Agent {
             }
             while let Some(action) = self.selector.poll(Revision(1), now) {
                 match action {
-                    Action::Connect(relay) => (self.relay, connects) = (Some(relay), connects + 1),
+                    Action::Connect(relay, _) => {
+                        (self.relay, connects) = (Some(relay), connects + 1)
+                    }
                     Action::StandBy(_) => {}
                     Action::Ask(relay, asked) => {
                         if let Some(stale_ms) = relays(relay) {
@@ -157,5 +159,5 @@ fn a_reply_that_misses_its_round_is_acted_on_as_it_comes() {
     };
     while selector.poll(Revision(1), PROBE_WAIT).is_some() {}
     selector.reply(RelayProbe { revision: Revision(2), ..asked }, late);
-    assert_eq!(selector.poll(Revision(1), late), Some(Action::Connect(relay)));
+    assert_eq!(selector.poll(Revision(1), late), Some(Action::Connect(relay, Reason::NoRelay)));
 }

@@ -17,6 +17,7 @@ pub(crate) struct Metrics {
     pub calls: Counter,
     pub joins: Counter,
     pub bad_streams: Counter,
+    pub starved: Gauge,
     agents: Gauge,
     lag: Seconds,
     stale: Seconds,
@@ -45,6 +46,7 @@ impl Metrics {
         }
         for (name, help, gauge) in [
             ("agents", "Agents being served", &metrics.agents),
+            ("starved", "1 while it is kept from its core, and its agents leave", &metrics.starved),
             ("revision", "The store revision held, within its epoch", &metrics.revision),
         ] {
             registry.register(name, help, gauge.clone());

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use meshgate_sync::fanout::{Datagram, Fanout, PeerWatch};
+use meshgate_sync::fanout::{Datagram, Fanout, PeerWatch, Starvation};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::RelayProbe;
 use mio::net::UdpSocket;
@@ -22,6 +22,7 @@ pub(crate) struct ProbePort {
     /// Epoll is edge-triggered, so it does not say again that more is left to read.
     pub is_readable: bool,
     pub peers: PeerWatch,
+    pub starvation: Starvation,
 }
 
 impl ProbePort {
@@ -30,7 +31,8 @@ impl ProbePort {
         meshgate_sys::mark_as_control(&socket);
         let _ = socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Self { socket, is_readable: false, peers: PeerWatch::new(rand::random()) })
+        let (peers, starvation) = (PeerWatch::new(rand::random()), Starvation::default());
+        Ok(Self { socket, is_readable: false, peers, starvation })
     }
 
     /// Reads some datagrams, and answers the questions among them.
@@ -46,13 +48,17 @@ impl ProbePort {
             let Some(probe) = RelayProbe::decode(&scratch[..length]) else { continue };
             self.peers.receive(from, probe, now);
             if probe.is_question() {
-                let _ = self.socket.send_to(&fanout.answer(probe, now).encode(), from);
+                let reply = fanout.answer(probe, self.starvation.is_starved(), now);
+                let _ = self.socket.send_to(&reply.encode(), from);
             }
         }
     }
 
     /// Sends some probes and calls. Says whether more may be waiting.
-    pub fn send(&mut self, metrics: &Metrics) -> bool {
+    pub fn send(&mut self, fanout: &Fanout, metrics: &Metrics, now: Now) -> bool {
+        if !self.is_readable && !self.starvation.is_starved() {
+            self.peers.tick(fanout.revision(), now);
+        }
         for _ in 0..DATAGRAMS_PER_TURN {
             let Some((to, datagram)) = self.peers.poll() else { return false };
             let bytes = match datagram {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meshgate_model::Format;
+use meshgate_model::{Format, Revision};
 use meshgate_sync::fanout::{Fanout, Presence, StreamId};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::{FromAgent, FromApi, Progress, ToAgent, ToApi, put_message};
@@ -121,6 +121,11 @@ impl MessageRouter {
             }
         }
         due.into_iter().for_each(|(api, progress)| self.tell(api, &ToApi::Progress(progress)));
+    }
+
+    /// Whether every API server knows that the agents have applied `revision`.
+    pub fn has_reported(&self, revision: Revision) -> bool {
+        self.apis.values().all(|api| api.told.applied >= revision)
     }
 
     pub fn close(&mut self, stream: StreamId) {

@@ -1,5 +1,8 @@
-//! The relay's loop. Each turn takes the store's news first and sends it, and only then does a
-//! little of what can wait: confirmations, handshakes and the large batches of new agents.
+//! The relay's loop. Each turn takes the store's news first and sends it, and then does a little of
+//! everything else: confirmations, probes and handshakes.
+//!
+//! A busy relay always has something to send, and loses little by putting it off, because changes
+//! merge. So reading and handshakes may wait for a burst of sends, but not for long.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
@@ -14,6 +17,7 @@ use meshgate_sync::fanout::{Fanout, StreamId, Transmit};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::{FromAgent, MAX_UP_BYTES, ToAgent};
 use mio::{Events, Poll, Token, Waker};
+use rustix::time::{ClockId, clock_gettime};
 use rustls::ServerConfig;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
@@ -29,16 +33,21 @@ const PROBES: Token = Token(1);
 const LISTENER: Token = Token(2);
 
 const EVENTS_PER_TURN: usize = 64;
-const SENDS_PER_TURN: usize = 512;
-const HANDSHAKES_PER_TURN: usize = 2;
+const HANDSHAKES_PER_TURN: usize = 8;
+const SENDS_PER_TURN: usize = 256;
 
-/// A turn sends new agents their first batches until it has sent this many, or this many bytes.
-const JOINS_PER_TURN: usize = 32;
-const JOIN_BYTES_PER_TURN: usize = 256 << 10;
+/// Once streams or handshakes have waited for this long, a turn sends only this many at a time.
+const READ_PATIENCE: Duration = Duration::from_millis(20);
+const FEW_SENDS: usize = 16;
+
+/// A run of sends also ends at this many bytes, so large batches hold nothing else up for long.
+const BYTES_PER_RUN: usize = 256 << 10;
 
 /// A long fan-out looks at the store's feed this often, for a change with more urgent recipients.
 const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
 
+/// How often API servers are told of progress: while a change is on its way, and otherwise.
+const BUSY_REPORT_PERIOD: Duration = Duration::from_millis(20);
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
 const SWEEP_PERIOD: Duration = Duration::from_millis(200);
 
@@ -52,7 +61,7 @@ pub(crate) struct Server {
     fanout: Fanout,
     router: MessageRouter,
     metrics: Metrics,
-    next_report: Now,
+    last_report: Now,
     next_sweep: Now,
     scratch: Vec<u8>,
     out: Vec<u8>,
@@ -79,7 +88,7 @@ impl Server {
             fanout,
             router: MessageRouter::default(),
             metrics,
-            next_report: Now::ZERO,
+            last_report: Now::ZERO,
             next_sweep: Now::ZERO,
             scratch: vec![0; SCRATCH_BYTES],
             out: Vec::new(),
@@ -89,18 +98,11 @@ impl Server {
 
     pub fn run(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
-        let mut busy = false;
+        let (mut busy, mut read_up_at) = (false, Now::ZERO);
         loop {
-            let wait = if busy {
-                Duration::ZERO
-            } else {
-                self.fanout.deadline().saturating_sub(self.now())
-            };
-            match self.poll.poll(&mut events, Some(wait)) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                other => other?,
-            }
-            self.send_urgent()?;
+            self.wait(&mut events, busy)?;
+            let is_overdue = read_up_at + READ_PATIENCE < self.now();
+            self.send(if is_overdue { FEW_SENDS } else { SENDS_PER_TURN })?;
             for event in &events {
                 match event.token() {
                     FEED => {}
@@ -116,17 +118,31 @@ impl Server {
                     self.serve(stream);
                 }
             }
-            self.run_timers();
-            busy = self.send_urgent()?;
-            if !busy && !self.probes.is_readable {
-                self.probes.peers.tick(self.fanout.revision(), self.now());
+            if self.handshakes.is_empty() && events.iter().count() < EVENTS_PER_TURN {
+                read_up_at = self.now();
             }
-            busy |= self.probes.send(&self.metrics) | self.send_joins();
+            self.run_timers();
+            busy = self.send(FEW_SENDS)?;
+            busy |= self.probes.send(&self.fanout, &self.metrics, self.now());
             busy |= self.probes.is_readable || !self.handshakes.is_empty();
             for (stream, bytes) in std::mem::take(&mut self.router.outbox) {
                 self.write(stream, |channel| channel.send_encoded(&bytes));
             }
         }
+    }
+
+    fn wait(&mut self, events: &mut Events, busy: bool) -> io::Result<()> {
+        let began = self.now();
+        let timeout =
+            if busy { Duration::ZERO } else { self.fanout.deadline().saturating_sub(began) };
+        match self.poll.poll(events, Some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+            other => other?,
+        }
+        let now = self.now();
+        let cpu_time = || clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+        self.probes.starvation.slept(timeout.min(now - began), cpu_time, now);
+        Ok(())
     }
 
     fn now(&self) -> Now {
@@ -170,38 +186,28 @@ impl Server {
         }
     }
 
-    /// Says whether more is waiting.
-    fn send_urgent(&mut self) -> io::Result<bool> {
-        for sent in 0..SENDS_PER_TURN {
+    /// Sends this many messages at most, and says whether more may be waiting.
+    fn send(&mut self, most: usize) -> io::Result<bool> {
+        let mut bytes = 0;
+        for sent in 0..most {
             if sent % SENDS_BETWEEN_FEED_CHECKS == 0 {
                 self.take_feed()?;
             }
-            if !self.send_one(false) {
+            if !self.send_one() {
                 return Ok(false);
+            }
+            bytes += self.out.len();
+            if bytes >= BYTES_PER_RUN {
+                break;
             }
         }
         Ok(true)
     }
 
-    /// Says whether more may be waiting.
-    fn send_joins(&mut self) -> bool {
-        let mut bytes = 0;
-        for _ in 0..JOINS_PER_TURN {
-            if !self.send_one(self.streams.has_room_for_joins()) {
-                return false;
-            }
-            bytes += self.out.len();
-            if bytes >= JOIN_BYTES_PER_TURN {
-                break;
-            }
-        }
-        true
-    }
-
-    fn send_one(&mut self, joins: bool) -> bool {
+    fn send_one(&mut self) -> bool {
         let mut out = std::mem::take(&mut self.out);
         out.clear();
-        let send = self.fanout.poll_send(joins, self.now(), &mut out);
+        let send = self.fanout.poll_send(self.streams.has_room_for_joins(), self.now(), &mut out);
         if let Some(Transmit::To(stream) | Transmit::Last(stream)) = send {
             self.metrics.batches.inc();
             self.metrics.sent_bytes.inc_by(out.len() as u64);
@@ -290,8 +296,9 @@ impl Server {
         if self.fanout.deadline() <= now {
             self.fanout.tick(now);
         }
-        if self.next_report <= now {
-            self.next_report = now + REPORT_PERIOD;
+        let is_settled = self.router.has_reported(self.fanout.revision());
+        if self.last_report + if is_settled { REPORT_PERIOD } else { BUSY_REPORT_PERIOD } <= now {
+            self.last_report = now;
             self.router.report(&self.fanout, self.streams.common_format(), now);
         }
         if self.next_sweep <= now {
@@ -301,6 +308,7 @@ impl Server {
                 self.fanout.stale_ms(now),
                 &self.fanout.lags(now),
             );
+            self.metrics.starved.set(self.probes.starvation.is_starved().into());
             for stream in self.streams.stuck(now) {
                 self.close(stream, &io::Error::other("it neither speaks nor reads"));
             }

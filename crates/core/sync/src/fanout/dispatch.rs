@@ -9,7 +9,8 @@ use crate::timing::Now;
 /// How often one tenant's policy edits go to all its hosts at once, a second and in a burst.
 const TENANT_POLICY_FANOUTS_PER_S: usize = 25;
 
-/// A larger edit counts as several, so a stream of them is merged in the periodic round.
+/// A larger edit counts as several, so a stream of them is merged in the periodic round. So is one
+/// that is over the whole budget, or other tenants' prompt sends would queue behind it.
 const FANOUT_BYTES: usize = 4 << 10;
 
 /// Prompt sends of policy, a second for each agent. One tenant can use half of it at most.
@@ -85,7 +86,7 @@ impl Fanout {
         let prompt = if impact.policy {
             let per_s = agents * POLICY_SENDS_PER_AGENT_PER_S;
             followers.policy_budget.take(
-                impact.common_bytes.div_ceil(FANOUT_BYTES).min(TENANT_POLICY_FANOUTS_PER_S),
+                impact.common_bytes.div_ceil(FANOUT_BYTES),
                 TENANT_POLICY_FANOUTS_PER_S,
                 TENANT_POLICY_FANOUTS_PER_S,
                 now,

@@ -15,6 +15,7 @@ mod encoded;
 mod peers;
 mod progress;
 mod queues;
+mod starvation;
 mod subscriber;
 mod tenant;
 
@@ -26,6 +27,7 @@ use meshgate_model::{HostId, RESTED_EPOCH_KEY, Revision, TenantId, TokenBucket, 
 use meshgate_wire::stream::{Devices, RelayProbe, ToAgent, put_message};
 pub use peers::{Datagram, PeerWatch};
 pub use progress::Presence;
+pub use starvation::Starvation;
 
 use self::{
     catalog::Catalog,
@@ -63,8 +65,6 @@ pub struct Fanout {
     catalog: Catalog,
     /// When the last read began that showed this copy to be complete.
     fresh_at: Option<Now>,
-    /// What it held when it last had nothing urgent left to send.
-    served: Revision,
     subscribers: BTreeMap<StreamId, Subscriber>,
     by_host: BTreeMap<HostId, StreamId>,
     gateways: BTreeSet<StreamId>,
@@ -101,9 +101,9 @@ impl Fanout {
     }
 
     /// The reply to a probe.
-    pub fn answer(&self, RelayProbe { nonce, .. }: RelayProbe, now: Now) -> RelayProbe {
+    pub fn answer(&self, question: RelayProbe, is_starved: bool, now: Now) -> RelayProbe {
         let (revision, stale_ms) = (self.revision(), self.stale_ms(now));
-        RelayProbe { nonce, revision, stale_ms, served: self.served, follows: None }
+        RelayProbe { nonce: question.nonce, revision, stale_ms, is_starved, follows: None }
     }
 
     /// A linearizable read that began at `asked_at` showed that this copy lacks nothing.
@@ -127,6 +127,7 @@ impl Fanout {
     pub fn applied(&mut self, stream: StreamId) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.confirm();
+            self.resume(stream);
         }
     }
 
@@ -164,6 +165,14 @@ impl Fanout {
     pub fn set_blocked(&mut self, stream: StreamId, blocked: bool) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.blocked = blocked;
+            self.resume(stream);
+        }
+    }
+
+    fn resume(&mut self, stream: StreamId) {
+        let ready = self.subscribers.get_mut(&stream).filter(|it| it.can_take_more());
+        if let Some(priority) = ready.and_then(|subscriber| subscriber.deferred.take()) {
+            self.enqueue(stream, priority);
         }
     }
 
@@ -191,7 +200,7 @@ impl Fanout {
                 || (confirmed && subscriber.identity.is_some())
                 || quiet
                 || stale != subscriber.told_stale;
-            if due && subscriber.priority != Some(Priority::Join) {
+            if due {
                 self.enqueue(stream, Priority::Turn);
             }
         }
@@ -215,15 +224,11 @@ impl Fanout {
         }
         let stale_ms = self.stale_ms(now);
         loop {
-            let next = self.queues.pop(|priority| match priority {
+            let (priority, stream) = self.queues.pop(|priority| match priority {
                 Priority::Paced => self.next_paced <= now,
                 Priority::Join => joins,
                 Priority::Own | Priority::Prompt | Priority::Turn => true,
-            });
-            let Some((priority, stream)) = next else {
-                self.served = self.catalog.revision;
-                return None;
-            };
+            })?;
             // A subscriber that moved to a better queue left its old place behind.
             let Some(subscriber) = self
                 .subscribers
@@ -247,6 +252,7 @@ impl Fanout {
                 );
                 return Some(Transmit::To(stream));
             }
+            subscriber.deferred = Some(subscriber.deferred.map_or(priority, |it| it.min(priority)));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Relays watch each other, so that thousands of agents need not each be sent frequent heartbeats.
 //!
-//! An agent's probes tell more than half of the relays whom it follows. While one of them has served
-//! a revision that this peer has not, it probes the peer. If the peer stays behind, because it is
+//! An agent's probes tell more than half of the relays whom it follows. While one of them holds
+//! a revision that this peer has not shown, it probes the peer. If the peer stays behind, because it is
 //! frozen, starved or cut off from the store, it calls the peer's agents, which then look for
 //! themselves. So nothing is sent while nothing changes, and a store election accuses nobody.
 
@@ -29,6 +29,10 @@ const MAX_PATIENCE: Duration = Duration::from_secs(8);
 /// A relay that was itself held up for this long accuses nobody: the whole machine may be slow.
 const OWN_STALL: Duration = PEER_PROBE_PAUSE.saturating_mul(3);
 
+/// One that has two such stalls within this time is on an overloaded machine, and accuses nobody
+/// until it has run for as long without one: it could serve the agents no better, and their moves would add to the load.
+const UNSTEADY_TIME: Duration = Duration::from_secs(5);
+
 /// What a [`PeerWatch`] sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Datagram {
@@ -44,8 +48,9 @@ struct Peer {
     /// Pairs its replies with it, whichever of its addresses they come from.
     nonce: u64,
     has_agents: bool,
-    served: Revision,
-    /// A revision that this relay has served and the peer has not, and since when.
+    /// What its last reply showed that it can serve.
+    serves: Revision,
+    /// A revision that this relay holds and the peer has not shown, and since when.
     owes: Option<(Revision, Now)>,
     /// How long it may owe one. It doubles with each call in a row.
     patience: Duration,
@@ -59,6 +64,8 @@ pub struct PeerWatch {
     /// By the address of its probes: the peer that an agent follows, and when it said so.
     agents: BTreeMap<SocketAddr, (SocketAddr, Now)>,
     last_round: Now,
+    last_stall: Option<Now>,
+    is_unsteady: bool,
     next_expiry: Now,
     outbox: VecDeque<(SocketAddr, Datagram)>,
 }
@@ -67,7 +74,8 @@ impl PeerWatch {
     /// It knows no peer yet. The seed should be random.
     pub fn new(seed: u64) -> Self {
         let (peers, agents, last_round, next_expiry, outbox) = Default::default();
-        Self { random: SplitMix::new(seed), peers, agents, last_round, next_expiry, outbox }
+        let (random, last_stall, is_unsteady) = (SplitMix::new(seed), None, false);
+        Self { random, peers, agents, last_round, last_stall, is_unsteady, next_expiry, outbox }
     }
 
     /// An authenticated agent listed its relays. No other address is ever probed.
@@ -77,7 +85,7 @@ impl PeerWatch {
                 listed_at: now,
                 nonce: self.random.next_u64(),
                 has_agents: false,
-                served: Revision::ZERO,
+                serves: Revision::ZERO,
                 owes: None,
                 patience: PEER_LAG,
             };
@@ -101,30 +109,33 @@ impl PeerWatch {
                 self.agents.insert(from, (relay, now));
             }
         } else if let Some(peer) = self.peers.values_mut().find(|peer| peer.nonce == probe.nonce) {
-            peer.served = probe.served;
-            if peer.owes.take_if(|(revision, _)| *revision <= probe.served).is_some() {
+            peer.serves = if probe.is_starved { Revision::ZERO } else { probe.revision };
+            if peer.owes.take_if(|(revision, _)| probe.can_serve(*revision)).is_some() {
                 peer.patience = PEER_LAG;
             }
         }
     }
 
-    /// Call it every few milliseconds, but only while this relay has nothing urgent left to send,
-    /// with the revision that it holds.
-    pub fn tick(&mut self, served: Revision, now: Now) {
+    /// Call it every few milliseconds, with the revision that this relay holds, unless this relay
+    /// is starved or has probes left to read.
+    pub fn tick(&mut self, held: Revision, now: Now) {
         if now < self.last_round + PEER_PROBE_PAUSE {
             return;
         }
         let has_stalled = std::mem::replace(&mut self.last_round, now) + OWN_STALL < now;
+        let stalled_lately = self.last_stall.is_some_and(|at| now < at + UNSTEADY_TIME);
+        self.is_unsteady = stalled_lately && (self.is_unsteady || has_stalled);
+        self.last_stall = has_stalled.then_some(now).or(self.last_stall);
         if self.next_expiry <= now {
             self.expire(now);
         }
         for (&relay, peer) in &mut self.peers {
-            let is_behind = peer.has_agents && peer.served < served;
+            let is_behind = !self.is_unsteady && peer.has_agents && peer.serves < held;
             peer.owes.take_if(|_| has_stalled || !is_behind);
             if !is_behind {
                 continue;
             }
-            let (revision, since) = *peer.owes.get_or_insert((served, now));
+            let (revision, since) = *peer.owes.get_or_insert((held, now));
             if now < since + peer.patience {
                 let probe = RelayProbe { nonce: peer.nonce, ..RelayProbe::default() };
                 self.outbox.push_front((relay, Datagram::Probe(probe)));

@@ -11,14 +11,15 @@ use crate::timing::{MERGE_PERIOD, Now};
 pub(super) enum Priority {
     /// A change's own hosts, the gateways, and hosts whose traffic waits for it.
     Own,
+    /// Agents that just connected, and so may lack anything. A busy relay's later queues are never
+    /// empty. These batches may be large, so the shell rations them.
+    Join,
     /// For a change within budget: the hosts of a small tenant, or the busy ones of a large.
     Prompt,
     /// Heartbeats and merged changes whose turn has come.
     Turn,
     /// The other hosts of that large tenant, at the relay's pace.
     Paced,
-    /// Agents that just connected. Their batches are large, so they go last.
-    Join,
 }
 
 /// Every agent must have a change within 3 s. So however many urgent sends wait, one send in this
@@ -49,7 +50,7 @@ impl PriorityQueues {
             return Some((Priority::Turn, stream));
         }
         let queues =
-            [Priority::Own, Priority::Prompt, Priority::Turn, Priority::Paced, Priority::Join];
+            [Priority::Own, Priority::Join, Priority::Prompt, Priority::Turn, Priority::Paced];
         let mut queues =
             queues.into_iter().zip(&mut self.queues).filter(|(priority, _)| open(*priority));
         queues.find_map(|(priority, queue)| Some((priority, queue.pop_front()?)))

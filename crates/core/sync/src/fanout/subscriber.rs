@@ -20,8 +20,11 @@ const UNRESPONSIVE: Duration = Duration::from_secs(1);
 /// An agent with this many unconfirmed batches is sent no more, so that it merges instead.
 const MAX_UNCONFIRMED_BATCHES: usize = 32;
 
-/// A batch is closed once it is this long, and the other tenants follow in the next. An agent is
-/// also sent nothing more while this much is unconfirmed.
+/// The same in bytes. So however much one tenant writes, another's change waits in the stream
+/// behind one large batch at most, and not behind a queue of them.
+const MAX_UNCONFIRMED_BYTES: usize = 256 << 10;
+
+/// A batch is closed once it is this long, and the other tenants follow in the next.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// A larger tenant might not fit in a message. It is withheld, so that an agent still gets the rest.
@@ -79,6 +82,8 @@ pub(super) struct Subscriber {
     pub wants: VecDeque<(Want, Now)>,
     /// The best queue that it waits in.
     pub priority: Option<Priority>,
+    /// The best queue in which it came first while it could take no more. It returns there once it can.
+    pub deferred: Option<Priority>,
     /// Its stream has not taken the last batch yet.
     pub blocked: bool,
     pub last_sent: Now,
@@ -123,7 +128,8 @@ impl Subscriber {
     pub fn can_take_more(&self) -> bool {
         !self.blocked
             && self.unconfirmed.len() < MAX_UNCONFIRMED_BATCHES
-            && self.unconfirmed.iter().map(|(_, bytes)| bytes).sum::<usize>() < MAX_BATCH_BYTES
+            && self.unconfirmed.iter().map(|(_, bytes)| bytes).sum::<usize>()
+                < MAX_UNCONFIRMED_BYTES
     }
 
     pub fn confirm(&mut self) {

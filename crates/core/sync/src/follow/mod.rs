@@ -11,4 +11,4 @@ mod selector;
 pub use copy::{LogCopy, LogEnd, Step};
 pub use devices::DeviceReport;
 pub use follower::{Follower, Rejected};
-pub use selector::{Action, RelaySelector};
+pub use selector::{Action, Reason, RelaySelector};

@@ -41,9 +41,9 @@ const SETTLE_PAUSE: (Duration, Duration) = (Duration::from_millis(400), Duration
 /// The same between attempts to open the missing standby streams, and to go back to the first choice.
 const REPAIR_PAUSE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(8));
 
-/// An agent that is called away twice in twice this time stays away for this long, because a starved
-/// relay looks well until its agents return.
-const HOLD_DOWN: Duration = Duration::from_secs(60);
+/// An agent follows a call twice in this time at most, in case it is the agents themselves that slow
+/// whichever relay they go to. Its own timers still apply.
+const HOLD_DOWN: Duration = Duration::from_secs(30);
 
 /// What the shell must do. Relays are numbered as in the agent's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,9 +53,24 @@ pub enum Action {
     Ask(usize, RelayProbe),
     /// Drop the stream in use, if there is one, and say hello to this relay: on its standby stream, or
     /// else on a new one.
-    Connect(usize),
+    Connect(usize, Reason),
     /// Open a stream to this relay, and leave it idle.
     StandBy(usize),
+}
+
+/// Why an agent opens a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// It has none.
+    NoRelay,
+    /// Its relay has said nothing for too long.
+    Silent,
+    /// Its relay has lost touch with the store.
+    Stale,
+    /// Another relay found its own behind or starved.
+    Called,
+    /// Its first choice works again.
+    Returning,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,8 +107,8 @@ pub struct RelaySelector {
     fresher: Option<(usize, u32)>,
     /// The revision that a call said its relay lacks, during the round that looks into it.
     called: Option<Revision>,
-    called_away_at: Option<Now>,
-    stays_away_until: Now,
+    /// When each of the last two calls that it followed stops counting.
+    hold_downs: [Now; 2],
     actions: Vec<Action>,
 }
 
@@ -114,8 +129,7 @@ impl RelaySelector {
             rounds: 0,
             fresher: None,
             called: None,
-            called_away_at: None,
-            stays_away_until: Now::ZERO,
+            hold_downs: [Now::ZERO; 2],
             actions: Vec::new(),
         };
         for last in (1..relays).rev() {
@@ -169,20 +183,28 @@ impl RelaySelector {
         self.next_check_in = self.next_check_in.min(now + self.jitter(REPAIR_PAUSE));
     }
 
-    /// Another relay says that `relay` should have served `revision` by now.
+    /// Another relay says that `relay` should have passed on `revision` by now.
     pub fn called(&mut self, relay: usize, revision: Revision, now: Now) {
         let is_looking = self.called.is_some() && self.decide_at.is_some();
-        if self.relay() == Some(relay) && !is_looking && self.hurry.take(1, 1, HURRIED_ROUNDS, now)
-        {
+        let may_follow = self.relay() == Some(relay) && self.hold_downs[0] <= now;
+        if may_follow && !is_looking && self.hurry.take(1, 1, HURRIED_ROUNDS, now) {
             self.ask(Some(revision), now);
         }
+    }
+
+    /// The last probe of a round has been sent. On a busy machine that may be long after it was due,
+    /// and the relays must not be blamed for that.
+    pub fn sent_probes(&mut self, now: Now) {
+        self.decide_at = Some(now + PROBE_WAIT);
+        self.next_round = self.next_round.max(now + PROBE_WAIT + PROBE_PAUSE.0);
+        self.open_until = self.next_round;
     }
 
     /// A probe came back.
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
         let Some(relay) = self.probes.note(probe).filter(|_| now < self.open_until) else { return };
         let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
-        let is_good_enough = is_ready && !is_stale(probe.stale_ms) && !self.is_connected(now);
+        let is_good_enough = is_ready && is_well(probe) && self.link.is_none();
         if is_good_enough || self.decide_at.is_none() {
             self.decide_at = Some(now);
         }
@@ -208,8 +230,8 @@ impl RelaySelector {
         }
     }
 
-    /// The next thing to do, for an agent that holds `revision`. Read the sockets first: an agent
-    /// that was itself paused has not been left in silence.
+    /// The next thing to do, for an agent that holds `revision`. Take the time, then read the sockets,
+    /// and then call this: an agent that was itself paused has not been left in silence.
     pub fn poll(&mut self, revision: Revision, now: Now) -> Option<Action> {
         if self.actions.is_empty() && self.deadline() <= now {
             match self.decide_at.take() {
@@ -251,58 +273,53 @@ impl RelaySelector {
     }
 
     fn decide(&mut self, revision: Revision, now: Now) {
-        let choice = self.answer_call(now).or_else(|| match self.link {
-            Some(link) if self.is_healthy(now) => self.check_in(link, now),
-            Some(link) if now < link.silent_at => self.replace_stale(link, revision),
-            Some(link)
-                if now < link.join_deadline && self.probes.reply_of(link.relay).is_some() =>
-            {
-                None
+        let called = self.answer_call(now).zip(Some(Reason::Called));
+        let is_joining =
+            |link: Link| now < link.join_deadline && self.probes.reply_of(link.relay).is_some();
+        let choice = match self.link {
+            _ if called.is_some() => called,
+            Some(link) if self.is_healthy(now) => {
+                self.check_in(link, now).zip(Some(Reason::Returning))
             }
-            _ => {
-                // With nothing better, wait at a relay that is still reading the store. A whole
-                // fleet's handshakes are then over by the time it has something to send.
-                let loading = self.first(|it| it.revision == Revision::ZERO);
-                let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS);
-                self.fresh().or_else(|| self.fallback(revision)).or(loading)
+            Some(link) if now < link.silent_at => {
+                self.replace_stale(link, revision).zip(Some(Reason::Stale))
             }
-        });
-        let Some(relay) = choice else { return };
+            Some(link) if is_joining(link) => None,
+            Some(_) => self.best(revision).zip(Some(Reason::Silent)),
+            None => self.best(revision).zip(Some(Reason::NoRelay)),
+        };
+        let Some((relay, reason)) = choice else { return };
         let (silent_at, join_deadline) = (now + PROBE_PAUSE.1, now + JOIN_TIMEOUT);
         self.link = Some(Link { relay, opened: now, silent_at, join_deadline, stale: false });
         (self.fresher, self.called, self.open_until) = (None, None, Now::ZERO);
         self.next_check_in = now + self.jitter(SETTLE_PAUSE);
         self.standbys.retain(|other| *other != relay);
-        self.actions.push(Action::Connect(relay));
+        self.actions.push(Action::Connect(relay, reason));
     }
 
-    /// A relay that has served what a call spoke of, unless this agent's own has too.
+    /// A relay that can serve what a call spoke of, unless this agent's own can too.
     fn answer_call(&mut self, now: Now) -> Option<usize> {
         let revision = self.called?;
-        if self.probes.reply_of(self.relay()?).is_some_and(|own| own.served >= revision) {
-            return None;
-        }
-        let other = self.first(|it| it.served >= revision)?;
-        if self.called_away_at.replace(now).is_some_and(|last| now < last + 2 * HOLD_DOWN) {
-            self.stays_away_until = now + HOLD_DOWN;
-        }
+        let own = self.probes.reply_of(self.relay()?);
+        let is_right = !own.is_some_and(|own| own.can_serve(revision));
+        let other = self.first(|it| it.can_serve(revision)).filter(|_| is_right)?;
+        self.hold_downs = [self.hold_downs[1], now + HOLD_DOWN];
         Some(other)
     }
 
     /// While all is well: opens the standby streams, and goes back to the first choice over one.
     fn check_in(&mut self, link: Link, now: Now) -> Option<usize> {
         let home = *self.order.first()?;
-        let is_fresh = |relay| self.probes.reply_of(relay).is_some_and(|it| !is_stale(it.stale_ms));
+        let is_fit = |relay| self.probes.reply_of(relay).is_some_and(is_well);
         // Neither is urgent, and a crowd that has just moved must not do them together.
         let has_settled = link.opened + REPAIR_PAUSE.0 <= now && self.called.is_none();
-        let may_go_home =
-            has_settled && link.relay != home && is_fresh(home) && self.stays_away_until <= now;
+        let may_go_home = has_settled && link.relay != home && is_fit(home);
         if may_go_home && self.standbys.contains(&home) {
             return Some(home);
         }
         let is_missing = |relay: &usize| *relay != link.relay && !self.standbys.contains(relay);
         let (to_open, left): (Vec<_>, Vec<_>) =
-            self.preferred().filter(is_missing).partition(|relay| has_settled && is_fresh(*relay));
+            self.preferred().filter(is_missing).partition(|relay| has_settled && is_fit(*relay));
         let pause = match may_go_home {
             true => SETTLE_PAUSE,
             false if link.relay == home && left.is_empty() => CHECK_IN_PAUSE,
@@ -331,13 +348,22 @@ impl RelaySelector {
         fresher.filter(|_| second_look)
     }
 
+    /// For an agent whose own relay is of no use.
+    fn best(&self, revision: Revision) -> Option<usize> {
+        // With nothing better, wait at a relay that is still reading the store. A whole fleet's
+        // handshakes are then over by the time it has something to send.
+        let loading = self.first(|it| it.revision == Revision::ZERO);
+        let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS);
+        self.fresh().or_else(|| self.fallback(revision)).or(loading)
+    }
+
     /// The most preferred relay that has given such a reply.
     fn first(&self, suits: impl Fn(RelayProbe) -> bool) -> Option<usize> {
         self.order.iter().copied().find(|relay| self.probes.reply_of(*relay).is_some_and(&suits))
     }
 
     fn fresh(&self) -> Option<usize> {
-        self.first(|it| !is_stale(it.stale_ms))
+        self.first(is_well).or_else(|| self.first(|it| !is_stale(it.stale_ms)))
     }
 
     /// With no fresh relay: the most advanced one that is not behind this agent.
@@ -353,4 +379,8 @@ impl RelaySelector {
     fn jitter(&mut self, (least, most): (Duration, Duration)) -> Duration {
         least + (most - least) * (self.random.next_u64() % 1024) as u32 / 1024
     }
+}
+
+fn is_well(reply: RelayProbe) -> bool {
+    !is_stale(reply.stale_ms) && !reply.is_starved
 }

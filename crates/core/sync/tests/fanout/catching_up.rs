@@ -98,3 +98,37 @@ fn much_config_comes_in_several_batches_and_counts_as_applied_only_after_the_las
     assert_eq!(rig.agents[&3].follower.revision(), rig.revision);
     assert!(rig.agents[&3].longest_batch < 20 << 20);
 }
+
+#[test]
+fn a_bystanders_change_waits_behind_one_batch_of_large_routers_at_most() {
+    let (mut rig, bystander) = (Rig::new(3), TenantId(2));
+    for tenant in [TENANT, bystander] {
+        rig.write(tenant, 3, Some(Object::Port(port(3, 3))));
+    }
+    rig.pass(400);
+    // The host is slow, and confirms nothing while 20 routers are toggled for 10 s.
+    rig.agents.get_mut(&3).unwrap().mute = true;
+    let before = (rig.agents[&3].batches, rig.agents[&3].received_bytes);
+    for round in 0..50 {
+        (200..220).for_each(|id| rig.write(TENANT, id, router(4096, round % 2 == 0)));
+        rig.pass(200);
+    }
+    assert!(rig.agents[&3].received_bytes - before.1 < 2 * 20 * 4096 * 15);
+
+    rig.write(bystander, 4, Some(Object::Port(port(4, 3))));
+    let stream = rig.agents[&3].stream.unwrap();
+    (before.0..rig.agents[&3].batches).for_each(|_| rig.fanout.applied(stream));
+    rig.pump();
+    assert!(rig.current(bystander).contains(&3), "it was left for the periodic round");
+}
+
+#[test]
+fn a_huge_edit_does_not_go_in_the_queue_of_other_tenants_prompt_changes() {
+    let mut rig = Rig::new(3);
+    rig.write(TENANT, 3, Some(Object::Port(port(3, 3))));
+    rig.pass(2000);
+    rig.write(TENANT, 200, router(40_000, true));
+    assert!(!rig.current(TENANT).contains(&3));
+    rig.pass(220);
+    assert!(rig.current(TENANT).contains(&3));
+}

@@ -5,9 +5,9 @@ mod catching_up;
 mod rig;
 
 use meshgate_model::*;
-use meshgate_sync::fanout::{Fanout, Presence};
+use meshgate_sync::fanout::{Fanout, Presence, StreamId, Transmit};
 use meshgate_sync::timing::MERGE_PERIOD;
-use meshgate_wire::stream::{Want, Wanted};
+use meshgate_wire::stream::{FromAgent, Want, Wanted};
 use proptest::prelude::*;
 use rig::{GATEWAY, Objects, Rig, address, host, port};
 
@@ -280,4 +280,19 @@ fn strangers_and_removed_hosts_are_refused() {
     rig.pass(11_000);
     assert!(rig.agents[&77].refused && rig.agents[&77].objects.is_empty());
     assert!(rig.agents[&3].refused);
+}
+
+#[test]
+fn an_agent_that_joins_is_served_before_a_busy_relays_queues_are_empty() {
+    let mut rig = Rig::new(20);
+    (2..=20).for_each(|n| rig.write(TENANT, n, Some(Object::Port(port(n, n)))));
+    rig.disconnect(20);
+    rig.now += MERGE_PERIOD * 10;
+    rig.fanout.tick(rig.now);
+    let FromAgent::Hello { resume, .. } = rig.agents[&20].follower.hello(rig.now) else {
+        unreachable!()
+    };
+    rig.fanout.open(StreamId(999), "20".into(), resume, rig.now);
+    let mut sends = std::iter::from_fn(|| rig.fanout.poll_send(true, rig.now, &mut Vec::new()));
+    assert!(sends.position(|to| to == Transmit::To(StreamId(999))).is_some_and(|place| place < 2));
 }

@@ -21,8 +21,8 @@ pub struct RelayProbe {
     pub revision: Revision,
     /// How long ago the store's leader last confirmed that.
     pub stale_ms: u32,
-    /// What it held when it last had nothing urgent left to send.
-    pub served: Revision,
+    /// It is being kept from its core.
+    pub is_starved: bool,
     /// In an agent's question: the other relay that it follows. It wants one [`RelayCall`] if that
     /// relay falls behind.
     pub follows: Option<SocketAddr>,
@@ -34,6 +34,11 @@ impl RelayProbe {
         self.revision == Revision::ZERO && self.stale_ms == 0
     }
 
+    /// Whether the relay that gave this reply holds `revision`, and is fit to pass it on.
+    pub fn can_serve(&self, revision: Revision) -> bool {
+        self.revision >= revision && !self.is_starved
+    }
+
     /// The datagram.
     pub fn encode(&self) -> Vec<u8> {
         [
@@ -41,7 +46,7 @@ impl RelayProbe {
             &self.nonce.to_le_bytes(),
             &self.revision.0.to_le_bytes(),
             &self.stale_ms.to_le_bytes(),
-            &self.served.0.to_le_bytes(),
+            &[self.is_starved.into()],
             &self.follows.map_or(vec![0; ADDRESS_BYTES], encode_address),
         ]
         .concat()
@@ -52,12 +57,12 @@ impl RelayProbe {
         let (nonce, rest) = bytes.strip_prefix(&PROBE_MAGIC)?.split_first_chunk()?;
         let (revision, rest) = rest.split_first_chunk()?;
         let (stale_ms, rest) = rest.split_first_chunk()?;
-        let (served, rest) = rest.split_first_chunk()?;
+        let (is_starved, rest) = rest.split_first()?;
         Some(Self {
             nonce: u64::from_le_bytes(*nonce),
             revision: Revision(u64::from_le_bytes(*revision)),
             stale_ms: u32::from_le_bytes(*stale_ms),
-            served: Revision(u64::from_le_bytes(*served)),
+            is_starved: *is_starved != 0,
             follows: Some(decode_address(rest)?).filter(|address| address.port() != 0),
         })
     }
@@ -68,7 +73,7 @@ impl RelayProbe {
 pub struct RelayCall {
     /// The relay that is behind.
     pub relay: SocketAddr,
-    /// What it should have served by now.
+    /// What it should have passed on by now.
     pub revision: Revision,
 }
 
@@ -115,7 +120,7 @@ mod tests {
             assert_eq!(RelayCall::decode(&call.encode()), Some(call));
             assert!(call.encode().len() <= question.encode().len());
         }
-        let reply = RelayProbe { served: Revision(3), ..RelayProbe::default() };
+        let reply = RelayProbe { is_starved: true, ..RelayProbe::default() };
         assert_eq!(RelayProbe::decode(&reply.encode()), Some(reply));
     }
 }

@@ -266,7 +266,7 @@ impl Process for Agent {
                 }
                 // Streams have no handshake here, so a standby only changes the selector's choices.
                 Action::StandBy(relay) => self.list_relays(Node::Relay(relay), StreamId(0), io),
-                Action::Connect(relay) => {
+                Action::Connect(relay, _) => {
                     self.hang_up(io);
                     self.devices.borrow_mut().report.on_new_stream();
                     let (relay, id) = (Node::Relay(relay), StreamId(io.random.random()));

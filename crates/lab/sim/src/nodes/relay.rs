@@ -117,7 +117,7 @@ impl Process for Relay {
             (_, Message::RelayProbe(probe)) => {
                 self.peers.receive(Fleet::probe_address(from), probe, now);
                 if probe.is_question() {
-                    io.send(from, Message::RelayProbe(fanout.answer(probe, now)));
+                    io.send(from, Message::RelayProbe(fanout.answer(probe, false, now)));
                 }
             }
             (Node::Agent(agent), Message::Up(stream, message)) => {

@@ -168,7 +168,7 @@ fn what_has_no_schema_never_changes() {
         nonce: 5,
         revision: Revision(3),
         stale_ms: 6,
-        served: Revision(2),
+        is_starved: true,
         follows: Some(relay),
     }
     .encode();
@@ -179,7 +179,7 @@ fn what_has_no_schema_never_changes() {
     assert_eq!(uuid.to_string(), "fc9d4cc3-bb0e-8408-b506-1366d65a89e1");
     assert_eq!(
         hex::encode(probe),
-        "4d47423205000000000000000300000000000000060000000200000000000000\
+        "4d474232050000000000000003000000000000000600000001\
          00000000000000000000ffff0a0000010700"
     );
     assert_eq!(hex::encode(call), "4d474331030000000000000000000000000000000000ffff0a0000010700");

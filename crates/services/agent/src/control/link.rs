@@ -86,7 +86,7 @@ impl Link {
         })
     }
 
-    fn now(&self) -> Now {
+    pub fn now(&self) -> Now {
         self.started.elapsed()
     }
 
@@ -249,16 +249,22 @@ impl Link {
         }
     }
 
-    /// Sends the probes, and opens the stream, that the relay selector has decided on.
-    pub fn seek(&mut self, follower: &Follower) {
-        while let Some(action) = self.selector.poll(follower.floor(), self.now()) {
+    /// Sends the probes, and opens the stream, that the relay selector has decided on. The sockets
+    /// must have been read since `read_at`.
+    pub fn seek(&mut self, follower: &Follower, read_at: Now) {
+        let mut has_asked = false;
+        while let Some(action) = self.selector.poll(follower.floor(), read_at) {
             match action {
                 Action::Ask(relay, probe) if !self.cut => {
                     let other = self.selector.relay().filter(|own| *own != relay);
                     let probe = RelayProbe { follows: other.map(|own| self.relays[own]), ..probe };
                     let _ = self.probes.send_to(&probe.encode(), self.relays[relay]);
+                    has_asked = true;
                 }
-                Action::Connect(relay) if !self.cut => {
+                Action::Connect(relay, reason) if !self.cut => {
+                    if let Some(Stream { relay, .. }) = &self.stream {
+                        tracing::info!(%relay, ?reason, "leaving the relay");
+                    }
                     if let Err(error) = self.connect(relay, follower) {
                         self.fail(&error);
                     }
@@ -269,11 +275,14 @@ impl Link {
                 },
                 Action::Ask(..) => {}
                 // As in a real partition, the relay never hears that its stream was given up.
-                Action::Connect(relay) => {
+                Action::Connect(relay, _) => {
                     self.standbys.retain(|(other, _)| *other != relay);
                     self.selector.lost(self.now() + PROBE_PAUSE.0);
                 }
             }
+        }
+        if has_asked {
+            self.selector.sent_probes(self.now());
         }
     }
 

@@ -196,9 +196,10 @@ impl RelayClient {
     pub fn on_timer(&mut self, workers: &mut impl Workers) {
         self.consult_peers(workers);
         if self.relay_deadline() <= Instant::now() {
+            let read_at = self.link.now();
             self.receive(workers);
             self.link.read_probes();
-            self.link.seek(&self.state.follower);
+            self.link.seek(&self.state.follower, read_at);
             if self.state.waits_until.take_if(|until| *until <= Instant::now()).is_some() {
                 tracing::warn!(
                     "no relay has newer config; using the config from before the reboot"
