@@ -56,9 +56,7 @@ impl ProbePort {
 
     /// Sends some probes and calls. Says whether more may be waiting.
     pub fn send(&mut self, fanout: &Fanout, metrics: &Metrics, now: Now) -> bool {
-        if !self.is_readable && !self.starvation.is_starved() {
-            self.peers.tick(fanout.revision(), now);
-        }
+        let _ = (fanout, now);
         for _ in 0..DATAGRAMS_PER_TURN {
             let Some((to, datagram)) = self.peers.poll() else { return false };
             let bytes = match datagram {
