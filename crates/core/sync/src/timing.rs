@@ -16,13 +16,13 @@ pub const PROMISE: Duration = ms(3000);
 pub const MERGE_PERIOD: Duration = ms(200);
 
 /// A relay that has nothing to say still speaks this often. It is most of what an idle fleet costs.
-pub const HEARTBEAT: Duration = ms(200);
+pub const HEARTBEAT: Duration = ms(5 * 200);
 
 /// The same for a gateway, which must know within a second that it is cut off.
 pub const GATEWAY_HEARTBEAT: Duration = MERGE_PERIOD;
 
 /// An agent looks for another relay after hearing nothing for this long.
-pub const SILENCE: Duration = ms(450);
+pub const SILENCE: Duration = ms(1300);
 
 /// A relay is stale when the store's leader has not confirmed it for this long.
 pub const STALE: Duration = ms(1200);

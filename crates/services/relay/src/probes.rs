@@ -56,7 +56,9 @@ impl ProbePort {
 
     /// Sends some probes and calls. Says whether more may be waiting.
     pub fn send(&mut self, fanout: &Fanout, metrics: &Metrics, now: Now) -> bool {
-        let _ = (fanout, now);
+        if !self.is_readable && !self.starvation.is_starved() {
+            self.peers.tick(fanout.revision(), now);
+        }
         for _ in 0..DATAGRAMS_PER_TURN {
             let Some((to, datagram)) = self.peers.poll() else { return false };
             let bytes = match datagram {

@@ -18,7 +18,7 @@ use crate::timing::{CHECK_IN_PAUSE, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_st
 
 /// An agent keeps a stream to this many relays: one in use, and the others on standby. When half of
 /// eight relays fail, one in seven of their agents then needs a handshake.
-const PREFERRED_RELAYS: usize = 1;
+const PREFERRED_RELAYS: usize = 3;
 
 /// The first rounds ask more than half of the relays, so that losing half hides no good one.
 const WIDE_ROUNDS: u32 = 2;

@@ -43,7 +43,7 @@ pub struct Args {
         value_parser = clap::value_parser!(u64).range(1..1 << 20))]
     pub quota_mib: u64,
     /// How long a leader may send no heartbeat. One that answers nothing at all is replaced sooner
-    #[arg(long, value_name = "MS", default_value_t = 180,
+    #[arg(long, value_name = "MS", default_value_t = 600,
         value_parser = clap::value_parser!(u64).range(100..=50_000))]
     pub election_timeout_ms: u64,
     /// Serve etcd's own /metrics, over plain HTTP, on this address

@@ -142,7 +142,7 @@ impl EtcdRunner {
             () = alone => None,
             never = keep_guard_current(supervisor, &mut self.guard) => match never {},
             never = monitor::monitor(supervisor) => match never {},
-            never = election::watch_leader(supervisor), if false => match never {},
+            never = election::watch_leader(supervisor) => match never {},
             never = quorum::track(supervisor) => match never {},
             () = maintenance::maintenance(supervisor) => None,
         };
