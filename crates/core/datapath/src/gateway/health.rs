@@ -87,6 +87,8 @@ pub enum Withdrawal {
     NoRelay,
     /// Its relay has lost the store, and another gateway has newer config.
     Stale,
+    /// Its packets wait, while most other gateways carry as many without a wait.
+    Slow,
 }
 
 /// What a gateway says of itself in reply to a probe.
@@ -152,6 +154,14 @@ impl Health {
     pub fn heard_relay(&mut self, stale: Duration, now: Duration) {
         self.heard_at = Some(now);
         self.current_at = self.current_at.max(now.checked_sub(stale));
+    }
+
+    /// Whether another gateway could be better off.
+    pub fn is_in_trouble(&self, silence: Silence, now: Duration) -> bool {
+        let hears_relay = self.heard_at.is_some_and(|at| now < at + RELAY_SILENCE);
+        let is_up = matches!(self.uplink, UplinkState::Up | UplinkState::Unchecked);
+        let gives_way = self.better.is_some_and(|(.., until)| now < until);
+        !is_up || !hears_relay || self.is_stale(now) || silence.of_hosts > 0 || gives_way
     }
 
     /// Whether changes may have happened that have been slow to reach it.

@@ -16,6 +16,7 @@ mod pools;
 mod probes;
 mod queues;
 mod recovery;
+mod slowness;
 #[cfg(test)]
 mod tests;
 mod trace;
@@ -34,15 +35,16 @@ use meshgate_wire::{
     digest::Digests,
     packet::{IPV4_BYTES, Ipv4},
     stream::{Update, Want},
-    tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed},
+    tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed, is_control},
 };
 
 use self::{
     config::Config,
     health::Health,
     hold_down::HoldDown,
-    peering::Peering,
+    peering::{Peering, Silence},
     queues::{Outbound, Queues},
+    slowness::Slowness,
     vouching::Standing,
 };
 pub use self::{
@@ -115,6 +117,7 @@ pub struct Gateway {
     on_disk: Revision,
     peering: Peering,
     health: Health,
+    slowness: Slowness,
     /// For the packets that it sends to hosts.
     marks: u8,
     peers: Peers,
@@ -150,6 +153,7 @@ impl Gateway {
             on_disk: Revision::ZERO,
             peering: Peering::new(settings.seed),
             health: Health::default(),
+            slowness: Slowness::default(),
             marks: 0,
             peers,
             admission: Admission::new(settings.seed),
@@ -250,8 +254,11 @@ impl Gateway {
 
     /// Why traffic should go to other gateways, if it should, although this one still forwards.
     pub fn withdrawal(&self, now: Duration) -> Option<Withdrawal> {
-        let silence = self.next_round().map(|_| self.peering.silence);
-        self.health.withdrawal(silence.unwrap_or_default(), now)
+        if self.next_round().is_none() {
+            return self.health.withdrawal(Silence::default(), now);
+        }
+        let slow = self.slowness.is_withdrawn().then_some(Withdrawal::Slow);
+        self.health.withdrawal(self.peering.silence, now).or(slow)
     }
 
     /// Whether it answers probes without a withdrawal, and so draws traffic.
@@ -291,6 +298,9 @@ impl Gateway {
     ) -> Option<Authenticated> {
         let header =
             self.admission.preview(arrival).and_then(|()| self.verify(from, datagram, sink));
+        if header == Err(DropReason::Overdue) {
+            self.slowness.note(arrival.waited);
+        }
         self.count(header.map(drop));
         Some(Authenticated { header: header.ok()?, from })
     }
@@ -313,6 +323,9 @@ impl Gateway {
         arrival @ Arrival { now, .. }: Arrival,
         sink: &mut impl GatewaySink,
     ) {
+        if !is_control(datagram) {
+            self.slowness.note(arrival.waited);
+        }
         if let Err(reason) = self.admission.arrive_by_tunnel(datagram, arrival) {
             return self.stats.drops.count(reason);
         }
@@ -355,6 +368,7 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) {
         let arrival @ Arrival { now, .. } = arrival.into();
+        self.slowness.note(arrival.waited);
         self.admission.arrive(arrival);
         if let Err(reason) = self.admission.check_wait() {
             return self.stats.drops.count(reason);
@@ -418,6 +432,8 @@ impl Gateway {
             "Flows that the record had no room for",
             self.record.overflows,
         );
+        let help = "Times that it withdrew because it was slower than the other gateways";
+        report.counter("slow_withdrawals", help, self.slowness.withdrawals);
         let mut gauge = |name, help, level: usize| report.gauge(name, help, level as u64);
         gauge("known_ports", "Ports in this agent's config", self.config.port_count());
         gauge(

@@ -1,6 +1,6 @@
 //! What a gateway knows of the others, and whether it reaches the hosts.
 //!
-//! In each round it asks every other gateway for a [`PeerReport`]. A host passes such a probe on to the
+//! In rounds, it asks every other gateway for a [`PeerReport`]. A host passes such a probe on to the
 //! gateway that it names. So a gateway that does not answer is also asked by way of a host, and a
 //! probe that names the sender itself comes back as an echo.
 
@@ -9,9 +9,12 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::Bound, time::Duration};
 use meshgate_model::{Epoch, HostId, HostRef, REPORT_LIFE, Revision};
 use meshgate_schema::Schema;
 
-use super::{health::HealthReport, vouching::Standing};
+use super::{health::HealthReport, slowness::Load, vouching::Standing};
 
 const ROUND: Duration = Duration::from_millis(100);
+
+/// A gateway that has no trouble asks the others only in one round of this many.
+const QUIET_ROUNDS: u32 = 5;
 
 /// How many further hosts a round tries, while the one that last answered does not.
 const HOSTS_PER_ROUND: usize = 8;
@@ -42,6 +45,8 @@ pub(super) struct PeerReport {
     pub restore: (Epoch, Standing),
     #[schema(5)]
     pub health: HealthReport,
+    #[schema(6)]
+    pub load: Load,
 }
 
 /// The payload of a probe with the mark [`PEERING`](meshgate_wire::tunnel::Header::PEERING).
@@ -66,7 +71,9 @@ pub(super) struct Silence {
 pub(super) struct Peering {
     nonce: u64,
     pub next_round: Duration,
-    last_round: Duration,
+    /// When the other gateways were last asked, and how many rounds ago.
+    asked_at: Duration,
+    quiet_rounds: u32,
     /// Each other gateway's latest.
     reports: BTreeMap<HostId, PeerReport>,
     /// The host that last sent an echo back, and whether it has done so in this round.
@@ -90,13 +97,16 @@ impl Peering {
         &mut self,
         me: HostId,
         (gateways, hosts): (&Agents, &Agents),
+        is_in_trouble: bool,
         now: Duration,
     ) -> (PeerRequest, Vec<(HostRef, HostId)>) {
         self.reports.retain(|id, _| gateways.contains_key(id));
         let mut probes = Vec::new();
-        for (&id, &tunnel) in gateways.iter().filter(|(id, _)| **id != me) {
+        self.quiet_rounds = if is_in_trouble { 0 } else { (self.quiet_rounds + 1) % QUIET_ROUNDS };
+        let asks = self.quiet_rounds == 0;
+        for (&id, &tunnel) in gateways.iter().filter(|(id, _)| asks && **id != me) {
             probes.push((HostRef { id, tunnel }, id));
-            let has_answered = |last: &PeerReport| last.request.sent >= self.last_round;
+            let has_answered = |last: &PeerReport| last.request.sent >= self.asked_at;
             if !self.reports.get(&id).is_some_and(has_answered) {
                 probes.extend(self.echoer.map(|host| (host, id)));
             }
@@ -112,8 +122,10 @@ impl Peering {
         }
         let Silence { of_hosts, of_gateways } = &mut self.silence;
         *of_hosts = if hosts.is_empty() { 0 } else { of_hosts.saturating_add(1) };
-        *of_gateways = of_gateways.saturating_add(1);
-        (self.last_round, self.next_round) = (now, now + ROUND);
+        if asks {
+            (*of_gateways, self.asked_at) = (of_gateways.saturating_add(1), now);
+        }
+        self.next_round = now + ROUND;
         (PeerRequest { nonce: self.nonce, sent: now }, probes)
     }
 

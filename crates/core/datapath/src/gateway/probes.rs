@@ -54,8 +54,13 @@ impl Gateway {
 
     pub(super) fn probe_peers(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         let Some(me) = self.id() else { return };
+        let loads = self.peering.reports(now).map(|report| report.load);
+        self.slowness.end_round(loads, self.config.gateways.len(), now);
         let agents = (&self.config.gateways, &self.config.hosts);
-        let (request, probes) = self.peering.begin_round(me, agents, now);
+        let is_in_trouble = !self.in_service()
+            || self.slowness.is_in_doubt()
+            || self.health.is_in_trouble(self.peering.silence, now);
+        let (request, probes) = self.peering.begin_round(me, agents, is_in_trouble, now);
         for (by, gateway) in probes {
             self.send_to_peer(by, gateway, PeeringMessage::Request(request), sink);
         }
@@ -85,6 +90,7 @@ impl Gateway {
                     on_disk: self.on_disk,
                     restore: self.config.hold_down.restore(),
                     health: self.health_report(now),
+                    load: self.slowness.load(self.invites_traffic(now)),
                 };
                 self.send_to_peer(by, peer, PeeringMessage::Report(report), sink);
             }

@@ -287,8 +287,12 @@ impl Gateways {
         }
         let (count, current) = (self.list.len(), self.current);
         let width = if self.release_at == Millis::MAX { PER_PROBE } else { PER_CHECK };
+        // Each host tries the others in an order of its own, so that no one gateway gets them all.
+        let others = count.saturating_sub(1).max(1);
+        let first = (self.seed / count.max(1) as u64 % others as u64) as usize;
+        let step = |turn| if turn == others { 0 } else { 1 + (first + turn) % others };
         let turns = (self.probes_sent..).take(width.min(count));
-        let due = turns.map(|turn| self.list[(current + 1 + turn) % count].0).collect();
+        let due = turns.map(|turn| self.list[(current + step(turn % count)) % count].0).collect();
         // The first two rounds are quick, since those probed first may have died too.
         let rounds = self.probes_sent / PER_PROBE;
         if rounds == 0 {
@@ -305,6 +309,18 @@ impl Gateways {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_hosts_of_a_withdrawn_gateway_spread_over_all_the_others() {
+        let list = (0..8).map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).collect();
+        let next_choice = |host: u64| {
+            let mut gateways = Gateways::new(8 * host);
+            gateways.replace(&list);
+            gateways.withdrawn(HostId(0), 1);
+            gateways.take_due_probes(1)[0].id.0
+        };
+        assert!((0..7).map(next_choice).eq(1..8));
+    }
 
     #[test]
     fn after_a_long_silence_other_gateways_are_probed_before_the_check_is_over() {

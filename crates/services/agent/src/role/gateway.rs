@@ -123,6 +123,9 @@ impl GatewayShell {
         match withdrawal {
             Withdrawal::Uplink => format!("withdrawn, no uplink: {}", self.uplink_verdict.1),
             Withdrawal::Underlay => "withdrawn: it reaches no host; check its underlay".into(),
+            Withdrawal::Slow => {
+                "withdrawn: it is slower than the other gateways; check its CPU".into()
+            }
             Withdrawal::NoRelay => "withdrawn: it hears no relay, and another gateway does".into(),
             Withdrawal::Stale => {
                 "withdrawn: its config is stale, and another gateway's is newer".into()
