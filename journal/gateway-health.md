@@ -83,6 +83,34 @@ The difficulty is that a gateway which is cut off sees the same as the last surv
 - **Have a host pass the probe on.** Chosen. The gateways then compare themselves by the usual rule, and a probe that a
   gateway addresses to itself shows whether it reaches hosts at all. A host needs no state for it.
 
-Gateways now probe all the time: with 16 of them, each sends 160 requests a second, and one host gets 10 of those. Silence is
+Gateways now probe all the time. With 16 of them, each sends 30 requests a second to the others, 150 while it is in trouble,
+and 10 to one host. Silence is
 counted in rounds and not in time, so that a gateway which was paused does not blame the network. A host's data counts as an
 echo, so that a flood which crowds out the probes withdraws nobody.
+
+## A gateway that is slow
+
+- **Hosts time their probes.** Probes have a socket of their own, so a gateway with a long queue still answers at once. And the
+  border router would go on using it.
+- **Withdraw when overloaded.** Its load then overloads the next one, and a flood walks through the whole fleet. It also
+  misses a gateway that keeps up, but adds 20 ms to everything.
+- **Withdraw when packets wait here, and not on half of all gateways that carry a similar load.** Chosen. The same count
+  keeps more than half from leaving, so hosts need no limit of their own.
+
+Only the last was built. A withdrawn gateway has no traffic by which to see that it has recovered, so it tries again after
+5, 10, 20 s and so on. Hosts used to try the next gateway by id, which would have doubled that one's load. Each now has its own order.
+
+`meshgate bench workloads/slow-gateway.toml --scale 0.01 --set fleet.gateways=8 --set event.0.count=1 --set
+traffic.connections_per_s=4000`, one run each, on four cores of a busy machine:
+
+| | at `2f11008` | now |
+|---|---|---|
+| connection set-up, p99 of the whole run | 21.5 ms | 8.2 ms |
+| the same for each second of the fault | 20 to 34 ms | 6 to 9 ms, but 21 and 19 ms when it tried again |
+| the slow gateway withdraws after | never | 0.41 s, timed at its two retries |
+| other gateways that withdrew | 0 | 0 |
+
+At this load the slow gateway still kept up, so no connection failed in either run. It was not measured at full scale.
+
+That run also caught a mistake that no test had. Protecting every private range had cut off the benchmark's emulated
+outside, which is in 100.64.0.0/10.
