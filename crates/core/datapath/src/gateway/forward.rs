@@ -98,7 +98,7 @@ impl Gateway {
             self.stats.count(Counter::Hairpinned);
             return self.deliver(packet, now, sink);
         }
-        if self.config.is_protected(packet.destination()) {
+        if self.config.is_off_limits(packet.destination()) {
             return Err(DropReason::Protected);
         }
         self.stats.count(Counter::Outbound);

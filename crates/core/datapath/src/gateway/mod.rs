@@ -88,6 +88,8 @@ pub struct GatewaySettings {
     /// The underlay and the control plane, which tenants must not reach. The tunnel addresses in
     /// the gateway's config are protected even if they are not listed.
     pub protected: Vec<IpNet>,
+    /// Further networks that tenants must not reach. Packets from those may come in.
+    pub private: Vec<IpNet>,
     /// For how long before this start no process of this gateway can have run. Zero if unknown.
     pub downtime: Duration,
     /// How long a public address carries nothing after a restore has taken it from another tenant.
@@ -145,7 +147,7 @@ impl Gateway {
         Self {
             config: Config::new(
                 settings.name,
-                settings.protected,
+                (settings.protected, settings.private),
                 HoldDown::new(recovery::millis(settings.hold_down), settings.restore_note),
             ),
             trust: Trust::Empty,

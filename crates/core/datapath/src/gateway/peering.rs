@@ -134,6 +134,13 @@ impl Peering {
             && now.checked_sub(request.sent).is_some_and(|it| it < REPORT_LIFE)
     }
 
+    /// Brings the next round forward, if that gateway has never answered this process.
+    pub fn hurry_if_unheard(&mut self, gateway: HostId) {
+        if !self.reports.contains_key(&gateway) {
+            self.next_round = self.next_round.min(self.asked_at + ROUND / 4);
+        }
+    }
+
     /// A host has sent this gateway's own request back.
     pub fn take_echo(&mut self, host: HostRef, request: PeerRequest) {
         if request.nonce == self.nonce {

@@ -84,6 +84,10 @@ impl Gateway {
                 self.peering.take_echo(by, request);
             }
             PeeringMessage::Request(request) => {
+                // The asker has just got its config, so it may be able to vouch for this one now.
+                if !self.in_service() {
+                    self.peering.hurry_if_unheard(peer);
+                }
                 let report = PeerReport {
                     request,
                     standing: self.standing(),

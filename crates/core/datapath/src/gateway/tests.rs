@@ -139,6 +139,7 @@ impl Bench {
         let settings = GatewaySettings {
             name: "gateway".into(),
             protected,
+            private: vec!["192.168.0.0/16".parse().unwrap()],
             hold_down: HOLD_DOWN,
             restore_note,
             ..Default::default()
@@ -290,6 +291,9 @@ fn nothing_passes_to_or_from_the_underlay() {
         assert_eq!(bench.outbound(FLOATING, &udp("198.18.0.2:1", end)), Err(DropReason::Protected));
         assert_eq!(bench.inbound(&udp(end, "198.18.0.2:1")), Err(DropReason::Protected));
     }
+    let private = "192.168.0.1:1";
+    assert_eq!(bench.outbound(FLOATING, &udp("198.18.0.2:1", private)), Err(DropReason::Protected));
+    assert_eq!(bench.inbound(&udp(private, "198.18.0.2:1")), reaches(FLOATING, 1));
 }
 
 #[test]

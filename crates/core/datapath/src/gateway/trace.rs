@@ -35,7 +35,7 @@ impl Gateway {
                 let claim = self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))?;
                 trace.steps.push(step("source", claim, port));
                 if !self.config.is_public(flow.destination) {
-                    let protected = self.config.is_protected(flow.destination);
+                    let protected = self.config.is_off_limits(flow.destination);
                     return if protected {
                         Err(DropReason::Protected)
                     } else {

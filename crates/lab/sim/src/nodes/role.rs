@@ -39,6 +39,7 @@ pub fn start(fleet: Fleet, agent: usize, disk: &mut Disk, io: &mut Io) -> Role {
             name,
             seed,
             protected: Vec::new(),
+            private: Vec::new(),
             downtime,
             hold_down: super::HOLD_DOWN,
             restore_note: disk.restore_note.clone(),

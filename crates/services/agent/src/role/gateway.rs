@@ -20,7 +20,7 @@ use mio::Registry;
 
 use super::{
     Edge, Inspect, Origin, Role, Uplink,
-    protected::{SHARED_RANGE, protected},
+    protected::{SHARED_RANGE, private, protected},
     restore_note::NoteFiles,
 };
 use crate::{
@@ -57,10 +57,11 @@ impl GatewayShell {
     pub fn open(args: &Args, folders: &Folders, registry: &Registry) -> anyhow::Result<Self> {
         let mut outside = args.private_outside.clone();
         outside.extend(args.outside_tun.is_none().then_some(ipnet::IpNet::V4(SHARED_RANGE)));
-        let protected =
-            protected(&args.protect, &outside, args.relays.iter().chain([&args.tunnel]));
+        let own: Vec<_> = args.relays.iter().chain([&args.tunnel]).map(SocketAddr::ip).collect();
+        let (protected, private) = (protected(&args.protect, &outside, &own), private(&outside));
         tracing::info!(
             ?protected,
+            ?private,
             "tenants cannot reach these; see --protect and --private-outside"
         );
         let downtime = folders.downtime();
@@ -68,7 +69,8 @@ impl GatewayShell {
         let hold_down = Duration::from_millis(args.hold_down_ms.into());
         let (note_files, restore_note) =
             NoteFiles::open(folders, &args.config_disk()).context("cannot start a thread")?;
-        let settings = GatewaySettings { name, seed, protected, downtime, hold_down, restore_note };
+        let settings =
+            GatewaySettings { name, seed, protected, private, downtime, hold_down, restore_note };
         let outside = Outside::open(args, folders, registry)?;
         let tun = args.outside_tun.as_ref().filter(|_| !args.no_uplink_check);
         let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();

@@ -1,9 +1,9 @@
 //! The networks that a gateway keeps tenants from.
 //!
 //! It is not told where the store, the API servers or an operator's other machines are. So it
-//! protects every private range, unless the operator says that a part belongs to the outside.
+//! keeps tenants from every private range, unless the operator says that a part belongs to the outside.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr};
 
 use ipnet::{IpNet, Ipv4Net};
 
@@ -18,14 +18,24 @@ const PRIVATE_RANGES: [Ipv4Net; 4] = [
     SHARED_RANGE,
 ];
 
-/// The private ranges without `outside`, and then all that is `named` or is one of the fleet's `own`.
-pub fn protected<'a>(
-    named: &[IpNet],
-    outside: &[IpNet],
-    own: impl Iterator<Item = &'a SocketAddr>,
-) -> Vec<IpNet> {
-    let mut protected: Vec<_> = own.map(|it| it.ip().into()).chain(named.iter().copied()).collect();
-    let mut private = PRIVATE_RANGES.map(IpNet::V4).to_vec();
+/// What may neither be reached nor send packets in: the fleet's `own` addresses, and the networks
+/// that are `named`. If none is, each private range that holds one of those addresses stands for them.
+pub fn protected(named: &[IpNet], outside: &[IpNet], own: &[IpAddr]) -> Vec<IpNet> {
+    let holds_own = |range: &&Ipv4Net| own.iter().any(|ip| IpNet::V4(**range).contains(ip));
+    let guessed = PRIVATE_RANGES.iter().filter(holds_own).filter(|_| named.is_empty());
+    let mut protected = without(guessed, outside);
+    protected.extend(own.iter().map(|&ip| IpNet::from(ip)).chain(named.iter().copied()));
+    IpNet::aggregate(&protected)
+}
+
+/// What may not be reached besides: the private ranges, but for what belongs to the `outside`.
+pub fn private(outside: &[IpNet]) -> Vec<IpNet> {
+    without(PRIVATE_RANGES.iter(), outside)
+}
+
+fn without<'a>(ranges: impl Iterator<Item = &'a Ipv4Net>, outside: &[IpNet]) -> Vec<IpNet> {
+    let mut kept = Vec::new();
+    let mut private = ranges.copied().map(IpNet::V4).collect::<Vec<_>>();
     while let Some(range) = private.pop() {
         if outside.iter().any(|hole| hole.contains(&range)) {
             continue;
@@ -33,24 +43,22 @@ pub fn protected<'a>(
         if outside.iter().any(|hole| range.contains(hole)) {
             private.extend(range.subnets(range.prefix_len() + 1).into_iter().flatten());
         } else {
-            protected.push(range);
+            kept.push(range);
         }
     }
-    IpNet::aggregate(&protected)
+    kept
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::IpAddr;
-
     use super::*;
 
     #[test]
     fn every_private_range_is_protected_unless_it_is_named_as_the_outside() {
         let named = ["10.0.0.0/16", "192.0.2.0/24"].map(|net| net.parse().unwrap());
         let outside = ["10.0.0.0/9", "192.168.7.0/24"].map(|net| net.parse().unwrap());
-        let relay = "192.168.7.1:9697".parse().unwrap();
-        let protected = protected(&named, &outside, [&relay].into_iter());
+        let relay = "192.168.7.1".parse().unwrap();
+        let protected = [protected(&named, &outside, &[relay]), private(&outside)].concat();
         let is_protected = |address: &str| {
             let address: IpAddr = address.parse().unwrap();
             protected.iter().any(|net| net.contains(&address))
