@@ -61,7 +61,8 @@ impl Guests {
         match action {
             GuestAction::Speak => self.speak(id, history, held, io),
             GuestAction::ReuseSockets => self.reuse_sockets(id, history, held, io)?,
-            GuestAction::LateRarp => vm?.send_owed_rarp(io)?,
+            // Also for a VM that has been deleted since, or the bound would not hold for its last frames.
+            GuestAction::LateRarp => self.vms.get_mut(&id)?.send_owed_rarp(io)?,
             GuestAction::AnnounceSelf => {
                 let vm = vm.filter(|vm| !vm.needs_lease && vm.owed_rarp.is_none())?;
                 let rarp = Rarp { port: id, mac: history.port(id)?.mac, host: vm.place(io.now) };
