@@ -8,6 +8,7 @@ faults a minute and cannot repeat a run. The promises break where three or four 
 make explore                          # 10,000 ordinary and 10,000 focused seeds, on every core
 make explore ARGS='--kind focused --first 5000000 --seeds 100000 --threads 4'
 make explore ARGS='--trace 672'       # every change, fault, packet and drop of one seed
+make explore ARGS='--without reuse --trace 672'   # the same, less one complication; --plain has none
 make mutants                          # see mutants.md
 ```
 
@@ -33,8 +34,69 @@ no other check. The first VMs boot once their hosts are up (b364090): a host wit
 the VMs in its first config for ones whose state it lost, so every run would begin with that.
 
 **Not covered here:** etcd and the keeper, TLS, the real shells, transactions that share a convoy,
-a kill in the middle of a call (the flow table has its own test for that), ARP, DHCP, fragments,
+a kill in the middle of a call (the flow table has its own test for that), ARP, fragments,
 static routes, egress rules, port forwarding, and hostile packets.
+
+## Focused seeds
+
+A review ran 2,250,000 fresh seeds at 2f11008, and 18 gave a wrong answer. At one in 125,000 we could not tell a fix from
+luck. More faults per run did not help: a VM that is struck often loses all its state, and then has nothing to get wrong.
+
+So seeds from 1,000,000,000,000 up are *focused* (9e454c7). They have one tenant with one or two VMs, which move often and
+talk mostly to the outside. Old connections keep speaking during the storm, rollbacks come late, and a short chain of faults
+strikes one host. In a quarter of them the VM gets no more NAT ports, so a closed connection's port is soon used again. The
+review found 20 wrong answers in 12,000 of them. The chains were modelled on known causes, so ordinary seeds are still needed.
+
+## Complications
+
+The same review listed things that real guests do and the simulator's never did. Each is now a *complication*, which three
+seeds of eight have (752bbf9). They are drawn from a second random stream, so that `--without` changes no other choice in the
+scenario. We first meant to give them a range of seeds of their own, but then the tests and the mutants would not have met them.
+
+| complication | what happens | its bound |
+|---|---|---|
+| `reuse` | A guest opens a new connection with the tuple of an old one, on any host. | TCP after a close; UDP only after a boot or its idle time, since sooner it is the same flow. |
+| `reboots` | A guest reboots on its device or on a new one, or is evacuated. | Before, a guest booted only when its host did. |
+| `uploads` | A TCP client sends 128 KiB to 4 MiB, which ends the check for an earlier connection's segments. | One segment stands for them all. |
+| `late-rarps` | A resumed guest's frames come before its RARP, on a device that looks unused. | 250 ms. QEMU announces at 0, 50 and 200 ms, so that is two lost RARPs and a late third. The first frame is never a DHCP DISCOVER. |
+| `self-announcements` | A running guest sends a RARP without moving, also in the outage. | |
+| `stragglers` | A fifth of the datagrams are late around a host's fault, while a gateway pauses or restarts. | 1 s. |
+| `early-devices` | The agent attaches to a device before the guest speaks, or before a migration brings it. | |
+| `islands` | A host and some gateways hear only each other. | 4 s. |
+
+The bound on a late RARP comes from QEMU's schedule; we have not measured it. This is what the first six found in the rules of
+2f11008, with one allowed at a time, in seeds 0 to 999 of each kind. With none, those rules were clean there.
+
+| | `reuse` | `reboots` | `uploads` | `late-rarps` | `self-announcements` | `stragglers` |
+|---|---|---|---|---|---|---|
+| wrong answers | 2 | 1 | 1 | 10 | 1 | 1 |
+| lost connections | 1 | 0 | 0 | 0 | 42 | 0 |
+
+Only the two about RARPs stand out in so few seeds. But `reuse` gave wrong answers in both candidates for the new rules. With all
+complications the one that lost gave 10 wrong answers in 8,000 focused seeds, and without them none in 6,000.
+
+**Still not modelled:** VMs without a device, a guest that is resumed and never announced on a device that looks unused, a
+DISCOVER that overtakes a RARP, downloads, and silences of more than 90 s.
+
+## False accusations
+
+Each of these made a check accept more, so each is as narrow as we could make it.
+
+| seeds | what the check got wrong | what is excused now | what still is not |
+|---|---|---|---|
+| 45026743, 42027471 | A stale host opened a flow on a range that was gone, and another VM later got that port. | The earlier connection, if its range went with the router's gateway. | A new connection from a range that is gone. |
+| 30198387, 49086715 | Two pings through two floating IPs looked alike to the server, and it answered the one that was still open. | A reply for a connection that is over, if another has reached that very server with that very tuple. | The same source at another server. |
+| 41010560 | The audit demanded a connection whose floating IP was gone, because a NAT range later had the address. | That connection, in the audit alone. | Any wrong translation of it. |
+| 1000000000603 | A disk from before a power loss brought back a tenant that the power loss had taken. | A version that the agent once had, if it has heard nothing of the tenant since. | A tenant that had left. |
+| | A cut-off old host wrote a reply to a device that the guest had left. | Its translation, since no guest can read it. | A device on which the guest may yet resume or fall back; leaks and duplicates anywhere. |
+
+With all five, the rules of 2f11008 still fail each of the 14 ordinary seeds in which the review had traced a wrong answer to
+them, and both focused ones. That was checked at 03e9c1e with `--plain` and the change of 154033b. Later commits move the seeds.
+
+**What we did not excuse.** Eight focused seeds of a draft of the new rules looked like false accusations, because their
+connections were unanswered or marked `is_forgotten`. But that mark means that a host lost a disk, and not that the guest
+forgot. In all eight the harmed socket was open: its replies went to another socket, or the server saw two ports for it,
+or one port for two sockets. A server can see that from its first datagram on, so a connection need not be established to count.
 
 ## Result
 
