@@ -26,11 +26,15 @@ pub enum Complication {
     FailingDisks,
     /// Agents fall behind and links fill, and a paused agent knows how long its packets have waited
     Overload,
+    /// Agents attach to a device before its guest speaks, or has even come
+    EarlyDevices,
+    /// One host and some gateways hear only each other, so that nothing tells them of a move
+    Islands,
 }
 
 /// Those that one run has.
 #[derive(Clone, Copy, Debug)]
-pub struct Complications([Option<Complication>; 8]);
+pub struct Complications([Option<Complication>; 10]);
 
 impl Complications {
     pub fn draw(without: &[Complication], random: &mut SmallRng) -> Self {
@@ -120,4 +124,16 @@ pub fn add_overload(
             during: start..storm_ends.min(start + random.millis(500..3_000)),
         });
     }
+}
+
+/// Cuts a host and at least one gateway off from everything else, for long enough that a VM can leave
+/// that host and come back.
+pub fn island(fleet: Fleet, storm_ends: Now, random: &mut SmallRng) -> Episode {
+    let host = random.random_range(0..fleet.hosts);
+    let gateways = fleet.gateway_agents().take(random.random_range(1..=fleet.gateways));
+    let island = Vec::from_iter(gateways.chain([host]).map(Node::Agent));
+    let mainland = fleet.processes().filter(|node| !island.contains(node));
+    let start = random.random_range(STORM_BEGINS..storm_ends);
+    let during = start..storm_ends.min(start + random.millis(1_000..4_000));
+    Episode { fault: super::fault::apart(&island, mainland), during }
 }

@@ -5,8 +5,8 @@ use rand::Rng;
 
 use super::{Connection, Guests, Side, taps::Use, vm::Rarp};
 use crate::{
-    nodes::Io,
-    scenario::{Complication, RandomExt, ms},
+    nodes::{Io, Message},
+    scenario::{Complication, Node, RandomExt, ms},
     workload::{History, Protocol, Step},
 };
 
@@ -32,6 +32,8 @@ pub enum GuestAction {
     LateRarp,
     /// QEMU's `announce-self`.
     AnnounceSelf,
+    /// Its host's agent finds its device, though it may have said nothing yet.
+    ShowDevice,
 }
 
 impl GuestAction {
@@ -43,6 +45,7 @@ impl GuestAction {
             Self::HardReboot => "guest: reboots on a new device",
             Self::LateRarp => "guest: late RARP",
             Self::AnnounceSelf => "guest: RARP without a move",
+            Self::ShowDevice => "guest: device found early",
         }
     }
 }
@@ -68,6 +71,10 @@ impl Guests {
                 let rarp = Rarp { port: id, mac: history.port(id)?.mac, host: vm.place(io.now) };
                 vm.announce(rarp, io);
             }
+            GuestAction::ShowDevice => {
+                let (host, taps) = vm.map(|vm| (vm.host, &vm.taps))?;
+                io.send(Node::Agent(host), Message::FromVm(id, Vec::new(), taps.find(host, false)));
+            }
             GuestAction::SoftReboot => {
                 let vm = vm.filter(|vm| vm.has_settled(io.now) && vm.migrated_to.is_none())?;
                 vm.send_owed_rarp(io);
@@ -85,12 +92,21 @@ impl Guests {
     /// A running guest comes to its host, on a new device.
     pub(super) fn resume(&mut self, id: ObjectRef, history: &History, io: &mut Io) {
         let (Some(vm), Some(port)) = (self.vms.get_mut(&id), history.port(id)) else { return };
+        let rarp = Rarp { port: id, mac: port.mac, host: vm.host };
         // A DHCP client that restarts in those very milliseconds is not modelled.
-        if !self.fleet.has(Complication::LateRarps) || vm.needs_lease || io.random.random() {
-            return vm.taps.make(vm.host, Use::Resumed);
+        let is_late = self.fleet.has(Complication::LateRarps)
+            && !vm.needs_lease
+            && !io.random.random::<bool>();
+        if self.fleet.has(Complication::EarlyDevices) {
+            self.follow_ups.push((io.random.millis(0..100), id, GuestAction::ShowDevice));
         }
-        vm.taps.make(vm.host, Use::Unannounced);
-        vm.owed_rarp = Some(Rarp { port: id, mac: port.mac, host: vm.host });
+        match (vm.awaited_under.take() == Some(vm.generation), is_late) {
+            (false, false) => return vm.taps.make(vm.host, Use::Resumed),
+            (true, false) => return vm.announce(rarp, io),
+            (false, true) => vm.taps.make(vm.host, Use::Unannounced),
+            (true, true) => {}
+        }
+        vm.owed_rarp = Some(rarp);
         let soon = io.random.among([60, 500]);
         self.follow_ups.push((io.random.millis(0..soon), id, GuestAction::Speak));
         self.follow_ups.push((ms(LONGEST_SILENCE_MS), id, GuestAction::LateRarp));

@@ -148,7 +148,10 @@ impl Guests {
             }
             (MigrationStep::Announce, _) if vm.owed_rarp.is_some() => return None,
             (MigrationStep::Noise, None) | (MigrationStep::Announce, Some(_)) => {
-                let device = vm.migrated_to.and_then(|_| vm.taps.send(host, true));
+                let mut device = vm.migrated_to.and_then(|_| vm.taps.send(host, true));
+                if step == MigrationStep::Noise && self.fleet.has(Complication::EarlyDevices) {
+                    device = vm.prepare_device(host, to.generation, io.now);
+                }
                 let frame = migration::frame(step, port.mac);
                 io.send(Node::Agent(host), Message::FromVm(id, frame, device));
             }
@@ -220,8 +223,9 @@ impl Guests {
     /// has yet to resume there, or may still fall back to it, would find such frames queued.
     pub fn has_left(&self, id: ObjectRef, host: usize, history: &History, now: Now) -> bool {
         let target = history.port(id).and_then(|port| port.prepared);
-        let target = target.map(|to| Fleet::agent_at(to.host.tunnel));
         self.vms.get(&id).is_some_and(|vm| {
+            let target = target.filter(|to| vm.awaited_under == Some(to.generation));
+            let target = target.map(|to| Fleet::agent_at(to.host.tunnel));
             let paused_on = vm.migrated_to.and(vm.paused_on);
             ![Some(vm.host), Some(vm.place(now)), paused_on, target].contains(&Some(host))
         })

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use meshgate_datapath::Device;
 use meshgate_model::{Binding, Generation, Mac, ObjectRef, Version};
 use meshgate_sync::timing::Now;
 
-use super::taps::Taps;
+use super::taps::{Taps, Use};
 use crate::{
     nodes::{Io, Message},
     scenario::{Node, RandomExt, ms},
@@ -46,6 +47,8 @@ pub struct Vm {
     /// answer.
     pub needs_lease: bool,
     pub taps: Taps,
+    /// The prepared binding whose host has made a device for it already.
+    pub awaited_under: Option<Generation>,
     /// It has been resumed, and its hypervisor has yet to announce it.
     pub owed_rarp: Option<Rarp>,
 }
@@ -84,6 +87,17 @@ impl Vm {
     /// A guest that has only just come may still have frames on their way from its old host.
     pub fn has_settled(&self, now: Now) -> bool {
         self.lingers.is_none_or(|(_, until)| until + ms(1_000) < now)
+    }
+
+    /// The hypervisor that is to receive it makes its device, once.
+    pub fn prepare_device(&mut self, host: usize, to: Generation, now: Now) -> Option<Device> {
+        if [self.host, self.place(now)].contains(&host) {
+            return None;
+        }
+        if self.awaited_under.replace(to) != Some(to) {
+            self.taps.make(host, Use::Unannounced);
+        }
+        self.taps.find(host, false)
     }
 
     pub fn send_owed_rarp(&mut self, io: &mut Io) -> Option<()> {
