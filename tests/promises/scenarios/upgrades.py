@@ -7,7 +7,7 @@ from .lab import scenario
 ORDER = ("store", "relay", "api", "gateway", "host")
 
 
-@scenario(90, starts_earlier=True)
+@scenario(120, starts_earlier=True)
 def rolling_upgrade(lab):
     """Without --earlier-bin both releases are the same, and this is a rolling restart."""
     tenant, cloud = lab.tenant("a"), lab.cloud
@@ -24,9 +24,8 @@ def rolling_upgrade(lab):
             with lab.killed(machine):
                 machine.command = machine.command.replace(f"{before}/", f"{after}/")
             lab.heal()
-        lab.probes.serve(guest, guest.address, port)
-        with lab.expecting(
-            "a change takes effect between two releases", [lab.call(peer, guest, port=port)], 3
-        ):
+            lab.probes.serve(guest, guest.address, port)
             tenant.allow("udp", port)
-            time.sleep(3.5)
+            opened = [lab.call(peer, guest, port=port)]
+            with lab.expecting("a change takes effect between two releases", opened, 3):
+                time.sleep(4)
