@@ -203,6 +203,7 @@ mod tests {
         let mut copy = synced_at_1(HostRole::Gateway);
         let append = copy.begin(SECOND).unwrap();
         copy.end(append, true, SECOND);
+        assert_eq!(copy.durable(Revision(8)), Revision(1));
         let sync = copy.begin(SECOND).unwrap();
         assert_eq!([append, sync], [Step::Append { from: 100, to: end(6) }, Step::Sync(end(6))]);
         copy.logged(end(7));
