@@ -128,7 +128,7 @@ pub struct Limits {
     pub nat_max_ports: u32,
     /// How long a released public address rests between tenants, once every gateway has confirmed
     /// that. With less than the default, late replies to its old owner can reach the new one. Less
-    /// than 500 counts as 500, to outlast the lease of a gateway that has just rebooted
+    /// than 500 counts as 500, so that packets which a gateway has already sent on can arrive
     #[arg(long, value_name = "MS", default_value_t = Settings::default().hold_down.as_millis() as u32)]
     pub hold_down_ms: u32,
     /// How long an Idempotency-Key is remembered, not counting outages of the store

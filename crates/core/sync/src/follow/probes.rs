@@ -52,3 +52,18 @@ impl Probes {
         self.highest.iter().all(|answer| (Revision(1)..=revision).contains(answer))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reply_counts_in_its_own_round_and_in_the_next() {
+        let mut probes = Probes::new(2);
+        let asked = probes.begin(1 << 8)(1);
+        for (round, sender) in [(2, Some(1)), (3, None)] {
+            drop(probes.begin(round << 8));
+            assert_eq!(probes.note(asked), sender);
+        }
+    }
+}
