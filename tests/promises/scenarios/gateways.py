@@ -102,16 +102,16 @@ def gateway_with_empty_disk_outlives_voucher(lab):
 
 @scenario(40, api_flags="--hold-down-ms 1000")
 def voucher_is_behind(lab):
-    """A gateway confirms a release, comes back with an old disk, and is level with one that lags."""
+    """A gateway confirms a release, comes back with an old disk, and is vouched for by one that lags."""
     former, owner = lab.tenant("a").boot(lab.hosts[0]), lab.tenant("b").boot(lab.hosts[1])
     forgetful, lagging = lab.gateways
     former.claim()
     address = former.floating
     lab.established(lab.call_in(former))[0].stopped = True
-    time.sleep(1.5)
-    forgetful.copy_disk()
     with lab.cut(former.machine, "relay"), ExitStack() as lag:
         lag.enter_context(lab.cut(lagging, "relay"))
+        time.sleep(1.5)  # The bystander goes on writing, so the copy must be the later of the two.
+        forgetful.copy_disk()
         former.release()
         time.sleep(2)
         with lab.cut(forgetful, "relay"):
