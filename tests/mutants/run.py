@@ -60,11 +60,16 @@ def build(*arguments):
 
 def simulate(seeds):
     build("build", "-p", "meshgate-sim")
-    options = [f"--seeds={seeds}", "--failures=1"]
-    output = run(TARGET / "debug/meshgate-sim", *options).stdout
-    failures = re.findall(r"^seed (\d+): \[(.+?)\]", output, re.MULTILINE)
-    first = min(failures, key=lambda failure: int(failure[0]), default=None)
-    return first and f"simulator: {first[1]}, seed {first[0]}"
+    # As in the tests, a focused seed may lose a connection: the unchanged code does so in a few.
+    for kind, limit, tolerated in [("ordinary", 1, ()), ("focused", 20, ("broken", "unreachable"))]:
+        options = [f"--kind={kind}", f"--seeds={seeds}", f"--failures={limit}"]
+        output = run(TARGET / "debug/meshgate-sim", *options).stdout
+        failures = re.findall(r"^seed (\d+): \[(.+?)\]", output, re.MULTILINE)
+        failures = [(int(seed), check) for seed, check in failures if check not in tolerated]
+        if failures:
+            seed, check = min(failures)
+            return f"simulator: {check}, seed {seed}"
+    return None
 
 
 def test(selection):
