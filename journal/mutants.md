@@ -60,6 +60,25 @@ Of 47 mutants the simulator caught 32, and other tests 15. The table joins three
 Since then `bug-vouch-for-dropped` is back, as the 48th, and is caught by a test in `flows/custody.rs`.
 It, `bug-erased-move` and `bug-revived-port` were put in by hand at b981097, not by the script.
 
+## After the rules by stays
+
+29 mutants went with the old rules for connection state, and 28 were written for the new ones, in the order of the rules.
+Those, and the 50 older ones that are simulated, were put in one by one around 95e972a, with the simulator built as for
+`make explore`. The other 50 were only checked to apply.
+
+| mutants | caught by the simulator | by their crate's tests | survived |
+|---|---|---|---|
+| the 28 new ones | 16 | 10 | 2 |
+| the 50 older ones | 41 | 9 | 0 |
+
+- **`inbound-to-earlier-binding` survives** the crate's tests and 4,000 focused seeds. It sends replies to a host that the guest
+  has left, and [the simulator no longer judges](simulator.md#false-accusations) most of those. It needs a test of its own.
+- **`replaced-binding-answered` survives too.** It lost a connection in a focused seed, but the script does not count that,
+  because the unchanged code does so in about one of 200. It also needs a test.
+- `unplaced-table-trusted` and `bug-erased-move` need the 1,500 focused seeds of `make test`, so the script now runs as many.
+- `gateway-trusts-host` and `stay-with-stale` were caught by the simulator in the table above, and now only by tests.
+  We did not look for the commit that changed that.
+
 ## What it showed
 
 - The simulator ran and missed two: `flow-by-address` and `blank-gateway`. The other rows that name a

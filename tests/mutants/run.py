@@ -60,9 +60,10 @@ def build(*arguments):
 
 def simulate(seeds):
     build("build", "-p", "meshgate-sim")
-    # As in the tests, a focused seed may lose a connection: the unchanged code does so in a few.
-    for kind, limit, tolerated in [("ordinary", 1, ()), ("focused", 20, ("broken", "unreachable"))]:
-        options = [f"--kind={kind}", f"--seeds={seeds}", f"--failures={limit}"]
+    # As in the tests, there are five times as many focused seeds, and those may lose a connection.
+    sweeps = [("ordinary", seeds, 1, ()), ("focused", 5 * seeds, 50, ("broken", "unreachable"))]
+    for kind, count, limit, tolerated in sweeps:
+        options = [f"--kind={kind}", f"--seeds={count}", f"--failures={limit}"]
         output = run(TARGET / "debug/meshgate-sim", *options).stdout
         failures = re.findall(r"^seed (\d+): \[(.+?)\]", output, re.MULTILINE)
         failures = [(int(seed), check) for seed, check in failures if check not in tolerated]
