@@ -34,14 +34,14 @@ impl Client {
         Self { token: token.into(), ..self.clone() }
     }
 
-    /// The same client on other connections.
-    pub fn with_transport(&self, transport: Transport) -> Self {
-        Self { transport, ..self.clone() }
-    }
-
     /// The same client with another limit on each attempt.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// What it sends as `X-Auth-Token`.
+    pub fn token(&self) -> &str {
+        &self.token
     }
 
     /// The servers.

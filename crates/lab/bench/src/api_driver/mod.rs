@@ -4,6 +4,7 @@ mod changes;
 mod digests;
 mod expected;
 mod history;
+mod http2;
 mod requests;
 mod servers;
 mod tenants;

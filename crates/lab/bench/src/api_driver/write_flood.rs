@@ -5,6 +5,7 @@
 
 use std::{
     num::NonZero,
+    path::Path,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -12,21 +13,21 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
-use meshgate_client::{Client, Outcome, Request};
+use meshgate_client::{Client, Request};
 use meshgate_launcher::Cluster;
-use meshgate_workload::{Micros, Plan, micros, spec::Event};
+use meshgate_workload::{Micros, Plan, SECOND, micros, spec::Event};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::{sync::oneshot, task::JoinSet, time::sleep};
 
-use super::AttemptResult;
+use super::{AttemptResult, http2::Http2};
 use crate::{clock::Clock, report::Spread};
 
 /// The projects rename this many networks among them, so that few writes in one transaction are to the same record.
 const NETWORKS: usize = 2048;
 const MIN_NETWORKS_PER_PROJECT: usize = 16;
-/// Each takes a connection. It is more than a server queues, and fewer than it keeps open.
-const MAX_CALLS_AT_ONCE: usize = 18_000;
+/// For each server. It is more than one queues, and fewer than it lets its clients have under way.
+const MAX_CALLS_AT_ONCE: usize = 12_000;
 /// A thread that has fallen further behind than this does not catch up.
 const MAX_LAG: Micros = 10_000;
 const CORES_PER_THREAD: usize = 4;
@@ -80,11 +81,12 @@ impl WriteFlood {
         let threads =
             thread::available_parallelism().map_or(1, NonZero::get).div_ceil(CORES_PER_THREAD);
         let start = |_| {
-            let (flood, client) = (self.clone(), cluster.admin_with_own_connections());
+            let (flood, admin, ca_file) =
+                (self.clone(), cluster.admin().clone(), cluster.ca_file());
             let (sender, calls) = oneshot::channel();
             thread::spawn(move || {
                 let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-                let calls = runtime.ok()?.block_on(flood.send(client.ok()?, clock, threads));
+                let calls = runtime.ok()?.block_on(flood.send(&admin, &ca_file, clock, threads));
                 sender.send(calls).ok()
             });
             calls
@@ -108,7 +110,20 @@ impl WriteFlood {
     }
 
     /// One thread's part. What it cannot send on time, it leaves out.
-    async fn send(&self, client: Client, clock: Clock, threads: usize) -> Vec<Call> {
+    async fn send(
+        &self,
+        admin: &Client,
+        ca_file: &Path,
+        clock: Clock,
+        threads: usize,
+    ) -> Vec<Call> {
+        clock.until(self.at.saturating_sub(SECOND)).await;
+        let open = |url: &String| {
+            let url = url.clone();
+            async move { Http2::open(&url, ca_file, admin.token(), MAX_CALLS_AT_ONCE / threads).await }
+        };
+        let servers: Vec<_> =
+            join_all(admin.urls().iter().map(open)).await.into_iter().flatten().collect();
         clock.until(self.at).await;
         let (mut calls, mut running, mut last) = (Vec::new(), JoinSet::new(), self.at);
         let (per_micro, mut due) = (self.writes_per_s / threads as f64 / 1e6, 0.0);
@@ -118,30 +133,23 @@ impl WriteFlood {
             last += passed;
             due += per_micro * passed.min(MAX_LAG) as f64;
             calls.extend(std::iter::from_fn(|| running.try_join_next()).flatten());
-            let room = (MAX_CALLS_AT_ONCE / threads).saturating_sub(running.len());
-            for _ in 0..(due as usize).min(room) {
-                running.spawn(self.rename(client.clone()));
-            }
+            running.extend((0..due as usize).filter_map(|_| self.rename(&servers)));
             due = due.fract();
         }
         calls.extend(running.join_all().await);
         calls
     }
 
-    fn rename(&self, client: Client) -> impl Future<Output = Call> + use<> {
+    fn rename(&self, servers: &[Http2]) -> Option<impl Future<Output = Call> + use<>> {
         let project = rand::random_range(0..self.projects.len());
         let networks = &self.projects[project];
         let body = json!({"network": {"name": rand::random::<u32>().to_string()}});
         let request = Request::put(&networks[rand::random_range(0..networks.len())], &body);
-        async move {
-            let sent = Instant::now();
-            let fate = match client.attempt(project, &request).await {
-                Outcome::Saved(_) => AttemptResult::Saved,
-                Outcome::Refused(_) => AttemptResult::Refused,
-                Outcome::Unknown(_) => AttemptResult::Unknown,
-            };
-            Call { project, fate, ms: sent.elapsed().as_secs_f64() * 1e3 }
-        }
+        let (sent, reply) =
+            (Instant::now(), servers[project.checked_rem(servers.len())?].send(request)?);
+        Some(
+            async move { Call { project, fate: reply.await, ms: sent.elapsed().as_secs_f64() * 1e3 } },
+        )
     }
 }
 

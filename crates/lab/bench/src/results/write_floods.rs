@@ -1,6 +1,6 @@
 //! The figures of `write_flood` events.
 
-use meshgate_workload::Plan;
+use meshgate_workload::{Plan, SECOND};
 
 use super::effects::EffectTimes;
 use crate::{api_driver::FloodResult, clock::seconds, report::WriteFlood};
@@ -10,7 +10,9 @@ pub(super) fn describe(
     floods: &[FloodResult],
     effects: &EffectTimes<'_>,
 ) -> Vec<WriteFlood> {
-    let quiet = plan.warm_at..floods.iter().map(|flood| flood.at).min().unwrap_or(plan.end_at);
+    let quiet = floods.iter().map(|flood| flood.at).min().unwrap_or(plan.end_at);
+    // A change that is due just before the first flood is still under way when that begins.
+    let quiet = plan.warm_at..quiet.saturating_sub(2 * SECOND).max(plan.warm_at);
     let one = |flood: &FloodResult| {
         let FloodResult { at, until, saved_by_project, saved_ms, refused_ms, unknown } =
             flood.clone();

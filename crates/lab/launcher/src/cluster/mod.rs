@@ -57,12 +57,6 @@ impl Cluster {
         &self.0.admin
     }
 
-    /// Another, which shares no connection with that one.
-    pub fn admin_with_own_connections(&self) -> Result<Client> {
-        let transport = Transport::new(meshgate_pki::client_config_trusting(&self.ca_file())?);
-        Ok(self.admin().with_transport(transport))
-    }
-
     /// The certificate of the authority that the API servers' certificates come from.
     pub fn ca_file(&self) -> PathBuf {
         self.0.folders.ca_file()
