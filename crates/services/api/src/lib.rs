@@ -35,7 +35,7 @@ use tokio::{
 use crate::{
     audit::Audit,
     engine::Engine,
-    http::{Connections, Server},
+    http::{Connections, Lanes, Server},
     identity::Identity,
     metrics::Metrics,
     nova::Nova,
@@ -73,6 +73,7 @@ pub async fn serve(
     let audit = Arc::new(Audit::open(args.audit_log.as_deref(), &metrics)?);
     let reply_time = Duration::from_secs(args.clients.reply_timeout_s.into());
     let connections = Connections::new(args.clients.connection_limit(), reply_time, &metrics);
+    let lanes = Arc::new(Lanes::start()?);
 
     // Dropping the set ends every task, and each of them runs for ever unless it fails.
     let mut tasks = JoinSet::new();
@@ -85,7 +86,7 @@ pub async fn serve(
     let tls = (!args.no_tls).then_some(tls);
     let server = Server::new(args, identity, engine.clone(), links, audit.clone());
     tokio::select! {
-        () = http::serve(listener, tls, connections, server.routes()) => {}
+        () = http::serve(listener, tls, connections, lanes.clone(), server.routes()) => {}
         () = stop => {}
         Some(ended) = tasks.join_next() => ended??,
     }

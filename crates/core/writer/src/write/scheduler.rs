@@ -109,6 +109,11 @@ impl Scheduler {
         self.backlog.total()
     }
 
+    /// How many of them are this tenant's.
+    pub fn backlog_of(&self, tenant: TenantId) -> usize {
+        self.backlog.held_by(&tenant)
+    }
+
     /// What the tenant may send now. If nothing, it waits for [`grant`](Self::grant) to name it.
     pub fn ask(&mut self, tenant: TenantId, has_moves: bool) -> Option<Scope> {
         let account = self.tenants.entry(tenant).or_default();

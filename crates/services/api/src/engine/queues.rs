@@ -6,6 +6,7 @@ use meshgate_model::{Outcome, Revision, TenantId};
 use meshgate_writer::{Answer, Scheduler, Scope, Settings, Step, View, Write, WriteQueue};
 use parking_lot::Mutex;
 use tokio::{
+    runtime::Handle,
     sync::{Notify, mpsc, oneshot},
     time::{MissedTickBehavior, interval, sleep},
 };
@@ -15,6 +16,8 @@ use super::{Effort, Engine, with_effort};
 const TICK: Duration = Duration::from_millis(100);
 /// An idle write queue is kept for this long, or for as long as its rate limits remember anything.
 const LINGER: Duration = Duration::from_secs(1);
+/// A tenant with more writes waiting than this is busy.
+const MAX_QUIET_BACKLOG: usize = 16;
 /// Deciding more writes than this at once is heavy work.
 const MAX_LIGHT_WRITES: usize = 32;
 
@@ -37,7 +40,10 @@ struct Pending {
 
 type Mail = (Write, Duration, Pending);
 
-pub struct WriteQueues(Mutex<Open>);
+pub struct WriteQueues {
+ open: Mutex<Open>,
+ runtime: Handle,
+}
 
 struct Open {
     inboxes: HashMap<TenantId, Inbox>,
@@ -52,15 +58,18 @@ struct Inbox {
 }
 
 impl WriteQueues {
+    /// Their tasks run on the caller's runtime, whichever one a write comes from.
     pub fn new(settings: &Settings) -> Self {
         let scheduler = Scheduler::new(settings);
-        Self(Mutex::new(Open { inboxes: HashMap::new(), scheduler, tasks: 0, closed: false }))
+        let open = Open { inboxes: HashMap::new(), scheduler, tasks: 0, closed: false };
+ Self { open: open.into(), runtime: Handle::current() }
     }
 
-    pub fn submit(&self, engine: &Arc<Engine>, submission: Submission) {
+    /// Returns whether the write met many others of its tenant.
+    pub fn submit(&self, engine: &Arc<Engine>, submission: Submission) -> bool {
         let Submission { write, effort, came, client } = submission;
         let tenant = write.work.tenant();
-        let mut open = self.0.lock();
+        let mut open = self.open.lock();
         let admitted = match open.closed {
             true => Err(Answer::unavailable("This server is shutting down. Try another.")),
             false => open.scheduler.admit(&write.work).map_err(Answer::from),
@@ -69,22 +78,25 @@ impl WriteQueues {
             Ok(is_in_backlog) => is_in_backlog,
             Err(refusal) => {
                 drop(open);
-                return reply(client, refusal);
+                reply(client, refusal);
+ return true;
             }
         };
+ let is_busy = is_in_backlog && open.scheduler.backlog_of(tenant) > MAX_QUIET_BACKLOG;
         let Open { inboxes, tasks, .. } = &mut *open;
         let inbox = inboxes.entry(tenant).or_insert_with(|| {
             let ((writes, inbox), turn) = (mpsc::unbounded_channel(), Arc::new(Notify::new()));
             *tasks += 1;
-            tokio::spawn(Driver::new(engine.clone(), tenant).run(inbox, turn.clone()));
+            self.runtime.spawn(Driver::new(engine.clone(), tenant).run(inbox, turn.clone()));
             Inbox { writes, turn }
         });
         let _ = inbox.writes.send((write, came, Pending { client, effort, is_in_backlog }));
+ is_busy
     }
 
     /// Calls the scheduler, and then wakes the tenants whose turn has come.
     pub fn schedule<T>(&self, call: impl FnOnce(&mut Scheduler) -> T) -> T {
-        let mut open = self.0.lock();
+        let mut open = self.open.lock();
         let result = call(&mut open.scheduler);
         while let Some(tenant) = open.scheduler.grant() {
             // After `close` there is no inbox, and the driver asks again at its next tick.
@@ -95,7 +107,7 @@ impl WriteQueues {
 
     /// Forgets a write queue, unless a write has just come for it. Returns whether it did.
     fn retire(&self, tenant: TenantId, inbox: &mpsc::UnboundedReceiver<Mail>) -> bool {
-        let mut open = self.0.lock();
+        let mut open = self.open.lock();
         let idle = inbox.is_empty();
         if idle {
             open.inboxes.remove(&tenant);
@@ -106,10 +118,10 @@ impl WriteQueues {
     }
 
     pub async fn close(&self) {
-        self.0.lock().closed = true;
-        self.0.lock().inboxes.clear();
+        self.open.lock().closed = true;
+        self.open.lock().inboxes.clear();
         loop {
-            let tasks = self.0.lock().tasks;
+            let tasks = self.open.lock().tasks;
             // One more pause after the last write queue lets its answers reach their sockets.
             sleep(TICK / 10).await;
             if tasks == 0 {

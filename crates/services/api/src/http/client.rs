@@ -6,7 +6,7 @@ use std::{
 };
 
 use axum::http::request::Parts;
-use meshgate_neutron::Error;
+use meshgate_neutron::{Error, Role};
 use meshgate_writer::{Answer, Write};
 
 use super::{Server, connections::Connection};
@@ -16,10 +16,14 @@ use crate::{
     identity::{Attempt, Credentials, Principal, User},
 };
 
+fn connection_of(parts: &Parts) -> Option<&Arc<Connection>> {
+    parts.extensions.get()
+}
+
 impl Server {
     /// The client's address. Behind trusted proxies, it is the last that one of them added to `X-Forwarded-For`.
     pub(super) fn source(&self, parts: &Parts) -> IpAddr {
-        let connection = parts.extensions.get::<Arc<Connection>>();
+        let connection = connection_of(parts);
         let mut source = connection.map_or(Ipv4Addr::UNSPECIFIED.into(), |it| it.peer);
         let lines = parts.headers.get_all("X-Forwarded-For").into_iter();
         let mut hops = lines.flat_map(|line| line.to_str().unwrap_or("?").split(','));
@@ -51,13 +55,25 @@ impl Server {
                 principal
             }
         };
+        // Nova is one admin for all projects, so what makes an admin busy is its writes to one of them.
+        let caller = principal.as_ref().map(|principal| &principal.caller);
+        if caller.is_none_or(|caller| caller.role != Role::Admin) {
+            self.count_request(caller.map_or("", |caller| &caller.project), parts);
+        }
         let message = "The request you have made requires authentication. Give a valid token in \
                        X-Auth-Token.";
         let principal = principal.ok_or_else(|| Error::new(401, "HTTPUnauthorized", message))?;
-        if let Some(connection) = parts.extensions.get::<Arc<Connection>>() {
+        if let Some(connection) = connection_of(parts) {
             connection.belongs_to(&principal.caller.project);
         }
         Ok(principal)
+    }
+
+    /// Moves the connection to the busy lane if `project` sends many requests.
+    pub(super) fn count_request(&self, project: &str, parts: &Parts) {
+        if self.request_rates.count(project, self.engine.now()) {
+            connection_of(parts).inspect(|connection| connection.mark_busy());
+        }
     }
 
     /// The first entry of the users file that has this name and password, and that `fits`.
@@ -90,12 +106,15 @@ impl Server {
         self: &Arc<Self>,
         write: Write,
         effort: Effort,
-        entry: Entry,
+        parts: &Parts,
+        principal: &Principal,
         held: impl Send + 'static,
     ) -> Answer {
-        let server = self.clone();
+        let (server, connection) = (self.clone(), connection_of(parts).cloned());
+        let entry = self.entry(Event::Write, parts).by(principal);
         let logged = tokio::spawn(async move {
-            let answer = server.engine.write(write, effort).await;
+            let on_busy = || connection.iter().for_each(|connection| connection.mark_busy());
+            let answer = server.engine.write(write, effort, on_busy).await;
             // "Not now" says nothing about its sender, and can come ten times as fast as writes.
             if !matches!(answer.response.status, 429 | 503) {
                 server.audit.log(entry.answered(&answer));

@@ -25,6 +25,8 @@ const UNUSED_TIME: Duration = Duration::from_secs(120);
 const IDLE_TIME: Duration = Duration::from_secs(600);
 /// A large reply gets more time to be read, at this rate.
 const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+/// A connection goes back to the main lane once it has carried nothing of a busy caller for this long.
+const BUSY_TIME: Duration = Duration::from_secs(1);
 const SWEEP_TIME: Duration = Duration::from_secs(1);
 
 pub struct Connections {
@@ -43,7 +45,7 @@ pub struct Connection {
     id: u64,
     all: Arc<Connections>,
     state: Mutex<State>,
-    closing: Notify,
+    news: Notify,
 }
 
 struct State {
@@ -52,6 +54,7 @@ struct State {
     /// Its requests, each with the time by which the reply must have been read, once there is one.
     requests: BTreeMap<u64, Option<Instant>>,
     idle_until: Instant,
+    busy_until: Option<Instant>,
     is_closed: bool,
 }
 
@@ -64,6 +67,11 @@ impl State {
         let is_unread = self.requests.values().flatten().any(|&deadline| deadline < now);
         is_unread || self.requests.is_empty() && self.idle_until < now
     }
+}
+
+pub enum Fate {
+    Close,
+    Lane { is_busy: bool },
 }
 
 /// A request, from its headers until the last byte of its reply has been handed to the kernel.
@@ -83,22 +91,29 @@ impl Connections {
     pub fn add(self: &Arc<Self>, peer: IpAddr) -> Arc<Connection> {
         self.make_room();
         let idle_until = Instant::now() + UNUSED_TIME;
-        let state = State { owner: None, requests: BTreeMap::new(), idle_until, is_closed: false };
+        let state = State { owner: None, requests: BTreeMap::new(), idle_until, busy_until: None, is_closed: false };
         let (id, all) = (self.last_id.fetch_add(1, Relaxed), self.clone());
         let connection =
-            Arc::new(Connection { peer, id, all, state: state.into(), closing: Notify::new() });
+            Arc::new(Connection { peer, id, all, state: state.into(), news: Notify::new() });
         self.load.fetch_add(1, Relaxed);
         self.open.lock().insert(id, connection.clone());
         connection
     }
 
-    /// Closes what is overdue, for ever.
+    /// Closes what is overdue, and takes out of the busy lane what has calmed down, for ever.
     pub async fn sweep(&self) {
         loop {
             tokio::time::sleep(SWEEP_TIME).await;
             let (open, now) = (self.open.lock(), Instant::now());
             self.gauge.set(open.len() as i64);
-            open.values().filter(|it| it.state.lock().is_overdue(now)).for_each(|it| it.close());
+            for connection in open.values() {
+                if connection.state.lock().busy_until.take_if(|until| *until < now).is_some() {
+                    connection.news.notify_one();
+                }
+                if connection.state.lock().is_overdue(now) {
+                    connection.close();
+                }
+            }
         }
     }
 
@@ -142,9 +157,18 @@ impl Connection {
         }
     }
 
-    /// Returns when the server wants it closed.
-    pub async fn closing(&self) {
-        self.closing.notified().await;
+    /// It has carried a request of a caller that sends many.
+    pub fn mark_busy(&self) {
+        if self.state.lock().busy_until.replace(Instant::now() + BUSY_TIME).is_none() {
+            self.news.notify_one();
+        }
+    }
+
+    /// Returns when it should be closed, or go to another lane.
+    pub async fn next_fate(&self) -> Fate {
+        self.news.notified().await;
+        let state = self.state.lock();
+        if state.is_closed { Fate::Close } else { Fate::Lane { is_busy: state.busy_until.is_some() } }
     }
 
     pub fn forget(&self) {
@@ -155,7 +179,7 @@ impl Connection {
     fn close(&self) {
         if !self.edit(|state| std::mem::replace(&mut state.is_closed, true)) {
             self.all.closed.inc();
-            self.closing.notify_one();
+            self.news.notify_one();
         }
     }
 

@@ -21,6 +21,8 @@ impl FromRequestParts<Arc<Server>> for Root {
         parts: &mut Parts,
         server: &Arc<Server>,
     ) -> Result<Self, Infallible> {
+        // Only the pages that need no login take a `Root` this way.
+        server.count_request("", parts);
         Ok(Self::of(parts, server))
     }
 }

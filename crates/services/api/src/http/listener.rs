@@ -1,6 +1,6 @@
 //! Accepts connections, with or without TLS, and speaks HTTP/1.1 or HTTP/2 on them.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -23,7 +23,8 @@ use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
 use super::{
-    connections::{Connection, Connections},
+    connections::{Connection, Connections, Fate},
+    lanes::Lanes,
     memory::guarded,
 };
 
@@ -48,6 +49,7 @@ pub async fn serve(
     listener: TcpListener,
     tls: Option<Arc<ServerConfig>>,
     connections: Arc<Connections>,
+    lanes: Arc<Lanes>,
     routes: Router,
 ) {
     let tls = tls.map(|config| {
@@ -60,7 +62,8 @@ pub async fn serve(
             match listener.accept().await {
                 Ok((stream, peer)) => {
                     let connection = connections.add(peer.ip().to_canonical());
-                    tokio::spawn(attend(stream, connection, tls.clone(), routes.clone()));
+                    let conversation = greet(stream, connection.clone(), tls.clone(), routes.clone());
+ attend(Box::pin(conversation), connection, lanes.clone(), false);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection; is the file limit too low?");
@@ -72,21 +75,32 @@ pub async fn serve(
     tokio::join!(accept, connections.sweep());
 }
 
-async fn attend(
-    stream: TcpStream,
+/// Runs a connection's whole `conversation`, on whichever lane it belongs to at the time.
+fn attend(
+    mut conversation: Pin<Box<dyn Future<Output = ()> + Send>>,
     connection: Arc<Connection>,
-    tls: Option<TlsAcceptor>,
-    routes: Router,
+    lanes: Arc<Lanes>,
+    is_busy: bool,
 ) {
-    let _ = stream.set_nodelay(true);
-    let greet = async {
-        let Some(tls) = tls else { return converse(stream, &connection, routes).await };
-        if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
-            converse(stream, &connection, routes).await;
+    lanes.clone().spawn(is_busy, async move {
+        let fate = tokio::select! {
+            biased;
+            fate = connection.next_fate() => fate,
+            () = &mut conversation => Fate::Close,
+        };
+        match fate {
+            Fate::Lane { is_busy } => attend(conversation, connection, lanes, is_busy),
+            Fate::Close => connection.forget(),
         }
-    };
-    tokio::select! { () = greet => {}, () = connection.closing() => {} }
-    connection.forget();
+    });
+}
+
+async fn greet(stream: TcpStream, connection: Arc<Connection>, tls: Option<TlsAcceptor>, routes: Router) {
+    let _ = stream.set_nodelay(true);
+    let Some(tls) = tls else { return converse(stream, &connection, routes).await };
+    if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {
+        converse(stream, &connection, routes).await;
+    }
 }
 
 async fn converse(

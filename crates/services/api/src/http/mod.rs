@@ -5,6 +5,7 @@ mod client;
 mod connections;
 mod discovery;
 mod idempotency;
+mod lanes;
 mod listener;
 mod login;
 mod memory;
@@ -18,10 +19,11 @@ use axum::{
     Router, extract::State, middleware::map_response_with_state, response::Response, routing::get,
 };
 pub use connections::Connections;
+pub use lanes::Lanes;
 pub use listener::{listen, serve};
 use meshgate_neutron::Error;
 
-use self::{memory::Memory, reply::Reply};
+use self::{lanes::RequestRates, memory::Memory, reply::Reply};
 use crate::{
     Args, audit::Audit, background::Background, engine::Engine, gate::Gate, identity::Identity,
     relays::Links,
@@ -38,6 +40,7 @@ pub struct Server {
     links: Links,
     audit: Arc<Audit>,
     memory: Memory,
+    request_rates: RequestRates,
     /// By project. Admins are apart, so that Nova never waits behind members.
     members_reads: Background<String>,
     admins_reads: Background<String>,
@@ -54,6 +57,7 @@ impl Server {
     ) -> Self {
         Self {
             memory: Memory::new((args.clients.client_memory_mib as usize) << 20),
+            request_rates: RequestRates::default(),
             members_reads: Background::default(),
             admins_reads: Background::default(),
             large_requests: Gate::new(LARGE_REQUESTS),

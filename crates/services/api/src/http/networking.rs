@@ -64,8 +64,7 @@ pub async fn handle(
     let effort = effort.max(Effort::heavy_if(request.is_far_reaching()));
     let key = idempotency_key(&parts, caller, &body)?;
     let write = Write { work: Work::Request(request), key, limited: caller.role != Role::Admin };
-    let entry = server.entry(Event::Write, &parts).by(&principal);
-    let answer = server.write(write, effort, entry, held).await;
+    let answer = server.write(write, effort, &parts, &principal, held).await;
     // It may have been saved, so this cannot be a refusal.
     let memory = server.memory.reserve(caller, answer.response.body.len()).map_err(|full| {
         let message = format!("This change may or may not take effect. {}", full.message);

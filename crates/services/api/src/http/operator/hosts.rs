@@ -47,19 +47,20 @@ pub(super) async fn remove(operator: Operator) -> Result<Reply, Reply> {
 }
 
 async fn write(operator: &Operator, work: Work, key: Option<IdempotencyKey>) -> Reply {
-    let (write, entry) = (Write { work, key, limited: false }, operator.entry(Event::Write));
-    Reply(operator.server.write(write, Effort::Heavy, entry, ()).await, None)
+    let Operator { server, parts, principal, .. } = operator;
+    let write = Write { work, key, limited: false };
+    Reply(server.write(write, Effort::Heavy, parts, principal, ()).await, None)
 }
 
 /// It needs no store majority: an outage is when it is wanted most.
 pub(super) async fn query(operator: Operator, body: Body) -> Result<Reply, Reply> {
-    let Operator { server, host, .. } = &operator;
+    let Operator { server, host, parts, principal, .. } = &operator;
     let body = read_body(body, MAX_QUERY_BYTES).await?;
     let asked: Value =
         serde_json::from_slice(&body).map_err(|_| Error::bad_request("The body must be JSON."))?;
     // The agent is sent what was logged, so that the two cannot read one text in two ways.
     let body = &asked.to_string();
-    server.audit.log(operator.entry(Event::Query).asking(asked));
+    server.audit.log(server.entry(Event::Query, parts).by(principal).asking(asked));
     let view = match server.engine.latest().filter(|view| view.host(host).is_some()) {
         Some(view) => view,
         None => server.engine.current().await?,

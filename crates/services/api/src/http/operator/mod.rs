@@ -19,7 +19,7 @@ use meshgate_writer::{IdempotencyKey, View};
 
 use super::{Reply, Server, idempotency::idempotency_key};
 use crate::{
-    audit::{Entry, Event},
+    audit::Event,
     identity::Principal,
 };
 
@@ -66,10 +66,6 @@ impl FromRequestParts<Arc<Server>> for Operator {
 }
 
 impl Operator {
-    fn entry(&self, event: Event) -> Entry {
-        self.server.entry(event, &self.parts).by(&self.principal)
-    }
-
     fn parameter<T: std::str::FromStr>(&self, name: &str) -> Result<Option<T>, Error> {
         let parse = |text: &String| {
             text.parse().map_err(|_| Error::invalid(name, format_args!("'{text}' is not valid")))
