@@ -68,7 +68,11 @@ pub async fn run(args: Args) -> Result<()> {
             credentials
         }
         Role::Store => store.issue_control(name, address)?,
-        Role::Api | Role::Relay => {
+        Role::Relay => {
+            store.issue_store_reader()?.save(out.join("store-credentials"))?;
+            fleet.issue_control(name, address)?
+        }
+        Role::Api => {
             store.issue_control(name, address)?.save(out.join("store-credentials"))?;
             fleet.issue_control(name, address)?
         }

@@ -16,7 +16,7 @@ use rcgen::{
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 
-use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, Peer};
+use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, Peer, STORE_READER, STORE_WRITER};
 
 /// What comes before the 32-byte seed in an Ed25519 private key (RFC 8410, section 7).
 const PKCS8_PREFIX: [u8; 16] = [
@@ -72,6 +72,8 @@ impl std::fmt::Debug for Secret {
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     pem: String,
+    /// The common name in its control certificates, if not their holders' own.
+    control_user: Option<&'static str>,
 }
 
 /// The contents of a credentials folder.
@@ -89,7 +91,7 @@ impl Authority {
 
     /// The authority of store members and their clients.
     pub fn store(secret: &Secret) -> Result<Self, Error> {
-        Self::derive(secret, "Meshgate store")
+        Ok(Self { control_user: Some(STORE_WRITER), ..Self::derive(secret, "Meshgate store")? })
     }
 
     fn derive(secret: &Secret, name: &str) -> Result<Self, Error> {
@@ -99,7 +101,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let pem = params.self_signed(&key).map_err(failed)?.pem();
-        Ok(Self { issuer: Issuer::new(params, key), pem })
+        Ok(Self { issuer: Issuer::new(params, key), pem, control_user: None })
     }
 
     /// The authority's certificate.
@@ -111,13 +113,21 @@ impl Authority {
     pub fn issue_agent(&self, name: &str) -> Result<Issued, Error> {
         let mut params = named(name);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue(&Peer::Agent(name.to_owned()), params)
+        self.issue_to(&Peer::Agent(name.to_owned()), params)
+    }
+
+    /// A relay's credentials for the store. They name no [`Peer`], so no supervisor obeys them, and they
+    /// are no good for a server.
+    pub fn issue_store_reader(&self) -> Result<Issued, Error> {
+        let mut params = named(STORE_READER);
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        self.issue(STORE_READER, params)
     }
 
     /// Credentials for a store member, API server or relay. `reached_at` lists the IP addresses
     /// and DNS names under which other people's clients, and etcd's peers, will verify it.
     pub fn issue_control(&self, name: &str, reached_at: &[String]) -> Result<Issued, Error> {
-        let mut params = named(name);
+        let mut params = named(self.control_user.unwrap_or(name));
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         for address in reached_at.iter().map(String::as_str).chain([CONTROL_NAME]) {
@@ -126,16 +136,21 @@ impl Authority {
                 Err(_) => SanType::DnsName(address.try_into().map_err(|e| unsignable(name, e))?),
             });
         }
-        self.issue(&Peer::Control(name.to_owned()), params)
+        self.issue_to(&Peer::Control(name.to_owned()), params)
     }
 
-    fn issue(&self, holder: &Peer, mut params: CertificateParams) -> Result<Issued, Error> {
+    fn issue_to(&self, holder: &Peer, mut params: CertificateParams) -> Result<Issued, Error> {
         let name = holder.name();
         check_name(name)?;
+        let uri = holder.to_uri().try_into().map_err(|reason| unsignable(name, reason))?;
+        params.subject_alt_names.push(SanType::URI(uri));
+        self.issue(name, params)
+    }
+
+    fn issue(&self, name: &str, mut params: CertificateParams) -> Result<Issued, Error> {
         let failed = |reason| unsignable(name, reason);
         let seed = random_seed().map_err(|reason| unsignable(name, reason))?;
         let key = key_from_seed(&seed).map_err(failed)?;
-        params.subject_alt_names.push(SanType::URI(holder.to_uri().try_into().map_err(failed)?));
         // Python's strict verification wants all three.
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -28,6 +28,7 @@ pub const KEY_FILE: &str = "key.pem";
 #[derive(Clone, Debug)]
 pub struct Credentials {
     holder: Option<Peer>,
+    is_store_writer: bool,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     open_server: Arc<ServerConfig>,
@@ -51,12 +52,14 @@ impl Credentials {
         key: PrivateKeyDer<'static>,
     ) -> Result<Self, rustls::Error> {
         let holder = crate::peer(&chain);
+        let is_store_writer = crate::identity::is_store_writer(&chain);
         let own = Arc::new(SingleCertAndKey::from(CertifiedKey::from_der(chain, key, &ring())?));
         let mutual = WebPkiClientVerifier::builder_with_provider(roots.clone(), ring())
             .build()
             .map_err(|reason| rustls::Error::General(reason.to_string()))?;
         Ok(Self {
             holder,
+            is_store_writer,
             client: without_resumption(client(roots)?.with_client_cert_resolver(own.clone())),
             server: server(mutual, own.clone())?,
             open_server: server(WebPkiClientVerifier::no_client_auth(), own)?,
@@ -66,6 +69,11 @@ impl Credentials {
     /// Whom the certificate names.
     pub fn holder(&self) -> Option<&Peer> {
         self.holder.as_ref()
+    }
+
+    /// Whether etcd takes its holder for [`crate::STORE_WRITER`].
+    pub fn is_store_writer(&self) -> bool {
+        self.is_store_writer
     }
 
     /// Settings for a client that shows its certificate. Ask for [`crate::control_name`].

@@ -6,6 +6,11 @@ use rustls::pki_types::{CertificateDer, DnsName, ServerName};
 /// instead of an address, so a relay or store member can move without a new certificate.
 pub const CONTROL_NAME: &str = "control.meshgate.internal";
 
+/// etcd takes a client's user from its certificate's common name. This user may do anything.
+pub const STORE_WRITER: &str = "root";
+/// This one may only read.
+pub const STORE_READER: &str = "reader";
+
 // Identities are URI subject names in SPIFFE's form.
 const AGENT_PREFIX: &str = "spiffe://meshgate/agent/";
 const CONTROL_PREFIX: &str = "spiffe://meshgate/control/";
@@ -46,6 +51,13 @@ impl Peer {
 pub fn peer(chain: &[CertificateDer<'_>]) -> Option<Peer> {
     let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
     leaf.valid_uri_names().find_map(Peer::from_uri)
+}
+
+/// Whether the leaf's subject, which is only a common name, is [`STORE_WRITER`].
+pub(crate) fn is_store_writer(chain: &[CertificateDer<'_>]) -> bool {
+    let name = [&[STORE_WRITER.len() as u8], STORE_WRITER.as_bytes()].concat();
+    let leaf = chain.first().and_then(|leaf| webpki::EndEntityCert::try_from(leaf).ok());
+    leaf.is_some_and(|leaf| leaf.subject().ends_with(&name))
 }
 
 /// [`CONTROL_NAME`], as a TLS client asks for it.

@@ -2,7 +2,7 @@
 //!
 //! A cluster has two certificate authorities. The store's signs for store members, API servers
 //! and relays; the fleet's signs for relays, API servers and agents. A host therefore cannot
-//! talk to the store, whatever it does with its key.
+//! talk to the store, whatever it does with its key. A relay, which every host can reach, may only read it.
 //!
 //! A process finds its identity in a *credentials folder*, see [`Credentials`]. Making
 //! certificates needs the `authority` feature.
@@ -17,4 +17,4 @@ mod identity;
 pub use authority::{Authority, Issued, Secret};
 pub use credentials::{CA_FILE, CERT_FILE, Credentials, KEY_FILE, client_config_trusting};
 pub use error::Error;
-pub use identity::{CONTROL_NAME, Peer, control_name, peer};
+pub use identity::{CONTROL_NAME, Peer, STORE_READER, STORE_WRITER, control_name, peer};

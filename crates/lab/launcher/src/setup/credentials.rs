@@ -32,7 +32,11 @@ pub(crate) fn write_credentials(options: &Options, folders: &Folders) -> Result<
         let (id, name) = (place.id, place.id.to_string());
         let issued = match id.role {
             Role::Store => store.issue_control(&name, &reached_at)?,
-            Role::Api | Role::Relay => {
+            Role::Relay => {
+                store.issue_store_reader()?.save(folders.store_credentials(id))?;
+                fleet.issue_control(&name, &reached_at)?
+            }
+            Role::Api => {
                 store.issue_control(&name, &reached_at)?.save(folders.store_credentials(id))?;
                 fleet.issue_control(&name, &reached_at)?
             }

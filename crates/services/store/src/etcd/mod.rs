@@ -1,5 +1,6 @@
 //! The few calls of etcd's gRPC API that Meshgate makes. Nothing here knows Meshgate's keys.
 
+pub(crate) mod auth;
 mod connection;
 pub(crate) mod kv;
 pub(crate) mod membership;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::state::Supervisor;
+use super::{access, state::Supervisor};
 use crate::etcd::kv::Compact;
 use crate::etcd::membership::{Alarm, Defragment, GetStatus, Status};
 use crate::etcd::{CallError, Connection};
@@ -32,6 +32,7 @@ struct Maintenance<'a> {
     /// The least that has been in use since the last compaction.
     least_used_bytes: u64,
     squeezed_at: Option<Instant>,
+    must_restrict: bool,
 }
 
 /// Returns when etcd must start again, because its quota has been raised.
@@ -42,6 +43,7 @@ pub(super) async fn maintenance(supervisor: &Supervisor) {
         compacted: (Instant::now(), 0),
         least_used_bytes: 0,
         squeezed_at: None,
+        must_restrict: supervisor.config.credentials.is_store_writer(),
     };
     let quota = supervisor.quota_bytes();
     loop {
@@ -69,6 +71,10 @@ impl Maintenance<'_> {
         self.least_used_bytes = self.least_used_bytes.min(status.used_bytes);
         if !status.is_serving() {
             return Ok(());
+        }
+        if self.must_restrict && status.is_leader() && !status.is_out_of_space() {
+            access::restrict(own).await?;
+            self.must_restrict = false;
         }
         let tight = status.is_out_of_space()
             || status.used_bytes > quota / 4 * 3

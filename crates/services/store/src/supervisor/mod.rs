@@ -5,6 +5,7 @@
 //! [`maintenance`] look after it, [`election`] replaces a leader that has failed, and [`quorum`]
 //! notes which members are out of touch.
 
+mod access;
 mod admission;
 mod config;
 mod data;

@@ -46,6 +46,8 @@ async fn answer(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Resul
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(supervisor.config.credentials.server_config());
     let mut stream = acceptor.accept(stream).await?;
+    let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+    meshgate_pki::peer(chain).context("a relay may ask nothing of a supervisor")?;
     match receive(&mut stream).await? {
         Ask::Report => send(&mut stream, &supervisor.report()).await,
         Ask::Leaderless => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use meshgate_model::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
-use meshgate_pki::{CA_FILE, CERT_FILE, KEY_FILE};
+use meshgate_pki::{CA_FILE, CERT_FILE, KEY_FILE, STORE_WRITER};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::Child;
 use tokio::time::timeout;
@@ -53,6 +53,11 @@ pub(super) fn preflight(config: &Config) -> anyhow::Result<()> {
     let version = output.lines().find_map(|line| line.strip_prefix("etcd Version: "));
     let version = version.with_context(|| format!("{} is not etcd", etcd.display()))?;
     check_release(version).map_err(|reason| anyhow!(reason))?;
+    if !config.credentials.is_store_writer() {
+        tracing::warn!(
+            "with these --credentials, relays can write the store; enrol every control role again"
+        );
+    }
     let addresses = [config.listen(), raft_address(config.listen())];
     for address in addresses.into_iter().chain(config.args.etcd_metrics_listen) {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -77,6 +82,9 @@ pub(super) fn start(supervisor: &Supervisor, launch: &Launch) -> std::io::Result
         command.arg(format!("--{side}cert-file")).arg(file(CERT_FILE));
         command.arg(format!("--{side}key-file")).arg(file(KEY_FILE));
     }
+    // Or a relay could write by speaking Raft.
+    let is_restricted = config.credentials.is_store_writer();
+    command.args(is_restricted.then(|| format!("--peer-cert-allowed-cn={STORE_WRITER}")));
     command.envs(environment().into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     meshgate_sys::die_with_parent(&mut command);
     tokio::process::Command::from(command).kill_on_drop(true).spawn()

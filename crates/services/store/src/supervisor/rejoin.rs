@@ -97,7 +97,14 @@ fn clear_disk(supervisor: &Supervisor, cluster_id: u64) -> std::io::Result<()> {
 
 /// Asks for a vote, if this learner has all that another member had applied a moment ago.
 pub(super) async fn promote(supervisor: &Supervisor, own: &Connection) -> anyhow::Result<()> {
-    let majority = confirm_with(supervisor, |_| true).await.context("there is no majority")?;
+    let any = confirm_with(supervisor, |_| true).await.context("there is no majority")?;
+    // A follower would pass the request on without saying whose it is, and the leader refuse it.
+    let leader = call(&any.connection, GetStatus {}).await?.leader;
+    let leader =
+        any.list.members.iter().find(|it| it.id == leader).context("there is no leader")?;
+    let leads =
+        |it: usize| leader.peer_urls.contains(&supervisor.config.args.members[it].peer_url());
+    let majority = confirm_with(supervisor, leads).await.context("the leader does not answer")?;
     let target = call(&majority.connection, GetStatus {}).await?.applied_index;
     let caught_up = async {
         loop {
