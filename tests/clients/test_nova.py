@@ -22,7 +22,7 @@ class Nova(http.server.ThreadingHTTPServer):
 
     def __init__(self):
         super().__init__(("127.0.0.1", 0), ExternalEvents)
-        self.waiters, self.discarded = {}, []
+        self.waiters, self.discarded, self.instance = {}, [], str(uuid.uuid4())
 
     @contextlib.contextmanager
     def waiting_for(self, name, server, port):
@@ -42,7 +42,8 @@ class ExternalEvents(http.server.BaseHTTPRequestHandler):
             key = event["name"], event["server_uuid"], event["tag"]
             if waiter := self.server.waiters.pop(key, None):
                 waiter.set()
-            else:
+            # The store may still hold events for the made-up servers of earlier tests.
+            elif event["server_uuid"] == self.server.instance:
                 self.server.discarded.append(event["name"])
         self.send_response(200)
         self.send_header("Content-Length", "0")
@@ -81,7 +82,7 @@ def nova(cluster, tmp_path):
 def test_boot_live_migration_and_delete(cluster, demo, nova):
     network = demo.network.create_network().id
     demo.network.create_subnet(network_id=network, cidr="10.0.0.0/24", ip_version=4)
-    project, server = demo.current_project_id, str(uuid.uuid4())
+    project, server = demo.current_project_id, nova.instance
 
     def user(*request):
         return cluster.call("demo", *request)

@@ -23,9 +23,9 @@ fn promtool_accepts_the_rules() {
 #[test]
 fn a_dead_gateway_raises_an_alert_long_before_the_pool_is_empty() {
     let tests = format!("{PROMETHEUS}/alerts_test.yml");
-    match Command::new("promtool").args(["test", "rules", &tests]).output() {
-        Ok(checked) => assert!(checked.status.success(), "{checked:?}"),
-        Err(_) => eprintln!("skipped: promtool is not installed"),
+    if has_programs(&["promtool"]) {
+        let checked = Command::new("promtool").args(["test", "rules", &tests]).output().unwrap();
+        assert!(checked.status.success(), "{checked:?}");
     }
 }
 

@@ -38,6 +38,9 @@ async fn a_relay_follows_the_store_but_cannot_write_it_or_command_a_member() {
         let said = String::from_utf8(force.output().unwrap().stderr).unwrap();
         assert!(said.contains(words), "{said}");
     }
+    if !meshgate_testkit::has_programs(&["curl"]) {
+        return;
+    }
     for (folder, is_let_in) in [(&own, true), (&reader, false)] {
         let mut curl = Command::new("curl");
         curl.current_dir(folder).args([
@@ -50,9 +53,7 @@ async fn a_relay_follows_the_store_but_cannot_write_it_or_command_a_member() {
         ]);
         curl.args(["--cert", "cert.pem", "--key", "key.pem"]);
         let raft = format!("https://{}:{}/members", member.ip(), member.port() + 1);
-        let Ok(ran) = curl.arg(raft).output() else {
-            return eprintln!("skipped: curl is not installed");
-        };
+        let ran = curl.arg(raft).output().unwrap();
         assert_eq!(ran.status.success(), is_let_in, "{ran:?}");
     }
 }
