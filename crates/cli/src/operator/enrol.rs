@@ -69,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Role::Store => store.issue_control(name, address)?,
         Role::Relay => {
-            store.issue_store_reader()?.save(out.join("store-credentials"))?;
+            store.issue_store_reader(name)?.save(out.join("store-credentials"))?;
             fleet.issue_control(name, address)?
         }
         Role::Api => {

@@ -15,7 +15,7 @@ const KINDS: [&str; 7] =
 
 fn on_store(cloud: &Cloud, command: &str) {
     let flags =
-        ["--store", "--store-credentials"].map(|it| format!("{it} {}", cloud.flag("relay-0", it)));
+        ["--store", "--store-credentials"].map(|it| format!("{it} {}", cloud.flag("api-0", it)));
     cloud.run(&format!("{command} {}", flags.join(" "))).expect(0, &[]);
 }
 

@@ -19,9 +19,9 @@ const NEW: u32 = 99;
 /// The number of the field that holds a resource's name, description and tags.
 const COMMON: u32 = 1;
 
-/// The store, as the first relay is told to reach it.
+/// The store, as the first API server is told to reach it.
 async fn store_of(cloud: &Cloud) -> Store {
-    let flag = |name| cloud.flag("relay-0", name);
+    let flag = |name| cloud.flag("api-0", name);
     let args = StoreArgs {
         store: flag("--store").split(',').map(Into::into).collect(),
         store_credentials: Some(flag("--store-credentials").into()),

@@ -15,7 +15,7 @@ async fn a_relay_follows_the_store_but_cannot_write_it_or_command_a_member() {
     let reader = members.path("reader");
     Authority::store(&Secret::new("test"))
         .unwrap()
-        .issue_store_reader()
+        .issue_store_reader("relay")
         .unwrap()
         .save(&reader)
         .unwrap();

@@ -113,15 +113,14 @@ impl Authority {
     pub fn issue_agent(&self, name: &str) -> Result<Issued, Error> {
         let mut params = named(name);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue_to(&Peer::Agent(name.to_owned()), params)
+        self.issue(&Peer::Agent(name.to_owned()), params)
     }
 
-    /// A relay's credentials for the store. They name no [`Peer`], so no supervisor obeys them, and they
-    /// are no good for a server.
-    pub fn issue_store_reader(&self) -> Result<Issued, Error> {
+    /// A relay's credentials for the store. They can only read, and are no good for a server.
+    pub fn issue_store_reader(&self, name: &str) -> Result<Issued, Error> {
         let mut params = named(STORE_READER);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        self.issue(STORE_READER, params)
+        self.issue(&Peer::Reader(name.to_owned()), params)
     }
 
     /// Credentials for a store member, API server or relay. `reached_at` lists the IP addresses
@@ -136,21 +135,16 @@ impl Authority {
                 Err(_) => SanType::DnsName(address.try_into().map_err(|e| unsignable(name, e))?),
             });
         }
-        self.issue_to(&Peer::Control(name.to_owned()), params)
+        self.issue(&Peer::Control(name.to_owned()), params)
     }
 
-    fn issue_to(&self, holder: &Peer, mut params: CertificateParams) -> Result<Issued, Error> {
+    fn issue(&self, holder: &Peer, mut params: CertificateParams) -> Result<Issued, Error> {
         let name = holder.name();
         check_name(name)?;
-        let uri = holder.to_uri().try_into().map_err(|reason| unsignable(name, reason))?;
-        params.subject_alt_names.push(SanType::URI(uri));
-        self.issue(name, params)
-    }
-
-    fn issue(&self, name: &str, mut params: CertificateParams) -> Result<Issued, Error> {
         let failed = |reason| unsignable(name, reason);
         let seed = random_seed().map_err(|reason| unsignable(name, reason))?;
         let key = key_from_seed(&seed).map_err(failed)?;
+        params.subject_alt_names.push(SanType::URI(holder.to_uri().try_into().map_err(failed)?));
         // Python's strict verification wants all three.
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -14,6 +14,7 @@ pub const STORE_READER: &str = "reader";
 // Identities are URI subject names in SPIFFE's form.
 const AGENT_PREFIX: &str = "spiffe://meshgate/agent/";
 const CONTROL_PREFIX: &str = "spiffe://meshgate/control/";
+const READER_PREFIX: &str = "spiffe://meshgate/reader/";
 
 /// The holder of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,12 +23,14 @@ pub enum Peer {
     Agent(String),
     /// A store member, API server or relay.
     Control(String),
+    /// A relay, as the store knows it.
+    Reader(String),
 }
 
 impl Peer {
     /// The holder's name.
     pub fn name(&self) -> &str {
-        let (Self::Agent(name) | Self::Control(name)) = self;
+        let (Self::Agent(name) | Self::Control(name) | Self::Reader(name)) = self;
         name
     }
 
@@ -36,14 +39,15 @@ impl Peer {
         match self {
             Self::Agent(name) => format!("{AGENT_PREFIX}{name}"),
             Self::Control(name) => format!("{CONTROL_PREFIX}{name}"),
+            Self::Reader(name) => format!("{READER_PREFIX}{name}"),
         }
     }
 
     fn from_uri(uri: &str) -> Option<Self> {
-        match uri.strip_prefix(AGENT_PREFIX) {
-            Some(name) => Some(Self::Agent(name.to_owned())),
-            None => uri.strip_prefix(CONTROL_PREFIX).map(|name| Self::Control(name.to_owned())),
-        }
+        let named = |prefix| uri.strip_prefix(prefix).map(str::to_owned);
+        (named(AGENT_PREFIX).map(Self::Agent))
+            .or_else(|| named(CONTROL_PREFIX).map(Self::Control))
+            .or_else(|| named(READER_PREFIX).map(Self::Reader))
     }
 }
 

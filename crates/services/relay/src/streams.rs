@@ -67,6 +67,9 @@ impl Stream {
             None => return Ok(None),
             Some(Peer::Agent(_)) => take(unread, Message::Agent)?,
             Some(Peer::Control(_)) => take(unread, Message::Api)?,
+            Some(Peer::Reader(_)) => {
+                return Err(io::Error::other("its certificate is for the store"));
+            }
         };
         let Some((message, length)) = taken else { return Ok(None) };
         *used += length;

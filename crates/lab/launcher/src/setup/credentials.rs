@@ -33,7 +33,7 @@ pub(crate) fn write_credentials(options: &Options, folders: &Folders) -> Result<
         let issued = match id.role {
             Role::Store => store.issue_control(&name, &reached_at)?,
             Role::Relay => {
-                store.issue_store_reader()?.save(folders.store_credentials(id))?;
+                store.issue_store_reader(&name)?.save(folders.store_credentials(id))?;
                 fleet.issue_control(&name, &reached_at)?
             }
             Role::Api => {

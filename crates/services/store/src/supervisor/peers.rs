@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures_util::future::join_all;
-use meshgate_pki::Credentials;
+use meshgate_pki::{Credentials, Peer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -47,7 +47,8 @@ async fn answer(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Resul
     let acceptor = TlsAcceptor::from(supervisor.config.credentials.server_config());
     let mut stream = acceptor.accept(stream).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    meshgate_pki::peer(chain).context("a relay may ask nothing of a supervisor")?;
+    let is_control = matches!(meshgate_pki::peer(chain), Some(Peer::Control(_)));
+    ensure!(is_control, "a relay may ask nothing of a supervisor");
     match receive(&mut stream).await? {
         Ask::Report => send(&mut stream, &supervisor.report()).await,
         Ask::Leaderless => {
