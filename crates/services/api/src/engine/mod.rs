@@ -169,15 +169,22 @@ impl Engine {
     }
 
     /// Calls `on_busy` at once if the tenant has many writes waiting.
-    pub async fn write(self: &Arc<Self>, write: Write, effort: Effort, on_busy: impl FnOnce()) -> Answer {
+    pub async fn write(
+        self: &Arc<Self>,
+        write: Write,
+        effort: Effort,
+        on_busy: impl FnOnce(),
+    ) -> Answer {
         let came = self.now();
         let answer = if let Some(why) = self.why_unreadable() {
             Answer::unavailable(&why)
-        } else if timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok() {
+        } else if self.latest().is_some()
+            || timeout(LOAD_TIME, self.view_when(|_| true)).await.is_ok()
+        {
             let (client, answer) = oneshot::channel();
             if self.queues.submit(self, Submission { write, effort, came, client: Some(client) }) {
- on_busy();
-}
+                on_busy();
+            }
             answer.await.unwrap_or_else(|_| Answer::unknown())
         } else {
             Answer::unavailable("This server has not been able to read the store yet. Try again.")

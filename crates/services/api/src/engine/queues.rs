@@ -41,8 +41,8 @@ struct Pending {
 type Mail = (Write, Duration, Pending);
 
 pub struct WriteQueues {
- open: Mutex<Open>,
- runtime: Handle,
+    open: Mutex<Open>,
+    runtime: Handle,
 }
 
 struct Open {
@@ -62,7 +62,7 @@ impl WriteQueues {
     pub fn new(settings: &Settings) -> Self {
         let scheduler = Scheduler::new(settings);
         let open = Open { inboxes: HashMap::new(), scheduler, tasks: 0, closed: false };
- Self { open: open.into(), runtime: Handle::current() }
+        Self { open: open.into(), runtime: Handle::current() }
     }
 
     /// Returns whether the write met many others of its tenant.
@@ -79,10 +79,10 @@ impl WriteQueues {
             Err(refusal) => {
                 drop(open);
                 reply(client, refusal);
- return true;
+                return true;
             }
         };
- let is_busy = is_in_backlog && open.scheduler.backlog_of(tenant) > MAX_QUIET_BACKLOG;
+        let is_busy = is_in_backlog && open.scheduler.backlog_of(tenant) > MAX_QUIET_BACKLOG;
         let Open { inboxes, tasks, .. } = &mut *open;
         let inbox = inboxes.entry(tenant).or_insert_with(|| {
             let ((writes, inbox), turn) = (mpsc::unbounded_channel(), Arc::new(Notify::new()));
@@ -91,7 +91,7 @@ impl WriteQueues {
             Inbox { writes, turn }
         });
         let _ = inbox.writes.send((write, came, Pending { client, effort, is_in_backlog }));
- is_busy
+        is_busy
     }
 
     /// Calls the scheduler, and then wakes the tenants whose turn has come.

@@ -91,7 +91,13 @@ impl Connections {
     pub fn add(self: &Arc<Self>, peer: IpAddr) -> Arc<Connection> {
         self.make_room();
         let idle_until = Instant::now() + UNUSED_TIME;
-        let state = State { owner: None, requests: BTreeMap::new(), idle_until, busy_until: None, is_closed: false };
+        let state = State {
+            owner: None,
+            requests: BTreeMap::new(),
+            idle_until,
+            busy_until: None,
+            is_closed: false,
+        };
         let (id, all) = (self.last_id.fetch_add(1, Relaxed), self.clone());
         let connection =
             Arc::new(Connection { peer, id, all, state: state.into(), news: Notify::new() });
@@ -168,7 +174,11 @@ impl Connection {
     pub async fn next_fate(&self) -> Fate {
         self.news.notified().await;
         let state = self.state.lock();
-        if state.is_closed { Fate::Close } else { Fate::Lane { is_busy: state.busy_until.is_some() } }
+        if state.is_closed {
+            Fate::Close
+        } else {
+            Fate::Lane { is_busy: state.busy_until.is_some() }
+        }
     }
 
     pub fn forget(&self) {

@@ -62,8 +62,9 @@ pub async fn serve(
             match listener.accept().await {
                 Ok((stream, peer)) => {
                     let connection = connections.add(peer.ip().to_canonical());
-                    let conversation = greet(stream, connection.clone(), tls.clone(), routes.clone());
- attend(Box::pin(conversation), connection, lanes.clone(), false);
+                    let conversation =
+                        greet(stream, connection.clone(), tls.clone(), routes.clone());
+                    attend(Box::pin(conversation), connection, lanes.clone(), false);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection; is the file limit too low?");
@@ -95,7 +96,12 @@ fn attend(
     });
 }
 
-async fn greet(stream: TcpStream, connection: Arc<Connection>, tls: Option<TlsAcceptor>, routes: Router) {
+async fn greet(
+    stream: TcpStream,
+    connection: Arc<Connection>,
+    tls: Option<TlsAcceptor>,
+    routes: Router,
+) {
     let _ = stream.set_nodelay(true);
     let Some(tls) = tls else { return converse(stream, &connection, routes).await };
     if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(stream)).await {

@@ -18,10 +18,7 @@ use meshgate_wire::{operator::Agent, stream::HostLag};
 use meshgate_writer::{IdempotencyKey, View};
 
 use super::{Reply, Server, idempotency::idempotency_key};
-use crate::{
-    audit::Event,
-    identity::Principal,
-};
+use crate::{audit::Event, identity::Principal};
 
 pub fn routes() -> Router<Arc<Server>> {
     Router::new()
