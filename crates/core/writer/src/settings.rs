@@ -17,10 +17,6 @@ pub struct Settings {
     pub sent_bytes_per_second: usize,
     /// How many writes of all tenants may wait here for the store. Moves are not counted.
     pub max_queued_writes: usize,
-    /// The scheduler's window.
-    pub window: usize,
-    /// When a batch is full.
-    pub batch_records: usize,
     /// How long a released address rests between tenants, after the last gateway has confirmed the
     /// release. A NAT range rests for as long, but for no more than 4 minutes.
     pub hold_down: Duration,
@@ -42,8 +38,6 @@ impl Default for Settings {
             stored_bytes_per_second: 4 << 20,
             sent_bytes_per_second: 256 << 20,
             max_queued_writes: 8192,
-            window: 1024,
-            batch_records: 2048,
             // A Linux server retransmits for 15.4 minutes before it gives up on a silent peer.
             hold_down: Duration::from_secs(20 * 60),
             saved_reply_time: Duration::from_secs(300),

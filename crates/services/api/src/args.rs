@@ -136,10 +136,6 @@ pub struct Limits {
     pub idempotency_s: u32,
 }
 
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).ok().and_then(|text| text.parse().ok()).unwrap_or(default)
-}
-
 impl Limits {
     pub(crate) fn settings(&self) -> Settings {
         Settings {
@@ -147,9 +143,7 @@ impl Limits {
             writes_per_second: self.writes_per_second,
             stored_bytes_per_second: (self.store_kib_per_second as usize) << 10,
             sent_bytes_per_second: (self.fanout_mib_per_second as usize) << 20,
-            max_queued_writes: knob("API_QUEUE", self.max_queued_writes),
-            window: knob("API_WINDOW", 1024),
-            batch_records: knob("API_BATCH", 2048),
+            max_queued_writes: self.max_queued_writes,
             hold_down: Duration::from_millis(self.hold_down_ms.into()),
             saved_reply_time: Duration::from_secs(self.idempotency_s.into()),
             quotas: self.default_quotas.unwrap_or_default(),

@@ -65,7 +65,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.draft.touched().len() + self.saved_replies.len() >= self.context.settings.batch_records
+        self.draft.touched().len() + self.saved_replies.len() >= FULL_RECORDS
             || self.bytes >= FULL_BYTES
     }
 
