@@ -25,6 +25,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [dead-member](dead-member.md): letting a store member reboot while another is dead.
 - [reboots](reboots.md): forwarding after a reboot without the store, and without a leak.
 - [config-disk](config-disk.md): forwarding and applying changes while a disk is full, read-only or stalled.
+- [shares](shares.md): keeping one tenant from filling the store, an API server or the public pool; logins.
+- [write-overload](write-overload.md): more writes than the store can take, and why refusing them was not enough.
 - [store-client](store-client.md): knowing whether a write happened, and whether a watch is current.
 - [writes](writes.md): one transaction and no read; rival servers; retries.
 - [nova](nova.md): when a port is `ACTIVE`, and what real Nova must be told and when.

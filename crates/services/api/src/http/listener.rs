@@ -141,3 +141,36 @@ async fn exchange(
     exchange.reply(bytes.len());
     Ok(Response::from_parts(head, Full::new(guarded(bytes, exchange))))
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::{Extension, routing::get};
+    use prometheus_client::registry::Registry;
+
+    use super::*;
+    use crate::metrics::Metrics;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_busy_connection_moves_to_its_own_threads_and_comes_back() {
+        let mark = async |Extension(connection): Extension<Arc<Connection>>| connection.mark_busy();
+        let thread = async || std::thread::current().name().unwrap().to_owned();
+        let routes = Router::new().route("/mark", get(mark)).route("/thread", get(thread));
+        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let connections = Connections::new(16, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));
+        tokio::spawn(serve(listener, None, connections, Lanes::start().unwrap().into(), routes));
+
+        let [busy, quiet] = [(); 2].map(|()| reqwest::Client::builder().no_proxy().build().unwrap());
+        let ask = async |client: &reqwest::Client, path| {
+            client.get(format!("{url}/{path}")).send().await.unwrap().text().await.unwrap()
+        };
+        let moves = async {
+            while ask(&busy, "mark").await + &ask(&busy, "thread").await != "busy-lane" {}
+            assert_ne!(ask(&quiet, "thread").await, "busy-lane");
+            while ask(&busy, "thread").await == "busy-lane" {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), moves).await.unwrap();
+    }
+}

@@ -1,0 +1,1 @@
+# More writes than the store can take
