@@ -1,1 +1,53 @@
 # More writes than the store can take
+
+The aim: at ten times the store's capacity, refusals are quick, tenants are served fairly, moves go first, and a
+bystander's change takes at most twice as long as usual. And no default limit may refuse the customer's own peaks.
+
+## The design
+
+A rate limit cannot do that. One tenant may legitimately send 5,000 writes a second, so a few such tenants are an
+overload, and what the store can take differs tenfold between machines. So two things are limited instead:
+
+- **Writes that wait.** A project may have as many as are free of 8,192, and gets 429 at once beyond that.
+- **Work in the store.** etcd serves in the order of arrival, so a server sends it only a window of about 1,000 keys, and
+  picks the next tenant by start-time fair queueing. A tenant gets its turn before its batch is decided, so nothing is
+  decided that will then time out.
+
+A model of the store (`crates/core/writer/tests/writes/scheduler.rs`) found two mistakes before any real run. A move took
+its tenant's whole backlog with it, out of turn, which gave a flooder whose VMs were moving 4.5 times its share. And a
+bystander that wrote twice in one round waited for the whole round, until quiet tenants could save up a little credit.
+
+Bytes are limited apart from requests, and only for members. `write-storm.toml` has the relays send about 0.5 GB a second to 4,000
+hosts for 10 s, and that is legitimate. So the limit on bytes times hosts has a low rate and a long burst: 256 MiB a second,
+and 16 s. A router with 4,096 routes can then be toggled about ten times a second, or once a second on 4,000 hosts.
+
+## Refusing made it worse
+
+`workloads/write-overload.toml` at a tenth of the fleet on 32 cores, with floods of 9 s that aim at 200,000 writes a
+second; one run each. A bystander's change takes 4.2 to 4.5 ms at p50 when all is quiet.
+
+| window, batch, queue | one flooder: saved/s | bystanders p50, p99 ms | 200 flooders: saved/s | bystanders p50, p99 ms |
+|---|---|---|---|---|
+| no limits | 22,583 | 7, 35 | 102,369 | 221, 964 |
+| 1,024, 2,048, 8,192 | 2,884 | 137, 1,375 | 36,180 | 247, 887 |
+| 512, 512, 8,192 | 998 | 199, 1,786 | 21,725 | 307, 2,271 |
+| 256, 256, 8,192 | 866 | 129, 1,248 | 9,308 | 353, never |
+| 128, 128, 8,192 | 522 | 221, 2,477 | 3,863 | 398, never |
+
+The first row's run was invalid, as the generator lagged. I had assumed that the store was the bottleneck and a refusal
+nearly free. Both were wrong. Without limits the flooder was held back by its own 12,000 open requests. Once it was
+refused it could send 56,000 a second, the server's runtime had thousands of tasks ready at all times, and every step of
+every request waited behind them, the talk with the store too. The smaller the window, the more that round trip mattered.
+
+- **Delay the refusals.** That slows a flooder with a fixed number of requests open, but they would no longer be quick. Not built.
+- **Give busy callers' connections threads of their own.** Chosen. A connection is one future, which can move between
+  runtimes while its socket stays registered where it was.
+
+On four cores shared by the whole cluster and the flood, which aims at 40,000 writes a second; quiet is 6 ms:
+
+| | one flooder: saved/s | bystanders p50, p99 ms | 200 flooders: saved/s | bystanders p50, p99 ms |
+|---|---|---|---|---|
+| one runtime | 13,156 | 22, 121 | 16,690 | 187, 1,161 |
+| two | 17,073 | 16, 67 | 14,993 | 82, 287 |
+| two, window and batch of 256 | 9,051 | 18, 54 | 11,961 | 53, 225 |
+| two, no window | 16,809 | 14, 40 | 14,899 | 81, 539 |

@@ -157,10 +157,12 @@ mod tests {
         let routes = Router::new().route("/mark", get(mark)).route("/thread", get(thread));
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let connections = Connections::new(16, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));
+        let connections =
+            Connections::new(16, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));
         tokio::spawn(serve(listener, None, connections, Lanes::start().unwrap().into(), routes));
 
-        let [busy, quiet] = [(); 2].map(|()| reqwest::Client::builder().no_proxy().build().unwrap());
+        let [busy, quiet] =
+            [(); 2].map(|()| reqwest::Client::builder().no_proxy().build().unwrap());
         let ask = async |client: &reqwest::Client, path| {
             client.get(format!("{url}/{path}")).send().await.unwrap().text().await.unwrap()
         };
