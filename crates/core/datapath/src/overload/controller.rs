@@ -43,7 +43,8 @@ const MAX_ERROR: f32 = 0.15;
 const LEAK: f32 = 0.05;
 
 /// The level that is given back each second while the delay is below [`EMPTY`], or nothing is heard.
-const RECOVERY: f32 = 2.0;
+/// The low priority's is slow, because a backlog of retries can be several times what the link carries.
+const RECOVERY: [f32; 2] = [0.5, 2.0];
 const EMPTY: f32 = 0.015;
 
 /// The levels hold for this long after the last packet.
@@ -85,15 +86,17 @@ impl Controller {
 
     fn end_interval(&mut self, round_trip: f32, now: Duration) {
         let lasted = now.saturating_sub(self.began).min(MAX_INTERVAL).as_secs_f32();
-        let (delay, faded) = (self.least.min(round_trip), self.faded(now));
+        let delay = self.least.min(round_trip);
         if self.late_intervals < ONSET_INTERVALS {
             self.late_intervals = if Self::is_late(delay) { self.late_intervals + 1 } else { 0 };
         } else {
-            let recovery = if delay < EMPTY { RECOVERY } else { 0.0 };
-            for ((integral, target), floor) in self.integrals.iter_mut().zip(TARGETS).zip(FLOORS) {
-                let slope =
-                    INTEGRAL_GAIN * (delay - target).min(MAX_ERROR) - LEAK * *integral - recovery;
-                *integral = (*integral + slope * lasted - faded).clamp(floor, MAX_LEVEL);
+            for priority in [Priority::Low, Priority::High] {
+                let at = priority as usize;
+                let (integral, error) = (self.integrals[at], (delay - TARGETS[at]).min(MAX_ERROR));
+                let recovery = if delay < EMPTY { RECOVERY[at] } else { 0.0 };
+                let slope = INTEGRAL_GAIN * error - LEAK * integral - recovery;
+                let integral = integral + slope * lasted - self.faded(priority, now);
+                self.integrals[at] = integral.clamp(FLOORS[at], MAX_LEVEL);
             }
             if self.integrals[0] == 0.0 && delay <= TARGETS[0] {
                 self.late_intervals = 0;
@@ -102,9 +105,9 @@ impl Controller {
         (self.began, self.least, self.delay) = (now, round_trip, delay);
     }
 
-    /// What the levels have lost through silence.
-    fn faded(&self, now: Duration) -> f32 {
-        RECOVERY * now.saturating_sub(self.began + SILENCE).as_secs_f32()
+    /// What a level has lost through silence.
+    fn faded(&self, priority: Priority, now: Duration) -> f32 {
+        RECOVERY[priority as usize] * now.saturating_sub(self.began + SILENCE).as_secs_f32()
     }
 
     /// Zero while nothing is to be shed. The low priority's is never below the other.
@@ -114,7 +117,7 @@ impl Controller {
         }
         let (integral, target) = (self.integrals[priority as usize], TARGETS[priority as usize]);
         let level = integral + PROPORTIONAL_GAIN * (self.delay - target);
-        (level.min(MAX_LEVEL) - self.faded(now)).max(0.0)
+        (level.min(MAX_LEVEL) - self.faded(priority, now)).max(0.0)
     }
 
     pub fn is_shedding(&self, now: Duration) -> bool {
