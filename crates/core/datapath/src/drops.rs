@@ -75,7 +75,7 @@ reasons! {
     FlowQuota = "flow_quota",
     /// The VM has as many half-open flows as it may.
     HalfOpenQuota = "half_open_quota",
-    /// The host's flow table is full.
+    /// The tenant has its share of the host's flow table.
     TableFull = "table_full",
     /// The VM has no free NAT port for this destination.
     NatExhausted = "nat_exhausted",

@@ -3,14 +3,18 @@
 
 use std::collections::BTreeMap;
 
+use meshgate_model::TenantId;
+
 use crate::{DropCounts, DropReason, conntrack::Millis};
 
-/// How much may wait.
+/// How much may wait. A tenant's own bytes and packets count `weight` more times against the totals.
+/// So with a weight of 1 it may hold as much as is still free, and no tenant can keep another out.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     pub bytes: usize,
     pub packets: usize,
-    /// So that no one port, tenant or datagram takes all the room.
+    pub weight: usize,
+    /// So that no one port or datagram takes all of its tenant's room.
     pub packets_per_key: usize,
 }
 
@@ -18,6 +22,7 @@ pub struct Limits {
 #[derive(Debug)]
 pub struct Waiting<K, C> {
     pub key: K,
+    pub tenant: TenantId,
     /// What its owner needs in order to process it again.
     pub context: C,
     pub bytes: Vec<u8>,
@@ -37,13 +42,16 @@ pub struct Pending<K, C> {
     /// Oldest first.
     packets: Vec<Waiting<K, C>>,
     counts: BTreeMap<K, usize>,
+    /// The bytes and the packets of each.
+    tenants: BTreeMap<TenantId, (usize, usize)>,
     bytes: usize,
     next_deadline: Option<Millis>,
 }
 
 impl<K, C> Default for Pending<K, C> {
     fn default() -> Self {
-        Self { packets: Vec::new(), counts: BTreeMap::new(), bytes: 0, next_deadline: None }
+        let (packets, counts, tenants) = Default::default();
+        Self { packets, counts, tenants, bytes: 0, next_deadline: None }
     }
 }
 
@@ -56,9 +64,10 @@ impl<K: Copy + Ord, C> Pending<K, C> {
         self.counts.get(&key).copied().unwrap_or(0)
     }
 
-    pub fn has_room(&self, key: K, limits: Limits) -> bool {
-        self.bytes < limits.bytes
-            && self.len() < limits.packets
+    pub fn has_room(&self, key: K, tenant: TenantId, limits: Limits) -> bool {
+        let (bytes, packets) = self.tenants.get(&tenant).copied().unwrap_or_default();
+        self.bytes + limits.weight * bytes < limits.bytes
+            && self.len() + limits.weight * packets < limits.packets
             && self.count(key) < limits.packets_per_key
     }
 
@@ -66,6 +75,8 @@ impl<K: Copy + Ord, C> Pending<K, C> {
     pub fn push(&mut self, packet: Waiting<K, C>) {
         *self.counts.entry(packet.key).or_default() += 1;
         self.bytes += packet.cost();
+        let (bytes, packets) = self.tenants.entry(packet.tenant).or_default();
+        (*bytes, *packets) = (*bytes + packet.cost(), *packets + 1);
         self.next_deadline = Some(self.next_deadline.unwrap_or(Millis::MAX).min(packet.deadline));
         self.packets.push(packet);
     }
@@ -78,6 +89,12 @@ impl<K: Copy + Ord, C> Pending<K, C> {
         }
         for packet in &taken {
             self.bytes -= packet.cost();
+            match self.tenants.get_mut(&packet.tenant) {
+                Some((bytes, packets @ 2..)) => {
+                    (*bytes, *packets) = (*bytes - packet.cost(), *packets - 1)
+                }
+                _ => _ = self.tenants.remove(&packet.tenant),
+            }
             match self.counts.get_mut(&packet.key) {
                 Some(count @ 2..) => *count -= 1,
                 _ => _ = self.counts.remove(&packet.key),
@@ -120,7 +137,14 @@ mod tests {
         let mut pending = Pending::default();
         for &(key, deadline) in packets {
             let (bytes, reason) = (vec![0; 1_000], DropReason::NotHere);
-            pending.push(Waiting { key, context: (), bytes, deadline, reason });
+            pending.push(Waiting {
+                key,
+                tenant: TenantId(key.into()),
+                context: (),
+                bytes,
+                deadline,
+                reason,
+            });
         }
         pending
     }
@@ -135,8 +159,27 @@ mod tests {
             ('a', 9_000, 4, 2, false),
             ('b', 9_000, 4, 2, true),
         ] {
-            let limits = Limits { bytes, packets, packets_per_key };
-            assert_eq!(pending.has_room(key, limits), has_room, "{key} {limits:?}");
+            let limits = Limits { bytes, packets, weight: 0, packets_per_key };
+            assert_eq!(
+                pending.has_room(key, TenantId(key.into()), limits),
+                has_room,
+                "{key} {limits:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_tenant_that_holds_all_the_packets_it_may_leaves_room_for_the_next() {
+        for (bytes, packets) in [(70_000, 1_000), (1 << 20, 64)] {
+            let limits = Limits { bytes, packets, weight: 1, packets_per_key: 1_000 };
+            let mut held = Vec::new();
+            for key in ['a', 'b', 'c'] {
+                while filled(&held).has_room(key, TenantId(key.into()), limits) {
+                    held.push((key, 1));
+                }
+            }
+            let counts = ['a', 'b', 'c'].map(|key| filled(&held).count(key) / 4);
+            assert_eq!(counts, [8, 4, 2]);
         }
     }
 

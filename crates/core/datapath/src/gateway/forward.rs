@@ -56,7 +56,7 @@ impl Gateway {
                 return Err(reason);
             }
             let queue = &mut self.queues.outbound;
-            defer(queue, (tenant, origin), packet.bytes(), DropReason::NotOwner, now)?;
+            defer(queue, (tenant, tenant, origin), packet.bytes(), DropReason::NotOwner, now)?;
             if queue.count(tenant) == 1 {
                 sink.want(Want { tenant, what: Wanted::Version(version) });
             }
@@ -170,7 +170,7 @@ impl Gateway {
         self.send(owner, packet.bytes(), sink)?;
         if packet.fragment().is_some() && claim.kind != ClaimKind::Floating {
             let datagram = Datagram::of(&packet.meta());
-            self.fragments.insert(datagram, owner, millis(now));
+            self.fragments.insert(owner.tenant, datagram, owner, millis(now));
             for later in self.queues.fragments.take(|it| it.key == datagram) {
                 let result = self.send(owner, &later.bytes, sink);
                 self.count(result);
@@ -206,7 +206,8 @@ impl Gateway {
         let shared = shared.filter(|(claim, _)| is_reply && claim.kind == ClaimKind::Range);
         let (_, neighbour) = shared.ok_or(DropReason::NoSuchAddress)?;
         let (queue, reason) = (&mut self.queues.replies, DropReason::NoSuchAddress);
-        defer(queue, (neighbour.tenant, end), packet.bytes(), reason, now).map_err(|_| reason)?;
+        defer(queue, (neighbour.tenant, neighbour.tenant, end), packet.bytes(), reason, now)
+            .map_err(|_| reason)?;
         self.stats.count(Counter::Held);
         Ok(())
     }
@@ -244,7 +245,13 @@ impl Gateway {
         }
         let Some(owner) = self.fragments.get(datagram, millis(now)) else {
             let queue = &mut self.queues.fragments;
-            defer(queue, (datagram, ()), packet.bytes(), DropReason::OrphanFragment, now)?;
+            defer(
+                queue,
+                (owner.tenant, datagram, ()),
+                packet.bytes(),
+                DropReason::OrphanFragment,
+                now,
+            )?;
             self.stats.count(Counter::Held);
             return Ok(());
         };

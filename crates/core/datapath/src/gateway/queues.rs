@@ -17,7 +17,7 @@ use crate::{
 const MAX_WAIT: Millis = 180;
 
 /// For each of the queues.
-const LIMITS: Limits = Limits { bytes: 2 << 20, packets: 1_024, packets_per_key: 128 };
+const LIMITS: Limits = Limits { bytes: 4 << 20, packets: 2_048, weight: 1, packets_per_key: 128 };
 
 /// Where a packet from a host came from.
 #[derive(Clone, Copy)]
@@ -53,15 +53,15 @@ impl Queues {
 /// Copies a packet into one of the queues. If its time runs out, it is dropped for `reason`.
 pub(super) fn defer<K: Copy + Ord, C>(
     queue: &mut Pending<K, C>,
-    (key, context): (K, C),
+    (tenant, key, context): (TenantId, K, C),
     packet: &[u8],
     reason: DropReason,
     now: Duration,
 ) -> Result<(), DropReason> {
-    if !queue.has_room(key, LIMITS) {
+    if !queue.has_room(key, tenant, LIMITS) {
         return Err(DropReason::HoldFull);
     }
     let (bytes, deadline) = (packet.to_vec(), millis(now) + MAX_WAIT);
-    queue.push(Waiting { key, context, bytes, deadline, reason });
+    queue.push(Waiting { key, tenant, context, bytes, deadline, reason });
     Ok(())
 }

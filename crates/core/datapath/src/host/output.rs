@@ -13,9 +13,10 @@ use crate::{
     Counter, DropReason, Sink, Stats, conntrack::Millis, migration::Message, overload::Admission,
 };
 
-/// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it.
+/// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it. A
+/// tenant may have as many of those as are left.
 const HINT_GAP: Millis = 100;
-const MAX_HINTS: usize = 64;
+const MAX_HINTS: usize = 128;
 
 /// A message that only speeds something up. Packets cause them, so their rate is limited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,15 @@ pub enum Hint {
     Behind(HostId, TenantId),
     /// Telling a host or gateway that a VM has moved.
     Moved(HostId, ObjectRef),
+}
+
+impl Hint {
+    fn tenant(self) -> TenantId {
+        match self {
+            Self::Want(Want { tenant, .. }) | Self::Behind(_, tenant) => tenant,
+            Self::Moved(_, port) => port.tenant,
+        }
+    }
 }
 
 pub struct Output {
@@ -128,7 +138,8 @@ impl Output {
             Hint::Moved(..) | Hint::Want(Want { what: Wanted::Address(_) | Wanted::Tenant, .. })
         );
         let room = if can_wait { MAX_HINTS / 2 } else { MAX_HINTS };
-        if recent.len() < room && recent.iter().all(|(sent, _)| *sent != hint) {
+        let own = recent.iter().filter(|(sent, _)| sent.tenant() == hint.tenant()).count();
+        if recent.len() + own < room && recent.iter().all(|(sent, _)| *sent != hint) {
             recent.push_back((hint, now));
             send(self);
         }
@@ -146,5 +157,25 @@ impl Output {
         let header = Header { sequence: self.peers.next_sequence(to.id), ..*header };
         sink.tunnel(to.tunnel, &header.seal(secret, to.id, payload), payload);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meshgate_model::Version;
+
+    use super::*;
+
+    #[test]
+    fn one_tenants_hints_leave_room_for_anothers() {
+        let (mut output, mut sent) = (Output::new(Peers::in_memory(1, 0), 0), [0; 2]);
+        for (tenant, count) in (1..).zip(&mut sent) {
+            for version in 0..1_000 {
+                let want =
+                    Want { tenant: TenantId(tenant), what: Wanted::Version(Version(version)) };
+                output.rate_limited(Hint::Want(want), 0, |_| *count += 1);
+            }
+        }
+        assert_eq!(sent, [64, 32]);
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     recovery::TranslationKey,
 };
 
-const MAX_PENDING_BYTES: usize = 4 << 20;
+const MAX_PENDING_BYTES: usize = 8 << 20;
 
 /// All the pending packets may be retried at once, and each may be split into fragments.
 const MAX_WORK_BYTES: usize = 2 * MAX_PENDING_BYTES;
@@ -59,14 +59,15 @@ impl Wait {
         }
     }
 
-    /// Most of the room is kept for migrations, which carry established connections.
+    /// Most of the room is kept for migrations, which carry established connections. A tenant alone
+    /// gets half of it for those, and an eighth for the rest.
     fn limits(self) -> Limits {
-        let (bytes, packets_per_key) = match self {
-            Self::Config => (MAX_PENDING_BYTES / 4, 256),
-            Self::Migration => (MAX_PENDING_BYTES, 4_096),
-            Self::Gateway | Self::Renewal(_) => (MAX_PENDING_BYTES / 4, 4_096),
+        let (weight, packets_per_key) = match self {
+            Self::Config => (7, 256),
+            Self::Migration => (1, 4_096),
+            Self::Gateway | Self::Renewal(_) => (7, 4_096),
         };
-        Limits { bytes, packets: usize::MAX, packets_per_key }
+        Limits { bytes: MAX_PENDING_BYTES, packets: usize::MAX, weight, packets_per_key }
     }
 }
 
@@ -92,14 +93,14 @@ pub struct Queues {
 
 impl Queues {
     pub fn has_room(&self, wait: Wait, port: ObjectRef) -> bool {
-        self.pending.has_room((wait, port), wait.limits())
+        self.pending.has_room((wait, port), port.tenant, wait.limits())
     }
 
     /// Ask [`has_room`](Self::has_room) first.
     pub fn defer(&mut self, work: Work, wait: Wait, port: ObjectRef, reason: DropReason) {
         let Work { entry, bytes, came } = work;
         let (key, context, deadline) = ((wait, port), (entry, came), came + wait.timeout());
-        self.pending.push(Waiting { key, context, bytes, deadline, reason });
+        self.pending.push(Waiting { key, tenant: port.tenant, context, bytes, deadline, reason });
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::Id;
+use meshgate_model::{Id, TenantId};
 use meshgate_wire::packet::PacketMeta;
 
 use crate::{
@@ -31,12 +31,12 @@ impl Fragments {
     /// `packet` is not yet translated, and `address` is what the VM's address will become.
     pub fn remember(
         &mut self,
-        (port_index, side): (PortIndex, Side),
+        (tenant, port_index, side): (TenantId, PortIndex, Side),
         packet: &PacketMeta,
         (peer, address): (Id, IpAddr),
         now: Millis,
     ) {
-        self.0.insert(key(port_index, side, packet), First { peer, address }, now);
+        self.0.insert(tenant, key(port_index, side, packet), First { peer, address }, now);
     }
 
     pub fn find(

@@ -48,9 +48,16 @@ fn a_syn_flood_evicts_no_connection_and_locks_nobody_else_out() {
 #[test]
 fn a_full_table_refuses_the_greedy_first_and_evicts_nothing() {
     let mut world = World::with_table(4096 * 64);
-    let vms = [world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6")];
-    let all = vms.map(|vm| Vec::from_iter(std::iter::from_fn(|| world.connect(vm, SERVER, TCP))));
-    assert_eq!((all[0].len(), all[1].len(), world.drops(DropReason::TableFull)), (3584, 512, 2));
+    let [a, b] = [world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6")];
+    let [c, other] = [0, 1].map(|tenant| world.edit(|cloud| cloud.boot(tenant, 0, "10.0.0.7")));
+    let fill = |world: &mut World, vm| {
+        Vec::from_iter(std::iter::from_fn(|| world.connect(vm, SERVER, TCP)))
+    };
+    let mut all = vec![fill(&mut world, a), fill(&mut world, b)];
+    world.restart(0, Disk::Kept);
+    all.extend([fill(&mut world, c), fill(&mut world, other)]);
+    // The first VM leaves some of its tenant's share, and the tenant leaves a third of the table.
+    assert_eq!(Vec::from_iter(all.iter().map(Vec::len)), [2390, 341, 0, 910]);
     assert!(all.iter().flatten().all(|connection| world.works(connection)));
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meshgate_datapath::DropReason;
 
-use crate::world::{Connection, Datagram, Kind, Party, SERVER, TCP, UDP, World};
+use crate::world::{Connection, Datagram, Kind, Node, Party, SERVER, TCP, UDP, World};
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -124,4 +124,21 @@ fn a_full_path_sheds_new_connections_and_a_slow_peer_does_not() {
         assert_eq!((shed("10.0.1.7:80"), shed("10.0.1.6:80") > 15), (0, is_path));
         assert_eq!(world.drops(DropReason::Congested) > 15, is_path);
     }
+}
+
+#[test]
+fn packets_that_are_authenticated_in_order_may_be_served_in_any() {
+    let (mut world, inside) = two_vms();
+    let send = |world: &mut World| world.inject(inside.client, &inside.request.bytes());
+    let mut datagrams = Vec::from_iter((0..200).map(|_| intercept(&mut world, send).bytes));
+    datagrams.push(datagrams[199].clone());
+    let (from, arrival) = ("127.0.0.1:6000".parse().unwrap(), world.now.into());
+    let Node { host: Some(host), outputs, .. } = &mut world.hosts[1] else { panic!() };
+    let queued = datagrams.into_iter().filter_map(|mut datagram| {
+        Some((host.authenticate(from, &mut datagram, arrival, outputs)?, datagram))
+    });
+    for (proof, mut datagram) in Vec::from_iter(queued).into_iter().rev() {
+        host.from_authenticated(proof, &mut datagram, arrival, outputs);
+    }
+    assert_eq!((outputs.0.len(), world.drops(DropReason::Replayed)), (200, 1));
 }
