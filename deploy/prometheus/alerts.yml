@@ -174,11 +174,23 @@ groups:
         annotations:
           summary: "Only taps.nft keeps some VMs from the kernel of {{ $labels.instance }}. The agent's log says why."
       - alert: MeshgateFlowTableFilling
-        expr: meshgate_agent_flows / meshgate_agent_flow_capacity > 0.8
+        expr: meshgate_agent_flows / meshgate_agent_flow_capacity > 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The flow table of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: MeshgateAgentOverloaded
+        expr: meshgate_agent_overloaded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has more packets than it can forward, and sheds new connections."
+      - alert: MeshgateUnderlayFull
+        expr: meshgate_agent_congested == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A path from {{ $labels.instance }} through the underlay is full, and new connections are shed."
       - alert: MeshgateNatExhausted
         expr: rate(meshgate_agent_drops_total{reason="nat_exhausted"}[2m]) > 0
         for: 5m

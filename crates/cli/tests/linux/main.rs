@@ -19,6 +19,7 @@ mod health;
 mod migration;
 mod namespace;
 mod nat;
+mod overload;
 mod qemu;
 mod reboots;
 mod recovery;

@@ -242,6 +242,7 @@ impl World {
             let from = agent(header.sender.0 as u8).tunnel;
             let receiver = &mut self.agents[usize::from(number) - 1];
             let arrival = Arrival { now: self.now, waited: self.waited };
+            receiver.note_lag(arrival);
             receiver.receive(from, &mut datagram, arrival, &mut self.outputs);
         }
         self.collect();

@@ -40,6 +40,14 @@ impl Agent {
         }
     }
 
+    /// Says how long its oldest unread packet has waited.
+    pub fn note_lag(&mut self, oldest: Arrival) {
+        match self {
+            Self::Host(host) => host.note_lag(oldest),
+            Self::Gateway(gateway) => gateway.note_lag(oldest),
+        }
+    }
+
     /// Takes a datagram from another agent.
     pub fn receive(
         &mut self,

@@ -37,21 +37,24 @@ pub struct Intake {
     reader: DeviceReader,
     /// Space for one datagram from a ring.
     datagram: Vec<u8>,
-    /// How long the agent was last stalled for, and until when that is held against a device's frames.
-    stall: (Duration, Duration),
+    /// How long the agent has just been stalled for, and until when that is held against a device's frames.
+    stall: Option<(Duration, Duration)>,
     /// Each packet with where it was read, and when it came to this machine.
     queue: FairQueue<(Origin, Duration)>,
     /// How many packets have been read in this turn.
     count: usize,
+    /// The one of them that had waited longest in a queue that tenants share.
+    oldest: Option<Arrival>,
 }
 
 impl Intake {
     /// A TAP's or TUN's file has no timestamps. So after the agent has been stalled for too long, all
     /// that is in one is taken to have waited throughout.
     pub fn note_stall(&mut self, length: Duration, now: Duration) {
-        if length > MAX_WAIT {
-            self.stall = (length, now + FLUSH_TIME);
-        }
+        self.stall = match length > MAX_WAIT {
+            true => Some((length, now + FLUSH_TIME)),
+            false => self.stall.filter(|&(_, until)| now < until),
+        };
     }
 
     /// Takes about `packets` from a source at most, and returns whether more may be waiting.
@@ -72,6 +75,9 @@ impl Intake {
 
     /// Forwards queued packets for a while, and returns how many packets this turn has read.
     pub fn end_turn<R: Role>(&mut self, Worker { role, uplink }: &mut Worker<R>) -> usize {
+        if let Some(oldest) = self.oldest.take() {
+            role.note_lag(oldest);
+        }
         if self.has_queue() {
             let mut time = now();
             let end = time + SERVICE_TIME;
@@ -93,10 +99,13 @@ impl Intake {
 
     fn read_batch<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
         let now = now();
-        let Self { inbox, reader, datagram, stall, queue, count } = self;
+        let Self { inbox, reader, datagram, stall, queue, count, oldest } = self;
         let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited| {
             *count += 1;
             let arrival = Arrival { now, waited };
+            if !matches!(origin, Origin::Device(_)) && oldest.is_none_or(|it| it.waited < waited) {
+                *oldest = Some(arrival);
+            }
             if source == Source::ControlSocket || *count <= DIRECT_PACKETS && queue.is_empty() {
                 worker.role.receive(origin, bytes, arrival, &mut worker.uplink);
             } else {
@@ -123,7 +132,7 @@ impl Intake {
                 None => false,
                 Some(Edge::Socket(socket)) => read_socket(worker, &socket, Origin::Guests),
                 Some(Edge::Device(number, device)) => {
-                    let guess = if now < stall.1 { stall.0 } else { Duration::ZERO };
+                    let guess = stall.map_or(Duration::ZERO, |(length, _)| length);
                     let read = reader.read(&device, inbox, |bytes, waited| {
                         take(worker, Origin::Device(number), bytes, waited.unwrap_or(guess));
                     });

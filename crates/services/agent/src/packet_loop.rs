@@ -74,7 +74,9 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
             let timeout = self.prepare_to_sleep(idle_at);
             match self.poll.poll(&mut events, timeout) {
                 // The process has been stopped, for all of that time as far as it can tell.
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == ErrorKind::Interrupted => {
+                    _ = self.poll.poll(&mut events, Some(Duration::ZERO));
+                }
                 Err(error) => return Err(error).context("cannot wait for packets"),
                 Ok(()) if timeout == Some(Duration::ZERO) => {}
                 Ok(()) => {

@@ -47,7 +47,7 @@ impl Gateway {
         let Header { tenant, source, sender, version, .. } = origin.header;
         let port = ObjectRef { tenant, id: source.port };
         if is_opening(packet) {
-            self.admission.check_new()?;
+            self.admission.check_new(Offer { port, packet, is_new: true }, true)?;
         }
         let claim = self.check_sender(port, packet);
         if let Err(reason) = claim {
@@ -181,12 +181,12 @@ impl Gateway {
 
     /// Sheds a packet for a VM that this gateway, or the path to its host, has no room for.
     fn admit(&mut self, owner: ObjectRef, packet: Ipv4<&[u8]>) -> Result<(), DropReason> {
-        let is_new = is_opening(packet);
-        if is_new {
-            self.admission.check_new()?;
+        let offer = Offer { port: owner, packet, is_new: is_opening(packet) };
+        if offer.is_new {
+            self.admission.check_new(offer, false)?;
         }
         let ends = || self.config.me().zip(Some(self.config.port(owner)?.binding?.host));
-        self.admission.check_path(ends, Offer { port: owner, packet, is_new })
+        self.admission.check_path(ends, offer)
     }
 
     /// A VM uses a new NAT range as soon as one gateway has it, and the reply may come to another.

@@ -388,6 +388,11 @@ impl Gateway {
         self.config.claims.first_on(Ipv4Addr::new(a, b, c, d)).map(|(_, owner)| owner)
     }
 
+    /// Says how long the oldest packet had waited, of those just read from queues that all tenants share.
+    pub fn note_lag(&mut self, oldest: Arrival) {
+        self.admission.note_lag(oldest);
+    }
+
     /// Drops what has waited too long, and sends the probes that are due.
     pub fn on_timer(&mut self, now: Duration, sink: &mut impl GatewaySink) {
         self.expire(now);

@@ -31,10 +31,10 @@ const INTERVAL: Duration = Duration::from_millis(50);
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Level for each second of delay above the target.
-const PROPORTIONAL_GAIN: f32 = 4.0;
+const PROPORTIONAL_GAIN: f32 = 3.0;
 
 /// The same, for each second that it lasts.
-const INTEGRAL_GAIN: f32 = 8.0;
+const INTEGRAL_GAIN: f32 = 5.0;
 
 /// A queue that has overshot must not wind the integral up while it drains.
 const MAX_ERROR: f32 = 0.15;
@@ -129,10 +129,14 @@ impl Controller {
         self.delay
     }
 
+    /// Whether it neither sheds nor is on the way to that.
+    pub fn is_calm(&self, now: Duration) -> bool {
+        self.late_intervals == 0 && !Self::is_late(self.least)
+            || now >= self.began + 2 * SILENCE && !self.is_shedding(now)
+    }
+
     /// Whether it remembers nothing that matters.
     pub fn is_idle(&self, now: Duration) -> bool {
-        let is_calm = self.late_intervals == 0 && !Self::is_late(self.least);
-        is_calm && now >= self.began + INTERVAL
-            || now >= self.began + 2 * SILENCE && !self.is_shedding(now)
+        now >= self.began + INTERVAL && self.is_calm(now)
     }
 }

@@ -6,6 +6,7 @@
 //! ```text
 //! fair_queue.rs   whose packet is next, when there are more than the agent can take at once
 //! backlog.rs      whether this agent has fallen behind, from how long its packets wait
+//! starvation.rs   whether it gets too little CPU even to read them
 //! congestion.rs   whether a path is full, from the round trips that the tunnel measures
 //! controller.rs   how much to shed, to hold one path's delay at its target
 //! shedding.rs     which packets those are
@@ -17,6 +18,7 @@ mod controller;
 mod fair_queue;
 mod recent;
 mod shedding;
+mod starvation;
 
 use std::{
     net::{IpAddr, SocketAddr},
@@ -31,7 +33,7 @@ use meshgate_wire::{
 
 pub use self::fair_queue::{FairQueue, Queued};
 pub(crate) use self::shedding::Offer;
-use self::{backlog::Backlog, congestion::Congestion};
+use self::{backlog::Backlog, congestion::Congestion, starvation::Starvation};
 use crate::DropReason;
 
 /// A tenant's packet that has waited longer than this for the agent is dropped.
@@ -67,6 +69,8 @@ pub(crate) struct Admission {
     /// Of the packet in hand. One that was held on purpose, as for a move, has not waited.
     arrival: Arrival,
     backlog: Backlog,
+    /// `None` while it reads its packets in time.
+    starvation: Option<Box<Starvation>>,
     /// `None` until some path has been slow.
     congestion: Option<Box<Congestion>>,
     seed: u64,
@@ -74,7 +78,13 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(seed: u64) -> Self {
-        Self { arrival: Arrival::default(), backlog: Backlog::default(), congestion: None, seed }
+        Self {
+            arrival: Arrival::default(),
+            backlog: Backlog::default(),
+            starvation: None,
+            congestion: None,
+            seed,
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -117,9 +127,22 @@ impl Admission {
         self.check_wait()
     }
 
+    /// The oldest packet that has just been read from a queue that all tenants share had waited this long.
+    #[inline]
+    pub fn note_lag(&mut self, Arrival { now, waited }: Arrival) {
+        if self.starvation.is_some() || Starvation::is_late(waited) {
+            let starvation = self
+                .starvation
+                .get_or_insert_with(|| Starvation::new(self.seed ^ now.as_nanos() as u64).into());
+            starvation.note(waited, now);
+            self.starvation.take_if(|starvation| starvation.is_idle(now));
+        }
+    }
+
     pub fn report(&self, counters: &mut Counters, now: Duration) {
         let help = "1 while this agent has fallen behind, and sheds new connections";
-        counters.gauge("overloaded", help, self.backlog.is_overloaded(now).into());
+        let is_starved = self.starvation.as_ref().is_some_and(|it| it.is_shedding(now));
+        counters.gauge("overloaded", help, (is_starved || self.backlog.is_overloaded(now)).into());
         let is_congested = self.congestion.as_ref().is_some_and(|it| it.is_shedding(now));
         let help = "1 while a path through the underlay is full, and packets for it are shed";
         counters.gauge("congested", help, is_congested.into());
@@ -131,10 +154,13 @@ impl Admission {
         if self.arrival.waited > MAX_WAIT { Err(DropReason::Overdue) } else { Ok(()) }
     }
 
-    /// For a packet that would open a connection.
+    /// For a packet that would open a connection. It `is_forwarded` if it has passed its sender's agent.
     #[inline]
-    pub fn check_new(&self) -> Result<(), DropReason> {
-        if self.backlog.sheds(self.arrival) { Err(DropReason::Overloaded) } else { Ok(()) }
+    pub fn check_new(&mut self, offer: Offer, is_forwarded: bool) -> Result<(), DropReason> {
+        let now = self.arrival.now;
+        let is_shed = self.starvation.as_mut().is_some_and(|it| it.sheds(offer, is_forwarded, now))
+            || self.backlog.sheds(self.arrival);
+        if is_shed { Err(DropReason::Overloaded) } else { Ok(()) }
     }
 
     /// For a packet that is about to be tunnelled. `ends` gives this agent and the receiver.

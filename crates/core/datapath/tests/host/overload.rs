@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use meshgate_datapath::DropReason;
+use meshgate_datapath::{Arrival, DropReason};
 
 use crate::world::{Connection, Datagram, Kind, Node, Party, SERVER, TCP, UDP, World};
 
@@ -141,4 +141,25 @@ fn packets_that_are_authenticated_in_order_may_be_served_in_any() {
         host.from_authenticated(proof, &mut datagram, arrival, outputs);
     }
     assert_eq!((outputs.0.len(), world.drops(DropReason::Replayed)), (200, 1));
+}
+
+#[test]
+fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_waited() {
+    for (lag_ms, is_starved) in [(60, false), (95, true)] {
+        let (mut world, inside) = two_vms();
+        let mut run = |lag_ms, seconds| {
+            // It catches up each time that it runs.
+            for _ in 0..20 * seconds {
+                world.wait(50);
+                let host = world.hosts[0].host.as_mut().unwrap();
+                host.note_lag(Arrival { now: world.now, waited: lag_ms * MS });
+                host.note_lag(world.now.into());
+                assert!(world.works(&inside));
+            }
+            (0..50).filter(|_| world.connect(inside.client, "10.0.1.6:80", TCP).is_none()).count()
+        };
+        let shed = run(lag_ms, 10);
+        assert!(if is_starved { shed > 35 } else { shed == 0 }, "{shed}");
+        assert_eq!(run(0, 3), 0);
+    }
 }

@@ -70,6 +70,7 @@ pub fn in_service_until(role: &Role) -> Option<Now> {
 pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
     let now = out.io.now;
     let arrival = Arrival { now, waited: out.io.waited };
+    role.note_lag(arrival);
     match (role, from, packet) {
         (Role::Host(host), _, Message::FromVm(port, mut frame, device)) => {
             let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));

@@ -213,6 +213,10 @@ impl Role for GatewayShell {
         }
     }
 
+    fn note_lag(&mut self, oldest: Arrival) {
+        self.gateway.note_lag(oldest);
+    }
+
     fn read_losses(&mut self) -> &mut Losses {
         &mut self.read_losses
     }

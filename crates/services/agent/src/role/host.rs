@@ -135,6 +135,10 @@ impl Role for HostShell {
         }
     }
 
+    fn note_lag(&mut self, oldest: Arrival) {
+        self.host.note_lag(oldest);
+    }
+
     fn read_losses(&mut self) -> &mut Losses {
         &mut self.read_losses
     }

@@ -88,6 +88,9 @@ pub trait Role: Inspect {
     /// Takes one packet.
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink);
 
+    /// Says how long the oldest packet had waited, of those just read from sockets and rings.
+    fn note_lag(&mut self, oldest: Arrival);
+
     /// Where to count what was read, and never given to [`receive`](Self::receive).
     fn read_losses(&mut self) -> &mut Losses;
 

@@ -1,0 +1,82 @@
+# Overload: what an agent drops, and when
+
+With its links or its cores full, the fleet collapsed and did not recover. Queues were bounded in bytes, so they grew to
+seconds. Guests then sent everything several times, config waited behind that for 30 to 60 s, and deleted rules still
+admitted packets. One tenant's flood cost its neighbours up to half of their packets.
+
+All figures here are from single runs on four cores of a busy machine. They show which design is better, and not what
+a quiet machine can do.
+
+## Two queueing designs
+
+Both drop a packet that has waited for 100 ms, and shed new connections first.
+
+- **Shedding at the head** (1eddd13) leaves packets in the kernel's queues, and judges each by its timestamp, as CoDel does.
+  It copies nothing.
+- **Fair queueing** (977fcc0) empties those queues into one for each tenant and port, and serves them by deficit round robin
+  on CPU time. The first 64 packets of a turn skip it, so a calm agent never uses it.
+
+## A full link
+
+On our many machines the underlay is a tunnel in user space with deep buffers, shared by about 60 agents. It ignores
+priority marks, so only the senders can keep its queue short.
+
+| a measure of delay | why, or why not |
+|---|---|
+| one-way delay above its least value, as in LEDBAT | most pairs of 4,000 hosts first meet during the congestion, and take it for their least |
+| probes to the gateways | more packets on a full link, and nothing about other paths |
+| the relay's TCP round trip | a sample every few hundred ms, on one path |
+| **a timestamp and an echo in every packet** | chosen: it needs no base and no common clock, and leaves out the time in both agents |
+
+The 31 bits came from the header itself, which held the tenant's low 24 bits twice. The same round trip bounds a packet's age.
+
+`benchmarks/full-link` offers 1.5 times what each link carries for 30 s, over buffers of a minute. Each row adds to the one before:
+
+| | slowest change | longest bare round trip | broken connections | first try is back after |
+|---|---|---|---|---|
+| one controller sheds new connections (160 hosts) | 3.3 s | 3.8 s | 1,392 | not in 20 s |
+| a shed packet no longer makes its host probe gateways; the outside's SYNs are shed last (50 hosts from here on) | 772 ms | 1.2 s | 104 | 14 s |
+| retries go before first tries; copies of a segment in flight are dropped; the outside's SYNs are like any other | 263 ms | 501 ms | 0 | 8 s |
+| retries come back four times as slowly | 288 ms | 568 ms | 0 | 2 s |
+| lower gains, for links with more delay | 315 ms | 865 ms | 0 | under 5 s |
+
+The last three completed 104 to 108% of the capacity. That counts connections by when they were offered, and some finished after the surge.
+
+**Wrong guesses.** I expected a share of new connections to be all that there is to control. But a guest tries seven
+times, so to lose a third of the connections the agents had to shed 85% of the SYNs, and those retries kept the link full
+long after the surge. And once the round trip passed 200 ms, established connections sent everything twice, and filled
+the link by themselves. Dropping a share of those broke them; dropping only the copies did not.
+
+The delay still swings between nothing and about 450 ms, every few seconds. I did not find gains that remove that.
+
+## Too few cores
+
+`benchmarks/few-cores 1 OUT --scale 0.05` gives 202 agents one core, which carries about 7,000 connections a second. With shared
+cores the generator fell 46 s behind first, and the run was invalid.
+
+| surge | design | completed a second, at worst | broken connections | slowest change | first try is back after |
+|---|---|---|---|---|---|
+| 38,700 for 30 s, from 9,000 | shed a new connection that has waited 10 ms | 2,266 | 4,128 | 821 ms | not in 10 s; 9,000 is too much already |
+| 21,500 for 20 s, from 5,000 | and a controller that holds the longest wait at 60 ms | 6,286 | 789 | 552 ms | 7 s |
+| the same | the same at 36 ms | about 7,500 | 131 | 323 ms | 6 to 8 s |
+
+The first rule is right for one busy agent, and wrong for many that share a core. Each of those empties its queue whenever it
+runs, so a tenth of its packets have always just come, and a tenth of seven tries is too many.
+
+**The last row still misses:** 131 connections had no answer for 3 s, and recovery takes more than 5 s. Most that we looked at, in the
+second row, crossed a gateway. It gets no more of the core than a quiet host, and cannot tell a new datagram flow from an old one. Hosts
+would have to shed for it.
+
+## What testing found
+
+- **Fair queueing broke the replay window.** It reorders one sender's packets by thousands, and 300,000 were dropped as
+  replays in 4 s. Packets are now authenticated before they queue.
+- **A late packet poisoned the echo.** The simulator showed fresh packets dropped as too old, seconds after a pause, twice.
+  A timestamp is now kept for long only if its own round trip was short.
+- **A dropped RARP would be a lost proof** that a guest has kept running. So an overdue frame is still observed, and only IP is dropped.
+
+## Shares
+
+The flow table, held packets and hints all use a dynamic threshold: a tenant may hold a multiple of what is still free.
+Equal shares would need eviction, and an evicted flow loses its translation. The price is that one tenant alone gets two thirds
+of the table. A tenant at its quota also had the whole table swept once a second, while everybody waited. That is now done in parts.
