@@ -24,6 +24,10 @@ pub struct Recovery {
 }
 
 impl Recovery {
+    pub fn is_running(&self) -> bool {
+        self.queries.is_some()
+    }
+
     pub fn expects_reports(&self, now: Millis) -> bool {
         self.queries.as_ref().is_some_and(|queries| queries.expects_reports(now))
     }
