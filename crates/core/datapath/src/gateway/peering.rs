@@ -182,3 +182,37 @@ impl Peering {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::gateway::health::Health;
+
+    #[test]
+    fn a_report_counts_only_if_this_process_has_lately_asked_for_it() {
+        let asked = Duration::from_secs(10);
+        for (nonce, now, counts) in [
+            (1, asked, true),
+            (1, asked + REPORT_LIFE, false),
+            (1, asked - ROUND, false),
+            (2, asked, false),
+        ] {
+            let report = PeerReport {
+                request: PeerRequest { nonce, sent: asked },
+                standing: Standing::default(),
+                on_disk: Revision::ZERO,
+                restore: Default::default(),
+                health: Health::default().report(
+                    true,
+                    Default::default(),
+                    Silence::default(),
+                    asked,
+                ),
+                load: Load::default(),
+            };
+            let mut peering = Peering::new(1);
+            assert_eq!(peering.take_report(HostId(7), report, now), counts, "{nonce} {now:?}");
+            assert_eq!(peering.reports(now).count(), usize::from(counts), "{nonce} {now:?}");
+        }
+    }
+}
