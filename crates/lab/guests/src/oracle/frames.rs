@@ -81,6 +81,11 @@ impl Oracle {
             && receiver.vm().is_none();
         let renewed = may_time_out.then(|| self.idle_times.observe(&segment, now)).flatten();
         if self.has_outlived_its_port(&segment, now) {
+            // Only the port is excused.
+            let destination = SocketAddrV4::new(*segment.destination.ip(), mark.caller_port);
+            if let Err(why) = self.check_addresses(&Segment { destination, ..segment }, None) {
+                self.convict(Violation::Mistranslated, &pending, why);
+            }
             return None;
         }
         if let Err(why) = self.check_addresses(&segment, renewed) {
