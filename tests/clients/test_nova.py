@@ -23,6 +23,7 @@ class Nova(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), ExternalEvents)
         self.waiters, self.discarded, self.instance = {}, [], str(uuid.uuid4())
+        self.port = None
 
     @contextlib.contextmanager
     def waiting_for(self, name, server, port):
@@ -43,7 +44,7 @@ class ExternalEvents(http.server.BaseHTTPRequestHandler):
             if waiter := self.server.waiters.pop(key, None):
                 waiter.set()
             # The store may still hold events for the made-up servers of earlier tests.
-            elif event["server_uuid"] == self.server.instance:
+            elif event["server_uuid"] == self.server.instance or event["tag"] == self.server.port:
                 self.server.discarded.append(event["name"])
         self.send_response(200)
         self.send_header("Content-Length", "0")
@@ -122,7 +123,7 @@ def test_boot_live_migration_and_delete(cluster, demo, nova):
     ][0]
     new = {"network_id": network, "device_id": server, "admin_state_up": True, "tenant_id": project}
     port = user("POST", "ports", {"port": {**new, "security_groups": [group["id"]]}})["port"]["id"]
-    path = f"ports/{port}"
+    path, nova.port = f"ports/{port}", port
     binding = {"device_id": server, "device_owner": "compute:nova", "binding:host_id": "host-0"}
     assert service("PUT", path, {"port": binding})["port"]["binding:vif_type"] == "tap"
 
