@@ -52,7 +52,9 @@ pub struct View {
     /// The hosts that have just left a relay, most of them for another.
     pub(crate) reconnecting: OrdMap<HostId, LastSeen>,
     /// What every connected host has applied.
-    pub(crate) live: Watermark,
+    pub(crate) live: Revision,
+    /// Up to where each tenant's ports have reached the agents that their VMs depend on.
+    pub(crate) ready: Watermark,
     /// What every gateway has confirmed, and how long ago.
     pub(crate) hold_downs: HoldDowns,
 }
@@ -73,7 +75,7 @@ pub struct PoolUsage {
 #[derive(Clone, Debug)]
 pub(crate) struct LastSeen {
     pub devices: Devices,
-    pub live: Watermark,
+    pub ready: Watermark,
     pub until: Duration,
 }
 
@@ -103,7 +105,7 @@ impl View {
 
     /// Every connected host has applied all that it needs up to this.
     pub fn live_revision(&self) -> Revision {
-        self.live.revision
+        self.live
     }
 
     /// Every gateway has confirmed all releases up to this.
@@ -141,9 +143,9 @@ impl View {
         self.present.contains_key(&host)
     }
 
-    /// Whether `host` is connected, and every connected host has this version if it needs it.
-    pub fn is_live(&self, host: HostId, tenant: TenantId, version: Version) -> bool {
-        self.is_present(host) && self.live.covers(tenant, version)
+    /// Whether `host` is connected, and a port that was placed in this version waits for no agent.
+    pub fn is_ready(&self, host: HostId, tenant: TenantId, version: Version) -> bool {
+        self.is_present(host) && self.ready.covers(tenant, version)
     }
 
     /// A host's devices, or `None` if it is not connected or has yet to list them.
@@ -161,11 +163,11 @@ impl View {
 
     fn runs_on(&self, host: HostId, id: ObjectRef, port: &Port) -> bool {
         let connected = self.devices(host).filter(|_| self.is_present(host));
-        let last_seen = || self.reconnecting.get(&host).map(|last| (&last.devices, &last.live));
-        let known = connected.map(|devices| (devices, &self.live)).or_else(last_seen);
-        known.is_some_and(|(devices, live)| {
+        let last_seen = || self.reconnecting.get(&host).map(|last| (&last.devices, &last.ready));
+        let known = connected.map(|devices| (devices, &self.ready)).or_else(last_seen);
+        known.is_some_and(|(devices, ready)| {
             devices.get(id).is_some_and(|device| device.carrier)
-                && live.covers(id.tenant, port.placed_at)
+                && ready.covers(id.tenant, port.placed_at)
         })
     }
 
@@ -174,7 +176,7 @@ impl View {
         let lacks_device = |(id, port): &(ObjectRef, &Port)| {
             port.object.binding.is_some_and(|binding| {
                 self.devices(binding.host.id).is_some_and(|devices| devices.get(*id).is_none())
-                    && self.is_live(binding.host.id, id.tenant, port.placed_at)
+                    && self.is_ready(binding.host.id, id.tenant, port.placed_at)
                     && !self.is_active(*id, port)
             })
         };

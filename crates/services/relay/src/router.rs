@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use meshgate_model::{Format, Revision};
+use meshgate_model::{Format, Revision, TokenBucket};
 use meshgate_sync::fanout::{Fanout, Presence, StreamId};
 use meshgate_sync::timing::Now;
 use meshgate_wire::stream::{FromAgent, FromApi, Progress, ToAgent, ToApi, put_message};
 
 /// An API server hears from a relay at least this often.
 const PROGRESS_HEARTBEAT: Duration = Duration::from_millis(400);
+
+/// How often API servers are sent news that a port waits for, a second and in a burst.
+const NEWS_PER_S: usize = 500;
+const NEWS_BURST: usize = 8;
 
 /// The oldest unanswered query is forgotten beyond this many.
 const MAX_OPEN_QUERIES: usize = 1024;
@@ -18,8 +22,24 @@ const MAX_OPEN_QUERIES: usize = 1024;
 struct ApiServer {
     presence: Presence,
     /// The last report, without the parts that always change.
-    told: Progress,
+    told: Option<Progress>,
     told_at: Now,
+}
+
+impl ApiServer {
+    /// Gives the report back if it is worth sending.
+    fn note(&mut self, report: Progress, now: Now) -> Option<Progress> {
+        let (presence, devices) = Default::default();
+        let gist = Some(Progress { stale_ms: 0, presence, devices, ..report.clone() });
+        let is_due = gist != self.told
+            || !report.presence.is_empty()
+            || !report.devices.is_empty()
+            || self.told_at + PROGRESS_HEARTBEAT <= now;
+        is_due.then(|| {
+            (self.told, self.told_at) = (gist, now);
+            report
+        })
+    }
 }
 
 /// An operator's question on its way to an agent.
@@ -38,6 +58,7 @@ pub(crate) struct MessageRouter {
     queries: VecDeque<OpenQuery>,
     last_query: u64,
     asks: usize,
+    news_budget: TokenBucket,
     /// Encoded messages for the server to write.
     pub outbox: Vec<(StreamId, Vec<u8>)>,
 }
@@ -109,23 +130,27 @@ impl MessageRouter {
             let held_back_by = held_back_by.clone();
             let progress =
                 Progress { format, held_back_by, ..fanout.progress(&mut api.presence, now) };
-            let (presence, devices) = Default::default();
-            let gist = Progress { stale_ms: 0, presence, devices, ..progress.clone() };
-            if gist != api.told
-                || !progress.presence.is_empty()
-                || !progress.devices.is_empty()
-                || api.told_at + PROGRESS_HEARTBEAT <= now
-            {
-                (api.told, api.told_at) = (gist, now);
-                due.push((*stream, progress));
-            }
+            due.extend(api.note(progress, now).map(|progress| (*stream, progress)));
+        }
+        due.into_iter().for_each(|(api, progress)| self.tell(api, &ToApi::Progress(progress)));
+    }
+
+    /// Tells each API server at once what a port may be waiting for.
+    pub fn report_news(&mut self, fanout: &mut Fanout, now: Now) {
+        let is_due = fanout.has_news() && self.news_budget.take(1, NEWS_PER_S, NEWS_BURST, now);
+        let Some(news) = is_due.then(|| fanout.take_news()).flatten() else { return };
+        let mut due = Vec::new();
+        for (stream, api) in &mut self.apis {
+            let Some(told) = &api.told else { continue };
+            let progress = fanout.amend(told, &news, &mut api.presence, now);
+            due.extend(api.note(progress, now).map(|progress| (*stream, progress)));
         }
         due.into_iter().for_each(|(api, progress)| self.tell(api, &ToApi::Progress(progress)));
     }
 
     /// Whether every API server knows that the agents have applied `revision`.
     pub fn has_reported(&self, revision: Revision) -> bool {
-        self.apis.values().all(|api| api.told.applied >= revision)
+        self.apis.values().all(|api| api.told.as_ref().is_some_and(|it| it.applied >= revision))
     }
 
     pub fn close(&mut self, stream: StreamId) {

@@ -49,6 +49,8 @@ const SENDS_BETWEEN_FEED_CHECKS: usize = 8;
 /// How often API servers are told of progress: while a change is on its way, and otherwise.
 const BUSY_REPORT_PERIOD: Duration = Duration::from_millis(20);
 const REPORT_PERIOD: Duration = Duration::from_millis(100);
+/// News that was over its budget is tried again after this long.
+const NEWS_PAUSE: Duration = Duration::from_millis(1);
 const SWEEP_PERIOD: Duration = Duration::from_millis(200);
 
 pub(crate) struct Server {
@@ -125,6 +127,8 @@ impl Server {
             busy = self.send(FEW_SENDS)?;
             busy |= self.probes.send(&self.fanout, &self.metrics, self.now());
             busy |= self.probes.is_readable || !self.handshakes.is_empty();
+            let now = self.now();
+            self.router.report_news(&mut self.fanout, now);
             for (stream, bytes) in std::mem::take(&mut self.router.outbox) {
                 self.write(stream, |channel| channel.send_encoded(&bytes));
             }
@@ -133,8 +137,11 @@ impl Server {
 
     fn wait(&mut self, events: &mut Events, busy: bool) -> io::Result<()> {
         let began = self.now();
-        let timeout =
-            if busy { Duration::ZERO } else { self.fanout.deadline().saturating_sub(began) };
+        let timeout = match (busy, self.fanout.has_news()) {
+            (true, _) => Duration::ZERO,
+            (false, true) => NEWS_PAUSE,
+            (false, false) => self.fanout.deadline().saturating_sub(began),
+        };
         match self.poll.poll(events, Some(timeout)) {
             Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
             other => other?,

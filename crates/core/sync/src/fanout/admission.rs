@@ -34,6 +34,7 @@ impl Fanout {
         let Some(subscriber) = self.subscribers.remove(&stream) else { return };
         self.wheel.remove(stream);
         self.waiting.remove(&stream);
+        self.end_waits(stream, self.catalog.revision);
         self.gateways.remove(&stream);
         if let Some((host, _)) = subscriber.identity {
             self.by_host.remove(&host);
@@ -120,6 +121,7 @@ impl Fanout {
         }
         for id in subscriber.following.clone() {
             subscriber.mark_dirty(id, backlog);
+            self.waits.add(stream, id, backlog.after, self.catalog.revision);
             if role == HostRole::Host {
                 self.followers.entry(id).or_default().hosts.insert(stream);
             }

@@ -43,6 +43,10 @@ impl Fanout {
             self.serve_gateways(id, &impact, backlog);
             self.serve_own_hosts(id, &impact, backlog);
             self.serve_followers(id, &impact, backlog);
+            self.misleading.note(id, &impact, revision, now);
+            if impact.places {
+                self.await_confirmations(id, &impact, backlog);
+            }
         }
         self.admit_waiting(now);
     }
@@ -80,21 +84,18 @@ impl Fanout {
 
     fn serve_followers(&mut self, id: TenantId, impact: &Impact, backlog: Backlog) {
         let now = backlog.since;
-        let Some(tenant) = self.catalog.tenants.get(&id) else { return };
-        let Some(followers) = self.followers.get_mut(&id) else { return };
-        let (sends, agents) = (followers.hosts.len(), self.subscribers.len());
+        let Some(followers) = self.followers.get(&id) else { return };
+        let sends = followers.hosts.len();
         let prompt = if impact.policy {
-            let per_s = agents * POLICY_SENDS_PER_AGENT_PER_S;
-            followers.policy_budget.take(
-                impact.common_bytes.div_ceil(FANOUT_BYTES),
-                TENANT_POLICY_FANOUTS_PER_S,
-                TENANT_POLICY_FANOUTS_PER_S,
-                now,
-            ) && self.policy_budget.take(sends, per_s, per_s, now)
+            self.may_fan_out(id, impact.common_bytes, sends, now)
         } else {
-            let per_s = agents * PLACEMENT_SENDS_PER_AGENT_PER_S;
+            let per_s = self.subscribers.len() * PLACEMENT_SENDS_PER_AGENT_PER_S;
             impact.common_bytes > 0
                 && self.placement_budget.take(sends, per_s, SMALL_TENANT_HOSTS, now)
+        };
+        let Some((tenant, followers)) = self.catalog.tenants.get(&id).zip(self.followers.get(&id))
+        else {
+            return;
         };
         let mut served = Vec::new();
         for stream in &followers.hosts {
@@ -119,6 +120,43 @@ impl Fanout {
             }
         }
         served.into_iter().for_each(|(stream, priority)| self.enqueue(stream, priority));
+    }
+
+    /// Charges the tenant and the relay for telling many hosts at once, if they can afford it.
+    fn may_fan_out(&mut self, id: TenantId, bytes: usize, sends: usize, now: Now) -> bool {
+        let per_s = self.subscribers.len() * POLICY_SENDS_PER_AGENT_PER_S;
+        self.followers.entry(id).or_default().policy_budget.take(
+            bytes.div_ceil(FANOUT_BYTES),
+            TENANT_POLICY_FANOUTS_PER_S,
+            TENANT_POLICY_FANOUTS_PER_S,
+            now,
+        ) && self.policy_budget.take(sends, per_s, per_s, now)
+    }
+
+    /// Notes whom a port that has just been placed waits for, and serves them. See `readiness`.
+    fn await_confirmations(&mut self, id: TenantId, impact: &Impact, backlog: Backlog) {
+        // Even a relay that has none of those agents must say so.
+        self.news.get_or_insert_default();
+        let own = impact.own_hosts.iter().filter_map(|host| self.by_host.get(host));
+        for stream in own.chain(self.gateways.iter().filter(|_| impact.public)) {
+            if self.subscribers.get(stream).is_some_and(|it| it.following.contains(&id)) {
+                self.waits.add(*stream, id, backlog.after, self.catalog.revision);
+            }
+        }
+        let Some(needs) = self.misleading.latest(id, &impact.addresses) else { return };
+        let mut owed = Vec::new();
+        for stream in self.followers.get(&id).iter().flat_map(|followers| &followers.hosts) {
+            let Some(subscriber) = self.subscribers.get(stream) else { continue };
+            if self.applied_by(subscriber) < needs {
+                self.waits.add(*stream, id, backlog.after, needs);
+                let is_queued = subscriber.priority.is_some_and(|it| it <= Priority::Prompt);
+                owed.extend((subscriber.is_owed(needs) && !is_queued).then_some(*stream));
+            }
+        }
+        if !owed.is_empty() && self.may_fan_out(id, impact.common_bytes, owed.len(), backlog.since)
+        {
+            owed.into_iter().for_each(|stream| self.enqueue(stream, Priority::Prompt));
+        }
     }
 
     /// An agent's traffic is waiting: serve it now if that would help, or else as soon as it does.

@@ -20,6 +20,8 @@ pub(super) struct Encoded {
     pub public: bool,
     /// Where a VM can be called.
     pub addresses: SmallVec<[IpAddr; 1]>,
+    /// Whether it can be called at others too.
+    pub has_address_pairs: bool,
 }
 
 impl Encoded {
@@ -35,6 +37,7 @@ impl Encoded {
             encoded.placed_on = port.placed_on().collect();
             if port.router.is_none() {
                 encoded.addresses = port.fixed_ips.iter().map(|ip| ip.address).collect();
+                encoded.has_address_pairs = !port.address_pairs.is_empty();
             }
             port.detail = None;
             encoded.common = entry(id, &object);

@@ -15,6 +15,7 @@ mod encoded;
 mod peers;
 mod progress;
 mod queues;
+mod readiness;
 mod starvation;
 mod subscriber;
 mod tenant;
@@ -26,12 +27,13 @@ use std::time::Duration;
 use meshgate_model::{HostId, RESTED_EPOCH_KEY, Revision, TenantId, TokenBucket, decode_stored};
 use meshgate_wire::stream::{Devices, RelayProbe, ToAgent, put_message};
 pub use peers::{Datagram, PeerWatch};
-pub use progress::Presence;
+pub use progress::{News, Presence};
 pub use starvation::Starvation;
 
 use self::{
     catalog::Catalog,
     queues::{Priority, PriorityQueues, Wheel},
+    readiness::{Misleading, Waits},
     subscriber::Subscriber,
 };
 use crate::timing::{GATEWAY_HEARTBEAT, HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
@@ -81,6 +83,10 @@ pub struct Fanout {
     next_paced: Now,
     placement_budget: TokenBucket,
     policy_budget: TokenBucket,
+    misleading: Misleading,
+    waits: Waits,
+    /// Set while the API servers have yet to hear of something that a port may wait for.
+    news: Option<News>,
     scratch: Vec<u8>,
 }
 
@@ -127,6 +133,8 @@ impl Fanout {
     pub fn applied(&mut self, stream: StreamId) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.confirm();
+            let applied = subscriber.oldest_backlog().map_or(self.catalog.revision, |it| it.after);
+            self.end_waits(stream, applied);
             self.resume(stream);
         }
     }
@@ -135,6 +143,7 @@ impl Fanout {
     pub fn set_devices(&mut self, stream: StreamId, devices: Devices) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.devices = Some(devices);
+            self.news.get_or_insert_default().relisted.insert(stream);
         }
     }
 

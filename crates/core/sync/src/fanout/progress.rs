@@ -1,8 +1,8 @@
 //! Who has applied what. It goes to API servers directly, never through the store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{Formats, HostId, HostRole, Revision};
+use meshgate_model::{Formats, HostId, HostRole, Revision, TenantId};
 use meshgate_wire::stream::{HostLag, Progress, Warnings};
 
 use super::{Fanout, StreamId, devices::SentDevices, subscriber::Subscriber};
@@ -12,6 +12,13 @@ use crate::timing::{Now, whole_ms};
 #[derive(Clone, Debug, Default)]
 pub struct Presence(BTreeSet<HostId>, SentDevices);
 
+/// What the API servers should hear at once, because a port may turn `ACTIVE` by it.
+#[derive(Debug, Default)]
+pub struct News {
+    /// The agents whose devices have changed.
+    pub(super) relisted: BTreeSet<StreamId>,
+}
+
 impl Fanout {
     fn served(&self) -> impl Iterator<Item = (HostId, HostRole, &Subscriber)> {
         self.subscribers.values().filter_map(|subscriber| {
@@ -19,8 +26,45 @@ impl Fanout {
         })
     }
 
-    fn applied_by(&self, subscriber: &Subscriber) -> Revision {
+    pub(super) fn applied_by(&self, subscriber: &Subscriber) -> Revision {
         subscriber.oldest_backlog().map_or(self.catalog.revision, |backlog| backlog.after)
+    }
+
+    pub(super) fn end_waits(&mut self, stream: StreamId, applied: Revision) {
+        if self.waits.advance(stream, applied) {
+            self.news.get_or_insert_default();
+        }
+    }
+
+    fn awaited(&self, now: Now) -> BTreeMap<TenantId, Revision> {
+        self.waits.by_tenant(|it| self.subscribers.get(&it).is_some_and(|it| it.is_present(now)))
+    }
+
+    /// Whether [`take_news`](Self::take_news) has any.
+    pub fn has_news(&self) -> bool {
+        self.news.is_some()
+    }
+
+    /// The news since the last call, to [`amend`](Self::amend) each API server's last report with.
+    pub fn take_news(&mut self) -> Option<News> {
+        self.news.take()
+    }
+
+    /// The `last` report with only the news added, which needs no look at every agent.
+    pub fn amend(&self, last: &Progress, news: &News, known: &mut Presence, now: Now) -> Progress {
+        let relisted = news.relisted.iter().filter_map(|stream| {
+            let subscriber = self.subscribers.get(stream)?;
+            let (host, _) = subscriber.identity.filter(|(host, _)| known.0.contains(host))?;
+            known.1.update(host, subscriber.devices.as_ref()?)
+        });
+        Progress {
+            revision: self.catalog.revision,
+            stale_ms: self.stale_ms(now),
+            awaited: self.awaited(now),
+            presence: Vec::new(),
+            devices: relisted.collect(),
+            ..last.clone()
+        }
     }
 
     /// The next report for an API server that has been told `known` so far.
@@ -30,6 +74,7 @@ impl Fanout {
             revision,
             stale_ms: self.stale_ms(now),
             applied: revision,
+            awaited: self.awaited(now),
             format: Formats::SUPPORTED.newest,
             on_every_disk: self.on_every_disk,
             ..Progress::default()

@@ -15,7 +15,7 @@ use super::{catalog::Catalog, queues::Priority, tenant::Audience};
 use crate::timing::{LEADER_WAIT, Now, is_stale};
 
 /// An agent that leaves a change unconfirmed for this long stops holding up `ACTIVE`.
-const UNRESPONSIVE: Duration = Duration::from_secs(1);
+pub(super) const UNRESPONSIVE: Duration = Duration::from_secs(1);
 
 /// An agent with this many unconfirmed batches is sent no more, so that it merges instead.
 const MAX_UNCONFIRMED_BATCHES: usize = 32;
@@ -123,6 +123,11 @@ impl Subscriber {
 
     pub fn has_backlog(&self) -> bool {
         self.unsent.is_some()
+    }
+
+    /// Whether it has yet to be sent something up to `revision`.
+    pub fn is_owed(&self, revision: Revision) -> bool {
+        self.unsent.is_some_and(|backlog| backlog.after < revision)
     }
 
     pub fn can_take_more(&self) -> bool {

@@ -36,8 +36,14 @@ pub(super) struct Impact {
     pub common_bytes: usize,
     /// Whether it edits a rule, a route or a membership.
     pub policy: bool,
-    /// The addresses of the VMs that it places.
+    /// Whether it adds, moves or edits a port that is on a host.
+    pub places: bool,
+    /// The addresses of the VMs that it adds, moves or edits.
     pub addresses: Vec<IpAddr>,
+    /// Addresses that have left their VM or its host, with nobody to pass their packets on.
+    pub vacated: Vec<IpAddr>,
+    /// Whether a VM with allowed address pairs came or went in that way.
+    pub moves_address_pairs: bool,
 }
 
 impl Impact {
@@ -47,10 +53,16 @@ impl Impact {
         self.public |= both().any(|object| object.public);
         if common_of(old) != common_of(new) {
             self.common_bytes += common_of(new).len().max(1);
-            if is_policy_edit(old, new) {
-                self.policy = true;
-            } else {
-                self.addresses.extend(new.iter().flat_map(|new| &new.addresses));
+            self.policy |= is_policy_edit(old, new);
+            self.addresses.extend(new.iter().flat_map(|new| &new.addresses));
+            let host = new.and_then(|new| new.placed_on.first());
+            self.places |= host.is_some();
+            // After a prepared move, the old host passes packets on.
+            let was_on = old.map_or(&[][..], |old| &old.placed_on);
+            if !host.is_some_and(|host| was_on.contains(host)) {
+                self.moves_address_pairs |= both().any(|object| object.has_address_pairs);
+                let left = old.filter(|_| new.is_none() || !was_on.is_empty());
+                self.vacated.extend(left.iter().flat_map(|old| &old.addresses));
             }
         }
     }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "tests")]
 
 mod catching_up;
+mod readiness;
 mod rig;
 
 use meshgate_model::*;
@@ -131,6 +132,7 @@ fn large_tenant() -> Rig {
 #[test]
 fn a_move_reaches_its_own_hosts_at_once_and_the_rest_within_a_period() {
     let mut rig = large_tenant();
+    rig.write(TENANT, 7, Some(Object::Port(Port { prepared: port(7, 9).binding, ..port(7, 7) })));
     rig.write(TENANT, 7, Some(Object::Port(port(7, 9))));
     assert_eq!(rig.current(TENANT), [7, 9]);
     rig.pass(MERGE_PERIOD.as_millis() as u64 + 20);

@@ -1,6 +1,8 @@
 //! Messages between a relay and an API server: who has applied what, and requests to and from agents.
 
-use meshgate_model::{Format, Formats, HostId, RangeRequest, Revision};
+use std::collections::BTreeMap;
+
+use meshgate_model::{Format, Formats, HostId, RangeRequest, Revision, TenantId};
 use meshgate_schema::Schema;
 
 use super::{Devices, Warnings};
@@ -107,6 +109,10 @@ pub struct Progress {
     /// All the gateways have had this revision on disk at the same time.
     #[schema(9)]
     pub on_every_disk: Revision,
+    /// The ports that were placed up to `revision` wait for no agent here. But in these tenants that
+    /// holds only up to the revision given.
+    #[schema(10)]
+    pub awaited: BTreeMap<TenantId, Revision>,
 }
 
 /// How far one agent has got.

@@ -43,7 +43,7 @@ pub struct StoreCache {
     view: View,
     gateways: Vec<HostId>,
     relays: Relays,
-    live: WatermarkTracker,
+    ready: WatermarkTracker,
     unconfirmed: WatermarkTracker,
     /// What every gateway has confirmed, and when that last rose or lacked nothing.
     confirmed: Watermark,
@@ -62,7 +62,7 @@ impl StoreCache {
             view: View { hold_downs: HoldDowns::new(settings.hold_down), ..View::default() },
             gateways: Vec::new(),
             relays: Relays::default(),
-            live: WatermarkTracker::default(),
+            ready: WatermarkTracker::default(),
             unconfirmed: WatermarkTracker::default(),
             confirmed: Watermark::default(),
             confirmed_at: Duration::ZERO,
@@ -81,11 +81,19 @@ impl StoreCache {
 
     /// Replaces all that came from the store. After an error the cache is of no further use.
     pub fn reset(&mut self, snapshot: &Snapshot, now: Duration) -> Result<(), DecodeError> {
-        let View { present, devices, reconnecting, live, hold_downs, .. } =
+        let View { present, devices, reconnecting, live, ready, hold_downs, .. } =
             std::mem::take(&mut self.view);
         let revision = snapshot.revision;
-        self.view =
-            View { revision, present, devices, reconnecting, live, hold_downs, ..View::default() };
+        self.view = View {
+            revision,
+            present,
+            devices,
+            reconnecting,
+            live,
+            ready,
+            hold_downs,
+            ..View::default()
+        };
         self.gateways.clear();
         self.expiry.clear();
         self.turns = Turns::default();
@@ -133,7 +141,7 @@ impl StoreCache {
             let gateways = view.hosts().filter(|(_, host)| host.role == HostRole::Gateway);
             self.gateways = gateways.map(|(id, _)| id).collect();
         }
-        self.live.expect(view.revision, id, change.head.version);
+        self.ready.expect(view.revision, id, change.head.version);
         self.unconfirmed.expect(view.revision, id, change.head.version);
         self.turns.on_change(view, change, now);
         Ok(())
@@ -213,9 +221,11 @@ impl StoreCache {
     }
 
     fn advance_live(&mut self, now: Duration) {
-        if let Some(applied) = self.relays.applied(&self.view, now) {
-            self.live.advance(&mut self.view.live, applied.min(self.view.revision));
-        }
+        let Some(reached) = self.relays.reached(&self.view, now) else { return };
+        let view = &mut self.view;
+        view.live = view.live.max(reached.applied.min(view.revision));
+        let is_awaited = |tenant, at| reached.awaited.get(&tenant).is_some_and(|ready| *ready < at);
+        self.ready.advance_except(&mut view.ready, reached.held.min(view.revision), is_awaited);
     }
 
     /// What each linked relay last reported.

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::{Format, HostId, Revision};
+use meshgate_model::{Format, HostId, Revision, TenantId};
 use meshgate_wire::stream::{Devices, Progress};
 
 use super::devices::DeviceLists;
@@ -30,6 +30,17 @@ pub struct RelayState {
     pub agents: usize,
 }
 
+/// How far the working relays have got, all together.
+#[derive(Debug)]
+pub(super) struct Reached {
+    /// What every connected agent has applied.
+    pub applied: Revision,
+    /// What every relay holds. The ports that were placed up to this wait for no agent,
+    pub held: Revision,
+    /// but in these tenants only up to the revision given.
+    pub awaited: BTreeMap<TenantId, Revision>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Relays {
     relays: BTreeMap<usize, Relay>,
@@ -47,10 +58,11 @@ struct Relay {
     stale_when_heard: Duration,
     revision: Revision,
     applied: Revision,
+    awaited: BTreeMap<TenantId, Revision>,
     format: Format,
     held_back_by: Vec<String>,
     agents: BTreeSet<HostId>,
-    /// Agents that count as present once they have what the rest had when they came.
+    /// Agents that count as present once nothing that was ready when they came waits for them.
     arriving: BTreeMap<HostId, Revision>,
 }
 
@@ -60,7 +72,8 @@ impl Relay {
     }
 
     fn admit(&mut self, view: &mut View) {
-        for (agent, _) in self.arriving.extract_if(.., |_, needs| *needs <= self.applied) {
+        let ready = self.awaited.values().copied().fold(self.revision, Revision::min);
+        for (agent, _) in self.arriving.extract_if(.., |_, needs| *needs <= ready) {
             self.agents.insert(agent);
             *view.present.entry(agent).or_default() += 1;
         }
@@ -72,8 +85,8 @@ impl Relay {
             return;
         }
         if let Some(devices) = view.devices(agent).cloned() {
-            let (live, until) = (view.live.clone(), now + FAILOVER_TIME);
-            view.reconnecting.insert(agent, LastSeen { devices, live, until });
+            let (ready, until) = (view.ready.clone(), now + FAILOVER_TIME);
+            view.reconnecting.insert(agent, LastSeen { devices, ready, until });
         }
         if let Some(relays @ 2..) = view.present.remove(&agent) {
             view.present.insert(agent, relays - 1);
@@ -103,7 +116,8 @@ impl Relays {
         let mut gone = if was_linked { Vec::new() } else { relay.dismiss_all(view, now) };
         relay.heard = now;
         relay.stale_when_heard = Duration::from_millis(report.stale_ms.into());
-        (relay.revision, relay.applied) = (report.revision, report.applied);
+        (relay.revision, relay.applied) = (report.revision.max(report.applied), report.applied);
+        relay.awaited.clone_from(&report.awaited);
         relay.format = report.format;
         relay.held_back_by.clone_from(&report.held_back_by);
         for &(agent, came) in &report.presence {
@@ -111,7 +125,7 @@ impl Relays {
                 relay.dismiss(view, agent, now);
                 gone.push(agent);
             } else if !relay.agents.contains(&agent) {
-                relay.arriving.insert(agent, view.live.revision);
+                relay.arriving.insert(agent, view.ready.revision);
             }
         }
         relay.admit(view);
@@ -157,17 +171,26 @@ impl Relays {
         }
     }
 
-    /// What every connected agent has applied; `None` without a working relay.
-    pub fn applied(&self, view: &View, now: Duration) -> Option<Revision> {
+    /// `None` without a working relay.
+    pub fn reached(&self, view: &View, now: Duration) -> Option<Reached> {
         let counted = || self.relays.values().filter(|relay| relay.counts(view, now));
         // A relay that has just frozen still looks well, but its agents may all have left.
         let is_deserted = |relay: &Relay| {
-            let ahead = || counted().filter(|other| other.applied > relay.applied);
+            let ahead = || counted().filter(|other| other.revision > relay.revision);
             let mut agents = relay.agents.iter().chain(relay.arriving.keys());
             ahead().next().is_some()
                 && agents.all(|agent| ahead().any(|other| other.agents.contains(agent)))
         };
-        counted().filter(|relay| !is_deserted(relay)).map(|relay| relay.applied).min()
+        let relays: Vec<_> = counted().filter(|relay| !is_deserted(relay)).collect();
+        let mut awaited = BTreeMap::new();
+        for (&tenant, &ready) in relays.iter().flat_map(|relay| &relay.awaited) {
+            awaited.entry(tenant).and_modify(|it| *it = ready.min(*it)).or_insert(ready);
+        }
+        Some(Reached {
+            applied: relays.iter().map(|relay| relay.applied).min()?,
+            held: relays.iter().map(|relay| relay.revision).min()?,
+            awaited,
+        })
     }
 
     pub fn confirmed(&self, gateway: HostId) -> Revision {

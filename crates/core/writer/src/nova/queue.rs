@@ -24,7 +24,7 @@ pub(super) enum Slot {
     Saved(Uuid),
 }
 
-/// A plug is announced only while its host is connected, and once this version is live.
+/// A plug is announced only while its host is connected, and once this version is ready.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Needs {
     pub host: HostId,
@@ -52,7 +52,7 @@ impl Pending {
 
     fn is_due(&self, view: &View, now: Duration) -> bool {
         let is_met = |Needs { host, version }| {
-            view.devices(host).is_some() && view.is_live(host, self.event.port.tenant, version)
+            view.devices(host).is_some() && view.is_ready(host, self.event.port.tenant, version)
         };
         self.not_before <= now && self.needs.is_none_or(is_met)
     }

@@ -1,6 +1,6 @@
 //! Hosts, and when a port is `ACTIVE`.
 
-use meshgate_model::{HostId, Revision};
+use meshgate_model::{HostId, Revision, TenantId};
 use meshgate_neutron::state::Port;
 use meshgate_wire::stream::{Device, Devices, Progress};
 use meshgate_writer::Work;
@@ -50,6 +50,21 @@ fn a_port_is_active_once_every_relay_has_applied_it_and_while_its_host_is_there(
     assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
     rig.pass(3000);
     assert_eq!(rig.get("a", &port)["status"], "DOWN");
+}
+
+#[test]
+fn a_port_waits_only_for_the_agents_that_a_relay_awaits_in_its_tenant() {
+    let (mut rig, port, before, after) = booted();
+    let tenants: Vec<_> = rig.servers[0].cache.view().tenants().map(|it| it.id()).collect();
+    report(&mut rig, 0, after, true);
+    for (awaited, status) in [(tenants, "DOWN"), (vec![TenantId(77)], "ACTIVE")] {
+        let awaited = awaited.into_iter().map(|tenant| (tenant, before)).collect();
+        let progress =
+            Progress { revision: after, applied: before, awaited, ..Progress::default() };
+        rig.servers[0].cache.on_progress(1, &progress, rig.now);
+        assert_eq!(rig.get("a", &port)["status"], status);
+        assert_eq!(rig.servers[0].cache.view().live_revision(), before);
+    }
 }
 
 #[test]

@@ -82,6 +82,16 @@ impl Relay {
         }
     }
 
+    fn report_news(&mut self, io: &mut Io) {
+        let Some(news) = self.fanout.take_news() else { return };
+        for (api, link) in self.apis.iter_mut().enumerate() {
+            let Some((_, last)) = &link.last else { continue };
+            let progress = self.fanout.amend(last, &news, &mut link.presence, io.now);
+            link.last = Some((io.now, Progress { stale_ms: 0, ..progress.clone() }));
+            io.send(Node::Api(api), Message::Progress(progress));
+        }
+    }
+
     fn report(&mut self, io: &mut Io) {
         for (api, link) in self.apis.iter_mut().enumerate() {
             let progress = self.fanout.progress(&mut link.presence, io.now);
@@ -132,6 +142,7 @@ impl Process for Relay {
             _ => {}
         }
         self.flush(io);
+        self.report_news(io);
     }
 
     fn deadline(&self) -> Now {

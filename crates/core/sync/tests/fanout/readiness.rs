@@ -1,0 +1,91 @@
+//! Whom a port's placement waits for.
+
+use meshgate_model::*;
+use meshgate_sync::fanout::Presence;
+use meshgate_wire::stream::{Device, Devices, Progress};
+
+use crate::{TENANT, large_tenant, rig::*};
+
+/// Up to where the tenant's ports are ready.
+fn ready(rig: &Rig) -> Revision {
+    let report = rig.fanout.progress(&mut Presence::default(), rig.now);
+    report.awaited.get(&TENANT).copied().unwrap_or(report.revision)
+}
+
+/// Whether the port that `changes` place last is kept waiting by an agent that confirms nothing.
+fn waits_for(agent: u64, changes: &[(u64, Option<Object>)]) -> bool {
+    let mut rig = large_tenant();
+    rig.agents.get_mut(&agent).unwrap().mute = true;
+    changes.iter().for_each(|(id, object)| rig.write(TENANT, *id, object.clone()));
+    let waits = ready(&rig) < rig.revision;
+    rig.pass(1020);
+    assert_eq!(ready(&rig), rig.revision, "a silent agent is waited for only for a second");
+    waits
+}
+
+fn put(id: u64, port: Port) -> (u64, Option<Object>) {
+    (id, Some(Object::Port(port)))
+}
+
+#[test]
+fn a_new_port_waits_for_its_own_host_and_if_it_is_public_for_the_gateways() {
+    let floating = vec![Floating { router: Id(9), public: address(1), private: address(99) }];
+    let detail = Some(PortDetail { floating, ..PortDetail::default() }.into());
+    let [private, public] = [port(99, 2), Port { detail, ..port(99, 2) }].map(|it| [put(99, it)]);
+    assert_eq!([2, 3, GATEWAY].map(|n| waits_for(n, &private)), [true, false, false]);
+    assert_eq!([2, 3, GATEWAY].map(|n| waits_for(n, &public)), [true, false, true]);
+}
+
+#[test]
+fn it_waits_for_any_host_that_would_be_misled() {
+    let network = Object::Network(Network { up: true, mtu: 0, unknown: Default::default() });
+    assert!(waits_for(3, &[(200, Some(network)), put(99, port(99, 2))]), "by an old policy");
+    assert!(waits_for(3, &[(7, None), put(99, port(7, 2))]), "by a deleted VM at its address");
+    assert!(!waits_for(3, &[(7, None), put(99, port(99, 2))]), "but not at another");
+    assert!(waits_for(3, &[put(7, port(7, 9))]), "by its old host, which may be dead");
+}
+
+#[test]
+fn a_prepared_move_waits_only_for_its_two_hosts() {
+    let prepared = put(7, Port { prepared: port(7, 9).binding, ..port(7, 7) });
+    assert!(waits_for(9, std::slice::from_ref(&prepared)));
+    assert!(!waits_for(3, &[prepared, put(7, port(7, 9))]));
+}
+
+#[test]
+fn the_hosts_that_it_waits_for_are_served_at_once() {
+    let mut rig = large_tenant();
+    rig.write(TENANT, 7, None);
+    assert_eq!(rig.current(TENANT), [7]);
+    rig.write(TENANT, 99, Some(Object::Port(port(7, 2))));
+    assert_eq!(ready(&rig), rig.revision);
+}
+
+#[test]
+fn nothing_is_ready_that_a_reload_has_skipped() {
+    let mut rig = large_tenant();
+    let before = rig.revision;
+    rig.revision.0 += 5;
+    rig.reload();
+    assert_eq!(ready(&rig), before);
+    rig.pump();
+    assert_eq!(ready(&rig), rig.revision);
+}
+
+#[test]
+fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
+    let (mut rig, mut known) = (large_tenant(), Presence::default());
+    let last = rig.fanout.progress(&mut known, rig.now);
+    rig.fanout.take_news();
+    rig.pass(2000);
+    assert!(!rig.fanout.has_news());
+
+    rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+    assert!(rig.fanout.has_news());
+    let devices = Devices::from(vec![Device::default()]);
+    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices.clone());
+    let news = rig.fanout.take_news().unwrap();
+    let (revision, devices) = (rig.revision, vec![(HostId(2), devices)]);
+    let expected = Progress { revision, devices, presence: Vec::new(), ..last.clone() };
+    assert_eq!(rig.fanout.amend(&last, &news, &mut known, rig.now), expected);
+}
