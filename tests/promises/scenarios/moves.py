@@ -105,3 +105,83 @@ def all_forget(lab):
         guests[1].activate(host)
         time.sleep(1)
     lab.expect("their new TCP works", [lab.call_out(guest, "tcp") for guest in guests], 1)
+
+
+@scenario(35)
+def announcement_in_outage(lab):
+    """A guest that has not moved sends RARPs, when neither a relay nor every gateway can help it."""
+    tenant, (first, second, third) = lab.tenant("a"), lab.hosts
+    guests, peer = [tenant.boot(first), tenant.boot(second)], tenant.boot(third)
+    connections = [lab.established(*_connections(lab, guest, peer)) for guest in guests]
+    time.sleep(2)
+
+    def announces(claim, guest, probes):
+        with lab.expecting(claim, probes, 0.5):
+            for _ in range(2):
+                guest.announce()
+                time.sleep(2)
+        lab.expect(f"{claim}, and new connections open", _connections(lab, guest, peer), 0.5)
+
+    lab.reboot(lab.gateways[0])  # It now has a gap in its record of translations.
+    lab.heal()
+    with lab.store_outage():
+        announces("a RARP stops nothing after a gateway's reboot", guests[0], connections[0])
+        with lab.powered_off(lab.gateways[1]):
+            time.sleep(2)
+            announces("a RARP stops nothing while a gateway is dead", guests[1], connections[1])
+
+
+@scenario(40)
+def rebuilt_then_moved(lab):
+    """A dead host's guests boot elsewhere while a gateway is dead. Later they migrate, unharmed."""
+    tenant, (dead, second, third) = lab.tenant("a"), lab.hosts
+    prepared, rebound = guests = [tenant.boot(dead) for _ in range(2)]
+    lab.established(*(lab.call_out(guest) for guest in guests))
+    with lab.powered_off(dead, lab.gateways[0]):
+        time.sleep(2)
+        for guest in guests:
+            guest.bind(second)
+            guest.power_on(second)
+            guest.wait_until_active()
+        streams = lab.established(*(lab.call_out(guest) for guest in guests))
+        time.sleep(7)
+        prepared.prepare(third)
+        time.sleep(1.5)
+        with lab.expecting("a rebuilt guest keeps its UDP in its next migration", streams, 1):
+            prepared.resume_on(third)
+            prepared.activate(third)
+            prepared.unbind(second)
+            rebound.bind(third)
+            rebound.resume_on(third)
+            for guest in guests:
+                guest.unplug(second)
+            time.sleep(2)
+        fresh = [lab.call_out(guest, protocol) for guest in guests for protocol in ("udp", "tcp")]
+        lab.expect("a rebuilt guest opens new connections after its next migration", fresh, 0.5)
+
+
+@scenario(25)
+def caller_restarts_after_move(lab):
+    """The store has yet to record a move, and the old host is off. The guest only ever answers."""
+    tenant, (old, new, third) = lab.tenant("a"), lab.hosts
+    guest, caller = tenant.boot(old), tenant.boot(third)
+    probes = lab.established(lab.call(caller, guest), lab.call(caller, guest, "tcp"))
+    guest.prepare(new)
+    with lab.store_outage():
+        with lab.expecting("a prepared move completes without the store", probes, 0.5):
+            guest.resume_on(new)
+            guest.unplug(old)
+            time.sleep(2)
+        with lab.powered_off(old):
+            # A segment that the guest sent again would show the restarted agent where it is.
+            for probe in probes:
+                probe.paused = True
+            time.sleep(1)
+            lab.restart(third)
+            for probe in probes:
+                probe.paused = False
+            lab.expect("a caller's flows outlast its agent's restart", probes, 2)
+            fresh = [lab.call(caller, guest, protocol) for protocol in ("udp", "tcp")]
+            lab.expect("the caller opens new connections too", fresh, 0.5)
+    guest.activate(new)
+    guest.unbind(old)

@@ -122,13 +122,18 @@ class Guest:
         self._cables.remove(host)
 
     def resume_on(self, host):
-        """The end of a live migration, which QEMU announces with RARPs."""
+        """The end of a live migration."""
         self.plug(host)
         self.tenant.lab.note(f"{self.name} resumes on {host.name}")
         self.namespace.ip(
             f"link set {self.machine.name} nomaster", f"link set {host.name} master eth0"
         )
-        self.machine, mac = host, self._mac_bytes()
+        self.machine = host
+        self.announce()
+
+    def announce(self):
+        """QEMU's RARPs, which its `announce-self` command also sends for a guest that stays."""
+        mac = self._mac_bytes()
         rarp = struct.pack("!HHBBH6s4x6s4x18x", 1, 0x0800, 6, 4, 3, mac, mac)
         for pause in (0.05, 0.1, 0):
             self._broadcast(0x8035, rarp)
