@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore mutants planted schema formats linearizability promises upgrade clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore model mutants planted schema formats linearizability promises upgrade clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
@@ -61,6 +61,10 @@ test-steps: bin/etcd
 
 explore: ## Run the simulator on 10,000 ordinary and 10,000 focused seeds; ARGS='--help' for options
 	$(CARGO) run --profile explore -p meshgate-sim -- $(ARGS)
+
+model: ## Search a model of the rules for connection state, with all rules and without each
+	$(CARGO) run --release -p meshgate-modelcheck -- safety
+	$(CARGO) run --release -p meshgate-modelcheck -- rules
 
 mutants: bin/etcd $(if $(ARGS),,planted) ## Break each rule on purpose, and see which check notices; ARGS='NAME...' for some
 	python3 tests/mutants/run.py $(ARGS)

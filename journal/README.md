@@ -66,4 +66,5 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [blind-spots](blind-spots.md): what work on speed could have broken unseen, and the checks that now see it.
 - [oracle](oracle.md): judging every frame while generating the traffic.
 - [simulator](simulator.md): the real cores under seeded faults, and the bugs that it found.
+- [model-check](model-check.md): every order of events in a model of connection state, and the wrong answers that it found.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.

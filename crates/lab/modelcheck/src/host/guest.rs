@@ -1,0 +1,106 @@
+//! What a host learns from the port's device, after `ports/guest.rs`.
+
+use super::{Context, DeviceId, Guest, Host, Silence, Stay, stay::Knowledge};
+use crate::{Rule, store::Generation};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Attachment {
+    pub device: Option<DeviceId>,
+    /// Its next frame may show that the guest has just booted.
+    may_show_boot: bool,
+    /// It has, under this binding, unless a RARP follows.
+    boot_under: Option<Generation>,
+}
+
+impl Attachment {
+    pub fn cancel_boot(&mut self) {
+        self.boot_under = None;
+    }
+
+    /// A boot counts only for the binding under which the guest sent its first frame.
+    pub fn check_boot(&mut self, stay: Stay, cx: &Context) {
+        let is_due = stay.guest == Guest::Seen && cx.setup.has(Rule::BootOfOneBinding);
+        self.boot_under.take_if(|&mut under| is_due && under != stay.generation);
+    }
+
+    /// The guest may be running on another host, and if it falls back to this device, no RARP says so.
+    pub fn forget_boot(&mut self) {
+        self.may_show_boot = false;
+        self.cancel_boot();
+    }
+}
+
+impl Host {
+    pub fn attach(&mut self, device: DeviceId, is_unused: bool, cx: &Context) {
+        self.attachment =
+            Attachment { device: Some(device), may_show_boot: is_unused, boot_under: None };
+        self.meet_guest(if is_unused { Guest::Awaited } else { Guest::Seen }, cx);
+    }
+
+    /// Any frame from the device.
+    pub fn on_frame(&mut self, cx: &Context) {
+        if let Some(to) = self.incoming(cx).filter(|to| self.own.fence() < to.generation) {
+            self.begin_stay(to.generation, cx);
+            self.reconcile(Silence::Short, cx);
+        }
+        if std::mem::take(&mut self.attachment.may_show_boot) {
+            let here = cx.config.binding_on(cx.me).map(|it| it.generation);
+            self.attachment.boot_under = here.filter(|&it| it >= self.own.fence());
+        }
+        if let Some(stay) = self.meet_guest(Guest::Seen, cx) {
+            stay.epoch = cx.config.epoch;
+        }
+    }
+
+    /// Whether a frame from the device that it has would change anything.
+    pub fn awaits_frame(&self, cx: &Context) -> bool {
+        let may_meet = self.own.stay.is_some() && self.own.frozen_for().is_none();
+        self.attachment.may_show_boot
+            || self.incoming(cx).is_some_and(|to| self.own.fence() < to.generation)
+            || may_meet && self.attachment.device.is_some_and(|device| !self.has_met(device, cx))
+    }
+
+    /// Whether another frame from that device would tell it nothing.
+    pub fn has_met(&self, device: DeviceId, cx: &Context) -> bool {
+        let met = (Guest::Seen, Some(device), cx.config.epoch);
+        self.attachment.device == Some(device)
+            && !self.attachment.may_show_boot
+            && self.own.stay.is_some_and(|stay| (stay.guest, stay.device, stay.epoch) == met)
+    }
+
+    pub fn may_prove_boot(&self, cx: &Context) -> bool {
+        self.attachment.boot_under.is_some()
+            && self.bound(cx).is_some_and(|it| it.guest == Guest::Seen)
+    }
+
+    /// No RARP has followed the first frame.
+    pub fn prove_boot(&mut self) {
+        self.attachment.cancel_boot();
+        if let Some(stay) = &mut self.own.stay {
+            stay.knowledge = stay.knowledge.with(Knowledge::BOOTED);
+        }
+    }
+
+    /// Returns the stay that the guest is now in.
+    fn meet_guest(&mut self, guest: Guest, cx: &Context) -> Option<&mut Stay> {
+        let stay = self.own.stay.filter(|_| self.own.frozen_for().is_none())?;
+        let device = self.attachment.device;
+        let is_other = device != stay.device && cx.setup.has(Rule::NewDevice);
+        let is_new = match stay.guest {
+            Guest::Unseen => true,
+            Guest::Awaited => stay.device.is_some() && is_other,
+            Guest::Seen => is_other,
+        };
+        if is_new {
+            let Stay { generation, has_served, .. } = stay;
+            self.own
+                .replace(Stay { generation, has_served, is_unplaced: true, ..Stay::default() }, cx);
+            self.restart_walk();
+        }
+        let stay = self.own.stay.as_mut()?;
+        let has_arrived = stay.guest != Guest::Seen && guest == Guest::Seen && !stay.is_unplaced;
+        stay.is_old &= !(has_arrived && cx.setup.has(Rule::WaitFromArrival));
+        (stay.device, stay.guest) = (device, guest);
+        Some(stay)
+    }
+}

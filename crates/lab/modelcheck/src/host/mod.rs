@@ -1,0 +1,269 @@
+//! One host's state machine for the port, after `ports/lifecycle.rs` and `migration/machine.rs`.
+//!
+//! Types and functions have the names that they have in the datapath, which explains them in full.
+
+mod guest;
+mod nat;
+mod stay;
+mod walk;
+
+pub use stay::{DeviceId, Guest, Holding, Stay};
+
+use self::{
+    guest::Attachment,
+    stay::{Forgotten, Ownership},
+    walk::{Stop, Walk},
+};
+use crate::{
+    Rule, Setup,
+    flows::Flows,
+    store::{Binding, Config, Generation, HOSTS, HostId, Version},
+};
+
+/// What a host acts on.
+pub struct Context<'a> {
+    pub me: HostId,
+    pub config: Config,
+    pub setup: &'a Setup,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Host {
+    pub version: Version,
+    /// It has rebooted, and no relay has confirmed its config since.
+    pub is_unconfirmed: bool,
+    pub own: Ownership,
+    pub attachment: Attachment,
+    walk: Walk,
+    /// Once the gateways have reported without a gap, the flows on which they disagree.
+    disputed: Option<Flows>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pull {
+    before: u8,
+    pub freeze: Option<Generation>,
+}
+
+/// How long the walk has gone without an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd)]
+pub enum Silence {
+    Short,
+    /// For 500 ms. The port becomes active without what is missing.
+    Overdue,
+    /// For five minutes. What is missing is given up.
+    Final,
+}
+
+impl Host {
+    pub fn rebooted() -> Self {
+        Self { is_unconfirmed: true, ..Self::default() }
+    }
+
+    /// The stay, if the port is bound here.
+    pub fn bound(&self, cx: &Context) -> Option<Stay> {
+        let binding = self.unrecorded(cx).unwrap_or(cx.config.binding());
+        self.own.stay.filter(|_| binding.host == cx.me && binding.generation >= self.own.fence())
+    }
+
+    /// The stay, if its packets are forwarded.
+    pub fn active(&self, cx: &Context) -> Option<Stay> {
+        self.bound(cx).filter(|stay| stay.has_served)
+    }
+
+    /// The context has the config of this version.
+    pub fn apply(&mut self, version: Version, cx: &Context) {
+        self.version = version;
+        if self.is_unconfirmed && cx.config.names(cx.me) {
+            let up_to = self.own.forgotten.up_to.max(cx.config.binding().generation);
+            let prepared = cx.config.pending().map_or(Generation::NONE, |to| to.generation);
+            self.own.forgotten = Forgotten { up_to, prepared };
+        }
+    }
+
+    /// A relay says that the config is current.
+    pub fn confirm(&mut self, cx: &Context) {
+        self.is_unconfirmed = false;
+        self.own.place(cx);
+    }
+
+    pub fn restart(&mut self) {
+        self.attachment = Attachment::default();
+        self.restart_walk();
+    }
+
+    /// The rollback guard survives this.
+    pub fn lose_tables(&mut self, setup: &Setup) {
+        for stay in self.own.stays_mut().filter(|stay| stay.has_translated) {
+            stay.lose_table();
+            stay.is_complete = setup.has(Rule::LostTable);
+        }
+        self.restart();
+    }
+
+    /// Whether `ports/retention.rs` lets its tables go, sooner or later.
+    pub fn may_release(&self, cx: &Context) -> bool {
+        let prepared = cx.config.prepared.map(|to| to.generation);
+        let awaits_config = self.own.stays().any(|stay| stay.awaits_config() && !stay.is_blank());
+        self.own.stays().next().is_some()
+            && !(awaits_config && cx.setup.has(Rule::UnplacedIsKept))
+            && self.own.frozen_for().is_some_and(|later| Some(later) != prepared)
+    }
+
+    /// Works everything out from the config and the record. It follows every event.
+    pub fn reconcile(&mut self, silence: Silence, cx: &Context) {
+        if self.own.follow_restore(cx) {
+            self.attachment.cancel_boot();
+            self.restart_walk();
+        }
+        let binding = self.unrecorded(cx).unwrap_or(cx.config.binding());
+        if binding.host == cx.me && binding.generation >= self.own.fence() {
+            self.activate(binding.generation, silence, cx);
+        } else {
+            if binding.generation > self.own.fence() {
+                self.own.successor = binding.generation;
+            }
+            self.restart_walk();
+            let is_expected = cx.config.prepared.is_some_and(|to| to.host == cx.me);
+            if self.own.frozen_for().is_some() && !is_expected {
+                self.attachment.forget_boot();
+            }
+        }
+    }
+
+    /// The pull that it is sending to that host.
+    pub fn pull(&self, of: HostId, cx: &Context) -> Option<Pull> {
+        let doubt = self.own.forgotten.prepared;
+        let Some(stay) = self.bound(cx) else {
+            // A copy ahead changes nothing, unless it tells a rebooted host about its own past.
+            let is_copying = self.incoming(cx).is_some_and(|to| to.generation == doubt);
+            let pull = Pull { before: u8::MAX, freeze: None };
+            return (is_copying && of == cx.config.binding().host).then_some(pull);
+        };
+        let source = Some(self.walk.sources[usize::from(of)]).filter(|it| it.is_pending())?;
+        Some(Pull {
+            before: source.before(),
+            freeze: Some(stay.generation).filter(|&it| it != doubt),
+        })
+    }
+
+    pub fn is_asking(&self, cx: &Context) -> bool {
+        (0..HOSTS).any(|of| self.pull(of, cx).is_some())
+    }
+
+    pub fn on_pull(&mut self, pull: Pull, cx: &Context) -> Option<Holding> {
+        if let Some(successor) = pull.freeze {
+            if successor < self.own.fence() {
+                return None;
+            }
+            if cx.setup.has(Rule::Freeze) {
+                self.own.yield_to(successor);
+            }
+            self.reconcile(Silence::Short, cx);
+        }
+        Some(self.own.holding_before(pull.before))
+    }
+
+    pub fn on_answer(&mut self, from: HostId, pull: Pull, old: Holding, cx: &Context) {
+        if pull.freeze.is_some() {
+            self.walk.sources[usize::from(from)].answer = Some(old);
+            return;
+        }
+        let prepared = self.own.forgotten.prepared;
+        let may_have_run = old.may_have_yielded_to(prepared);
+        if !may_have_run || prepared == self.own.holds() {
+            let forgotten = &mut self.own.forgotten;
+            forgotten.prepared = Generation::NONE;
+            if may_have_run {
+                forgotten.up_to = forgotten.up_to.max(prepared);
+            }
+        } else if old.frozen_for == Some(prepared) && self.own.fence() < prepared {
+            self.begin_stay(prepared, cx);
+        }
+    }
+
+    fn activate(&mut self, generation: Generation, silence: Silence, cx: &Context) {
+        if self.own.holds() != generation {
+            match self.own.stay.filter(|_| self.has_never_left(cx)) {
+                Some(stay) => {
+                    (self.own.stay, self.disputed) = (Some(Stay { generation, ..stay }), None)
+                }
+                None => self.begin_stay(generation, cx),
+            }
+        }
+        self.distrust_spare(cx);
+        self.attachment.check_boot(self.own.stay.unwrap_or_default(), cx);
+        self.poll_import(silence, cx);
+    }
+
+    /// Takes what the stay may take, and lets it serve once the wait is over.
+    fn poll_import(&mut self, silence: Silence, cx: &Context) {
+        let Some(stay) = self.own.stay else { return };
+        let mut is_complete = stay.is_complete && stay.has_served;
+        let mut is_waiting = false;
+        if !is_complete {
+            let mut bindings = cx.config.bindings.clone();
+            let unrecorded = self.unrecorded(cx).inspect(|&it| bindings.insert(0, it));
+            let needs_consent =
+                unrecorded.is_some() && !stay.has_served && cx.setup.has(Rule::Consent);
+            let is_in_doubt = stay.generation == self.own.forgotten.prepared;
+            let (walk, own) = (&mut self.walk, &mut self.own);
+            walk.sources.iter_mut().for_each(|source| source.is_wanted = false);
+
+            let old = bindings.get(1).filter(|_| needs_consent || is_in_doubt);
+            let lacks_answer = old.is_some_and(|old| walk.answer(old.host, own, cx).is_none());
+            let is_placed = !stay.is_unplaced || !cx.setup.has(Rule::UnplacedWaits);
+            let may_take = is_placed && !self.is_unconfirmed;
+            is_complete = !lacks_answer
+                && (stay.is_complete || may_take && walk.go_on(&bindings, own, cx) == Stop::End);
+
+            let is_asking = walk.sources.iter().any(|source| source.is_pending());
+            let lacks_consent = lacks_answer && needs_consent;
+            let knows = own.stay.unwrap_or_default().knowledge;
+            let is_lacking = !(knows.is_whole() && knows.ranges.are_known);
+            is_complete |= is_asking && !lacks_consent && silence == Silence::Final;
+            is_waiting = lacks_consent || is_asking && is_lacking && silence == Silence::Short;
+        }
+        if let Some(stay) = &mut self.own.stay
+            && (is_complete || !is_waiting && !stay.has_served)
+        {
+            (stay.has_served, stay.is_complete) = (true, is_complete);
+        }
+        if is_complete {
+            (self.walk, self.own.aside) = Default::default();
+        }
+    }
+
+    fn begin_stay(&mut self, generation: Generation, cx: &Context) {
+        self.own.begin(generation, cx);
+        self.restart_walk();
+    }
+
+    /// No answer to an earlier pull or query counts any more.
+    fn restart_walk(&mut self) {
+        (self.walk, self.disputed) = Default::default();
+    }
+
+    /// The prepared binding, if it is on this host.
+    fn incoming(&self, cx: &Context) -> Option<Binding> {
+        cx.config.pending().filter(|to| to.host == cx.me)
+    }
+
+    /// The same, once the guest has sent a frame here.
+    fn unrecorded(&self, cx: &Context) -> Option<Binding> {
+        self.incoming(cx).filter(|to| self.own.holds() == to.generation)
+    }
+
+    /// Whether every move since this host's stay began was rolled back before it could serve the guest.
+    fn has_never_left(&self, cx: &Context) -> bool {
+        let holding = self.own.holding();
+        let is_void = |away: &Binding| {
+            away.is_abandoned
+                && away.generation.epoch() >= cx.config.epoch
+                && !holding.may_have_yielded_to(away.generation)
+        };
+        let moves = cx.config.bindings[1..].as_chunks().0.iter();
+        let mut void = moves.take_while(|[to, from]| is_void(to) && from.host == cx.me);
+        holding.frozen_for.is_none() && void.any(|[_, from]| from.generation == self.own.holds())
+    }
+}

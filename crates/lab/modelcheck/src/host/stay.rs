@@ -1,0 +1,261 @@
+//! What a host keeps across a restart of its agent, after `conntrack/ownership.rs` and `ports/stay.rs`.
+
+use arrayvec::ArrayVec;
+
+use super::Context;
+use crate::{
+    flows::{Flows, Port},
+    store::{Epoch, Generation},
+};
+
+/// Each start of the guest has a device with another number.
+pub type DeviceId = u8;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Ownership {
+    /// The latest restore that this record has taken into account.
+    pub epoch: Epoch,
+    pub stay: Option<Stay>,
+    /// Earlier stays, oldest first. No bound of the search allows more than fit.
+    pub aside: ArrayVec<Stay, 16>,
+    /// The newest binding on another host: the freeze.
+    pub successor: Generation,
+    pub forgotten: Forgotten,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Stay {
+    pub number: u8,
+    pub generation: Generation,
+    pub is_unplaced: bool,
+    pub epoch: Epoch,
+    /// It began over 191 s ago.
+    pub is_old: bool,
+    pub device: Option<DeviceId>,
+    pub guest: Guest,
+    pub has_served: bool,
+    pub has_translated: bool,
+    pub has_opened: bool,
+    pub is_complete: bool,
+    pub knowledge: Knowledge,
+    pub handed_to: Option<Generation>,
+    pub latest_binding: Option<Generation>,
+    pub table: Flows,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Guest {
+    #[default]
+    Unseen,
+    Awaited,
+    Seen,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Knowledge {
+    pub datagrams: Datagrams,
+    pub ranges: Ranges,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Datagrams {
+    #[default]
+    Unknown,
+    All,
+    /// All, and the gateways' record has yet to be settled with the boot.
+    Booted,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ranges {
+    pub are_known: bool,
+    pub spare: Port,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Forgotten {
+    pub up_to: Generation,
+    pub prepared: Generation,
+}
+
+/// The answer to a pull.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Holding {
+    pub stay: Option<Stay>,
+    pub forgotten: Forgotten,
+    pub frozen_for: Option<Generation>,
+}
+
+impl Ownership {
+    pub fn holds(&self) -> Generation {
+        self.stay.map_or(Generation::NONE, |stay| stay.generation)
+    }
+
+    pub fn frozen_for(&self) -> Option<Generation> {
+        Some(self.successor).filter(|&it| it > self.holds())
+    }
+
+    pub fn fence(&self) -> Generation {
+        self.holds().max(self.successor)
+    }
+
+    pub fn holding(&self) -> Holding {
+        Holding { stay: self.stay, forgotten: self.forgotten, frozen_for: self.frozen_for() }
+    }
+
+    /// With the newest stay that has served and has a lower number than `before`.
+    pub fn holding_before(&self, before: u8) -> Holding {
+        let stay = self.stays().rfind(|stay| stay.has_served && stay.number < before);
+        Holding { stay: stay.copied(), ..self.holding() }
+    }
+
+    pub fn stays(&self) -> impl DoubleEndedIterator<Item = &Stay> {
+        self.aside.iter().chain(&self.stay)
+    }
+
+    pub fn stays_mut(&mut self) -> impl Iterator<Item = &mut Stay> {
+        self.aside.iter_mut().chain(&mut self.stay)
+    }
+
+    /// Begins a stay for a binding that is new to this host.
+    pub fn begin(&mut self, generation: Generation, cx: &Context) {
+        let is_new = generation > self.forgotten.up_to && generation.epoch() >= cx.config.epoch;
+        let guest = if is_new { Guest::Awaited } else { Guest::Unseen };
+        self.replace(Stay { generation, guest, ..Stay::default() }, cx);
+    }
+
+    /// Makes `new` the port's stay, with an empty table.
+    pub fn replace(&mut self, new: Stay, cx: &Context) {
+        let old = self.stay;
+        let number = self.stays().last().map_or(0, |stay| stay.number + 1);
+        self.aside.extend(old.filter(|old| old.has_served && !(old.is_unplaced && old.is_blank())));
+        let spare = cx.config.spare.max(old.map_or(0, |old| old.knowledge.ranges.spare));
+        self.stay = Some(Stay {
+            number,
+            epoch: cx.config.epoch,
+            has_translated: old.is_some_and(|old| old.has_translated),
+            knowledge: Knowledge {
+                ranges: Ranges { are_known: false, spare },
+                ..Knowledge::default()
+            },
+            ..new
+        });
+    }
+
+    /// Only a stay that is still going on outlasts a restore. Returns whether this was its first sign.
+    pub fn follow_restore(&mut self, cx: &Context) -> bool {
+        let (binding, epoch) = (cx.config.binding(), cx.config.epoch);
+        let is_erased = |generation: Generation| generation.epoch() < epoch;
+        let is_fence_erased = is_erased(self.fence()) && binding.generation < self.fence();
+        if self.epoch >= epoch && !is_fence_erased {
+            return false;
+        }
+        let goes_on =
+            binding.host == cx.me && self.frozen_for().is_none() && is_erased(binding.generation);
+        self.forgotten.up_to = self.forgotten.up_to.max(self.holds());
+        self.stay = self.stay.filter(|stay| goes_on || stay.is_unplaced).map(|mut stay| {
+            if !goes_on {
+                return Stay { generation: Generation::NONE, ..stay };
+            }
+            stay.knowledge.ranges.are_known &=
+                cx.config.ranges >> stay.knowledge.ranges.spare & 1 == 1;
+            let guest = if stay.guest == Guest::Seen { Guest::Seen } else { Guest::Unseen };
+            Stay { generation: binding.generation, guest, ..stay }
+        });
+        if is_erased(self.successor) {
+            self.successor = Generation::NONE;
+        }
+        self.epoch = epoch;
+        true
+    }
+
+    /// Config that was current after a guest came has the binding that it came under.
+    pub fn place(&mut self, cx: &Context) {
+        let own =
+            cx.config.bindings.iter().chain(&cx.config.prepared).filter(|it| it.host == cx.me);
+        let latest = own.map(|binding| binding.generation).max().unwrap_or_default();
+        for stay in self.stays_mut().filter(|stay| stay.awaits_config()) {
+            stay.is_unplaced = latest > stay.generation;
+            stay.latest_binding = stay.is_unplaced.then_some(latest);
+        }
+    }
+
+    /// Ends the stay, and lets that binding have every table of the port.
+    pub fn yield_to(&mut self, successor: Generation) {
+        self.successor = successor;
+        self.stays_mut().for_each(|stay| _ = stay.handed_to.get_or_insert(successor));
+    }
+
+    /// Drops every table.
+    pub fn release(&mut self) {
+        let reach = |stay: &Stay| match stay.is_unplaced {
+            true => stay.latest_binding.unwrap_or(self.fence()),
+            false => stay.generation,
+        };
+        let served = self.stays().filter(|stay| stay.has_served);
+        self.forgotten.up_to = served.map(reach).fold(self.forgotten.up_to, Ord::max);
+        (self.stay, self.aside) = Default::default();
+    }
+}
+
+impl Stay {
+    /// Whether the guest may have run under this generation, or a later one, during this stay.
+    pub fn may_reach(&self, generation: Generation) -> bool {
+        self.generation >= generation
+            || self.is_unplaced && self.latest_binding.is_none_or(|latest| generation <= latest)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        let knows = self.knowledge.is_whole() || self.knowledge.ranges.are_known;
+        !(knows || self.has_opened || self.is_complete)
+    }
+
+    /// Whether it may belong to a binding that this host has yet to hear of.
+    pub fn awaits_config(&self) -> bool {
+        self.is_unplaced && self.latest_binding.is_none()
+    }
+
+    pub fn import(&mut self, flows: Flows) {
+        self.has_translated |= !flows.is_empty();
+        self.table.import(flows);
+    }
+
+    pub fn lose_table(&mut self) {
+        (self.table, self.is_old) = (Flows::NONE, false);
+        (self.knowledge.datagrams, self.knowledge.ranges.are_known) = (Datagrams::Unknown, false);
+    }
+}
+
+impl Knowledge {
+    pub const BOOTED: Self = Self { datagrams: Datagrams::Booted, ranges: Ranges::ALL };
+
+    pub fn is_whole(self) -> bool {
+        self.datagrams != Datagrams::Unknown
+    }
+
+    pub fn with(self, other: Self) -> Self {
+        Self {
+            datagrams: self.datagrams.max(other.datagrams),
+            ranges: self.ranges.max(other.ranges),
+        }
+    }
+}
+
+impl Ranges {
+    pub const ALL: Self = Self { are_known: true, spare: 0 };
+}
+
+impl Forgotten {
+    pub fn newest(self) -> Generation {
+        self.up_to.max(self.prepared)
+    }
+}
+
+impl Holding {
+    /// Whether this host may have let the prepared binding of that generation serve the guest.
+    pub fn may_have_yielded_to(&self, prepared: Generation) -> bool {
+        let Some(stay) = self.stay.filter(|stay| stay.generation < prepared) else { return true };
+        let may_have_forgotten = prepared <= self.forgotten.newest() && stay.guest != Guest::Seen;
+        stay.handed_to.is_some_and(|next| next <= prepared) || may_have_forgotten
+    }
+}

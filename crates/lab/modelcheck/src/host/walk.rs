@@ -1,0 +1,190 @@
+//! A stay's walk back through the bindings, after `migration/import.rs` and `migration/unplaced.rs`.
+
+use super::{
+    Context,
+    stay::{Datagrams, Holding, Knowledge, Ownership, Ranges, Stay},
+};
+use crate::{
+    Rule,
+    flows::Flows,
+    store::{Binding, Generation, HOSTS, HostId},
+};
+
+/// None of it outlasts the agent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Walk {
+    pub sources: [Source; HOSTS as usize],
+    /// Every stay under this generation or a later one has been taken.
+    reached: Option<Generation>,
+    held: Option<Held>,
+    disputed: Flows,
+    is_past_gap: bool,
+}
+
+/// One host, as the walk sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Source {
+    /// The number of the last stay that has been taken from it.
+    taken: Option<u8>,
+    pub answer: Option<Holding>,
+    pub is_wanted: bool,
+}
+
+/// The unplaced tables that the walk has met and has yet to pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Held {
+    /// The earliest binding that any of them may belong to.
+    generation: Generation,
+    flows: Flows,
+    /// Every flow that has been held, by the host that it came from.
+    by_host: [Flows; HOSTS as usize],
+    knowledge: Knowledge,
+    /// One of them has only the flows that it opened after a loss.
+    has_gap: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    NoAnswer,
+    End,
+}
+
+impl Source {
+    pub fn before(&self) -> u8 {
+        self.taken.unwrap_or(u8::MAX)
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.is_wanted && self.answer.is_none()
+    }
+}
+
+impl Walk {
+    /// What that host holds beyond the tables that have been taken. It is asked, if it has yet to say.
+    pub fn answer(&mut self, host: HostId, own: &Ownership, cx: &Context) -> Option<Holding> {
+        let source = &mut self.sources[usize::from(host)];
+        source.is_wanted = true;
+        if host == cx.me && source.answer.is_none() {
+            source.answer = Some(own.holding_before(source.before().min(own.stay?.number)));
+        }
+        source.answer
+    }
+
+    /// Goes through the `bindings`, newest first, from where it last stopped.
+    pub fn go_on(&mut self, bindings: &[Binding], own: &mut Ownership, cx: &Context) -> Stop {
+        for (at, &binding) in bindings.iter().enumerate() {
+            if binding.generation >= self.reached.unwrap_or(Generation::MAX) {
+                continue;
+            }
+            if let Some(held) = self.held.take_if(|it| binding.generation <= it.generation) {
+                self.dispute(held.flows);
+                self.accept(held.flows, held.knowledge, own);
+                self.is_past_gap |= held.has_gap;
+            }
+            match self.account_for(binding, bindings.get(at + 1), own, cx) {
+                Err(Stop::NoAnswer) if !cx.setup.has(Rule::SilentHost) => {}
+                Err(stop) => return stop,
+                Ok(()) => {}
+            }
+            self.reached = Some(binding.generation);
+        }
+        self.is_past_gap |= self.held.is_some_and(|held| held.has_gap);
+        // The guest has run nowhere else.
+        let ranges = if bindings.len() == 1 { Ranges::ALL } else { Ranges::default() };
+        self.take_placed(Flows::NONE, Knowledge { datagrams: Datagrams::All, ranges }, own, cx);
+        Stop::End
+    }
+
+    /// Takes every table of the stays under one binding, and makes sure that there was no other.
+    fn account_for(
+        &mut self,
+        Binding { host, generation, is_abandoned }: Binding,
+        before: Option<&Binding>,
+        own: &mut Ownership,
+        cx: &Context,
+    ) -> Result<(), Stop> {
+        let may_have_run = |walk: &mut Self, own: &Ownership| match before {
+            Some(before) => {
+                Some(walk.answer(before.host, own, cx)?.may_have_yielded_to(generation))
+            }
+            None => Some(true),
+        };
+        let is_restored = generation.epoch() < cx.config.epoch && cx.setup.has(Rule::Restore);
+        let is_abandoned = is_abandoned && !is_restored;
+        if is_abandoned && may_have_run(self, own) == Some(false) {
+            return Ok(());
+        }
+        let forgotten = loop {
+            let Holding { stay, forgotten, .. } =
+                self.answer(host, own, cx).ok_or(Stop::NoAnswer)?;
+            let Some(earlier) = stay.filter(|stay| stay.may_reach(generation)) else {
+                break forgotten;
+            };
+            self.sources[usize::from(host)] =
+                Source { taken: Some(earlier.number), ..Source::default() };
+            self.take((host, earlier), generation, own, cx)?;
+        };
+        let was_activated = generation <= forgotten.up_to && !is_abandoned;
+        let is_forgotten = cx.setup.has(Rule::ForgottenStays)
+            && generation <= forgotten.newest()
+            && (was_activated || may_have_run(self, own).ok_or(Stop::NoAnswer)?);
+        if is_forgotten || is_restored { Err(Stop::End) } else { Ok(()) }
+    }
+
+    /// Takes a table that the walk has come to at this generation.
+    fn take(
+        &mut self,
+        (host, earlier): (HostId, Stay),
+        generation: Generation,
+        own: &mut Ownership,
+        cx: &Context,
+    ) -> Result<(), Stop> {
+        let (Stay { table: mut flows, knowledge, .. }, host) = (earlier, usize::from(host));
+        if let Some(held) = self.held {
+            self.is_past_gap |= held.has_gap && !earlier.is_blank();
+            // One host's tables come in order, so a flow of its earlier table is no rival to a held one.
+            flows = flows.filter(|flow| !held.by_host[host].involves(flow));
+        }
+        let is_placed = earlier.generation >= generation || !cx.setup.has(Rule::UnplacedIsHeld);
+        if earlier.epoch < cx.config.epoch && cx.setup.has(Rule::Restore) {
+            self.is_past_gap |= !earlier.is_blank();
+        } else if is_placed {
+            self.take_placed(flows, knowledge, own, cx);
+        } else if !earlier.is_blank() {
+            let held = self.held.get_or_insert(Held { generation, ..Held::default() });
+            held.generation = held.generation.min(earlier.generation);
+            (held.flows, held.knowledge) = (held.flows | flows, held.knowledge.with(knowledge));
+            held.by_host[host] = held.by_host[host] | flows;
+            held.has_gap |= earlier.is_complete;
+        }
+        if earlier.is_complete && is_placed { Err(Stop::End) } else { Ok(()) }
+    }
+
+    /// A placed table that has every live flow would contradict any outdated one, so the held flows
+    /// need then wait no longer.
+    fn take_placed(&mut self, flows: Flows, placed: Knowledge, own: &mut Ownership, cx: &Context) {
+        let Some(mut held) = self.held else { return self.accept(flows, placed, own) };
+        self.dispute(flows | held.flows);
+        let has_all_tcp = placed.ranges == Ranges::ALL;
+        let is_covered = if cx.setup.is_tcp() { has_all_tcp } else { placed.is_whole() };
+        let released = if is_covered { std::mem::take(&mut held.flows) } else { Flows::NONE };
+        held.knowledge = held.knowledge.with(placed);
+        self.held = Some(held);
+        let ranges = if has_all_tcp { held.knowledge.ranges } else { Ranges::default() };
+        self.accept(flows | released, Knowledge { ranges, ..placed }, own);
+    }
+
+    fn dispute(&mut self, flows: Flows) {
+        self.disputed =
+            self.disputed | flows.disputed() | flows.filter(|it| self.disputed.involves(it));
+    }
+
+    /// The stay knows what an earlier one knew, once it has taken every table since.
+    fn accept(&self, flows: Flows, knowledge: Knowledge, own: &mut Ownership) {
+        let Some(stay) = own.stay.as_mut().filter(|_| !self.is_past_gap) else { return };
+        stay.import(flows.filter(|flow| !self.disputed.involves(flow)));
+        if self.disputed.is_empty() {
+            stay.knowledge = stay.knowledge.with(knowledge);
+        }
+    }
+}
