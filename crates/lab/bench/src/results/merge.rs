@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use anyhow::{Context, Result, bail, ensure};
-use meshgate_guests::{Findings, FirstTries, Histogram, Violation};
+use meshgate_guests::{Findings, FirstTries, Histogram};
 use meshgate_workload::{Action, Micros, Plan, SECOND, spec::Event};
 use serde::Serialize;
 use serde_json::Value;
@@ -17,6 +17,7 @@ use super::{
     samples::Sources,
     times::Times,
     verdict::{self, RunQuality},
+    violations,
 };
 use crate::{
     clock::{millis, seconds},
@@ -27,19 +28,6 @@ use crate::{
 const MIB: f64 = 1024.0 * 1024.0;
 /// A generator that lags more than this adds noticeably to the times that it reports.
 const NOTABLE_LAG_MS: f64 = 20.0;
-const SEEN_IN_FRAMES: [Violation; 10] = [
-    Violation::Leaked,
-    Violation::WronglyAllowed,
-    Violation::Mistranslated,
-    Violation::Looped,
-    Violation::Duplicated,
-    Violation::Damaged,
-    Violation::BrokenConnections,
-    Violation::OutOfOrder,
-    Violation::AppliedLate,
-    Violation::WronglyDropped,
-];
-
 /// Needs each machine's result once, in any order.
 pub(crate) fn merge(mut results: Vec<MachineResult>) -> Result<Report> {
     results.sort_by_key(|result| result.index);
@@ -120,7 +108,10 @@ struct Run<'a> {
 
 impl Run<'_> {
     fn report(&self, machines: Machines) -> Report {
-        let (spec, violations) = (&self.plan.spec, self.violations());
+        let (spec, violations) = (
+            &self.plan.spec,
+            violations::collect(self.plan, self.coordinator, self.sum, &self.effects),
+        );
         let mut report = Report {
             name: spec.name.clone(),
             seed: spec.seed,
@@ -205,49 +196,6 @@ impl Run<'_> {
     /// Between any two machines, each of which may be off from the coordinator.
     fn clock_error(&self) -> Micros {
         2 * self.sum.clock_error
-    }
-
-    fn violations(&self) -> BTreeMap<String, Findings> {
-        let (sum, history) = (self.sum, &self.coordinator.journal.contradictions);
-        let mut all = BTreeMap::<_, Findings>::new();
-        let mut note = |name: String, found: Findings| all.entry(name).or_default().merge(found);
-        for kind in SEEN_IN_FRAMES {
-            note(name_of(kind), sum.stats.violations.get(&kind).cloned().unwrap_or_default());
-        }
-        note(name_of(Violation::Looped), sum.tunnel_hops.loops(self.plan));
-        note(name_of(Violation::OutOfOrder), sum.stats.out_of_order(self.plan, self.clock_error()));
-        note(name_of(Violation::OutOfOrder), sum.applies.out_of_order.clone());
-        note(name_of(Violation::AppliedLate), sum.applies.late.clone());
-        note("never_active".into(), self.never_active());
-        note("logs_contradicted".into(), self.effects.logs_contradicted());
-        note("lost_writes".into(), history.lost_writes.clone());
-        note("lost_writes".into(), self.coordinator.unsynced.clone());
-        let stored = self.coordinator.stored_tables.as_ref();
-        note(
-            "wrong_tables".into(),
-            stored.map(|stored| sum.tables.wrong(stored)).unwrap_or_default(),
-        );
-        note("refused_but_applied".into(), history.refused_but_applied.clone());
-        note(
-            "crashed".into(),
-            Findings { count: sum.crashes.len() as u64, examples: sum.crashes.clone() },
-        );
-        all
-    }
-
-    fn never_active(&self) -> Findings {
-        let mut found = Findings::default();
-        for (&change, _) in
-            self.coordinator.journal.active_at.iter().filter(|(_, at)| **at == Micros::MAX)
-        {
-            found.add(|| {
-                format!(
-                    "the port of change {change}, {:?}, never turned ACTIVE",
-                    self.plan.change(change).action
-                )
-            });
-        }
-        found
     }
 
     fn connections(&self) -> Connections {

@@ -10,6 +10,7 @@ mod samples;
 mod tables;
 mod times;
 mod verdict;
+mod violations;
 mod write_floods;
 
 use std::{
