@@ -28,8 +28,21 @@ pub fn main() -> Exit {
 
 /// Runs one command to its end, and prints its error if it fails.
 pub fn run(log: &LogArgs, command: impl Future<Output = anyhow::Result<Exit>>) -> Exit {
+    run_on(None, log, command)
+}
+
+/// The same on so many threads. `None` is one for each core.
+pub fn run_on(
+    threads: Option<usize>,
+    log: &LogArgs,
+    command: impl Future<Output = anyhow::Result<Exit>>,
+) -> Exit {
     meshgate_telemetry::init_logging(log.log_format);
-    let result = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = threads {
+        runtime.worker_threads(threads);
+    }
+    let result = runtime.enable_all().build().map_err(Into::into).and_then(|runtime| {
         let result = runtime.block_on(command);
         runtime.shutdown_timeout(Duration::from_secs(2));
         result

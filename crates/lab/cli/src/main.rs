@@ -52,7 +52,10 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    meshgate_cli::run(&cli.log, run(cli.command)).into()
+    // Only machine 0 makes API calls. With a thread for each core, a thousand others that are
+    // rehearsed on one machine would run out of process ids.
+    let is_follower = matches!(&cli.command, Command::Bench(args) if args.machine > Some(0));
+    meshgate_cli::run_on(is_follower.then_some(2), &cli.log, run(cli.command)).into()
 }
 
 async fn run(command: Command) -> Result<Exit> {
