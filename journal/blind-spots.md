@@ -38,7 +38,7 @@ connections follow from `first_try` for the same reason, and allow ten misses mo
 ## Sweeps of every kind
 
 A boot in the largest tenant concerns 4,000 hosts, and `corvale.toml` has over 4,000 boots and moves. To sweep them
-all would take millions of probes. So each action has a budget of one probe per host in 20 s, and a change that finds
+all would take millions of probes. So each action has a budget of one probe per host in a minute, and a change that finds
 the budget out of debt is swept in full. That finds a host which ignores a kind of change. For one that missed a
 single change, each agent's tables are compared with the API's listing at the end, by checksums over the tables
 that packets use.
@@ -94,6 +94,7 @@ With 150 addresses and almost no load, each machine's lab took 8.5 ms of CPU per
 | woke twice for every move in the fleet | only if it has a part in the move |
 | was woken for each notice of a batch, ten batches per second | once for a batch, and fewer batches beyond 250 machines |
 | tidied up 25 times per second | 5 times, unless it probes gateways |
+| had a thread for each core, so that 1,000 on one machine ran out of process ids | two threads, except on machine 0 |
 | emulated some of the outside, up to 64 of them, and so probed every gateway | only as many as the load needs |
 
 ## The saturated run
@@ -112,6 +113,20 @@ virtual time; `tests/accusations.rs` has them from both sides.
 An agent's child processes were not counted. The benchmark now puts itself in a cgroup, in which all its children are
 born, and reports what no role accounts for as `children`. Without the right to make one, it walks the agents' descendants
 at the start and the end, which misses one that has left its parent.
+
+The checks themselves cost something. These are runs of `corvale.toml` at 4,000 hosts and 20,000 connections per
+second, on 32 cores of an EPYC. The product also changed between the two commits, so the difference in its CPU is not all the checks'.
+
+| | 2f11008 | dc9d453 |
+|---|---|---|
+| verdicts | invalid (the machine lost 400 s to its hypervisor), passed | invalid (generator 176 ms late), passed |
+| in the run that passed: generator's cores, and its p99 lag | 3.17, 1.6 ms | 3.23, 26 ms |
+| frames sent; of them sweeps | 13.2 million; 141,007 | 13.8 million; 225,295 |
+| CPU per connection | 996 µs | 1,115 µs |
+| p99 time to effect: all, boots, moves, rules | 140, 167, 96, 154 ms | 411, 474, 217, 235 ms |
+
+Sweeps wake quiet hosts, which is the dearest thing that a packet can do. After these runs we cut the new ones to a third:
+their round was 20 s.
 
 ## Still unseen
 

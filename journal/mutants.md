@@ -146,3 +146,39 @@ since a starved control failed on it and their bugs must show as violations.
 
 [blind-spots.md](blind-spots.md) says which checks these are for.
 
+At dc9d453, one pass on four cores caught all 54 bugs of both sets.
+
+| bug | what it does | its own symptom |
+|---|---|---|
+| shed | refuses 40% of writes with a 503 | 1% or more of the boot changes were refused or never took effect |
+| tenant-loss | loses 2% of one small tenant's frames | tenant 5's first try 92.686% is below 95% |
+| standing-loss | loses 2% of the frames of standing connections | standing connections' first try 97.3049% is below 99.8% |
+| slow-reassign | takes 2 s to point a floating IP elsewhere | floating_ip changes took 2,178 ms to take effect, which is above 1,500 ms |
+| slow-activate | takes 2 s to activate a binding | move changes took 2,019 ms to take effect, which is above 1,500 ms |
+| boot-outside-late | gives a new VM no way to the outside for 2 s | boot changes took 2,183 ms to take effect, which is above 1,500 ms |
+| move-outside-late | gives a VM that has moved no way to the outside for 2 s | move changes took 1,807 ms to take effect, which is above 1,500 ms |
+| early-active | calls a port ACTIVE 2 s before it can reach the outside | newly ACTIVE ports' first try 70.7865% is below 99% |
+| never-active | never calls a port ACTIVE | 52 `never_active` |
+| one-ignores-rules | ignores new rules on one host of 400 | 1 `applied_late` |
+| one-ignores-routes | ignores route edits on one host of 400 | 2 `wrongly_allowed` |
+| one-ignores-boots | ignores new VMs on one host of 400 | 3 `applied_late` |
+| one-ignores-groups | ignores changes of group on one host of 400 | 2 `applied_late` |
+| log-early | deletes rules 1 s late on all hosts, and logs it on time | 19 `logs_contradicted` |
+| one-ignores-moves | ignores moves on one host of 400 | 1 `wrong_tables` |
+| one-keeps-floating-ip | ignores the release of a floating IP on one gateway | 11 `wrong_tables` |
+| stale-read | answers reads from an old copy, as if writes were acknowledged early | 50 `lost_writes` |
+| no-fsync | never syncs the store's log | 1 `lost_writes` |
+| busy-child | does its work in a child process | 1.0 cores in child processes |
+| past-cut | gets its config past a cut | an invalid run: host-1 applied a change at 4.101 s, while it was to be cut off |
+| second-socket | has a UDP socket that a `lose` does not touch | an invalid run: host-0 has 5 UDP sockets, and a `lose` was written for 4 |
+| no-tag | does not check a tunnel packet's tag | 100 `duplicated` |
+| no-window | accepts a tunnel packet twice | 168 `duplicated` |
+| reorder | swaps large frames that come together | spot check order: 0% is below 95% |
+| short-mtu | loses packets of just the MTU | spot check full_mtu: 0% is below 95% |
+| no-fragments | loses later fragments | spot check fragments: 0% is below 95% |
+| no-dhcp | answers no DHCP renewal | spot check dhcp: 0% is below 95% |
+| quote-untranslated | does not translate the packet that an ICMP error quotes | spot check icmp_error: 0% is below 95% |
+| udp-forgotten | forgets a private UDP flow after half a second | 153 `broken_connections` |
+| no-forwards | ignores port forwards on gateways | 511 `wrongly_dropped` |
+| keep-egress | never deletes an edited egress rule | 367 `wrongly_allowed` |
+| group-flows-stay | lets a connection outlive the group membership that it relied on | 30 `wrongly_allowed` |

@@ -23,8 +23,8 @@ const MAX_SWEEP_PROBES_PER_S: usize = 20_000;
 
 /// Changes that take no permission away are too many to sweep them all: each boot in the largest
 /// tenant would take a probe from every host. Each such action may spend one probe for each host
-/// in this time, so a host that ignores one of them is still asked several times in a run.
-const ROUND: Micros = 20 * SECOND;
+/// in this time, so a host that ignores one of them is still asked in a run of usual length.
+const ROUND: Micros = 60 * SECOND;
 /// A small fleet gets as many probes as one of this size.
 const LEAST_PROBES_PER_ROUND: u32 = 4000;
 /// How many quiet hosts test a new port's status.
