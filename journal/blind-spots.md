@@ -97,6 +97,11 @@ With 150 addresses and almost no load, each machine's lab took 8.5 ms of CPU per
 | had a thread for each core, so that 1,000 on one machine ran out of process ids | two threads, except on machine 0 |
 | emulated some of the outside, up to 64 of them, and so probed every gateway | only as many as the load needs |
 
+That is not yet shown to be enough. The same 150 addresses, in a debug build on a busy machine, then woke about 180
+times per second each where they had woken about 230, but took 1.42 cores where they had taken 1.27. Half of that
+is the guests' threads, which at so low a load wake for every frame and once more a tick later. Most of the savings
+begin beyond 250 machines. Our one try with 1,000 did not start, at either commit; 2f11008 ran out of process ids.
+
 ## The saturated run
 
 One run with round trips of up to 61 s reported three things that should not depend on load. We made each again in
