@@ -19,7 +19,7 @@ bystander that wrote twice in one round waited for the whole round, until quiet 
 
 Bytes are limited apart from requests, and only for members. `write-storm.toml` has the relays send about 0.5 GB a second to 4,000
 hosts for 10 s, and that is legitimate. So the limit on bytes times hosts has a low rate and a long burst: 256 MiB a second,
-and 16 s. A router with 4,096 routes can then be toggled about ten times a second, or once a second on 4,000 hosts.
+and 16 s. A router with 4,096 routes was then toggled 9 times a second by a member who had managed 143, and would be about once a second on 4,000 hosts.
 
 ## Refusing made it worse
 
@@ -34,7 +34,7 @@ second; one run each. A bystander's change takes 4.2 to 4.5 ms at p50 when all i
 | 256, 256, 8,192 | 866 | 129, 1,248 | 9,308 | 353, never |
 | 128, 128, 8,192 | 522 | 221, 2,477 | 3,863 | 398, never |
 
-The first row's run was invalid, as the generator lagged. I had assumed that the store was the bottleneck and a refusal
+Commit 9ff984d reads the three from `API_WINDOW`, `API_BATCH` and `API_QUEUE`, and has one runtime. The first row's run was invalid, as the generator lagged. I had assumed that the store was the bottleneck and a refusal
 nearly free. Both were wrong. Without limits the flooder was held back by its own 12,000 open requests. Once it was
 refused it could send 56,000 a second, the server's runtime had thousands of tasks ready at all times, and every step of
 every request waited behind them, the talk with the store too. The smaller the window, the more that round trip mattered.
