@@ -51,3 +51,18 @@ On four cores shared by the whole cluster and the flood, which aims at 40,000 wr
 | two | 17,073 | 16, 67 | 14,993 | 82, 287 |
 | two, window and batch of 256 | 9,051 | 18, 54 | 11,961 | 53, 225 |
 | two, no window | 16,809 | 14, 40 | 14,899 | 81, 539 |
+
+The window of 1,024 stays. A smaller one halves what one tenant can write, and without one the p99 nearly doubles.
+
+## What is still missed
+
+Bystanders and moves were never refused with these settings, and the least-served of 200 flooders got 90% of the mean.
+But a bystander's change took 2.6 times as long as usual at p50 beside one flooder, and 14 times beside 200; the aim was
+twice. On those four cores a refusal took 291 ms at p50, because the flood waits for its one thread before it is even read.
+**The two runtimes have not been measured on 32 cores,** and no run reached ten times the store's capacity: the flood's own
+client gave out at about 100,000 requests a second, which is what the store took of such small writes.
+
+The customer's peaks were played at their full rates on a small fleet, on the same four cores: `write-storm.toml`, 3,000 moves at
+once, and 1,000 boots at once in a tenant of 40,000 VMs. No write was refused. Their times say nothing, since the machine
+was overloaded, and the benchmark gave up on 331 to 1,284 calls when a server missed its health check. Before this work it
+gave up on 533 of the moves' calls and 4,412 of the storm's.
