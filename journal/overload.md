@@ -14,7 +14,27 @@ Both drop a packet that has waited for 100 ms, and shed new connections first.
 - **Shedding at the head** (1eddd13) leaves packets in the kernel's queues, and judges each by its timestamp, as CoDel does.
   It copies nothing.
 - **Fair queueing** (977fcc0) empties those queues into one for each tenant and port, and serves them by deficit round robin
-  on CPU time. The first 64 packets of a turn skip it, so a calm agent never uses it.
+  on CPU time. The first half millisecond of a turn skips it, so a calm agent never uses it.
+
+`benchmarks/one-host/run.py --parts neighbours --seconds 3` uses Linux guests on TAPs. Each cell is what a bystander lost of 6,000 datagrams,
+and its worse p99 in ms, of two paths. Without a flood that is 1 to 3 ms. Here the floods and three agents share the four cores.
+
+| the flood | before | at the head, two runs | fair queueing at 977fcc0 | and devices held back |
+|---|---|---|---|---|
+| a VM's UDP to the outside | 0, 108 | 572, 107; 145, 107 | 0, 17 | 0, 10 |
+| SYNs from the outside | 4,164, 573 | 1,385, 104; 2,776, 127 | 0, 19 | 429, 23 |
+| four VMs' UDP to a fifth | 0, 37 | 0, 19; 0, 22 | 344, 71 | 19, 45 |
+| TCP with 88-byte segments | 0, 33 | 0, 9; 0, 19 | 0, 14 | 0, 12 |
+
+Fair queueing stays, because one queue can only make everybody wait 100 ms. But at first it lost the third row: it spent most of its time
+reading four TAPs, only to drop what it read. A device is now left unread while its port has packets queued.
+
+**The goal of 99.9% and 5 ms is not shown.** Delays of 10 ms are the scheduler's here, and a run with a core for each agent is still to be made.
+Whenever the flood from the outside outran the gateway's reads, the TUN's queue overflowed for everybody (an earlier run lost 980). Only a filter in the kernel would mend that.
+
+Bulk TCP gave 3.0 and 1.7 Gbit/s at 977fcc0 against 4.1 and 2.7 before, alternately, and 2.3 and 1.7 against 2.1 and 3.3 after the last change.
+So it may be a quarter slower. A calm fleet of 400 hosts cost 899 and 973 µs a connection at 1eddd13, against 952 and 855, and about 15 KiB more for each agent.
+A packet still takes three system calls in each agent (`strace -c`: 3,043 for 500 packets through two agents, against 3,029).
 
 ## A full link
 
@@ -66,6 +86,8 @@ runs, so a tenth of its packets have always just come, and a tenth of seven trie
 **The last row still misses:** 131 connections had no answer for 3 s, and recovery takes more than 5 s. Most that we looked at, in the
 second row, crossed a gateway. It gets no more of the core than a quiet host, and cannot tell a new datagram flow from an old one. Hosts
 would have to shed for it.
+
+`workloads/slow-hosts.toml`, at a tenth of its fleet and 5,000 connections a second, passed with a first try of 100%.
 
 ## What testing found
 

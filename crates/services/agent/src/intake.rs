@@ -13,7 +13,7 @@ use meshgate_datapath::{
 use meshgate_sys::udp::{Inbox, Received};
 
 use crate::{
-    clock::now,
+    clock::{self, now},
     net::{DeviceReader, Source},
     role::{Edge, Origin, Role},
     worker::Worker,
@@ -22,8 +22,10 @@ use crate::{
 /// How many datagrams one batch takes from the rings. It is as many as from a socket.
 const RING_BATCH: usize = 16;
 
-/// How many packets of a turn go straight to the datapath, if none is queued.
-const DIRECT_PACKETS: usize = 64;
+/// For how much of a turn packets go straight to the datapath, if none is queued. A bulk transfer would
+/// be a third slower through the queue. The clock is read once in this many packets.
+const DIRECT_TIME: Duration = Duration::from_micros(500);
+const PACKETS_PER_CLOCK: usize = 32;
 
 /// How long a turn serves the queue for. Config, probes and other tenants' packets wait meanwhile.
 const SERVICE_TIME: Duration = Duration::from_micros(250);
@@ -43,6 +45,9 @@ pub struct Intake {
     queue: FairQueue<(Origin, Duration)>,
     /// How many packets have been read in this turn.
     count: usize,
+    /// When the first of them was, and whether [`DIRECT_TIME`] has passed since.
+    began: Duration,
+    is_long: bool,
     /// The one of them that had waited longest in a queue that tenants share.
     oldest: Option<Arrival>,
 }
@@ -65,12 +70,21 @@ impl Intake {
         worker: &mut Worker<R>,
     ) -> bool {
         let end = self.count + packets;
-        while self.read_batch(source, worker) {
-            if self.count >= end {
-                return true;
+        while self.count < end && !self.is_held_back(source, &worker.role) {
+            if !self.read_batch(source, worker) {
+                return false;
             }
         }
-        false
+        true
+    }
+
+    /// A VM's device is not read while its port has packets in the queue. What is left there delays no
+    /// other VM, and overflows at no cost to the agent.
+    fn is_held_back<R: Role>(&self, source: Source, role: &R) -> bool {
+        let Source::Device(number) = source else { return false };
+        R::HAS_VMS
+            && self.has_queue()
+            && role.owner(&Origin::Device(number), &[]).is_some_and(|port| self.queue.holds(port))
     }
 
     /// Forwards queued packets for a while, and returns how many packets this turn has read.
@@ -99,14 +113,19 @@ impl Intake {
 
     fn read_batch<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
         let now = now();
-        let Self { inbox, reader, datagram, stall, queue, count, oldest } = self;
+        let Self { inbox, reader, datagram, stall, queue, count, began, is_long, oldest } = self;
         let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited| {
+            if *count == 0 {
+                (*began, *is_long) = (now, false);
+            } else if count.is_multiple_of(PACKETS_PER_CLOCK) && !*is_long {
+                *is_long = clock::now() > *began + DIRECT_TIME;
+            }
             *count += 1;
             let arrival = Arrival { now, waited };
             if !matches!(origin, Origin::Device(_)) && oldest.is_none_or(|it| it.waited < waited) {
                 *oldest = Some(arrival);
             }
-            if source == Source::ControlSocket || *count <= DIRECT_PACKETS && queue.is_empty() {
+            if source == Source::ControlSocket || !*is_long && queue.is_empty() {
                 worker.role.receive(origin, bytes, arrival, &mut worker.uplink);
             } else {
                 enqueue(queue, worker, origin, bytes, arrival);

@@ -11,12 +11,9 @@ use crate::{
 
 const MAX_EVENTS: usize = 64;
 
-/// How many packets a turn reads from a source that tenants share. That takes about half a
-/// millisecond, and outruns any one sender.
+/// How many packets a turn reads from the tunnel, the rings, or all devices together. That takes about
+/// half a millisecond, and outruns any one sender.
 const SHARED_PACKETS: usize = 1_024;
-
-/// The same for one VM's device. What is left there delays no other VM, and overflows at no cost.
-const VM_PACKETS: usize = 256;
 
 /// The same for probes and state messages, which are handled as they are read.
 const CONTROL_PACKETS: usize = 64;
@@ -100,11 +97,8 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
 
         let start = now();
         intake.note_stall(start.saturating_sub(unread_since), start);
-        let shared = SHARED_PACKETS / ready.edge.len().max(1);
-        ready.edge.retain(|&source| {
-            let is_vm = R::HAS_VMS && matches!(source, Source::Device(_));
-            intake.read(source, if is_vm { shared.min(VM_PACKETS) } else { shared }, worker)
-        });
+        let share = SHARED_PACKETS.div_ceil(ready.edge.len().max(1));
+        ready.edge.retain(|&source| intake.read(source, share, worker));
         if let Some(rings) = worker.role.rings() {
             if mem::take(&mut ready.ring_socket) {
                 rings.on_socket_event();

@@ -49,6 +49,14 @@ impl<T> FairQueue<T> {
         self.bytes == 0
     }
 
+    /// Whether a port has packets waiting.
+    pub fn holds(&self, owner: ObjectRef) -> bool {
+        self.tenants
+            .members
+            .get(&owner.tenant)
+            .is_some_and(|it| it.queue.members.contains_key(&owner.id))
+    }
+
     /// Whether a port may have one more packet waiting.
     pub fn has_room(&self, owner: ObjectRef) -> bool {
         let tenant = self.tenants.members.get(&owner.tenant);
