@@ -60,7 +60,7 @@ The 31 bits came from the header itself, which held the tenant's low 24 bits twi
 | retries come back four times as slowly | 288 ms | 568 ms | 0 | 2 s |
 | lower gains, for links with more delay | 315 ms | 865 ms | 0 | under 5 s |
 
-The last three completed 104 to 108% of the capacity. That counts connections by when they were offered, and some finished after the surge.
+With only one link shaped (`--full 1`) the run passed too, with a slowest change of 323 ms. The last three rows completed 104 to 108% of the capacity. That counts connections by when they were offered, and some finished after the surge.
 
 **Wrong guesses.** I expected a share of new connections to be all that there is to control. But a guest tries seven
 times, so to lose a third of the connections the agents had to shed 85% of the SYNs, and those retries kept the link full
