@@ -161,3 +161,17 @@ fn a_reply_that_misses_its_round_is_acted_on_as_it_comes() {
     selector.reply(RelayProbe { revision: Revision(2), ..asked }, late);
     assert_eq!(selector.poll(Revision(1), late), Some(Action::Connect(relay, Reason::NoRelay)));
 }
+
+#[test]
+fn a_reply_that_comes_during_the_next_round_still_counts() {
+    let (mut selector, next) = (RelaySelector::new(2, 1), Duration::from_millis(500));
+    let Some(Action::Ask(relay, asked)) = selector.poll(Revision(1), Duration::ZERO) else {
+        panic!("it did not ask")
+    };
+    for now in [PROBE_WAIT, next] {
+        while selector.poll(Revision(1), now).is_some() {}
+    }
+    selector.reply(RelayProbe { revision: Revision(2), ..asked }, next);
+    let action = selector.poll(Revision(1), next + PROBE_WAIT);
+    assert_eq!(action, Some(Action::Connect(relay, Reason::NoRelay)));
+}

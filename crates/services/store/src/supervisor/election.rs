@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use super::config::raft_address;
 use super::decision::{Position, majority};
-use super::peers::{self, Ask};
+use super::peers::{Ask, Link};
 use super::state::Supervisor;
 use crate::etcd::membership::{GetStatus, ListMembers, Ping, Status};
 use crate::etcd::{Connection, RaftMessage};
@@ -138,15 +138,15 @@ async fn canvass(
             return Ok(false);
         }
         *supervisor.leaderless.lock() = Some(Leaderless { term, log_end });
-        let ask = async |(index, member): (usize, &super::Member)| match index {
+        let ask = async |(index, link): (usize, &Link)| match index {
             _ if index == leader => None,
             _ if index == config.me => Some(Leaderless { term, log_end }),
-            _ => {
-                let answer = peers::ask(member.address, &config.credentials, &Ask::Leaderless);
-                timeout(config.heartbeat_interval(), answer).await.ok()?.ok()?
-            }
+            _ => timeout(2 * config.heartbeat_interval(), link.ask(&Ask::Leaderless))
+                .await
+                .ok()?
+                .ok()?,
         };
-        let answers = join_all(config.args.members.iter().enumerate().map(ask)).await;
+        let answers = join_all(supervisor.links.iter().enumerate().map(ask)).await;
         if candidate(&answers, term) == Some(config.me) {
             return Ok(true);
         }

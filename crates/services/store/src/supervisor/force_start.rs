@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use meshgate_pki::Credentials;
 
 use super::config::first_of_three;
-use super::peers::{Ask, ask};
+use super::peers::{Ask, Link};
 use super::state::ForceStart;
 
 /// Starts a store member that is held back. If its disk is old, saved writes can be lost.
@@ -28,7 +28,7 @@ pub struct ForceStartArgs {
 pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
     let word = Ask::ForceStart(if args.alone { ForceStart::Alone } else { ForceStart::Current });
-    let answer: Result<(), String> = ask(args.member, &credentials, &word).await?;
+    let answer: Result<(), String> = Link::new(args.member, &credentials).ask(&word).await?;
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
     println!("{} is starting on its disk.", args.member);
     println!(

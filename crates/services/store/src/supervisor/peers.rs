@@ -7,12 +7,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use futures_util::future::join_all;
 use meshgate_pki::{Credentials, Peer};
+use parking_lot::Mutex;
+use rustls::ClientConfig;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::client::TlsStream;
 
 use super::config::supervisor_address;
 use super::decision::Report;
@@ -38,53 +41,81 @@ pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) {
             sleep(EXCHANGE_TIMEOUT).await;
             continue;
         };
-        tokio::spawn(timeout(EXCHANGE_TIMEOUT, answer(stream, supervisor.clone())));
+        tokio::spawn(converse(stream, supervisor.clone()));
     }
 }
 
-async fn answer(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
+/// Answers until the asker hangs up or falls silent.
+async fn converse(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(supervisor.config.credentials.server_config());
-    let mut stream = acceptor.accept(stream).await?;
+    let mut stream = timeout(EXCHANGE_TIMEOUT, acceptor.accept(stream)).await??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let is_control = matches!(meshgate_pki::peer(chain), Some(Peer::Control(_)));
     ensure!(is_control, "a relay may ask nothing of a supervisor");
-    match receive(&mut stream).await? {
-        Ask::Report => send(&mut stream, &supervisor.report()).await,
-        Ask::Leaderless => {
-            let answer = *supervisor.leaderless.lock();
-            send(&mut stream, &answer).await
-        }
-        Ask::ForceStart(force_start) => {
-            send(&mut stream, &supervisor.force_start(force_start)).await
-        }
+    loop {
+        timeout(EXCHANGE_TIMEOUT, answer(&mut stream, &supervisor)).await??;
     }
 }
 
-/// Asks the supervisor of the member whose client address is `member`.
-pub(super) async fn ask<T: DeserializeOwned>(
-    member: SocketAddr,
-    credentials: &Credentials,
-    ask: &Ask,
-) -> anyhow::Result<T> {
-    let address = supervisor_address(member).to_string();
-    let exchange = async {
-        let mut stream = dial_tls(&address, credentials.client_config()).await?;
-        send(&mut stream, ask).await?;
-        receive(&mut stream).await
-    };
-    let answer = timeout(EXCHANGE_TIMEOUT, exchange).await.context("no answer").flatten();
-    answer.with_context(|| format!("cannot reach the supervisor at {address}"))
+async fn answer(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    supervisor: &Supervisor,
+) -> anyhow::Result<()> {
+    match receive(stream).await? {
+        Ask::Report => send(stream, &supervisor.report()).await,
+        Ask::Leaderless => {
+            let answer = *supervisor.leaderless.lock();
+            send(stream, &answer).await
+        }
+        Ask::ForceStart(force_start) => send(stream, &supervisor.force_start(force_start)).await,
+    }
+}
+
+/// The way to another supervisor. It keeps its connection between questions, because a handshake for
+/// each would be much of what an idle store costs.
+pub(super) struct Link {
+    address: String,
+    tls: Arc<ClientConfig>,
+    idle: Mutex<Option<TlsStream<TcpStream>>>,
+}
+
+impl Link {
+    /// To the supervisor of the member whose client address is `member`.
+    pub fn new(member: SocketAddr, credentials: &Credentials) -> Self {
+        let address = supervisor_address(member).to_string();
+        Self { address, tls: credentials.client_config(), idle: Mutex::default() }
+    }
+
+    /// The question may be sent twice, unless it is this link's first.
+    pub async fn ask<T: DeserializeOwned>(&self, ask: &Ask) -> anyhow::Result<T> {
+        let exchange = async |mut stream| {
+            send(&mut stream, ask).await?;
+            let answer = receive(&mut stream).await?;
+            *self.idle.lock() = Some(stream);
+            anyhow::Ok(answer)
+        };
+        let idle = self.idle.lock().take();
+        let attempts = async {
+            if let Some(stream) = idle
+                && let Ok(answer) = exchange(stream).await
+            {
+                return Ok(answer);
+            }
+            exchange(dial_tls(&self.address, self.tls.clone()).await?).await
+        };
+        let answer = timeout(EXCHANGE_TIMEOUT, attempts).await.context("no answer").flatten();
+        answer.with_context(|| format!("cannot reach the supervisor at {}", self.address))
+    }
 }
 
 /// Every member's report, in the order of the members.
 pub(super) async fn gather(supervisor: &Supervisor) -> Vec<Option<Report>> {
-    let config = &supervisor.config;
-    join_all(config.args.members.iter().map(async |member| {
-        if member == config.own() {
+    join_all(supervisor.links.iter().enumerate().map(async |(member, link)| {
+        if member == supervisor.config.me {
             return Some(supervisor.report());
         }
-        let report = ask(member.address, &config.credentials, &Ask::Report).await;
+        let report = link.ask(&Ask::Report).await;
         report.inspect_err(|error| tracing::debug!("{error:#}")).ok()
     }))
     .await

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::config::Config;
+use super::config::{Config, Member};
 use super::data::DataDir;
 use super::decision::{Disk, Report, Stage};
 use super::election::Leaderless;
 use super::metrics::Metrics;
+use super::peers::Link;
 use crate::etcd::Connection;
 use crate::etcd::membership::Status;
 
@@ -31,6 +32,8 @@ pub(super) enum ForceStart {
 
 pub(super) struct Supervisor {
     pub config: Config,
+    /// One for each member, in their order.
+    pub links: Vec<Link>,
     pub data: Mutex<DataDir>,
     pub stage: Mutex<Stage>,
     pub forced: watch::Sender<Option<ForceStart>>,
@@ -46,7 +49,9 @@ pub(super) struct Supervisor {
 
 impl Supervisor {
     pub fn new(config: Config, data: DataDir, stage: Stage) -> Self {
+        let link = |member: &Member| Link::new(member.address, &config.credentials);
         Self {
+            links: config.args.members.iter().map(link).collect(),
             config,
             data: Mutex::new(data),
             stage: Mutex::new(stage),
