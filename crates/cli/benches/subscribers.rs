@@ -44,6 +44,8 @@ async fn main() {
     let given: Vec<usize> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
     println!("hosts,vms,relays,median_ms,slowest_ms,relay_cores,mib_per_relay");
     for hosts in if given.is_empty() { vec![4000, 10_000, 20_000, 40_000] } else { given } {
+        let has_room = maximum.is_none_or(|files| files > hosts as u64 + 100);
+        assert!(has_room, "each subscriber takes a socket; raise `ulimit -Hn` above {hosts}");
         measure(hosts).await;
     }
 }

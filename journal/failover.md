@@ -1,0 +1,89 @@
+# Changes while the control plane fails
+
+When half of the relays died or froze under 4,000 hosts, changes took 3.5 and 6.2 s, which breaks promise 1.
+The target for the slowest change is 400 ms after a death and 800 ms after a freeze. **It is met at 400 hosts,
+and missed at 4,000 on one machine. At 20,000 connections a second that machine still breaks the 3 s.**
+[The relay](../docs/relay.md) and [the store](../docs/store.md#when-the-leader-fails) say what was kept.
+
+## Where the time went
+
+- **Timers.** An agent waited 1.3 s for a frozen relay, and etcd 0.6 to 1.2 s for its leader.
+- **Handshakes.** When 400 agents on 4 cores lost their relay, 11 were served in the first 0.6 s, and the last after 1.1 s.
+- **The relay's own loop.** With twice its agents, a relay always has something to send. Each turn then made up
+  to 1,024 sends, but read 64 streams and took two steps of a handshake. New agents came last in a queue that
+  never emptied. I found this by reading the loop, after the first design had made things worse.
+- **`ACTIVE`** waited a second for a frozen relay whose hosts had all left.
+
+## The designs
+
+| | how it notices | how it moves |
+|---|---|---|
+| **short timers** (0f456df, removed in 134734d) | heartbeats every 200 ms, silence after 450; etcd's election after 180 ms | a handshake |
+| **calls, by backlog** (f68cd50, replaced in 7cb82fc) | relays call the agents of a peer whose queues have not been empty for 240 ms; supervisors start the election | a standby stream |
+| **calls, by revision or starvation** (kept) | the same, but a peer is accused only if it lacks a revision, or says itself that it is kept from its core | a standby stream |
+
+Each figure is one run of `corvale-failover.toml` at 4,000 hosts on a 32-vCPU EPYC whose cores were nearly full.
+**None of these runs passed.** The table gives the slowest *apply time*, in ms, from the second before each fault to
+5 s after. Time to effect was seconds in all of them, between the faults too: even in the best run the
+generator was 3.7 s late.
+
+| | short timers, 8,000/s | kept, 8,000/s | kept, 20,000/s |
+|---|---|---|---|
+| the store's leader dies | 313 | 245 | 774 |
+| a relay dies | 990 | 294 | 1,153 |
+| half die | 13,129 | 1,501 | 14,952 |
+| the leader freezes | (still catching up) | 808 | (still catching up) |
+| a relay freezes | 894 | 539 | 2,679 |
+| half freeze | 9,026 | 1,826 | 10,838 |
+| reconnections | 29,718 | 10,845 | 32,930 |
+| idle fleet (`idle.toml`), cores | 2.02 | 0.86 | |
+| idle agent, median PSS, MiB | 2.6 | 2.6 | |
+
+The six faults need about 10,000 reconnections, the returns included. All three runs had two elections, which is
+the least possible. At 20,000/s the start (f3537d0) had a slowest apply time of 17.9 s, and calls by backlog 57 s
+and over 44 s, with 69,524 and 67,251 reconnections. Those three ran under an earlier, lighter benchmark.
+
+At 400 hosts, 8 relays and 1,000 connections a second on 4 cores, the slowest *time to effect* after the six faults was
+209, 105, 144, 417, 219 and 376 ms, in one run that passed. That was calls by backlog, before boots waited for `ACTIVE`.
+With the kept design and one of 4 relays at a tenth of its speed, its agents left it in about a second, and came back only
+afterwards. The slowest change of each second was then 6 to 113 ms, as in the calm seconds, and 205 ms in the first.
+
+## Why these
+
+**Short timers** cost more than twice the idle budget, and a busy machine keeps tripping them. Their shorter election
+caused no needless one here, but a leader that waits for its disk sends no heartbeats. I did not try a slow disk.
+
+**A standby stream cannot be the only way to call an agent.** When half of 8 relays fail, both standbys of one agent
+in seven fail too. So calls are datagrams, and more than half of the relays know whom each agent follows. Standbys
+are authenticated but not subscribed, which would triple a relay's work for each change.
+
+**etcd cannot move a leadership that does not answer.** Its peer port does take Raft's `ForgetLeader` and `TimeoutNow`. The
+first turns out to be a precise second opinion, since a leader that works undoes it within a heartbeat.
+
+**One tenant's bytes.** I considered sending other tenants' updates ahead of a large one. An agent would then hold versions
+beyond its revision, which its rollback guard relies on. Instead 256 KiB may be unconfirmed, where 16 MiB could, and an edit of
+over 100 KiB waits for the periodic round. Only unit tests show this.
+
+## Wrong guesses
+
+- I took "its queues are never empty" for "it is failing". A busy relay is well, because changes merge. Calling its agents
+  away made the next one busy.
+- A miniature with 50 agents for each relay met every target, and showed none of this.
+- An agent that lost its core while sending probes looked at the clock before its socket, and took every relay for silent.
+- With the loop mended, a run without faults on a machine that was far over capacity still had 61,570 reconnections. The limits
+  on calls came from that. I did not repeat that run.
+
+## Late changes in the simulator
+
+Three seeds were late because probe replies missed their round of 60 ms, and then waited for the next. A reply now counts as
+it comes. The seeds themselves no longer repeat, as every new message shifts the draws; a unit test has the case.
+85,000 fresh ordinary seeds had no late change.
+
+## What is left
+
+After half of the relays fail on a saturated machine, some hosts get nothing for 10 to 15 s. I suspect that they get no core
+for their handshakes, and start again after 4 s, but I have not traced it. While a fleet is being loaded, relays sometimes
+fall 240 ms apart, and agents move although nothing has failed.
+
+`cargo bench -p meshgate-cli --bench subscribers` times a rule edit with up to 40,000 subscribers. It has no result yet:
+the one full run met the machine's limit on open files.
