@@ -41,6 +41,10 @@ impl HostDevices {
         }
     }
 
+    pub fn attached(&self, port: ObjectRef) -> Option<NonZeroU32> {
+        *self.attached.get(&port)?
+    }
+
     pub fn set_present(&mut self, port: ObjectRef, present: bool) {
         if present {
             self.attached.entry(port).or_default();

@@ -126,8 +126,8 @@ pub enum Observation {
     },
     /// An agent could not use what a relay sent.
     Rejected(String),
-    /// An IP packet for a VM, or else for the outside.
-    Delivered(Option<ObjectRef>, Vec<u8>),
+    /// An IP packet for a VM, or else for the outside, and the device that the agent wrote it to.
+    Delivered(Option<ObjectRef>, Vec<u8>, Option<std::num::NonZeroU32>),
 }
 
 #[derive(Debug)]

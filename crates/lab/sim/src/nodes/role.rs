@@ -112,7 +112,8 @@ impl Outputs<'_> {
 impl Sink for Outputs<'_> {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         let packet = frame.get(ETHERNET_BYTES..).unwrap_or_default();
-        self.io.show(Observation::Delivered(Some(port), packet.to_vec()));
+        let device = self.devices.borrow().attached(port);
+        self.io.show(Observation::Delivered(Some(port), packet.to_vec(), device));
     }
 
     fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
@@ -139,7 +140,7 @@ impl GatewaySink for Outputs<'_> {
     }
 
     fn outside(&mut self, packet: Ipv4<&[u8]>) {
-        self.io.show(Observation::Delivered(None, packet.bytes().to_vec()));
+        self.io.show(Observation::Delivered(None, packet.bytes().to_vec(), None));
     }
 
     fn want(&mut self, want: Want) {

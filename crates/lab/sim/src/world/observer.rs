@@ -116,9 +116,9 @@ impl World {
                 let cloud = (&self.history, &checks.order);
                 checks.isolation.serves(agent, until, cloud, self.io.now)?;
             }
-            (_, Observation::Delivered(None, _)) if self.machines.has_lost_uplink(node) => {}
-            (Node::Agent(agent), Observation::Delivered(party, bytes)) => {
-                self.delivered(agent, party, &bytes)?;
+            (_, Observation::Delivered(None, ..)) if self.machines.has_lost_uplink(node) => {}
+            (Node::Agent(agent), Observation::Delivered(party, bytes, device)) => {
+                self.delivered(agent, (party, device), &bytes)?;
             }
             (_, Observation::Rejected(why)) => {
                 return Err(Violation::new("rejected", format!("{node:?}: {why}")));
@@ -151,7 +151,12 @@ impl World {
         self.checks.isolation.restored(snapshot, &self.history, self.io.now);
     }
 
-    fn delivered(&mut self, agent: usize, party: Party, bytes: &[u8]) -> Verdict {
+    fn delivered(
+        &mut self,
+        agent: usize,
+        (party, device): (Party, Option<std::num::NonZeroU32>),
+        bytes: &[u8],
+    ) -> Verdict {
         let corrupt = |why| Violation::new("corrupt", format!("{party:?} got a packet, but {why}"));
         let Some(packet) = Packet::parse(bytes).map_err(corrupt)? else { return Ok(()) };
         if let Some(vm) = party.filter(|_| packet.to.port() == DHCP_CLIENT_PORT) {
@@ -172,7 +177,10 @@ impl World {
         }
         let version = party.and_then(|vm| checks.order.held(agent, vm.tenant));
         let (version, all) = (version.unwrap_or(Version::ZERO), &self.guests.connections);
-        let is_unread = party.is_some_and(|vm| self.guests.has_left(vm, agent, &self.history, now));
+        let is_unread = party.is_some_and(|vm| {
+            self.guests.has_left(vm, agent, &self.history, now)
+                || device.is_some_and(|device| self.guests.has_closed(vm, agent, device))
+        });
         let connection = &all[sent.connection];
         let arrival = Arrival { party, packet, version, sent, connection, is_unread };
         checks.isolation.arrived(&arrival)?;

@@ -99,10 +99,10 @@ fn describe_observation(observation: &Observation) -> Option<String> {
         Observation::Restored(_, backup) => format!("restored to {backup}"),
         Observation::Answered(call, answer) => format!("call {call}: {}", answer.response.status),
         Observation::Applied(f) => format!("applied {} {} {:?}", f.tenant, f.version, f.kind),
-        Observation::Delivered(Some(port), packet) => {
+        Observation::Delivered(Some(port), packet, _) => {
             format!("delivers to {}/{} {}", port.tenant, port.id.0, describe_packet(packet))
         }
-        Observation::Delivered(None, packet) => format!("sends out {}", describe_packet(packet)),
+        Observation::Delivered(None, packet, _) => format!("sends out {}", describe_packet(packet)),
         _ => return None,
     })
 }

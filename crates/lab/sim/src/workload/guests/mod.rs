@@ -157,7 +157,7 @@ impl Guests {
             }
             (MigrationStep::Resume, None) => {
                 vm.leave(version, io);
-                vm.paused_on = Some(vm.host);
+                (vm.paused_on, vm.resumed_at) = (Some(vm.host), io.now);
                 (vm.host, vm.generation, vm.migrated_to) = (host, to.generation, Some(to));
                 vm.hosts_ever.insert(host);
                 self.resume(id, history, io);
@@ -211,6 +211,17 @@ impl Guests {
         }
     }
 
+    /// A guest that has just migrated to this host dies with it. Its paused copy on the old host, which
+    /// may take over, never had the connections that it opened here.
+    pub fn lose_migrated(&mut self, host: usize) {
+        for (&id, vm) in &self.vms {
+            if vm.host == host && vm.migrated_to.is_some() {
+                let own = self.connections.iter_mut().filter(|it| it.client == Some(id));
+                own.filter(|it| it.opened_at >= vm.resumed_at).for_each(|it| it.is_closed = true);
+            }
+        }
+    }
+
     pub fn vms(&self) -> Vec<ObjectRef> {
         self.vms.iter().filter(|(_, vm)| vm.is_running).map(|(&port, _)| port).collect()
     }
@@ -229,6 +240,12 @@ impl Guests {
             let paused_on = vm.migrated_to.and(vm.paused_on);
             ![Some(vm.host), Some(vm.place(now)), paused_on, target].contains(&Some(host))
         })
+    }
+
+    /// Whether the guest has come back to this host on another device, which the agent has yet to notice.
+    pub fn has_closed(&self, id: ObjectRef, host: usize, device: std::num::NonZeroU32) -> bool {
+        let current = self.vms.get(&id).and_then(|vm| vm.taps.find(host, false));
+        current.is_some_and(|current| current.id != device)
     }
 
     pub fn has_run_on(&self, vm: Party, host: usize) -> bool {

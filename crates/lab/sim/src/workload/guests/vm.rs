@@ -21,6 +21,7 @@ pub struct Vm {
     pub migrated_to: Option<Binding>,
     /// The host that it left in that migration, while that still has its paused copy.
     pub paused_on: Option<usize>,
+    pub resumed_at: Now,
     /// It keeps running for a moment after the store has moved it, so its old host gets late
     /// packets.
     pub lingers: Option<(usize, Now)>,
