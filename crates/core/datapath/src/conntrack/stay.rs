@@ -23,7 +23,7 @@ pub struct Stay {
     /// The epoch of the config at its beginning, or at the guest's last frame.
     #[schema(4)]
     pub epoch: u32,
-    /// By this host's clock. A loss of the table counts as a new beginning.
+    /// By this host's clock. The guest's arrival and a loss of the table each count as a new beginning.
     #[schema(5)]
     pub began: Millis,
     /// `None` for an emulated VM, and until the agent has attached to one.
@@ -48,6 +48,12 @@ pub struct Stay {
     /// The first later binding that this host has answered. No other before it has had this table.
     #[schema(13)]
     pub handed_to: Option<Generation>,
+    /// If it is unplaced: the latest binding that it may belong to, once confirmed config has shown that.
+    #[schema(14)]
+    pub latest_binding: Option<Generation>,
+    /// This host knew the guest's earlier device, so it knows that the guest has stopped or been away.
+    #[schema(15)]
+    pub has_reappeared: bool,
 }
 
 /// Whether a stay has met its guest.
@@ -69,18 +75,23 @@ impl Stay {
     /// Whether the guest may have run under this generation, or a later one, during this stay.
     pub fn may_reach(&self, generation: Generation) -> bool {
         self.generation >= generation
-            || self.is_unplaced && self.handed_to.is_none_or(|next| generation < next)
+            || self.is_unplaced && self.latest_binding.is_none_or(|latest| generation <= latest)
     }
 
     /// Whether it has opened no flow of its own, knows nothing, and does not stand in for an earlier table.
     pub fn is_blank(&self) -> bool {
-        let Knowledge { is_whole, ranges } = self.knowledge;
-        !(is_whole || ranges.are_known || self.has_opened || self.is_complete)
+        let knows = self.knowledge.is_whole() || self.knowledge.ranges.are_known;
+        !(knows || self.has_opened || self.is_complete)
     }
 
     /// Whether no other stay can need anything of it. An unplaced stay has taken no earlier table.
     pub fn is_empty(&self) -> bool {
         self.is_unplaced && self.is_blank()
+    }
+
+    /// Whether it may belong to a binding that this host has yet to hear of.
+    pub fn awaits_config(&self) -> bool {
+        self.is_unplaced && self.latest_binding.is_none()
     }
 
     /// Notes the first later binding that is given its table.
@@ -92,7 +103,7 @@ impl Stay {
     #[must_use]
     pub fn without_table(self, now: Millis) -> Self {
         let ranges = Ranges { are_known: false, ..self.knowledge.ranges };
-        let knowledge = Knowledge { is_whole: false, ranges };
+        let knowledge = Knowledge { datagrams: Datagrams::Unknown, ranges };
         Self { began: now, is_complete: true, knowledge, ..self }
     }
 }
@@ -101,26 +112,50 @@ impl Stay {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]
 pub struct Knowledge {
-    /// Every live translation that is not TCP.
     #[schema(1)]
-    pub is_whole: bool,
+    pub datagrams: Datagrams,
     #[schema(2)]
     pub ranges: Ranges,
 }
 
 impl Knowledge {
-    pub const EVERYTHING: Self = Self { is_whole: true, ranges: Ranges::ALL };
+    /// Of a guest that has just booted.
+    pub const BOOTED: Self = Self { datagrams: Datagrams::Booted, ranges: Ranges::ALL };
+
+    /// Whether it has every live translation that is not TCP.
+    pub fn is_whole(self) -> bool {
+        self.datagrams != Datagrams::Unknown
+    }
 
     /// That of a table with the flows of both.
     #[must_use]
     pub fn with(self, other: Self) -> Self {
-        Self { is_whole: self.is_whole || other.is_whole, ranges: self.ranges.max(other.ranges) }
+        Self {
+            datagrams: self.datagrams.max(other.datagrams),
+            ranges: self.ranges.max(other.ranges),
+        }
     }
 
     /// Whether flows of every protocol may be opened.
     pub fn is_enough(self) -> bool {
-        self.is_whole && self.ranges.are_known
+        self.is_whole() && self.ranges.are_known
     }
+}
+
+/// Which translations other than TCP a table has. A table with the flows of two has the greater value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(closed)]
+pub enum Datagrams {
+    /// It may lack some that are alive.
+    #[default]
+    #[schema(1)]
+    Unknown,
+    /// All that are alive.
+    #[schema(2)]
+    All,
+    /// The same, because the guest has booted. The gateways' record has yet to be settled with that.
+    #[schema(3)]
+    Booted,
 }
 
 /// Which SNAT ranges new TCP connections may take. Of two values, the greater knows more.

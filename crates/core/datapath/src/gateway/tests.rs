@@ -16,6 +16,7 @@ use meshgate_wire::{
 
 use super::*;
 
+mod queries;
 mod restores;
 
 const GATEWAY: HostId = HostId(100);

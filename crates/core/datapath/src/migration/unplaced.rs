@@ -20,6 +20,7 @@ pub struct Unplaced {
     tuples: HashSet<(HostId, FlowKey), FixedState>,
     /// What they knew, and the placed tables that the walk has taken since.
     knowledge: Knowledge,
+    has_gap: bool,
 }
 
 /// Flows that may go into the new stay's table, and what it knows once they all have.
@@ -32,6 +33,7 @@ impl Unplaced {
             flows: Vec::new(),
             tuples: HashSet::default(),
             knowledge: Knowledge::default(),
+            has_gap: false,
         }
     }
 
@@ -45,6 +47,13 @@ impl Unplaced {
         self.generation = self.generation.min(stay.generation);
         self.knowledge = self.knowledge.with(stay.knowledge);
         self.flows.extend(flows);
+        // An unplaced stay has not walked, so it is complete only because it has lost a table.
+        self.has_gap |= stay.is_complete;
+    }
+
+    /// Whether one of them has only the flows that it opened after a loss.
+    pub fn has_gap(&self) -> bool {
+        self.has_gap
     }
 
     /// Whether every table that may be later has been seen, once the walk has come to this binding.
@@ -68,7 +77,7 @@ impl Unplaced {
         let has_all_tcp = placed.ranges == Ranges::ALL;
         let is_covered = |flow: &mut Flow| match flow.protocol() {
             protocol::TCP => has_all_tcp,
-            _ => placed.is_whole,
+            _ => placed.is_whole(),
         };
         flows.extend(self.flows.extract_if(.., is_covered));
         self.knowledge = self.knowledge.with(placed);
@@ -88,8 +97,8 @@ mod tests {
 
     #[test]
     fn held_flows_wait_for_a_table_that_has_all_of_their_kind_and_never_win_a_dispute() {
-        let (nothing, everything) = (Knowledge::default(), Knowledge::EVERYTHING);
-        let whole = Knowledge { is_whole: true, ..nothing };
+        let (nothing, everything) = (Knowledge::default(), Knowledge::BOOTED);
+        let whole = Knowledge { ranges: nothing.ranges, ..everything };
         let held = [flow(TCP, 1, 51), flow(UDP, 2, 52)];
         let (other, rival) = (flow(TCP, 3, 53), flow(TCP, 1, 54));
         for (knowledge, placed, released, has_dispute) in [

@@ -6,7 +6,7 @@ use meshgate_model::{HostId, HostRef, Port};
 use super::{Report, queries::Queries};
 use crate::{
     Counter, DropReason,
-    conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, Millis, Ranges, Stay},
+    conntrack::{DATAGRAM_IDLE, Datagrams, DisputedTuples, Flow, Guest, Millis, Ranges, Stay},
     effects::{Context, Effect},
     migration::Message,
 };
@@ -18,9 +18,6 @@ const WHOLE_AFTER: Millis = DATAGRAM_IDLE + DATAGRAM_IDLE / 16 + 1;
 pub struct Recovery {
     /// Only while the port is active and public, and its table lacks something.
     queries: Option<Box<Queries>>,
-    /// The number of a stay that is whole only because its guest has booted, and has yet to hear from
-    /// every gateway.
-    booted_stay: Option<u32>,
 }
 
 impl Recovery {
@@ -47,10 +44,6 @@ impl Recovery {
         self.queries.as_ref().map(|queries| queries.obstacles(now)).unwrap_or_default()
     }
 
-    pub fn on_boot(&mut self, stay: u32) {
-        self.booted_stay = Some(stay);
-    }
-
     pub fn stop(&mut self) {
         self.queries = None;
     }
@@ -65,9 +58,10 @@ impl Recovery {
     #[must_use]
     pub fn poll(&mut self, may_turn_to_spare: bool, cx: &mut Context) -> bool {
         self.ask_gateways(cx);
-        let has_new_flows = match cx.stay().knowledge.is_whole {
-            false => self.recover_datagrams(cx),
-            true => self.needs_reports(cx) && self.settle_ended_flows(cx),
+        let has_new_flows = match cx.stay().knowledge.datagrams {
+            Datagrams::Unknown => self.recover_datagrams(cx),
+            Datagrams::Booted => self.settle_ended_flows(cx),
+            Datagrams::All => false,
         };
         if !cx.stay().knowledge.ranges.are_known {
             self.find_range(may_turn_to_spare, cx);
@@ -75,14 +69,14 @@ impl Recovery {
         has_new_flows
     }
 
-    fn needs_reports(&self, cx: &Context) -> bool {
-        !cx.stay().knowledge.is_whole || self.booted_stay == Some(cx.stay().number)
-    }
-
     fn ask_gateways(&mut self, cx: &mut Context) {
         let (stay, now) = (cx.stay(), cx.host.now);
         let lacks_range = !stay.knowledge.ranges.are_known && cx.spare_range().is_some();
-        if !self.needs_reports(cx) && !lacks_range || !cx.config.is_some_and(Port::is_public) {
+        let lacks_flows = stay.knowledge.datagrams != Datagrams::All;
+        // The guest has probably come back under a binding that this host has missed. Gateways that have
+        // missed it too would answer, and the host that it came from would never learn of its new flows.
+        let needs_config = stay.is_unplaced && stay.has_reappeared && !stay.knowledge.is_whole();
+        if !lacks_flows && !lacks_range || needs_config || !cx.config.is_some_and(Port::is_public) {
             return self.stop();
         }
         // What the gateways have said to another stay or binding does not hold for this one.
@@ -98,7 +92,8 @@ impl Recovery {
 
     fn recover_datagrams(&mut self, cx: &mut Context) -> bool {
         let (timeout, now) = (Self::whole_at(&cx.stay()), cx.host.now);
-        let (mut is_whole, mut has_new_flows) = (now >= timeout, false);
+        let has_outwaited = now >= timeout && cx.stay().guest == Guest::Seen;
+        let (mut is_whole, mut has_new_flows) = (has_outwaited, false);
         if let Some(queries) = self.queries.as_mut().filter(|it| it.is_complete(now)) {
             let (flows, disputed) = queries.take_flows(cx.index);
             (0..disputed).for_each(|_| cx.emit(Effect::Count(Counter::FlowsDisputed)));
@@ -114,8 +109,8 @@ impl Recovery {
             cx.emit(Effect::WakeAt(queries.due(now)));
         }
         if is_whole {
-            cx.update_stay(|stay| stay.knowledge.is_whole = true);
-        } else {
+            cx.update_stay(|stay| stay.knowledge.datagrams = Datagrams::All);
+        } else if now < timeout {
             cx.emit(Effect::WakeAt(timeout));
         }
         has_new_flows
@@ -124,7 +119,7 @@ impl Recovery {
     /// After a boot, every reported flow that the table lacks has ended. If its tuples are free they are
     /// kept out of use, because its server may still send. Otherwise its gateway is told to forget it.
     fn settle_ended_flows(&mut self, cx: &mut Context) -> bool {
-        debug_assert!(cx.stay().knowledge.is_whole, "only a whole table can contradict a report");
+        debug_assert!(cx.stay().knowledge.is_whole(), "only a whole table can contradict a report");
         let Some(queries) = &mut self.queries else { return false };
         let (reports, now) = (queries.take_reports(), cx.host.now);
         for report in &reports {
@@ -134,10 +129,12 @@ impl Recovery {
             } else if let Some(&tunnel) = cx.host.gateways.get(&report.by) {
                 let gateway = HostRef { id: report.by, tunnel };
                 cx.emit(Effect::Send(gateway, Message::Forget(report.translation.key)));
+                queries.ask_again(report.by, now);
             }
         }
+        cx.emit(Effect::WakeAt(queries.due(now)));
         if queries.is_answered() || now >= Self::whole_at(&cx.stay()) {
-            self.booted_stay = None;
+            cx.update_stay(|stay| stay.knowledge.datagrams = Datagrams::All);
         }
         !reports.is_empty()
     }
@@ -145,12 +142,6 @@ impl Recovery {
     /// Turns to the spare range, if no earlier stay can have a connection on it.
     fn find_range(&self, may_turn: bool, cx: &mut Context) {
         let Some(spare) = cx.spare_range() else { return };
-        if cx.host.flows.guard.is_new() {
-            // Config that comes after a reboot may show a spare that was used before it.
-            cx.update_stay(|stay| {
-                stay.knowledge.ranges.spare = stay.knowledge.ranges.spare.max(spare)
-            });
-        }
         let used = cx.stay().knowledge.ranges.spare;
         let is_unused = spare > used
             || spare == used && self.queries.as_ref().is_some_and(|it| it.shows_unused(spare));

@@ -156,6 +156,11 @@ impl Queries {
         (self.is_complete(now) && self.reported.is_empty()).then_some(&self.disputed)
     }
 
+    /// Has a gateway report again from the start, to see that it has done as it was told.
+    pub fn ask_again(&mut self, id: HostId, now: Millis) {
+        self.gateways.insert(id, Gateway { query_at: now + FIRST_RETRY, ..Gateway::default() });
+    }
+
     /// A reported flow found no room in the table.
     pub fn give_up(&mut self, flow: &Flow) {
         self.incomplete_until = self.incomplete_until.max(flow.expiry() + 1);

@@ -8,6 +8,7 @@ mod forwarding;
 mod gateways;
 mod hostile;
 mod inspection;
+mod model_findings;
 mod moves;
 mod nat;
 mod overload;

@@ -1,0 +1,50 @@
+//! What a host's query about a port does to the port's other bindings.
+
+use super::*;
+use crate::{migration::Message, recovery::Query};
+
+impl Bench {
+    /// That host asks under its own binding.
+    fn query(&mut self, host: u16) -> Result<(), DropReason> {
+        self.sequence += 1;
+        let Binding { host, generation } = binding(host);
+        let header = Header {
+            kind: Kind::State,
+            tenant: LOW.tenant,
+            destination: End { port: LOW.id, generation: Generation::NONE },
+            sender: host.id,
+            version: self.version,
+            sequence: self.sequence,
+            ..Header::default()
+        };
+        let payload = Message::Query(Query { generation, round: 1, after: None }).encode();
+        self.gateway.handle_state_message(
+            &header,
+            host.tunnel,
+            &payload,
+            self.now,
+            &mut Vec::<Output>::new(),
+        )
+    }
+}
+
+#[test]
+fn a_replaced_binding_gets_no_report() {
+    let mut bench = Bench::new();
+    bench.write(LOW, 2, port(2, range(1000)));
+    assert_eq!(bench.query(1), Err(DropReason::StaleBinding));
+    assert_eq!(bench.query(2), Ok(()));
+}
+
+#[test]
+fn after_a_restart_with_old_config_nothing_goes_to_a_binding_before_the_asker() {
+    let (mut before, mut after) = (Bench::new(), Bench::new());
+    let reply = udp(SERVER, "198.18.0.1:1000");
+    assert_eq!(after.inbound(&reply), reaches(LOW, 1));
+    before.version = Version(2);
+    before.query(2).unwrap();
+    std::mem::swap(&mut after.gateway.record, &mut before.gateway.record);
+    assert_eq!(after.inbound(&reply), Err(DropReason::StaleBinding));
+    after.write(LOW, 2, port(2, range(1000)));
+    assert_eq!(after.inbound(&reply), reaches(LOW, 2));
+}

@@ -1,0 +1,95 @@
+//! Runs that the model of the rules found.
+
+use meshgate_model::{Epoch, Version};
+
+use crate::world::*;
+
+fn boot(world: &mut World, vm: meshgate_model::ObjectRef, device: u32) {
+    world.plug(vm, device, true);
+    world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+    world.settle();
+}
+
+/// The guest boots on host 1 and then on host 0 again, unknown to host 0 and the gateways. Host 1's pull
+/// comes last of all.
+#[test]
+fn a_late_pull_does_not_date_an_unplaced_stay() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    boot(&mut world, vm, 1);
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
+
+    world.edit(|cloud| cloud.bind(vm, 1));
+    boot(&mut world, vm, 1);
+    world.wait(1_000);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let dead = world.send(vm, &request).unwrap().1.from;
+
+    world.cut(1, true);
+    world.edit(|cloud| cloud.bind(vm, 0));
+    boot(&mut world, vm, 2);
+    world.connect(vm, SERVER, UDP);
+    let live = world.send(vm, &request).unwrap().1.from;
+    assert_ne!(live, dead);
+
+    world.network = Box::new(|_| (1, false));
+    world.wait(2_000);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.cut(0, false);
+    world.wait(2_000);
+    assert!(world.send(vm, &request).is_none_or(|(_, seen)| seen.from == live));
+}
+
+/// The port is bound to host 1, which reaches nobody, while the guest runs on under the old binding.
+#[test]
+fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    boot(&mut world, vm, 1);
+    world.connect(vm, SERVER, UDP);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.cut(0, true);
+    world.network = Box::new(|it| (usize::from(it.from != 1), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.cloud.runs_on.insert(vm, 0);
+    for _ in 0..20 {
+        world.wait(10_000);
+        assert!(world.client_speaks(&stream));
+    }
+
+    world.network = Box::new(|it| (usize::from(it.to != 0), false));
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug(vm, 1, true);
+    world.send_rarp(vm);
+    world.client_speaks(&stream);
+}
+
+#[test]
+fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let backup = world.cloud.read(vm).clone();
+    world.connect(vm, SERVER, TCP).unwrap();
+    // A loss makes the spare active. After a boot, the table knows every range again.
+    world.restart(0, Disk::Empty);
+    world.wait(2_000);
+    world.plug(vm, 1, true);
+    world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+    world.wait(2_000);
+    world.restart(0, Disk::Kept);
+    let live = Vec::from_iter((0..20).map(|_| world.connect(vm, SERVER, TCP).unwrap()));
+
+    world.edit(|cloud| {
+        *cloud.port(vm) = backup;
+        cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0);
+    });
+    assert!(live.iter().all(|it| world.works(it)));
+    world.store_down = true;
+    world.restart(0, Disk::Empty);
+    world.wait(2_000);
+    for fresh in (0..60).filter_map(|_| world.connect(vm, SERVER, TCP)) {
+        assert!(live.iter().all(|it| it.response.to != fresh.response.to), "a shared public port");
+    }
+}
