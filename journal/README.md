@@ -45,6 +45,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [handoff](handoff.md): moving a VM's connections.
 - [recovery](recovery.md): UDP after a host has lost its state, without waiting and without a second translation.
 - [reappearing-guests](reappearing-guests.md): how a stale host can tell that a VM has been away, and what proves a boot.
+- [stays](stays.md): one table for each run of a guest, in place of rules for merging; the rival that kept them.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
 - [vouching](vouching.md): how a rebooted gateway stays in service without a lease, and remembers a restore.
@@ -68,4 +69,5 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [oracle](oracle.md): judging every frame while generating the traffic.
 - [simulator](simulator.md): the real cores under seeded faults, and the bugs that it found.
 - [model-check](model-check.md): every order of events in a model of connection state, and the wrong answers that it found.
+- [promise-checks](promise-checks.md): what the outside checker found, and the reviews of changed fault tests.
 - [mutants](mutants.md): breaking each rule on purpose, to see which check notices.

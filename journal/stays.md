@@ -1,0 +1,75 @@
+# One table for each stay
+
+## The problem
+
+A host chooses the public port of each connection that a guest opens to the outside. When the guest moved, the new
+host used to *merge* the old host's flows into whatever it had: flows from an earlier visit, a copy made ahead, or
+reports from the gateways. Each conflict had a rule. [Every sweep](simulator.md#sweeps) of 100,000 seeds found about
+one new way to a wrong translation, and each fix was one more exception.
+
+Ordinary seeds rarely move one VM twice while its hosts fail. So the simulator got
+[focused seeds](simulator.md#focused-seeds) that do little else, and complications that real guests have: sockets
+that are used again, late RARPs, reboots, late datagrams. Then the wrong answers came in minutes.
+
+## The options
+
+Both were built, and swept with seeds that had never been run.
+
+**Ranges** (644458e) keeps the merging and adds three rules. A copied flow takes nothing from the outside on trust. A
+host discards only flows that a later host has taken. A port's NAT ranges have one allocator at a time.
+
+**Stays** (0714a4d, and later commits) never merges. Each unbroken run of a guest on one device has its own table. A new
+stay walks back through the port's bindings and takes their tables in order. It trusts nothing beyond a gap.
+
+| design | seeds | wrong answers | lost connections | for each 100,000 |
+|---|---|---|---|---|
+| ranges | 50,000 ordinary | 5 | 28 | 10 and 56 |
+| ranges | 50,000 focused | 46 | 25 | 92 and 50 |
+| stays | 100,000 ordinary | 2 | 18 | 2 and 18 |
+| stays | 200,000 focused | 1 | 663 | 0.5 and 332 |
+
+The comparison is not even. Stays had about two hours of fixes after its first sweep, and ranges had half an hour. But
+stays also met a harsher simulator, with islands and early devices, and one that accuses less: it no longer counts a frame
+that is written to a device that the guest has left. Some of the wrong answers of ranges may be of that kind.
+
+## Why stays
+
+A wrong answer is worse than a lost connection, and stays has one argument for why it is right, which
+[a model](model-check.md) can check. The rules of ranges each close one case. The price is plain in the table: when a VM
+keeps moving between failing hosts, stays drops a connection about seven times as often, because it will not guess.
+
+## What the sweeps found
+
+The first version of stays had at least 17 wrong answers in 200,000 focused seeds, and 16 in 32,000 once the simulator had
+its complications.
+
+| cause | rule now |
+|---|---|
+| Gateways reported a dead flow and a live one with the same tuple, and the host picked one. | Nobody picks. Both are dropped. |
+| A gateway answered a binding that had just been replaced, or sent replies to one. | Once a later binding has asked, the earlier one gets nothing. |
+| A stale host could not know where its own table belongs among the bindings. | Such a table is *unplaced*, and is held until the walk has seen all that may be later. |
+| A paused agent took a resumed guest for a booted one, because the RARP still waited to be read. | It reads on for 150 ms after the 300 ms. |
+| TCP from a floating IP was merged like any flow, and met a socket that had been used again. | It belongs to the stay. |
+| A late pull from a stale binding seemed to date an unplaced stay. | Only confirmed config dates it. The model found this one. |
+| A guest migrated to a host that had missed the move. Its gateways had missed it too, and answered. | A guest that reappears on a new device waits for config, whatever the gateways say. |
+
+## Wrong guesses
+
+- **"Or else the gateways stop it."** We took the gateways for a second line that always holds. They can be as stale as
+  the host.
+- **Distrusting rollbacks.** The last row above first showed as a rollback after which the old host trusted its table. We
+  made a stay pass on no knowledge until it had heard its guest again. That left 5 wrong answers in 120,000 focused seeds,
+  and cut off new UDP in about one ordinary seed of 200. The cause was on the other host.
+- **Closing a port for 3 s after each answer,** so that a late datagram from another host could open no flow. It also
+  stopped the lawful next host for 3 s.
+- **Keeping every unplaced stay in reach of all later bindings.** When an empty one was released, its host said that it
+  had forgotten a binding that was only prepared, and the next walk stopped there. That tripled the lost connections.
+
+## What is left
+
+The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **That is not met.**
+
+LEFT
+
+Connections are lost where a dispute follows a boot and a reused socket, where an unplaced table was lost or is from
+before a restore, and where a VM has had more bindings than its config lists.
