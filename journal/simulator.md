@@ -137,8 +137,10 @@ it landed, so those seeds may not repeat there. [reappearing-guests](reappearing
 | a first try at c26da83, which was thrown away | 9,000,000 | 100,002 | 3 | 0 | 27 |
 | **c26da83** | 10,000,000 | 100,002 | **1** | 0 | **3** |
 | fd88d53 | 11,000,000 | 2,000 | 0 | 0 | 0 |
+| before efb46e6, with [stays](stays.md) and complications | 73,000,000 | 100,000 | 1 | 1 | 18 |
+| the same, focused seeds | 1,000,002,700,000 | 200,000 | 1 | 0 | 663 |
 
-These failed at c26da83, and have not been fixed:
+These failed at c26da83, under the rules that stays have replaced:
 
 | seeds | what is known |
 |---|---|

@@ -69,7 +69,16 @@ its complications.
 
 The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **That is not met.**
 
-LEFT
+The last sweep's three wrong answers, and one from the sweep before it:
+
+| seed | what happened |
+|---|---|
+| 73019400 | A host heard of a binding only after the guest had come and gone, and took the guest's return for its first arrival. |
+| 1000002786359 | A rebooted, stale host asked the gateways. A datagram from a later host, over a second late, then opened a flow that their answer lacked. |
+| 1000002556468 | A guest migrated to a rebooted host that had missed the move, as had the gateways, and the move was rolled back. |
+| 73064088 | A false accusation: a late FIN reached its address's new owner, who had a connection with the same tuple. The check now allows that. |
+
+Any change to the simulator's draws moves these to other seeds.
 
 Connections are lost where a dispute follows a boot and a reused socket, where an unplaced table was lost or is from
 before a restore, and where a VM has had more bindings than its config lists.
