@@ -162,6 +162,20 @@ impl ProtoState {
         tcp.flags.has(TcpFlags::ACK) && self.awaited.wrapping_sub(tcp.acknowledgement) <= slack
     }
 
+    /// Whether a segment's sequence number or its acknowledgement is close to this connection's latest.
+    pub(super) fn is_continued_by(self, side: Side, tcp: Tcp) -> bool {
+        let is_near =
+            |number: u32, own: u32| (number.wrapping_sub(own) as i32).unsigned_abs() < 1 << 14;
+        tcp.flags.has(TcpFlags::ACK)
+            && match side {
+                Side::Vm => {
+                    is_near(tcp.sequence, self.awaited)
+                        || is_near(tcp.acknowledgement, self.expected)
+                }
+                Side::Peer => is_near(tcp.acknowledgement, self.awaited),
+            }
+    }
+
     /// Whether the VM has sent its FIN.
     pub fn vm_has_finished(self) -> bool {
         self.has(VM_FIN)

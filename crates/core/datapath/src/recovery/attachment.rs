@@ -17,6 +17,10 @@ use crate::conntrack::Millis;
 /// QEMU repeats its announcement for 800 ms.
 const ANNOUNCEMENT_TIME: Millis = 1_500;
 
+/// A running guest's frame may overtake its RARP. So a first frame that is not a DHCP DISCOVER shows a
+/// boot only once no RARP has followed for this long.
+const OVERTAKING_TIME: Millis = 300;
+
 /// A port's device, as the agent found it when it attached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Device {
@@ -47,6 +51,8 @@ pub struct Attachment {
     guest: Guest,
     /// Until then a RARP only repeats one that has been dealt with.
     announcing_until: Millis,
+    /// It has booted, unless a RARP comes before this time.
+    boot_shows_at: Option<Millis>,
 }
 
 impl Attachment {
@@ -57,7 +63,7 @@ impl Attachment {
             Device { id, .. } if Some(id) == verified => Guest::Verified,
             Device { .. } => Guest::Unverified { since: now },
         };
-        *self = Self { device: Some(device.id), guest, announcing_until: 0 };
+        *self = Self { device: Some(device.id), guest, ..Self::default() };
     }
 
     pub fn has_device(&self) -> bool {
@@ -72,7 +78,15 @@ impl Attachment {
     /// Takes in a frame from the guest. Returns whether it changed anything.
     pub fn observe(&mut self, sign: Sign, now: Millis) -> bool {
         let before = self.guest;
-        if sign == Sign::Resumed && now >= self.announcing_until {
+        self.boot_shows_at.take_if(|_| sign == Sign::Resumed);
+        if self.has_device() && matches!(before, Guest::Verified | Guest::Unverified { .. }) {
+            // It has not left this device, so a RARP says nothing new.
+        } else if before == Guest::Silent && sign == Sign::UsesAddress {
+            self.boot_shows_at = Some(now + OVERTAKING_TIME);
+            let has_migrated = now < self.announcing_until;
+            self.guest =
+                if has_migrated { Guest::Verified } else { Guest::Unverified { since: now } };
+        } else if sign == Sign::Resumed && now >= self.announcing_until {
             self.guest = Guest::Unverified { since: now };
             self.announcing_until = now + ANNOUNCEMENT_TIME;
         } else if before == Guest::Silent {
@@ -98,6 +112,7 @@ impl Attachment {
 
     /// The guest may be running on another host. If it falls back to this device, no RARP says so.
     pub fn may_have_left(&mut self) {
+        self.boot_shows_at = None;
         if matches!(self.guest, Guest::Silent | Guest::Booted) {
             self.guest = Guest::Verified;
         }
@@ -107,9 +122,14 @@ impl Attachment {
         if let Guest::Unverified { since } = self.guest { Some(since) } else { None }
     }
 
+    pub fn boot_shows_at(&self) -> Option<Millis> {
+        self.boot_shows_at
+    }
+
     /// Whether the guest has booted since the last call.
-    pub fn take_boot(&mut self) -> bool {
-        let has_booted = self.guest == Guest::Booted;
+    pub fn take_boot(&mut self, now: Millis) -> bool {
+        let is_due = self.boot_shows_at.take_if(|at| *at <= now).is_some();
+        let has_booted = self.guest == Guest::Booted || is_due;
         if has_booted {
             self.guest = Guest::Verified;
         }
@@ -135,10 +155,11 @@ mod tests {
         let unverified = Guest::Unverified { since: 0 };
         for (id, is_unused, signs, expected) in [
             (old, false, &[SeeksAddress][..], Guest::Verified),
-            (old, false, &[Resumed], unverified),
+            (old, false, &[Resumed], Guest::Verified),
             (new, false, &[SeeksAddress], unverified),
             (new, true, &[], Guest::Silent),
-            (new, true, &[UsesAddress], Guest::Booted),
+            (new, true, &[SeeksAddress], Guest::Booted),
+            (new, true, &[UsesAddress], unverified),
             (new, true, &[Resumed, SeeksAddress], unverified),
         ] {
             let mut attachment = Attachment::default();
