@@ -11,13 +11,11 @@ mod server;
 mod streams;
 
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use anyhow::Context;
 use meshgate_pki::Credentials;
 use meshgate_store::{Store, StoreArgs};
-use meshgate_sync::fanout::Fanout;
 use meshgate_telemetry::{Health, MetricsArgs, registry};
 use tokio::sync::{mpsc, oneshot};
 
@@ -38,9 +36,6 @@ pub struct Args {
     /// A folder with ca.pem, cert.pem and key.pem from the fleet's authority
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
-    /// How fast a large tenant's rule or route edit goes to its quiet hosts; lower it if they share cores
-    #[arg(long, value_name = "N", default_value = "100000")]
-    pub sends_per_s: NonZeroU32,
     /// Where to serve metrics.
     #[command(flatten)]
     pub metrics: MetricsArgs,
@@ -53,10 +48,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     health.set_waiting("loading the store");
     let metrics = Metrics::register(&mut registry, health.clone());
     let (to_server, feed) = mpsc::channel(FEED_QUEUE_ITEMS);
-    let (server, waker) =
-        Server::bind(args.listen, tls, feed, metrics, Fanout::new(args.sends_per_s)).with_context(
-            || format!("cannot listen on {}; choose another --listen", args.listen),
-        )?;
+    let (server, waker) = Server::bind(args.listen, tls, feed, metrics)
+        .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?;
     args.metrics.serve(registry, health).await?;
 
     let (stopped, why_stopped) = oneshot::channel();

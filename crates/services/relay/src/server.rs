@@ -76,7 +76,6 @@ impl Server {
         tls: Arc<ServerConfig>,
         feed: Receiver<Feed>,
         metrics: Metrics,
-        fanout: Fanout,
     ) -> io::Result<(Self, Waker)> {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), FEED)?;
@@ -87,7 +86,7 @@ impl Server {
             poll,
             feed,
             handshakes: VecDeque::new(),
-            fanout,
+            fanout: Fanout::default(),
             router: MessageRouter::default(),
             metrics,
             last_report: Now::ZERO,

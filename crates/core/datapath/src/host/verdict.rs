@@ -91,8 +91,6 @@ pub enum SideEffect {
     Send(HostRef, ObjectRef, Message),
     /// A gateway has renewed its record of this flow, as it was asked to at that time.
     Renewed(ObjectRef, (Translation, Millis)),
-    /// The tenant's rules and routes have just refused a packet.
-    PolicyUsed(TenantId),
     /// The config refuses a packet that this side sent in a known flow.
     CutFlow(Slot, Side),
     RemoveFlow(Slot),

@@ -7,8 +7,8 @@ use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
 use meshgate_wire::{digest::Digests, stream::Update};
 
 use super::{
-    Hosts, Interface, Unreadable, activity::Activity, interfaces::Interfaces, ports::Ports,
-    prefixes::Prefixes, router::Router, rules::Rules, v4,
+    Hosts, Interface, Unreadable, interfaces::Interfaces, ports::Ports, prefixes::Prefixes,
+    router::Router, rules::Rules, v4,
 };
 use crate::slab::Table;
 
@@ -19,7 +19,6 @@ pub struct Tenant {
     /// The relay no longer sends it. Only its secret is kept, to finish a migration.
     pub left: bool,
     pub unreadable: Unreadable,
-    pub activity: Activity,
     pub ports: Ports,
     pub rules: Rules,
     pub interfaces: Interfaces,
@@ -72,7 +71,6 @@ impl Tenant {
             secret: None,
             left: false,
             unreadable: Unreadable::default(),
-            activity: Activity::default(),
             ports: Ports::new(seed),
             rules: Rules::default(),
             interfaces: Interfaces::new(seed),
@@ -227,7 +225,6 @@ impl Tenant {
             secret: _,
             left: _,
             unreadable: _,
-            activity: _,
         } = self;
         interfaces.remove(id);
         rules.remove(id);

@@ -19,8 +19,7 @@ const POLICY_SENDS_PER_AGENT_PER_S: usize = 2 * TENANT_POLICY_FANOUTS_PER_S;
 /// Prompt sends of placement to uninvolved hosts, a second for each agent.
 const PLACEMENT_SENDS_PER_AGENT_PER_S: usize = 2;
 
-/// A tenant with more hosts than this on one relay is large: its placement changes are merged,
-/// and its policy edits are paced.
+/// A tenant with more hosts than this on one relay is large: its placement changes are merged.
 const SMALL_TENANT_HOSTS: usize = 32;
 
 /// An agent's oldest want is forgotten beyond this many.
@@ -107,16 +106,12 @@ impl Fanout {
                 _ if want.tenant != id => true,
                 Wanted::Address(address) => !impact.addresses.contains(&address),
                 Wanted::Version(version) => tenant.version < version,
-                Wanted::Policy => true,
                 Wanted::Tenant | Wanted::Unknown => false,
             });
             if subscriber.wants.len() < wants {
                 served.push((*stream, Priority::Own));
             } else if prompt {
-                let busy = Want { tenant: id, what: Wanted::Policy };
-                let first = sends <= SMALL_TENANT_HOSTS
-                    || subscriber.wants.iter().any(|(want, _)| *want == busy);
-                served.push((*stream, if first { Priority::Prompt } else { Priority::Paced }));
+                served.push((*stream, Priority::Prompt));
             }
         }
         served.into_iter().for_each(|(stream, priority)| self.enqueue(stream, priority));
@@ -170,7 +165,6 @@ impl Fanout {
             return self.subscribe_temporarily(stream, want.tenant, now);
         };
         let here = match want.what {
-            Wanted::Policy => false,
             Wanted::Tenant | Wanted::Unknown => return,
             Wanted::Version(version) if version <= held => return,
             Wanted::Version(version) => version <= tenant.version,
@@ -184,8 +178,5 @@ impl Fanout {
             subscriber.wants.pop_front();
         }
         subscriber.wants.push_back((want, now + WANT_LIFE));
-        if want.what == Wanted::Policy && subscriber.priority == Some(Priority::Paced) {
-            self.enqueue(stream, Priority::Prompt);
-        }
     }
 }

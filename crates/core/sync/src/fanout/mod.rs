@@ -21,8 +21,6 @@ mod subscriber;
 mod tenant;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU32;
-use std::time::Duration;
 
 use meshgate_model::{HostId, RESTED_EPOCH_KEY, Revision, TenantId, TokenBucket, decode_stored};
 use meshgate_wire::stream::{Devices, RelayProbe, ToAgent, put_message};
@@ -37,9 +35,6 @@ use self::{
     subscriber::Subscriber,
 };
 use crate::timing::{GATEWAY_HEARTBEAT, HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
-
-/// The paced queue makes up for a timer that fires this late.
-const PACE_SLACK: Duration = Duration::from_millis(2);
 
 /// The shell's name for an agent's stream. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -78,9 +73,6 @@ pub struct Fanout {
     refused: Vec<(StreamId, String)>,
     queues: PriorityQueues,
     wheel: Wheel,
-    /// The time between two sends from the paced queue.
-    pace: Duration,
-    next_paced: Now,
     placement_budget: TokenBucket,
     policy_budget: TokenBucket,
     misleading: Misleading,
@@ -91,11 +83,6 @@ pub struct Fanout {
 }
 
 impl Fanout {
-    /// With nothing in it. A large tenant's policy edit goes to its quiet hosts at `sends_per_s`.
-    pub fn new(sends_per_s: NonZeroU32) -> Self {
-        Self { pace: Duration::from_secs(1) / sends_per_s.get(), ..Self::default() }
-    }
-
     /// What it holds.
     pub fn revision(&self) -> Revision {
         self.catalog.revision
@@ -187,8 +174,7 @@ impl Fanout {
 
     /// When [`tick`](Self::tick) is next due.
     pub fn deadline(&self) -> Now {
-        let paced = self.queues.is_waiting(Priority::Paced).then_some(self.next_paced);
-        paced.map_or(self.wheel.next_turn, |paced| paced.min(self.wheel.next_turn))
+        self.wheel.next_turn
     }
 
     /// Gives agents their turns in the periodic round.
@@ -233,11 +219,7 @@ impl Fanout {
         }
         let stale_ms = self.stale_ms(now);
         loop {
-            let (priority, stream) = self.queues.pop(|priority| match priority {
-                Priority::Paced => self.next_paced <= now,
-                Priority::Join => joins,
-                Priority::Own | Priority::Prompt | Priority::Turn => true,
-            })?;
+            let (priority, stream) = self.queues.pop(|it| joins || it != Priority::Join)?;
             // A subscriber that moved to a better queue left its old place behind.
             let Some(subscriber) = self
                 .subscribers
@@ -248,10 +230,6 @@ impl Fanout {
             };
             subscriber.priority = None;
             if subscriber.can_take_more() {
-                if priority == Priority::Paced {
-                    self.next_paced =
-                        self.next_paced.max(now.saturating_sub(PACE_SLACK)) + self.pace;
-                }
                 subscriber.last_sent = now;
                 subscriber.write_batch(
                     &self.catalog,

@@ -14,12 +14,10 @@ pub(super) enum Priority {
     /// Agents that just connected, and so may lack anything. A busy relay's later queues are never
     /// empty. These batches may be large, so the shell rations them.
     Join,
-    /// For a change within budget: the hosts of a small tenant, or the busy ones of a large.
+    /// The other hosts of the tenant, for a change that is within budget.
     Prompt,
     /// Heartbeats and merged changes whose turn has come.
     Turn,
-    /// The other hosts of that large tenant, at the relay's pace.
-    Paced,
 }
 
 /// Every agent must have a change within 3 s. So however many urgent sends wait, one send in this
@@ -28,17 +26,13 @@ const TURN_EVERY: u64 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct PriorityQueues {
-    queues: [VecDeque<StreamId>; 5],
+    queues: [VecDeque<StreamId>; 4],
     served: u64,
 }
 
 impl PriorityQueues {
     pub fn push(&mut self, priority: Priority, stream: StreamId) {
         self.queues[priority as usize].push_back(stream);
-    }
-
-    pub fn is_waiting(&self, priority: Priority) -> bool {
-        !self.queues[priority as usize].is_empty()
     }
 
     /// The next in line, from the best queue that is `open`.
@@ -49,8 +43,7 @@ impl PriorityQueues {
         {
             return Some((Priority::Turn, stream));
         }
-        let queues =
-            [Priority::Own, Priority::Join, Priority::Prompt, Priority::Turn, Priority::Paced];
+        let queues = [Priority::Own, Priority::Join, Priority::Prompt, Priority::Turn];
         let mut queues =
             queues.into_iter().zip(&mut self.queues).filter(|(priority, _)| open(*priority));
         queues.find_map(|(priority, queue)| Some((priority, queue.pop_front()?)))

@@ -6,7 +6,7 @@ mod readiness;
 mod rig;
 
 use meshgate_model::*;
-use meshgate_sync::fanout::{Fanout, Presence, StreamId, Transmit};
+use meshgate_sync::fanout::{Presence, StreamId, Transmit};
 use meshgate_sync::timing::MERGE_PERIOD;
 use meshgate_wire::stream::{FromAgent, Want, Wanted};
 use proptest::prelude::*;
@@ -174,27 +174,6 @@ fn policy_goes_to_all_at_once_until_it_is_a_storm_which_spares_other_tenants() {
     assert!(rig.agents[&3].batches - before < 30);
     edit(&mut rig, TenantId(2), 0);
     assert_eq!(rig.current(TenantId(2)), [2]);
-}
-
-#[test]
-fn a_large_tenants_policy_reaches_busy_hosts_first_and_the_rest_at_the_relays_pace() {
-    let mut rig = large_tenant();
-    rig.fanout = Fanout::new(500.try_into().unwrap());
-    rig.reload();
-    (1..=50).for_each(|n| rig.connect(n));
-    let busy = |rig: &mut Rig, n: u64| {
-        let want = Want { tenant: TENANT, what: Wanted::Policy };
-        rig.fanout.want(rig.agents[&n].stream.unwrap(), want, rig.now);
-        rig.pump();
-    };
-    busy(&mut rig, 40);
-    rig.write(
-        TENANT,
-        200,
-        Some(Object::Network(Network { up: true, mtu: 0, unknown: Default::default() })),
-    );
-    busy(&mut rig, 45);
-    assert_eq!(rig.current(TENANT), [2, 3, 40, 45]);
 }
 
 #[test]

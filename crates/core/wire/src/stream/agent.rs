@@ -127,7 +127,7 @@ pub struct Want {
 
 /// What traffic is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Schema)]
-#[schema(skip_unknown)]
+#[schema(skip_unknown, reserved(3))]
 pub enum Wanted {
     /// A VM here called this private address, and no bound port has it.
     #[schema(1)]
@@ -135,10 +135,6 @@ pub enum Wanted {
     /// A peer holds this version, and the difference mattered to a packet.
     #[schema(2)]
     Version(Version),
-    /// This host is judging the tenant's new connections in quick succession, so an old rule or
-    /// route does more harm here than elsewhere.
-    #[schema(3)]
-    Policy,
     /// Another host asks for a VM's flows, and this one does not hold the tenant. It may have missed
     /// the VM's whole stay, but cannot say so without the tenant's secret.
     #[schema(4)]

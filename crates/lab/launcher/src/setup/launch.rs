@@ -14,10 +14,6 @@ use crate::{Place, ProcessId, Role};
 /// The config log, and sparse tables that on a busy host grow to a few megabytes.
 const RUNTIME_BYTES_PER_AGENT: u64 = 4 << 20;
 
-/// A send costs a relay and its agent about 100 µs. Where agents share cores, this keeps a large
-/// tenant's edit to a tenth of them, and leaves the rest to packets.
-const RELAY_SENDS_PER_CORE_PER_S: usize = 1000;
-
 /// For emulated guests at full load, where wake-ups are most of the cost.
 const MODERATION_US: u16 = 500;
 
@@ -134,7 +130,7 @@ impl Launch {
         match id.role {
             Role::Store => launch.store(place, options, folders),
             Role::Api => launch.api(place, options, folders),
-            Role::Relay => launch.relay(place, options, folders),
+            Role::Relay => launch.store_client(place, options, folders),
             Role::Gateway | Role::Host => launch.agent(place, options, folders),
         }
         if matches!(id.role, Role::Api | Role::Gateway) {
@@ -167,19 +163,6 @@ impl Launch {
         self.path("--audit-log", folders.home(place.id).join("audit.log"));
         self.switch("--no-tls", !options.tls);
         self.command.extend(options.api_flags.iter().cloned());
-    }
-
-    fn relay(&mut self, place: &Place, options: &Options, folders: &Folders) {
-        self.store_client(place, options, folders);
-        let layout = &options.layout;
-        let cores = match layout.machines() {
-            [_] => std::thread::available_parallelism().map_or(1, usize::from),
-            many => many.iter().map(|machine| machine.weight as usize).sum(),
-        };
-        self.flag(
-            "--sends-per-s",
-            (cores * RELAY_SENDS_PER_CORE_PER_S).div_ceil(layout.shape().relays),
-        );
     }
 
     fn store_client(&mut self, place: &Place, options: &Options, folders: &Folders) {

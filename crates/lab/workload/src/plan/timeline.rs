@@ -40,7 +40,7 @@ pub struct Change {
 }
 
 /// Single calls that test hosts which the repeated probes leave alone. A host that is probed
-/// every 2 ms is busy, and Meshgate may tell busy hosts of a change first.
+/// every 2 ms asks for what it lacks, and so may hear of a change first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ColdProbes {
     /// Each is sent this long after the change is due, and decided on another quiet host.
