@@ -129,13 +129,9 @@ impl Engine {
         }
     }
 
-    /// The next view to be published.
-    pub async fn next_view(&self) -> Arc<View> {
-        let mut views = self.views.clone();
-        views.mark_unchanged();
-        // An error means that the follower has ended, which ends the server.
-        let _ = views.changed().await;
-        self.view_when(|_| true).await
+    /// The latest view, once that is another than `seen`.
+    pub async fn view_after(&self, seen: &View) -> Arc<View> {
+        self.view_when(|view| !std::ptr::eq(view, seen)).await
     }
 
     /// Why this server cannot follow the store, although the store answers.

@@ -21,9 +21,10 @@ const MAX_EVENTS_PER_REQUEST: usize = 200;
 pub async fn notify(mut nova: Nova, engine: Arc<Engine>) -> anyhow::Result<()> {
     let mut notifier = Notifier::new(engine.id(), unix_seconds());
     let mut cleanup = JoinSet::new();
+    let mut view = Arc::default();
     loop {
         // There is a new view with each of the follower's ticks, so retries need no timer.
-        let view = engine.next_view().await;
+        view = engine.view_after(&view).await;
         let now = engine.now();
         let (due, expired) = with_effort(Effort::Heavy, || {
             notifier.observe(&view, now);
