@@ -34,7 +34,9 @@ impl Fanout {
         let Some(subscriber) = self.subscribers.remove(&stream) else { return };
         self.wheel.remove(stream);
         self.waiting.remove(&stream);
-        self.end_waits(stream, self.catalog.revision);
+        if self.waits.advance(stream, self.catalog.revision) {
+            self.news.get_or_insert_default().has_departure = true;
+        }
         self.gateways.remove(&stream);
         if let Some((host, _)) = subscriber.identity {
             self.by_host.remove(&host);

@@ -121,7 +121,9 @@ impl Fanout {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.confirm();
             let applied = subscriber.oldest_backlog().map_or(self.catalog.revision, |it| it.after);
-            self.end_waits(stream, applied);
+            if self.waits.advance(stream, applied) {
+                self.news.get_or_insert_default();
+            }
             self.resume(stream);
         }
     }

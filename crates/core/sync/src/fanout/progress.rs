@@ -17,6 +17,8 @@ pub struct Presence(BTreeSet<HostId>, SentDevices);
 pub struct News {
     /// The agents whose devices have changed.
     pub(super) relisted: BTreeSet<StreamId>,
+    /// An agent has left that a port was waiting for.
+    pub(super) has_departure: bool,
 }
 
 impl Fanout {
@@ -30,14 +32,13 @@ impl Fanout {
         subscriber.oldest_backlog().map_or(self.catalog.revision, |backlog| backlog.after)
     }
 
-    pub(super) fn end_waits(&mut self, stream: StreamId, applied: Revision) {
-        if self.waits.advance(stream, applied) {
-            self.news.get_or_insert_default();
-        }
-    }
-
-    fn awaited(&self, now: Now) -> BTreeMap<TenantId, Revision> {
-        self.waits.by_tenant(|it| self.subscribers.get(&it).is_some_and(|it| it.is_present(now)))
+    /// An agent is waited for until the API server has been told that it is gone or silent.
+    fn awaited(&self, known: &Presence, now: Now) -> BTreeMap<TenantId, Revision> {
+        let counts = |subscriber: &Subscriber| {
+            subscriber.is_present(now)
+                || subscriber.identity.is_some_and(|(host, _)| known.0.contains(&host))
+        };
+        self.waits.by_tenant(|stream| self.subscribers.get(&stream).is_some_and(counts))
     }
 
     /// Whether [`take_news`](Self::take_news) has any.
@@ -52,17 +53,22 @@ impl Fanout {
 
     /// The `last` report with only the news added, which needs no look at every agent.
     pub fn amend(&self, last: &Progress, news: &News, known: &mut Presence, now: Now) -> Progress {
+        if news.has_departure {
+            let Progress { format, held_back_by, .. } = last.clone();
+            return Progress { format, held_back_by, ..self.progress(known, now) };
+        }
         let relisted = news.relisted.iter().filter_map(|stream| {
             let subscriber = self.subscribers.get(stream)?;
             let (host, _) = subscriber.identity.filter(|(host, _)| known.0.contains(host))?;
             known.1.update(host, subscriber.devices.as_ref()?)
         });
+        let devices = relisted.collect();
         Progress {
             revision: self.catalog.revision,
             stale_ms: self.stale_ms(now),
-            awaited: self.awaited(now),
+            awaited: self.awaited(known, now),
             presence: Vec::new(),
-            devices: relisted.collect(),
+            devices,
             ..last.clone()
         }
     }
@@ -74,7 +80,6 @@ impl Fanout {
             revision,
             stale_ms: self.stale_ms(now),
             applied: revision,
-            awaited: self.awaited(now),
             format: Formats::SUPPORTED.newest,
             on_every_disk: self.on_every_disk,
             ..Progress::default()
@@ -102,6 +107,7 @@ impl Fanout {
             known.0.difference(&present).for_each(|&gone| known.1.forget(gone));
             known.0 = present;
         }
+        report.awaited = self.awaited(known, now);
         report
     }
 

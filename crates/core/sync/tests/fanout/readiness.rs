@@ -73,6 +73,24 @@ fn nothing_is_ready_that_a_reload_has_skipped() {
 }
 
 #[test]
+fn news_never_ends_the_wait_for_a_host_without_saying_that_it_is_gone() {
+    for is_closed in [false, true] {
+        let (mut rig, mut known) = (large_tenant(), Presence::default());
+        let last = rig.fanout.progress(&mut known, rig.now);
+        rig.agents.get_mut(&2).unwrap().mute = true;
+        rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
+        if is_closed {
+            rig.disconnect(2)
+        } else {
+            rig.pass(1100)
+        }
+        let news = rig.fanout.take_news().unwrap();
+        let report = rig.fanout.amend(&last, &news, &mut known, rig.now);
+        assert!(report.awaited.contains_key(&TENANT) || report.presence == [(HostId(2), false)]);
+    }
+}
+
+#[test]
 fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
     let (mut rig, mut known) = (large_tenant(), Presence::default());
     let last = rig.fanout.progress(&mut known, rig.now);

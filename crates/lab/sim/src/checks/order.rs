@@ -43,6 +43,12 @@ impl Order {
         self.agents[agent].tenants.get(&tenant).map(|(version, _)| *version)
     }
 
+    /// Whether the agent was ever sent this version of the tenant, or a later one.
+    pub fn has_ever_held(&self, agent: usize, tenant: TenantId, version: Version) -> bool {
+        let next = self.received.range((agent, tenant, version)..).next();
+        next.is_some_and(|next| (next.0, next.1) == (agent, tenant))
+    }
+
     pub fn versions(&self, agent: usize) -> impl Iterator<Item = (TenantId, Version)> {
         self.agents[agent].tenants.iter().map(|(&tenant, &(version, _))| (tenant, version))
     }

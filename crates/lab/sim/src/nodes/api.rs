@@ -181,7 +181,9 @@ fn active_ports(view: &View) -> ActivePorts {
         .tenants()
         .flat_map(|tenant| tenant.all::<Port>().map(|(id, port)| (tenant.object_ref(id), port)));
     (ports.filter(|&(id, port)| view.is_active(id, port) && port.object.placed_on().count() == 1))
-        .filter_map(|(id, port)| Some((id, Fleet::agent_at(port.object.binding?.host.tunnel))))
+        .filter_map(|(id, port)| {
+            Some(((id, Fleet::agent_at(port.object.binding?.host.tunnel)), port.placed_at))
+        })
         .collect()
 }
 

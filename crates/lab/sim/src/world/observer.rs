@@ -84,6 +84,7 @@ impl World {
             }
             (Node::Api(api), Observation::Active(active)) => {
                 status::check_each_has_a_device(api, &active)?;
+                status::check_each_has_its_binding(api, &active, &checks.order)?;
                 checks.active[api] = active;
             }
             (Node::Agent(agent), Observation::Started) => {
