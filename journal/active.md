@@ -62,7 +62,8 @@ But the design does have this cost: a held packet now depends on its host's requ
 
 My first version left a silent or departed host out of the news at once, while the API servers learnt of its absence only from the next full report.
 For those 20 ms its ports could count as ready. I found that by reading. The simulator had checked only that an `ACTIVE` port has a device, and
-now also checks that its host was sent the binding.
+now also checks that its host was sent the binding. That check failed at once, in seed 119: my fix had covered a host that leaves after the
+placement, and not one that has left just before. Now any departure turns the next news into a full report.
 
 The task that tells Nova slept for 10 ms after each round, and then waited for a *further* view. A plug that came during the sleep
 waited for the next tick, up to 50 ms. It now takes any view that it has not seen. I have not timed the event with real Nova since.

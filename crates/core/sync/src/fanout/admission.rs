@@ -35,11 +35,12 @@ impl Fanout {
         self.wheel.remove(stream);
         self.waiting.remove(&stream);
         if self.waits.advance(stream, self.catalog.revision) {
-            self.news.get_or_insert_default().has_departure = true;
+            self.news.get_or_insert_default();
         }
         self.gateways.remove(&stream);
         if let Some((host, _)) = subscriber.identity {
             self.by_host.remove(&host);
+            self.departures += 1;
         }
         for tenant in subscriber.following {
             self.followers.entry(tenant).or_default().hosts.remove(&stream);

@@ -77,6 +77,8 @@ pub struct Fanout {
     policy_budget: TokenBucket,
     misleading: Misleading,
     waits: Waits,
+    /// How many agents have left so far.
+    departures: u64,
     /// Set while the API servers have yet to hear of something that a port may wait for.
     news: Option<News>,
     scratch: Vec<u8>,

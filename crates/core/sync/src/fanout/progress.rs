@@ -10,15 +10,18 @@ use crate::timing::{Now, whole_ms};
 
 /// The hosts that one API server was last told are present, and their devices.
 #[derive(Clone, Debug, Default)]
-pub struct Presence(BTreeSet<HostId>, SentDevices);
+pub struct Presence {
+    hosts: BTreeSet<HostId>,
+    devices: SentDevices,
+    /// How many agents had left by then.
+    departures: u64,
+}
 
 /// What the API servers should hear at once, because a port may turn `ACTIVE` by it.
 #[derive(Debug, Default)]
 pub struct News {
     /// The agents whose devices have changed.
     pub(super) relisted: BTreeSet<StreamId>,
-    /// An agent has left that a port was waiting for.
-    pub(super) has_departure: bool,
 }
 
 impl Fanout {
@@ -36,7 +39,7 @@ impl Fanout {
     fn awaited(&self, known: &Presence, now: Now) -> BTreeMap<TenantId, Revision> {
         let counts = |subscriber: &Subscriber| {
             subscriber.is_present(now)
-                || subscriber.identity.is_some_and(|(host, _)| known.0.contains(&host))
+                || subscriber.identity.is_some_and(|(host, _)| known.hosts.contains(&host))
         };
         self.waits.by_tenant(|stream| self.subscribers.get(&stream).is_some_and(counts))
     }
@@ -53,14 +56,15 @@ impl Fanout {
 
     /// The `last` report with only the news added, which needs no look at every agent.
     pub fn amend(&self, last: &Progress, news: &News, known: &mut Presence, now: Now) -> Progress {
-        if news.has_departure {
+        // Nothing is awaited of an agent that has left, so the server must hear of that with it.
+        if known.departures != self.departures {
             let Progress { format, held_back_by, .. } = last.clone();
             return Progress { format, held_back_by, ..self.progress(known, now) };
         }
         let relisted = news.relisted.iter().filter_map(|stream| {
             let subscriber = self.subscribers.get(stream)?;
-            let (host, _) = subscriber.identity.filter(|(host, _)| known.0.contains(host))?;
-            known.1.update(host, subscriber.devices.as_ref()?)
+            let (host, _) = subscriber.identity.filter(|(host, _)| known.hosts.contains(host))?;
+            known.devices.update(host, subscriber.devices.as_ref()?)
         });
         let devices = relisted.collect();
         Progress {
@@ -93,20 +97,23 @@ impl Fanout {
             if subscriber.is_present(now) {
                 present.push(host);
                 let devices = subscriber.devices.as_ref();
-                report.devices.extend(devices.and_then(|devices| known.1.update(host, devices)));
+                report
+                    .devices
+                    .extend(devices.and_then(|devices| known.devices.update(host, devices)));
                 report.applied = report.applied.min(self.applied_by(subscriber));
             }
         }
         present.sort_unstable();
-        if !present.iter().eq(&known.0) {
+        if !present.iter().eq(&known.hosts) {
             let present: BTreeSet<_> = present.into_iter().collect();
             report.presence = present
-                .symmetric_difference(&known.0)
+                .symmetric_difference(&known.hosts)
                 .map(|host| (*host, present.contains(host)))
                 .collect();
-            known.0.difference(&present).for_each(|&gone| known.1.forget(gone));
-            known.0 = present;
+            known.hosts.difference(&present).for_each(|&gone| known.devices.forget(gone));
+            known.hosts = present;
         }
+        known.departures = self.departures;
         report.awaited = self.awaited(known, now);
         report
     }

@@ -74,12 +74,15 @@ fn nothing_is_ready_that_a_reload_has_skipped() {
 
 #[test]
 fn news_never_ends_the_wait_for_a_host_without_saying_that_it_is_gone() {
-    for is_closed in [false, true] {
+    for (leaves_before, leaves_after) in [(false, false), (true, false), (false, true)] {
         let (mut rig, mut known) = (large_tenant(), Presence::default());
         let last = rig.fanout.progress(&mut known, rig.now);
         rig.agents.get_mut(&2).unwrap().mute = true;
+        if leaves_before {
+            rig.disconnect(2);
+        }
         rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
-        if is_closed {
+        if leaves_after {
             rig.disconnect(2)
         } else {
             rig.pass(1100)
