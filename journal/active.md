@@ -65,5 +65,9 @@ For those 20 ms its ports could count as ready. I found that by reading. The sim
 now also checks that its host was sent the binding. That check failed at once, in seed 119: my fix had covered a host that leaves after the
 placement, and not one that has left just before. Now any departure turns the next news into a full report.
 
+Seed 125 then found a hole that is older than this change. A relay that has been cut off from the store for 3 s is no longer
+waited for, but its hosts still counted as present. A port that came back to one of them read `ACTIVE` on the device of its earlier stay. Such
+hosts now keep what was ready until then, and take nothing newer before their relay has caught up.
+
 The task that tells Nova slept for 10 ms after each round, and then waited for a *further* view. A plug that came during the sleep
 waited for the next tick, up to 50 ms. It now takes any view that it has not seen. I have not timed the event with real Nova since.

@@ -130,6 +130,18 @@ fn a_dead_relay_is_waited_for_until_its_hosts_have_moved_or_for_three_seconds() 
 }
 
 #[test]
+fn a_port_is_not_active_on_a_host_whose_relay_is_too_stale_to_be_waited_for() {
+    let (mut rig, port, before, after) = booted();
+    let devices = all_devices(&mut rig, "host-0", true);
+    let stale = Progress { applied: before, stale_ms: 5000, devices, ..Progress::default() };
+    rig.servers[0].cache.on_progress(0, &stale, rig.now);
+    report(&mut rig, 1, after, true);
+    assert_eq!(rig.get("a", &port)["status"], "DOWN");
+    report(&mut rig, 0, after, true);
+    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+}
+
+#[test]
 fn a_frozen_relay_is_not_waited_for_once_its_hosts_have_moved() {
     let (mut rig, port, _, after) = booted();
     report(&mut rig, 0, after, true);
