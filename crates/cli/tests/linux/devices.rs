@@ -146,7 +146,8 @@ fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
         eventually("the agent has the TAP", || figure(cloud, "gauges", "devices_attached") == 1);
         figure(cloud, "counters", "guests_reappeared")
     };
-    cloud.fleet.run(&format!("ip tuntap add {device} mode tap; ip link set {device} up"));
+    // `ip` itself opens and closes the TAP, so that gets its name only afterwards.
+    cloud.fleet.run(&format!("ip tuntap add new mode tap; ip link set new name {device} up"));
     let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
     assert_eq!(reappearances(&cloud), 0);
     restart(&mut cloud);
