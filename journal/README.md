@@ -62,6 +62,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 
 - [lab-split](lab-split.md): taking the lab out of the product; one test kit; which libraries.
 - [launcher](launcher.md): running 4,000 processes from one command.
+- [scheduling](scheduling.md): giving 4,000 emulated hosts cores of their own, in order of waking.
 - [benchmark](benchmark.md): one plan and one coordinator, on many machines.
 - [time-to-effect](time-to-effect.md): making the headline harder to flatter, and calling a run invalid.
 - [many-machines](many-machines.md): keeping the benchmark from being its own bottleneck.

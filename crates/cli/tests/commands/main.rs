@@ -8,5 +8,6 @@ mod earlier_release;
 mod faults;
 mod lifecycle;
 mod newer_release;
+mod scheduling;
 mod tools;
 mod without_lab;

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use meshgate_launcher::PortRange;
+use meshgate_launcher::{PortRange, Scheduling};
 
 /// Starts a cluster, plays a workload file against it, and reports.
 #[derive(Clone, Debug, clap::Args)]
@@ -33,6 +33,10 @@ pub struct BenchArgs {
     /// How guests reach the agents on their own machine
     #[arg(long, value_name = "KIND", default_value = "ring")]
     pub vm_transport: VmTransport,
+    /// How this machine's processes share its cores [default: real-time if a large fleet crowds them,
+    /// or else shared]
+    #[arg(long, value_name = "KIND")]
+    pub scheduling: Option<Scheduling>,
 
     /// Every machine's name or address, in the same order on each; `=CORES` gives it a larger share
     #[arg(long, value_name = "HOST[=CORES],...", value_delimiter = ',', requires = "machine")]

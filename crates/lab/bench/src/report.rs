@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use meshgate_launcher::Scheduling;
 use meshgate_workload::spec::Limits;
 use serde::{Deserialize, Serialize};
 
@@ -297,6 +298,12 @@ pub struct Cost {
 pub struct Machine {
     pub address: String,
     pub cores: u32,
+    /// How its processes shared them.
+    #[serde(default)]
+    pub scheduling: Scheduling,
+    /// How many of them the hosts had to themselves in the end.
+    #[serde(default)]
+    pub host_cores: u32,
     pub memory_mib: u64,
     pub agents: u32,
     pub hosts: u32,

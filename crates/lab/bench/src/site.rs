@@ -43,6 +43,8 @@ pub(crate) struct Site {
 
     /// This machine's index.
     pub machine: usize,
+    /// How many cores it has. Later this program may be kept to some of them.
+    pub cores: usize,
     /// Equal on machines that were given the same workload, list and secret.
     pub fingerprint: u64,
     /// A run on one machine keeps an address to itself, so that several can run side by side.
@@ -72,7 +74,19 @@ impl Site {
         let agreed = (&plan.spec, plan.changes.last(), shape, &machines, args.ports, &args.secret);
         hasher.write(format!("{agreed:?} {loads:?}").as_bytes());
         let fingerprint = hasher.finish();
-        Ok(Self { args, workload, plan, loads, layout, capacities, machine, fingerprint, loopback })
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok(Self {
+            args,
+            workload,
+            plan,
+            loads,
+            layout,
+            capacities,
+            machine,
+            cores,
+            fingerprint,
+            loopback,
+        })
     }
 
     /// The same run, with the hosts and gateways dealt again.

@@ -1,6 +1,8 @@
 //! A report's main figures, in words: printed after a run, and at the top of `report.html`.
 
-use std::fmt::Write;
+use std::{collections::BTreeMap, fmt::Write};
+
+use meshgate_launcher::Scheduling;
 
 use crate::report::{
     MIN_SAMPLES_FOR_P99, Machine, NEVER_MS, Report, Spread, Tail, Verdict, WeightedSpread,
@@ -197,6 +199,7 @@ fn machines(Report { machines, underlay, tails, .. }: &Report) -> Section {
     };
     let cores = |cores| format!("{cores:.2} cores");
     let mut rows = vec![
+        row("scheduling", scheduling(machines)),
         row(
             "bare round trip",
             format!("{}, {} lost", spread(&underlay.round_trip_ms), underlay.lost),
@@ -214,6 +217,25 @@ fn machines(Report { machines, underlay, tails, .. }: &Report) -> Section {
         ));
     }
     Section { title: "Machines", rows }
+}
+
+/// Each way in which machines shared their cores.
+fn scheduling(machines: &[Machine]) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    for Machine { scheduling, host_cores, cores, .. } in machines {
+        let own = format!("hosts on {host_cores} of {cores} cores");
+        let way = match scheduling {
+            Scheduling::Shared => "shared".to_owned(),
+            Scheduling::Split => format!("split, {own}"),
+            Scheduling::RealTime => format!("real-time, {own}"),
+        };
+        *counts.entry(way).or_default() += 1;
+    }
+    let ways = counts.into_iter().map(|(way, count)| match machines.len() {
+        1 => way,
+        all => format!("{way} ({count} of {all} machines)"),
+    });
+    ways.collect::<Vec<_>>().join("; ")
 }
 
 fn row(label: &str, value: String) -> (String, String) {

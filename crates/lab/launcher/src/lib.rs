@@ -9,6 +9,7 @@
 //! | `layout` | which machine and ports each process gets |
 //! | `setup` | its files, command line and first records in the store |
 //! | `process` | starting it, and making sure that it dies with the launcher |
+//! | `scheduling` | its cores and its priority |
 //! | `faults` | killing, pausing and cutting it off |
 //! | `measure` | its CPU time, memory, counters and apply log |
 
@@ -18,6 +19,7 @@ mod faults;
 mod layout;
 mod measure;
 mod process;
+mod scheduling;
 mod setup;
 
 pub use cluster::Cluster;
@@ -25,4 +27,5 @@ pub use faults::{Disk, Fault};
 pub use layout::{Layout, Loopback, Machine, Place, PortRange, ProcessId, Role, Shape};
 pub use measure::{ApplyRecord, CpuTime};
 pub use meshgate_pki::Secret;
+pub use scheduling::{Load, Scheduling};
 pub use setup::{Binaries, Launch, Options, PUBLIC_NETWORK, PUBLIC_POOL, User};

@@ -6,7 +6,13 @@ use anyhow::Context;
 use mio::{Events, Poll, Token};
 
 use crate::{
-    Args, clock::now, intake::Intake, lab::Moderation, net::Source, role::Role, worker::Worker,
+    Args,
+    clock::now,
+    intake::Intake,
+    lab::{Moderation, TimeSlice},
+    net::Source,
+    role::Role,
+    worker::Worker,
 };
 
 const MAX_EVENTS: usize = 64;
@@ -41,6 +47,7 @@ pub struct PacketLoop<R, C> {
     intake: Intake,
     ready: Ready,
     moderation: Moderation,
+    slice: TimeSlice,
 }
 
 /// The sources that may have more to read. Epoll is edge-triggered, so it will not say so again.
@@ -58,7 +65,15 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
     pub fn new(args: &Args, poll: Poll, worker: Worker<R>, control: C) -> Self {
         let (intake, ready) = Default::default();
         let moderation = Moderation::new(Duration::from_micros(args.moderation_us.into()));
-        Self { poll, worker, control, intake, ready, moderation }
+        Self {
+            poll,
+            worker,
+            control,
+            intake,
+            ready,
+            moderation,
+            slice: TimeSlice::of_this_thread(),
+        }
     }
 
     pub fn run(mut self) -> anyhow::Result<Infallible> {
@@ -123,7 +138,12 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
     /// packet wakes it.
     fn prepare_to_sleep(&mut self, now: Duration) -> Option<Duration> {
         let Ready { ref edge, rings, control_socket, tunnel, .. } = self.ready;
-        if tunnel || control_socket || rings || !edge.is_empty() || self.intake.has_queue() {
+        let has_work =
+            tunnel || control_socket || rings || !edge.is_empty() || self.intake.has_queue();
+        if self.slice.is_over(has_work, now) {
+            std::thread::yield_now();
+        }
+        if has_work {
             return Some(Duration::ZERO);
         }
         if let Some(nap) = self.moderation.on_idle(now) {

@@ -16,7 +16,10 @@ use std::io;
 
 pub use mapped::MappedWords;
 pub use options::mark_as_control;
-pub use process::{die_with_parent, release_free_memory, wake_without_preempting};
+pub use process::{
+    die_with_parent, is_real_time, release_free_memory, run_in_order_of_waking,
+    wake_without_preempting,
+};
 
 /// Turns C's "negative means see errno" into a result.
 fn check(result: libc::c_int) -> io::Result<usize> {

@@ -56,7 +56,7 @@ pub(super) async fn cpu_use(
                 None => cluster.children_cpu_time().await?.as_micros() as i64,
             });
         }
-        cluster.prioritise_busy_hosts().await?;
+        cluster.rebalance().await?;
     }
     let between = |from, until| rise(&readings[&from], &readings[&until]);
     let mut measured = between(plan.warm_at, plan.end_at);

@@ -94,7 +94,7 @@ pub(crate) async fn play(
         run: site.fingerprint ^ origin,
         index: site.machine,
         machines: site.machines(),
-        size: share::size(site),
+        size: share::size(site, cluster),
         processes: share::processes(site),
         clock_error: epoch.error.max(later.error + drift).as_micros() as Micros,
         agent_pss_bytes: pss.map(|(_, bytes)| bytes).collect(),

@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result};
 use meshgate_guests::ShardMap;
-use meshgate_launcher::{Cluster, Options, Role};
+use meshgate_launcher::{Cluster, Load, Options, Role, Scheduling};
 use meshgate_workload::{FaultKind, Plan, Victims};
 
 use crate::{args::VmTransport, report, site::Site};
@@ -37,10 +37,18 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
             // As an operator would for tenants of this size.
             "--default-quotas=public_address=-1".to_owned(),
         ],
+        scheduling: site
+            .args
+            .scheduling
+            .unwrap_or_else(|| Scheduling::suiting(&site.layout, site.machine, site.cores)),
+        load: Load {
+            connections_per_s: peak_connections_per_s(&site.plan),
+            host_shares: site.loads.clone(),
+        },
         ..Options::new(site.layout.clone(), dir, site.secret())?
     };
     let cluster = Cluster::start(options).await?;
-    cluster.prioritise_own_threads();
+    cluster.schedule_own_threads();
     Ok(cluster)
 }
 
@@ -82,9 +90,7 @@ pub(super) fn threads(site: &Site) -> u32 {
     if share == 0.0 {
         return 0;
     }
-    let surge = site.plan.surges.iter().map(|surge| surge.factor).fold(1.0, f64::max);
-    let usual =
-        ShardMap::threads_for(cores(), site.plan.spec.traffic.connections_per_s * surge * share);
+    let usual = ShardMap::threads_for(site.cores, peak_connections_per_s(&site.plan) * share);
     site.args.threads.unwrap_or(usual).min(MAX_THREADS)
 }
 
@@ -94,7 +100,7 @@ pub(super) fn processes(site: &Site) -> u32 {
     places.map(|place| if place.id.role == Role::Store { 2 } else { 1 }).sum()
 }
 
-pub(super) fn size(site: &Site) -> report::Machine {
+pub(super) fn size(site: &Site, cluster: &Cluster) -> report::Machine {
     let meminfo = fs::read_to_string("/proc/meminfo").unwrap_or_default();
     let total_kib = meminfo.split_whitespace().nth(1).and_then(|kib| kib.parse::<u64>().ok());
     let count = |role| {
@@ -102,7 +108,9 @@ pub(super) fn size(site: &Site) -> report::Machine {
     };
     report::Machine {
         address: site.layout.machines()[site.machine].address.to_string(),
-        cores: cores() as u32,
+        cores: site.cores as u32,
+        scheduling: cluster.scheduling(),
+        host_cores: cluster.host_cores() as u32,
         memory_mib: total_kib.unwrap_or_default() / 1024,
         agents: site.own_agents().count() as u32,
         hosts: count(Role::Host),
@@ -119,6 +127,7 @@ pub(super) fn size(site: &Site) -> report::Machine {
     }
 }
 
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+fn peak_connections_per_s(plan: &Plan) -> f64 {
+    let surge = plan.surges.iter().map(|surge| surge.factor).fold(1.0, f64::max);
+    plan.spec.traffic.connections_per_s * surge
 }

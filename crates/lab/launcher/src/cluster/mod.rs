@@ -1,7 +1,7 @@
 //! One machine's share of a running cluster.
 
 mod member;
-mod priority;
+mod scheduling;
 mod start;
 
 use std::collections::BTreeMap;
@@ -17,7 +17,8 @@ use nix::sys::signal::Signal;
 pub(crate) use member::Member;
 
 use crate::faults::Network;
-use crate::process::{Group, Priorities, blocking};
+use crate::process::{Group, blocking};
+use crate::scheduling::Scheduler;
 use crate::setup::{Folders, records};
 use crate::{Launch, Layout, Options, ProcessId};
 
@@ -32,7 +33,7 @@ pub struct Cluster(Arc<Inner>);
 struct Inner {
     options: Options,
     folders: Folders,
-    priorities: Priorities,
+    scheduler: Scheduler,
     members: BTreeMap<ProcessId, Member>,
     admin: Client,
     /// For health checks and metrics.
@@ -132,7 +133,8 @@ impl Cluster {
     }
 
     pub(crate) fn spawn(&self, member: &Member, flags: &[&str]) -> Result<()> {
-        member.process.lock().start(&member.launch, flags, &self.0.group, self.0.priorities)
+        let Inner { group, scheduler, .. } = &*self.0;
+        member.process.lock().start(member.place.id, &member.launch, flags, group, scheduler)
     }
 
     pub(crate) fn probe(&self) -> &Transport {

@@ -12,7 +12,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::{Cluster, Inner, Member};
 use crate::faults::Network;
-use crate::process::{Group, Priorities, blocking, in_parallel};
+use crate::process::{Group, blocking, in_parallel};
+use crate::scheduling::Scheduler;
 use crate::setup::{Folders, records, write_credentials};
 use crate::{Launch, Options, Role, User};
 
@@ -59,11 +60,11 @@ impl Cluster {
         let admin =
             Client::new(probe.clone(), options.api_urls(), &User::admin(&options.secret).token);
         let network = Network::default();
-        let priorities = Priorities::of(&options);
+        let scheduler = Scheduler::new(&options);
         Ok(Self(Arc::new(Inner {
             options,
             folders,
-            priorities,
+            scheduler,
             members,
             admin,
             probe,

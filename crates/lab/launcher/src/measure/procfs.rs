@@ -1,4 +1,4 @@
-//! What the kernel knows about a process.
+//! What the kernel knows about a process, and about the cores.
 
 use std::fs;
 use std::time::Duration;
@@ -55,13 +55,32 @@ pub(crate) fn memory_bytes(pid: u32, name: &str) -> Option<u64> {
     Some(kib.trim().parse::<u64>().ok()? << 10)
 }
 
+/// The ids of its threads.
+pub(crate) fn threads(pid: u32) -> impl Iterator<Item = u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok())
+}
+
+/// For how long these cores together have run nothing, or the hypervisor has withheld them.
+pub(crate) fn idle_time(cores: &[usize]) -> Option<Duration> {
+    let stat = fs::read_to_string("/proc/stat").ok()?;
+    let ticks = |core| {
+        let name = format!("cpu{core} ");
+        let row = stat.lines().find_map(|line| line.strip_prefix(&name))?;
+        let fields: Vec<u64> = row.split(' ').filter_map(|field| field.parse().ok()).collect();
+        let &[_, _, _, idle, waiting, _, _, stolen] = fields.first_chunk()?;
+        Some(idle + waiting + stolen)
+    };
+    Some(TICK.mul_f64(cores.iter().map(ticks).sum::<Option<u64>>()? as f64))
+}
+
 fn thread_states(pid: u32) -> impl Iterator<Item = char> {
     of_each_thread(pid, "stat").filter_map(|stat| after_name(&stat)?.chars().next())
 }
 
 fn of_each_thread(pid: u32, file: &str) -> impl Iterator<Item = String> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.filter_map(move |thread| fs::read_to_string(thread.path().join(file)).ok())
+    threads(pid)
+        .filter_map(move |id| fs::read_to_string(format!("/proc/{pid}/task/{id}/{file}")).ok())
 }
 
 /// A `stat` line from its third field on. The second, the name, may hold anything.

@@ -8,9 +8,10 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::{Group, Priorities};
-use crate::Launch;
+use super::Group;
 use crate::measure::procfs;
+use crate::scheduling::Scheduler;
+use crate::{Launch, ProcessId};
 
 /// glibc keeps seven freed blocks of each size up to 1 KiB. Over hours that adds 230 KiB to every
 /// agent, which counts when thousands share a machine. See journal/soak.md.
@@ -34,10 +35,11 @@ pub(crate) struct Process {
 impl Process {
     pub fn start(
         &mut self,
+        id: ProcessId,
         launch: &Launch,
         flags: &[&str],
         group: &Group,
-        priorities: Priorities,
+        scheduler: &Scheduler,
     ) -> Result<()> {
         for folder in launch.data_dir.iter().chain(&launch.runtime_dir) {
             fs::create_dir_all(folder)?;
@@ -48,7 +50,7 @@ impl Process {
         command.args(arguments).args(flags).env("GLIBC_TUNABLES", SMALL_MALLOC_CACHE);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         group.adopt(&mut command);
-        let child = priorities.spawn(launch.role, || command.spawn());
+        let child = scheduler.spawn(id, || command.spawn());
         let failed = || format!("cannot start {} from {program}", launch.name);
         self.child = Some(child.with_context(failed)?.with_context(failed)?);
         self.is_parent = launch.role == crate::Role::Store;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use meshgate_pki::Secret;
 
-use crate::Layout;
+use crate::{Layout, Load, Scheduling};
 
 /// The programs that a cluster is made of.
 #[derive(Clone, Debug)]
@@ -78,6 +78,10 @@ pub struct Options {
     pub api_flags: Vec<String>,
     /// How long a public address rests between tenants, if not for the default time.
     pub hold_down_ms: Option<u32>,
+    /// How the processes should share this machine's cores.
+    pub scheduling: Scheduling,
+    /// What the cores are divided by, unless all are shared.
+    pub load: Load,
 }
 
 impl Options {
@@ -101,6 +105,8 @@ impl Options {
             control_cuts: false,
             api_flags: Vec::new(),
             hold_down_ms: None,
+            scheduling: Scheduling::Shared,
+            load: Load::default(),
         })
     }
 

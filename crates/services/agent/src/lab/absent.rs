@@ -125,6 +125,19 @@ impl Moderation {
     }
 }
 
+/// Never ends.
+pub struct TimeSlice;
+
+impl TimeSlice {
+    pub fn of_this_thread() -> Self {
+        Self
+    }
+
+    pub fn is_over(&mut self, _: bool, _: Duration) -> bool {
+        false
+    }
+}
+
 /// Loses nothing.
 #[derive(Default)]
 pub struct PacketLoss {}

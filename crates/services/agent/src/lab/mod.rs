@@ -10,10 +10,12 @@ mod faults;
 mod moderation;
 mod outside_socket;
 mod rings;
+mod time_slice;
 mod vm_socket;
 
 pub use faults::{PacketLoss, inject_fault};
 pub use moderation::Moderation;
 pub use outside_socket::OutsideSocket;
 pub use rings::Rings;
+pub use time_slice::TimeSlice;
 pub use vm_socket::VmSocket;

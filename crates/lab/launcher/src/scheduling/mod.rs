@@ -1,0 +1,169 @@
+//! Which cores a machine's processes run on, and in what order.
+//!
+//! A real host has a machine to itself, and here a hundred share each core. Linux's usual scheduler
+//! shares a core equally, so it keeps the host with the most packets waiting the longest, and that
+//! wait would be most of what a benchmark measures. See journal/scheduling.md.
+
+mod cores;
+mod placement;
+mod priority;
+mod split;
+
+use std::thread;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use cores::{Cores, confine, confine_thread};
+use priority::{CROWD, Priorities};
+pub use split::Load;
+use split::{Demand, Split};
+
+use crate::measure::procfs;
+use crate::{Layout, Options, ProcessId, Role};
+
+/// With fewer hosts than this for each core, they seldom wait for one.
+const CROWD_PER_CORE: usize = 16;
+
+/// A host that uses more than this is busy. Most use a tenth of it.
+const BUSY_CORES: f64 = 0.03;
+
+/// How a machine's processes share its cores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scheduling {
+    /// Any process runs on any core, and the hosts have the lowest priority
+    #[default]
+    Shared,
+    /// The hosts have some of the cores to themselves, and all else has the rest
+    Split,
+    /// The same, and each host stays on one core, whose hosts run in order of waking. This takes
+    /// root or CAP_SYS_NICE, and is `split` without
+    RealTime,
+}
+
+impl Scheduling {
+    /// What suits one machine of a run. A small cluster, or one whose machines are only loopback
+    /// addresses, probably shares its cores with others, and so takes none for itself.
+    pub fn suiting(layout: &Layout, machine: usize, cores: usize) -> Self {
+        let machines = layout.machines();
+        let is_alone = machines.len() == 1 || !machines[machine].address.is_loopback();
+        let hosts = layout.on_machine(machine).filter(|place| place.id.role == Role::Host).count();
+        let is_crowded = layout.shape().hosts > CROWD && hosts >= CROWD_PER_CORE * cores;
+        if is_alone && is_crowded { Self::RealTime } else { Self::Shared }
+    }
+}
+
+/// Gives each of a machine's processes its cores and its priority.
+pub(crate) struct Scheduler {
+    priorities: Priorities,
+    /// `None` if all are shared.
+    cores: Option<Mutex<Cores>>,
+}
+
+impl Scheduler {
+    /// Comes as near to what `options` ask for as this machine permits.
+    pub fn new(options: &Options) -> Self {
+        let demand = Demand::of(&options.layout, options.machine, &options.load);
+        let split = match options.scheduling {
+            Scheduling::Shared => None,
+            Scheduling::Split | Scheduling::RealTime => Split::of_this_machine(&demand),
+        };
+        let cores = split.map(|split| {
+            let is_real_time = options.scheduling == Scheduling::RealTime && may_use_real_time();
+            Mutex::new(Cores::new(split, &demand, is_real_time))
+        });
+        Self { priorities: Priorities::of(options), cores }
+    }
+
+    pub fn scheduling(&self) -> Scheduling {
+        match &self.cores {
+            None => Scheduling::Shared,
+            Some(cores) if cores.lock().are_hosts_pinned() => Scheduling::RealTime,
+            Some(_) => Scheduling::Split,
+        }
+    }
+
+    pub fn host_cores(&self) -> usize {
+        self.cores.as_ref().map_or(0, |cores| cores.lock().split.hosts().len())
+    }
+
+    /// Runs `spawn` so that the process which it starts has `id`'s cores and priority from its first
+    /// moment.
+    ///
+    /// On Linux both belong to a thread, and a child inherits them. So a short-lived thread takes
+    /// them on, which needs no hook between fork and exec, and leaves the launcher as it was.
+    pub fn spawn<T: Send>(&self, id: ProcessId, spawn: impl FnOnce() -> T + Send) -> Option<T> {
+        let is_real_time = id.role == Role::Host && self.scheduling() == Scheduling::RealTime;
+        let cores = self.cores.as_ref().map(|cores| cores.lock().of(id).to_vec());
+        let adjusted = move || {
+            self.priorities.take_on(id.role);
+            if is_real_time {
+                let _ = meshgate_sys::run_in_order_of_waking();
+            }
+            cores.inspect(|cores| confine_thread(0, cores));
+            spawn()
+        };
+        thread::scope(|scope| scope.spawn(adjusted).join().ok())
+    }
+
+    /// Gives this program the control plane's cores and priority.
+    pub fn adopt_own_threads(&self) {
+        let own = std::process::id();
+        procfs::threads(own).for_each(|thread| self.priorities.prioritise(thread));
+        self.cores.as_ref().inspect(|cores| confine(own, cores.lock().split.others()));
+    }
+
+    /// Follows the load, given what each running host has used in the last second, and the pids of
+    /// all else.
+    pub fn rebalance(&self, hosts: &[Usage], others: &[u32]) {
+        self.cores.as_ref().inspect(|cores| cores.lock().rebalance(hosts, others));
+        if self.scheduling() != Scheduling::RealTime {
+            // A core is shared equally, so a host with a thousand times another's packets would
+            // fall seconds behind.
+            let busy = hosts.iter().filter(|host| host.cores > BUSY_CORES);
+            busy.for_each(|host| self.priorities.prioritise(host.pid));
+        }
+    }
+}
+
+/// How much CPU a running host uses.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Usage {
+    pub host: usize,
+    pub pid: u32,
+    pub cores: f64,
+}
+
+/// Only trying tells: even root may be in a cgroup that has no real time to give.
+fn may_use_real_time() -> bool {
+    thread::spawn(|| meshgate_sys::run_in_order_of_waking().is_ok()).join().unwrap_or(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Machine, PortRange, Shape};
+
+    /// Corvale's fleet, on machines in this /24.
+    pub(super) fn corvale(network: [u8; 3], machines: u8) -> Layout {
+        fleet(4000, network, machines)
+    }
+
+    fn fleet(hosts: usize, [a, b, c]: [u8; 3], machines: u8) -> Layout {
+        let machine = |nth| Machine { address: [a, b, c, nth].into(), weight: 8 };
+        let machines: Vec<_> = (1..=machines).map(machine).collect();
+        Layout::plan(&Shape::new(hosts, 8, 3), &machines, PortRange::default()).unwrap()
+    }
+
+    #[test]
+    fn only_a_crowd_with_a_machine_to_itself_runs_in_real_time_unasked() {
+        let is_real_time = |layout: Layout, cores| {
+            Scheduling::suiting(&layout, layout.machines().len() - 1, cores) == Scheduling::RealTime
+        };
+        assert!(is_real_time(corvale([127, 0, 9], 1), 32));
+        assert!(is_real_time(corvale([10, 0, 0], 13), 8));
+        assert!(!is_real_time(corvale([127, 0, 9], 4), 8));
+        assert!(!is_real_time(fleet(400, [127, 0, 9], 1), 2));
+    }
+}
