@@ -34,8 +34,9 @@ struct Transfer {
 
 impl Transfer {
     fn start(mut writer: TcpStream) -> Self {
-        let (stop, sent, echoed): (Arc<AtomicBool>, Arc<AtomicUsize>, Arc<AtomicUsize>) =
-            Default::default();
+        let stop = Arc::new(AtomicBool::new(false));
+        let sent = Arc::new(AtomicUsize::new(0));
+        let echoed = Arc::new(AtomicUsize::new(0));
         let mut reader = writer.try_clone().unwrap();
         let (stopped, written, read) = (stop.clone(), sent.clone(), echoed.clone());
         let send = thread::spawn(move || {

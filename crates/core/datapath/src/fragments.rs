@@ -48,8 +48,12 @@ pub struct FragmentTable<K, V, const CAPACITY: usize> {
 
 impl<K, V, const CAPACITY: usize> Default for FragmentTable<K, V, CAPACITY> {
     fn default() -> Self {
-        let (entries, orders, sizes) = Default::default();
-        Self { entries, orders, sizes, next_sweep: 0 }
+        Self {
+            entries: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            sizes: BTreeSet::new(),
+            next_sweep: 0,
+        }
     }
 }
 

@@ -50,8 +50,13 @@ pub struct Pending<K, C> {
 
 impl<K, C> Default for Pending<K, C> {
     fn default() -> Self {
-        let (packets, counts, tenants) = Default::default();
-        Self { packets, counts, tenants, bytes: 0, next_deadline: None }
+        Self {
+            packets: Vec::new(),
+            counts: BTreeMap::new(),
+            tenants: BTreeMap::new(),
+            bytes: 0,
+            next_deadline: None,
+        }
     }
 }
 

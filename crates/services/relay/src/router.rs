@@ -29,8 +29,12 @@ struct ApiServer {
 impl ApiServer {
     /// Gives the report back if it is worth sending.
     fn note(&mut self, report: Progress, now: Now) -> Option<Progress> {
-        let (presence, devices) = Default::default();
-        let gist = Some(Progress { stale_ms: 0, presence, devices, ..report.clone() });
+        let gist = Some(Progress {
+            stale_ms: 0,
+            presence: Vec::new(),
+            devices: Vec::new(),
+            ..report.clone()
+        });
         let is_due = gist != self.told
             || !report.presence.is_empty()
             || !report.devices.is_empty()

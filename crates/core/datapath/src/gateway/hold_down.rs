@@ -57,8 +57,15 @@ pub(super) struct HoldDown {
 
 impl HoldDown {
     pub fn new(time: Millis, note: RestoreNote) -> Self {
-        let (releases, caught_up_at, has_unsaved_note, epoch, ends) = Default::default();
-        Self { time, releases, caught_up_at, note, has_unsaved_note, epoch, ends }
+        Self {
+            time,
+            releases: BTreeMap::new(),
+            caught_up_at: None,
+            note,
+            has_unsaved_note: false,
+            epoch: Epoch::default(),
+            ends: None,
+        }
     }
 
     pub fn release(&mut self, address: IpAddr, tenant: TenantId, now: Millis) {

@@ -35,8 +35,12 @@ impl Starvation {
     }
 
     pub fn new(seed: u64) -> Self {
-        let (interval_end, longest, controller) = Default::default();
-        Self { interval_end, longest, controller, shedding: Shedding::new(seed) }
+        Self {
+            interval_end: Duration::ZERO,
+            longest: Duration::ZERO,
+            controller: Controller::default(),
+            shedding: Shedding::new(seed),
+        }
     }
 
     pub fn note(&mut self, waited: Duration, now: Duration) {

@@ -29,9 +29,16 @@ impl Run {
         // A marked packet may be held, and arrive in the middle of another connection's handshake.
         world.diverts = |party, bytes| mark_of(&parse(party, bytes)).is_some();
         let vms = [world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.5")];
-        let (connections, expected, translations) = Default::default();
         let random = SmallRng::seed_from_u64(seed);
-        Self { world, random, vms, connections, expected, translations, marks: 0 }
+        Self {
+            world,
+            random,
+            vms,
+            connections: Vec::new(),
+            expected: BTreeMap::new(),
+            translations: BTreeSet::new(),
+            marks: 0,
+        }
     }
 
     fn step(&mut self, old_disks: Option<&[Disk]>) {

@@ -73,9 +73,17 @@ pub struct PeerWatch {
 impl PeerWatch {
     /// It knows no peer yet. The seed should be random.
     pub fn new(seed: u64) -> Self {
-        let (peers, agents, last_round, next_expiry, outbox) = Default::default();
         let (random, last_stall, is_unsteady) = (SplitMix::new(seed), None, false);
-        Self { random, peers, agents, last_round, last_stall, is_unsteady, next_expiry, outbox }
+        Self {
+            random,
+            peers: BTreeMap::new(),
+            agents: BTreeMap::new(),
+            last_round: Now::ZERO,
+            last_stall,
+            is_unsteady,
+            next_expiry: Now::ZERO,
+            outbox: VecDeque::new(),
+        }
     }
 
     /// An authenticated agent listed its relays. No other address is ever probed.

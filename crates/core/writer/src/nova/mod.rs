@@ -99,8 +99,13 @@ pub struct Notifier {
 impl Notifier {
     /// For the API server with this [`Settings::server`](crate::Settings::server), which starts now.
     pub fn new(api_server: u64, unix_seconds: u64) -> Self {
-        let (view, queue, delivered) = Default::default();
-        Self { api_server, view, plugs: Plugs::new(unix_seconds), queue, delivered }
+        Self {
+            api_server,
+            view: View::default(),
+            plugs: Plugs::new(unix_seconds),
+            queue: Queue::default(),
+            delivered: Delivered::default(),
+        }
     }
 
     /// Takes in a newer view. Its cost follows the difference from the last one.

@@ -60,8 +60,16 @@ impl<'a> Batch<'a> {
     pub fn new(context: RequestContext<'a>, base: Tenant) -> Self {
         let draft = Draft::begin(base.clone(), context.view.revision.epoch());
         let addresses = Addresses::new(context, base.id(), draft.version());
-        let (saved_replies, bytes, limited, limited_reply_bytes) = Default::default();
-        Self { context, base, draft, addresses, saved_replies, bytes, limited, limited_reply_bytes }
+        Self {
+            context,
+            base,
+            draft,
+            addresses,
+            saved_replies: Vec::new(),
+            bytes: 0,
+            limited: BTreeSet::new(),
+            limited_reply_bytes: 0,
+        }
     }
 
     pub fn is_full(&self) -> bool {

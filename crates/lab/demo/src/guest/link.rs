@@ -40,8 +40,16 @@ impl Link {
     }
 
     fn new(agent: SocketAddr, attach: Vec<u8>, tag: Vec<u8>, medium: Medium) -> Self {
-        let (outgoing, incoming) = Default::default();
-        Self { agent, attach, attached_to: None, arp_frames: 0, outgoing, incoming, tag, medium }
+        Self {
+            agent,
+            attach,
+            attached_to: None,
+            arp_frames: 0,
+            outgoing: Vec::new(),
+            incoming: VecDeque::new(),
+            tag,
+            medium,
+        }
     }
 
     pub fn accept(&mut self, datagram: &[u8], from: SocketAddr) {

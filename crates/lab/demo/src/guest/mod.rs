@@ -74,8 +74,12 @@ impl Guest {
 
     async fn start(stack: Stack) -> Result<Self> {
         let socket = UdpSocket::bind((stack.link.agent.ip(), 0)).await?;
-        let (wake, turned) = Default::default();
-        let shared = Arc::new(Shared { stack: stack.into(), socket, wake, turned });
+        let shared = Arc::new(Shared {
+            stack: stack.into(),
+            socket,
+            wake: Notify::default(),
+            turned: Notify::default(),
+        });
         Ok(Self { driver: tokio::spawn(shared.clone().drive()), shared })
     }
 

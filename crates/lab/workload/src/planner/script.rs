@@ -11,8 +11,8 @@ use super::{
     vms::Evacuation,
 };
 use crate::{
-    Action, Change, ChangeIx, FloatingIx, Flood, HostIx, Micros, Plan, SECOND, TenantIx, VmIx,
-    micros, spec::Event,
+    Action, Change, ChangeIx, ColdProbes, FloatingIx, Flood, HostIx, Micros, Plan, SECOND,
+    TenantIx, VmIx, micros, spec::Event,
 };
 
 /// How long an object is left alone after a change, so that its last probe sees no other.
@@ -162,16 +162,15 @@ impl<'a> Script<'a> {
         let waited = after.iter().map(|&change| self.plan.change(change).at);
         let at = waited.fold(self.demand.at + delay, Micros::max);
         let of_event = self.demand.event.is_some();
-        let (probes, sampled, cold) = Default::default();
         self.plan.changes.push(Change {
             at,
             tenant,
             action,
             of_event,
             after,
-            probes,
-            sampled,
-            cold,
+            probes: Vec::new(),
+            sampled: false,
+            cold: ColdProbes::default(),
         });
         index
     }

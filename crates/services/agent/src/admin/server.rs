@@ -81,9 +81,15 @@ impl Server {
             })?;
             registry.register(http.insert(listener), token, Interest::READABLE)?;
         }
-        let (connections, ready) = Default::default();
         let registry = registry.try_clone()?;
-        Ok(Self { admin, http, connections, last_number: LISTENERS, ready, registry })
+        Ok(Self {
+            admin,
+            http,
+            connections: BTreeMap::new(),
+            last_number: LISTENERS,
+            ready: BTreeSet::new(),
+            registry,
+        })
     }
 
     pub fn mark_ready(&mut self, socket: usize) {

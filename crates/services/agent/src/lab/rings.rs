@@ -46,8 +46,13 @@ impl Rings {
             format!("cannot listen on {}; choose another --ring-socket", path.display())
         })?;
         Source::RingSocket.watch(&listener, registry)?;
-        let (peers, callers) = Default::default();
-        Ok(Self { peers, callers, listener, registry: registry.try_clone()?, turn: 0 })
+        Ok(Self {
+            peers: SmallVec::default(),
+            callers: Vec::new(),
+            listener,
+            registry: registry.try_clone()?,
+            turn: 0,
+        })
     }
 
     /// Forgets the peers that have hung up, and takes new offers.

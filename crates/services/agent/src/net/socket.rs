@@ -54,8 +54,7 @@ impl Socket {
     fn watch(socket: UdpSocket, source: Source, registry: &Registry) -> anyhow::Result<Self> {
         udp::enable_timestamps(&socket).context("cannot have datagrams timestamped")?;
         source.watch(&socket, registry)?;
-        let (outbox, losses) = Default::default();
-        Ok(Self { socket: Rc::new(socket), outbox, losses })
+        Ok(Self { socket: Rc::new(socket), outbox: Outbox::default(), losses: Losses::default() })
     }
 
     /// The socket itself, to receive from.

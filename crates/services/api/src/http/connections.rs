@@ -82,9 +82,16 @@ pub struct Exchange {
 
 impl Connections {
     pub fn new(max_load: usize, reply_time: Duration, metrics: &Metrics) -> Arc<Self> {
-        let (open, load, last_id) = Default::default();
         let (gauge, closed) = (metrics.connections.clone(), metrics.connections_closed.clone());
-        Arc::new(Self { open, load, max_load, reply_time, last_id, gauge, closed })
+        Arc::new(Self {
+            open: Mutex::default(),
+            load: AtomicUsize::default(),
+            max_load,
+            reply_time,
+            last_id: AtomicU64::default(),
+            gauge,
+            closed,
+        })
     }
 
     /// Call [`Connection::forget`] when it has ended.

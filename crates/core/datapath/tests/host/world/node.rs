@@ -224,8 +224,17 @@ impl GatewayNode {
         let files = GatewayFiles::new(4 << 10, RECORD_BYTES);
         let mut gateway = Self::start(index, 0, &files);
         gateway.set_trust(meshgate_model::Trust::Confirmed);
-        let (is_dead, is_cut, ignores_queries, outputs, log, lives) = Default::default();
-        Self { is_dead, is_cut, ignores_queries, outputs, index, lives, files, gateway, log }
+        Self {
+            is_dead: false,
+            is_cut: false,
+            ignores_queries: false,
+            outputs: Outputs::default(),
+            index,
+            lives: 0,
+            files,
+            gateway,
+            log: Log::default(),
+        }
     }
 
     /// With its config log, and without its record of translations.

@@ -46,8 +46,14 @@ pub struct Guests {
 
 impl Guests {
     pub fn new(fleet: Fleet) -> Self {
-        let (vms, rebooted_hosts, connections, sent, follow_ups) = Default::default();
-        Self { fleet, vms, rebooted_hosts, connections, sent, follow_ups }
+        Self {
+            fleet,
+            vms: BTreeMap::new(),
+            rebooted_hosts: BTreeSet::new(),
+            connections: Vec::new(),
+            sent: Vec::new(),
+            follow_ups: Vec::new(),
+        }
     }
 
     /// Starts, moves and stops a tenant's VMs, to match the store.

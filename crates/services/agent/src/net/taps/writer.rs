@@ -58,9 +58,17 @@ impl Writer {
                 let _ = written.send(batch);
             }
         })?;
-        let (device, batch, spares, handed, losses) = Default::default();
         let coalescer = Coalescer::new(Framing::Ethernet);
-        Ok(Self { coalescer, device, batch, spares, handed, to_thread, from_thread, losses })
+        Ok(Self {
+            coalescer,
+            device: None,
+            batch: Batch::default(),
+            spares: Vec::new(),
+            handed: 0,
+            to_thread,
+            from_thread,
+            losses: Losses::default(),
+        })
     }
 
     /// Queues a frame until the next [`flush`](Self::flush).
