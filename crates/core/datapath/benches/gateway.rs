@@ -81,7 +81,8 @@ fn datagram((index, flow): (u32, u32), sequence: u64, is_recorded: bool) -> Vec<
     let header = Header {
         tenant: port.tenant,
         source: End { port: port.id, generation: Generation(1) },
-        destination: if is_recorded { End::outside_from(private) } else { End::OUTSIDE },
+        destination: End::OUTSIDE,
+        private_source: is_recorded.then_some(private),
         sender: host().id,
         version: Version(1),
         sequence,

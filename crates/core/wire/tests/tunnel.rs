@@ -3,7 +3,9 @@
 #![cfg(test)]
 
 use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
-use meshgate_wire::tunnel::{BadTunnel, End, Header, Kind, Sealed, TUNNEL_FORMAT, Timestamps};
+use meshgate_wire::tunnel::{
+    BadTunnel, End, Header, Kind, PrivateSource, Sealed, TUNNEL_FORMAT, Timestamps,
+};
 
 const SECRET: Secret = Secret([7; 16]);
 const RECEIVER: HostId = HostId(9);
@@ -14,6 +16,7 @@ const HEADER: Header = Header {
     tenant: TenantId(0x0102_0304_0506_0708),
     source: End { port: Id(2), generation: Generation(3) },
     destination: End { port: Id(4), generation: Generation(5) },
+    private_source: None,
     sender: HostId(6),
     version: Version(7),
     sequence: 8,
@@ -45,6 +48,18 @@ fn every_bit_and_the_length_are_covered() {
         assert!(open(&good[..bit / 8], SECRET, RECEIVER).is_err());
     }
     assert!(open(&[&good[..], &[0]].concat(), SECRET, RECEIVER).is_err());
+}
+
+#[test]
+fn a_private_source_is_sent_in_place_of_the_outsides_generation() {
+    let address = "10.0.0.5:4660".parse().unwrap();
+    let source = PrivateSource { address, is_inbound: true, idle_s: 30 };
+    for (private_source, word) in [(Some(source), "0a0000051234801e"), (None, "0000000000000000")] {
+        let header = Header { destination: End::OUTSIDE, private_source, ..HEADER };
+        let bytes = header.seal(&SECRET, RECEIVER, &[]);
+        assert_eq!(hex::encode(&bytes[48..56]), word);
+        assert_eq!(open(&bytes, SECRET, RECEIVER), Ok(header));
+    }
 }
 
 #[test]

@@ -216,6 +216,7 @@ impl World {
             tenant: TENANT,
             source,
             destination,
+            private_source: None,
             sender: agent(4).id,
             version: Version(self.version.0 + bit(6)),
             sequence: self.forged,

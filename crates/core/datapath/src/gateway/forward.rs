@@ -27,7 +27,7 @@ impl Gateway {
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
         // Such a packet is for a VM, and so for a host.
-        if origin.header.forwarded || origin.header.destination.port != End::OUTSIDE.port {
+        if origin.header.forwarded || origin.header.destination != End::OUTSIDE {
             return Err(DropReason::NotHere);
         }
         if Ethernet::parse(frame).map_err(|_| DropReason::Malformed)?.ether_type != EtherType::IPV4

@@ -94,24 +94,6 @@ impl End {
     /// The outside: the destination on the way to a gateway, and the source on the way from one.
     /// No port has this id, because it is the secret's.
     pub const OUTSIDE: Self = Self { port: Id::SECRET, generation: Generation::NONE };
-
-    /// The outside, as the destination of a packet that had this source before NAT.
-    pub fn outside_from(source: PrivateSource) -> Self {
-        let PrivateSource { address, is_inbound, idle_s } = source;
-        let flags = u16::from(is_inbound) << 15 | idle_s.clamp(1, 0x7fff);
-        let address = u64::from(address.ip().to_bits()) << 16 | u64::from(address.port());
-        Self { generation: Generation(address << 16 | u64::from(flags)), ..Self::OUTSIDE }
-    }
-
-    /// What [`outside_from`](Self::outside_from) was given, if that made it.
-    pub fn private_source(self) -> Option<PrivateSource> {
-        let word = self.generation.0;
-        (self.port == Self::OUTSIDE.port && word != 0).then(|| PrivateSource {
-            address: SocketAddrV4::new(((word >> 32) as u32).into(), (word >> 16) as u16),
-            is_inbound: word & 0x8000 != 0,
-            idle_s: word as u16 & 0x7fff,
-        })
-    }
 }
 
 /// What a gateway needs to record a translated flow that is not TCP, and cannot see in its packets.
@@ -123,6 +105,23 @@ pub struct PrivateSource {
     pub is_inbound: bool,
     /// The flow's idle timeout, in seconds.
     pub idle_s: u16,
+}
+
+impl PrivateSource {
+    /// Address, port, one bit for "inbound" and 15 of timeout. It is never 0, which stands for none.
+    fn to_word(self) -> u64 {
+        let Self { address, is_inbound, idle_s } = self;
+        let flags = u16::from(is_inbound) << 15 | idle_s.clamp(1, 0x7fff);
+        u64::from(address.ip().to_bits()) << 32 | u64::from(address.port()) << 16 | u64::from(flags)
+    }
+
+    fn from_word(word: u64) -> Option<Self> {
+        (word != 0).then(|| Self {
+            address: SocketAddrV4::new(((word >> 32) as u32).into(), (word >> 16) as u16),
+            is_inbound: word & 0x8000 != 0,
+            idle_s: word as u16 & 0x7fff,
+        })
+    }
 }
 
 /// What the option says.
@@ -140,6 +139,8 @@ pub struct Header {
     pub source: End,
     /// Where it is going.
     pub destination: End,
+    /// Where it came from before NAT. Only a packet for [`End::OUTSIDE`] can say so.
+    pub private_source: Option<PrivateSource>,
     /// The agent that sealed it: the forwarder, if it was passed on.
     pub sender: HostId,
     /// The version of the tenant that decided the trip.
@@ -174,6 +175,7 @@ impl Header {
 
     /// The bytes to send to `receiver` in front of `payload`.
     pub fn seal(&self, secret: &Secret, receiver: HostId, payload: &[u8]) -> [u8; HEADER_BYTES] {
+        debug_assert!(self.private_source.is_none() || self.destination == End::OUTSIDE);
         let mut bytes = [0; HEADER_BYTES];
         bytes[..4].copy_from_slice(&self.kind.geneve());
         let tenant = self.tenant.0.to_be_bytes();
@@ -187,7 +189,7 @@ impl Header {
             self.source.port.0,
             self.source.generation.0,
             self.destination.port.0,
-            self.destination.generation.0,
+            self.private_source.map_or(self.destination.generation.0, PrivateSource::to_word),
             self.sender.0,
             self.version.0,
             self.sequence,
@@ -228,13 +230,18 @@ impl<'a> Sealed<'a> {
         let word = |index: usize| word(bytes, WORDS_AT + 8 * index);
         let tenant = [15, 16, 17, 18, 19, 4, 5, 6].map(|at| bytes[at]);
         let bits = u32::from_be_bytes([20, 21, 22, 23].map(|at| bytes[at]));
+        let (destination, private_source) = match Id(word(2)) {
+            port if port == End::OUTSIDE.port => (End::OUTSIDE, PrivateSource::from_word(word(3))),
+            port => (End { port, generation: Generation(word(3)) }, None),
+        };
         let claimed = Header {
             kind,
             forwarded: bits & FORWARDED != 0,
             marks: bytes[14],
             tenant: TenantId(u64::from_be_bytes(tenant)),
             source: End { port: Id(word(0)), generation: Generation(word(1)) },
-            destination: End { port: Id(word(2)), generation: Generation(word(3)) },
+            destination,
+            private_source,
             sender: HostId(word(4)),
             version: Version(word(5)),
             sequence: word(6),
