@@ -1,4 +1,4 @@
-//! What a stage decides about a packet. All of it is plain data, which the worker carries out.
+//! What a stage decides about a packet. All of it is plain data, which the executor carries out.
 
 use meshgate_model::{Generation, HostRef, ObjectRef, TenantId, Version};
 use meshgate_wire::{stream::Wanted, tunnel::Header};

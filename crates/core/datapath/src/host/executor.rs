@@ -35,7 +35,7 @@ use crate::{
 /// More than any packet needs: its sender's egress twice, and then a local port's ingress.
 const MAX_PASSES: usize = 4;
 
-pub struct Worker {
+pub struct Executor {
     pub config: Config,
     pub ports: LocalPorts,
     pub flows: FlowTable,
@@ -60,7 +60,7 @@ enum Next {
     Again(Range<usize>),
 }
 
-impl Worker {
+impl Executor {
     pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Millis) -> Self {
         Self {
             config,
