@@ -52,6 +52,7 @@ impl PublicPool {
         if let Some(tenant) = claim.and_then(Claim::tenant) {
             *self.charged.entry(tenant).or_default() += 1;
         }
+        debug_assert!(self.resting.len() + self.rested.len() <= self.claims.len());
     }
 
     /// How many addresses are held or resting.

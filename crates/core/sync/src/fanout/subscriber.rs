@@ -159,6 +159,7 @@ impl Subscriber {
         scratch: &mut Vec<u8>,
         out: &mut Vec<u8>,
     ) {
+        debug_assert!(self.dirty.is_empty() || self.has_backlog(), "a change has no backlog");
         scratch.clear();
         let mut spans = Vec::new();
         while scratch.len() < MAX_BATCH_BYTES
@@ -183,6 +184,10 @@ impl Subscriber {
             Some(rest) => rest.after.max(self.floor),
             None => catalog.revision,
         };
+        debug_assert!(
+            self.identity.is_none() || revision >= self.floor,
+            "it would take the agent back"
+        );
         self.unconfirmed.extend(backlog.map(|backlog| (backlog, scratch.len())));
         let is_whole = self.identity.is_some() && self.unsent.is_none();
         self.reboot.take_if(|reboot| is_whole && reboot.is_confirmed(fresh_at));

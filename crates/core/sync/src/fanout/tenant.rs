@@ -208,6 +208,7 @@ impl Tenant {
         if let Some(forgotten) = self.tombstones.drain(..excess).next_back() {
             self.horizon = forgotten.deleted;
         }
+        debug_assert_eq!(self.objects.len(), self.written.len(), "an object is filed twice");
         impact
     }
 

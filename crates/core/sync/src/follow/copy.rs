@@ -127,6 +127,7 @@ impl LogCopy {
 
     /// Notes how a step went.
     pub fn end(&mut self, step: Step, has_succeeded: bool, now: Now) {
+        debug_assert!(self.busy_since.is_some(), "a step ends that never began");
         self.busy_since = None;
         let pause = if self.syncs { WRITE_PAUSE } else { UNSYNCED_WRITE_PAUSE };
         match step {

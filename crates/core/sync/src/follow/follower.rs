@@ -119,6 +119,7 @@ impl Follower {
 
     /// Notes a batch that passed [`check`](Self::check).
     pub fn advance(&mut self, batch: &Batch) {
+        debug_assert_eq!(self.check(batch), Ok(()));
         self.revision = self.revision.max(batch.revision);
         self.is_confirmed |= batch.current;
         self.was_current |= batch.current;

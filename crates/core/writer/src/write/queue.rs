@@ -218,6 +218,7 @@ impl<T> WriteQueue<T> {
 
     /// Decides queued jobs until they make a transaction, or run out.
     fn decide(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
+        debug_assert!(self.in_flight.is_none() && self.conflict.is_none());
         let tenant = context.view.tenant(self.tenant).cloned();
         let base = context.view.version(self.tenant);
         let revision = self
@@ -260,6 +261,7 @@ impl<T> WriteQueue<T> {
             return None;
         }
         let Finished { transaction, tenant, saved_replies, claims, usage, cost } = batch.finish();
+        debug_assert!(tenant.head().version > base, "a change must raise its tenant's version");
         self.rates.charge(usage, context.settings, self.now);
         self.in_flight = Some(InFlight { jobs, base, tenant, saved_replies, claims, cost });
         Some(Step::Commit(transaction))
@@ -332,6 +334,7 @@ impl<T> WriteQueue<T> {
         if self.confirming {
             return None;
         }
+        debug_assert!(self.checks().all(|check| *check != Check::Asked), "nobody will answer it");
         let mut is_wanted = false;
         for check in self.checks().filter(|check| **check == Check::Wanted) {
             *check = Check::Asked;
