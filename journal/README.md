@@ -17,6 +17,8 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [baseline](baseline.md): the first whole commit, and its figures.
 - [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
 - [active](active.md): whom a booting port waits for before it is `ACTIVE`.
+- [pacing](pacing.md): why rules and routes now go to every host at once.
+- [boot-storm](boot-storm.md): 1,000 boots at once, which go mostly into TLS handshakes.
 - [catching-up](catching-up.md): sending an agent only what it lacks, from a relay that has just started.
 - [failover](failover.md): changes while a relay or the store's leader dies or freezes; short timers against standby streams and calls.
 - [one-machine](one-machine.md): where 32 cores go, what saved some, and what overload exposed.

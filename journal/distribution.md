@@ -47,6 +47,8 @@ same millisecond. The period was 160 ms and is now 200, which apply time's targe
 
 ## Policy: busy hosts first
 
+This was [removed later](pacing.md).
+
 A host cannot notice that it allows too much, so a rule or route edit cannot wait to be asked for. At
 first it went to all hosts at once. On one machine that burst takes every core for tens of
 milliseconds, and everything else queues behind it.
