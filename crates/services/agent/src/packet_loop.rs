@@ -63,14 +63,13 @@ struct Ready {
 
 impl<R: Role, C: ControlSide> PacketLoop<R, C> {
     pub fn new(args: &Args, poll: Poll, worker: Worker<R>, control: C) -> Self {
-        let (intake, ready) = Default::default();
         let moderation = Moderation::new(Duration::from_micros(args.moderation_us.into()));
         Self {
             poll,
             worker,
             control,
-            intake,
-            ready,
+            intake: Intake::default(),
+            ready: Ready::default(),
             moderation,
             slice: TimeSlice::of_this_thread(),
         }
