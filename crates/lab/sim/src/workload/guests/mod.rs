@@ -74,6 +74,9 @@ impl Guests {
             let migrated_to = known.and_then(|vm| vm.migrated_to);
             let migrated_to = migrated_to.filter(|to| pending(port, state.version) == Some(*to));
             let binding = migrated_to.unwrap_or(recorded);
+            if known.and_then(|vm| vm.migrated_to).is_some_and(|to| to != binding) {
+                self.fall_back(ObjectRef { tenant, id });
+            }
             let host = Fleet::agent_at(binding.host.tunnel);
             let vm = self.vms.entry(ObjectRef { tenant, id }).or_insert(Vm {
                 host,
@@ -163,7 +166,7 @@ impl Guests {
             }
             (MigrationStep::Resume, None) => {
                 vm.leave(version, io);
-                (vm.paused_on, vm.resumed_at) = (Some(vm.host), io.now);
+                (vm.paused_on, vm.resumed_at, vm.may_have_died) = (Some(vm.host), io.now, false);
                 (vm.host, vm.generation, vm.migrated_to) = (host, to.generation, Some(to));
                 vm.hosts_ever.insert(host);
                 self.resume(id, history, io);
@@ -171,6 +174,7 @@ impl Guests {
             (MigrationStep::FallBack, Some(_)) => {
                 vm.send_owed_rarp(io);
                 vm.lingers = Some((vm.paused_on?, io.now + io.random.millis(0..2_500)));
+                self.fall_back(id);
             }
             _ => return None,
         }
@@ -217,15 +221,18 @@ impl Guests {
         }
     }
 
-    /// A guest that has just migrated to this host dies with it. Its paused copy on the old host, which
-    /// may take over, never had the connections that it opened here.
+    /// A guest that has just migrated to this host may have died with it.
     pub fn lose_migrated(&mut self, host: usize) {
-        for (&id, vm) in &self.vms {
-            if vm.host == host && vm.migrated_to.is_some() {
-                let own = self.connections.iter_mut().filter(|it| it.client == Some(id));
-                own.filter(|it| it.opened_at >= vm.resumed_at).for_each(|it| it.is_closed = true);
-            }
+        for vm in self.vms.values_mut().filter(|vm| vm.host == host && vm.migrated_to.is_some()) {
+            vm.may_have_died = true;
         }
+    }
+
+    /// If so, the paused copy that takes over never had the connections that it opened on its new host.
+    fn fall_back(&mut self, id: ObjectRef) {
+        let Some(vm) = self.vms.get(&id).filter(|vm| vm.may_have_died) else { return };
+        let own = self.connections.iter_mut().filter(|it| it.client == Some(id));
+        own.filter(|it| it.opened_at >= vm.resumed_at).for_each(|it| it.is_closed = true);
     }
 
     pub fn vms(&self) -> Vec<ObjectRef> {

@@ -22,6 +22,8 @@ pub struct Vm {
     /// The host that it left in that migration, while that still has its paused copy.
     pub paused_on: Option<usize>,
     pub resumed_at: Now,
+    /// The new host of that migration has lost power since.
+    pub may_have_died: bool,
     /// It keeps running for a moment after the store has moved it, so its old host gets late
     /// packets.
     pub lingers: Option<(usize, Now)>,
