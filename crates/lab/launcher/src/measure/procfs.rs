@@ -61,17 +61,18 @@ pub(crate) fn threads(pid: u32) -> impl Iterator<Item = u32> {
     threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok())
 }
 
-/// For how long these cores together have run nothing, or the hypervisor has withheld them.
-pub(crate) fn idle_time(cores: &[usize]) -> Option<Duration> {
+/// For how long these cores together have run nothing, and for how long the hypervisor has withheld
+/// them.
+pub(crate) fn idle_and_stolen(cores: &[usize]) -> Option<[Duration; 2]> {
     let stat = fs::read_to_string("/proc/stat").ok()?;
-    let ticks = |core| {
-        let name = format!("cpu{core} ");
+    let mut ticks = [0, 0];
+    for name in cores.iter().map(|core| format!("cpu{core} ")) {
         let row = stat.lines().find_map(|line| line.strip_prefix(&name))?;
         let fields: Vec<u64> = row.split(' ').filter_map(|field| field.parse().ok()).collect();
         let &[_, _, _, idle, waiting, _, _, stolen] = fields.first_chunk()?;
-        Some(idle + waiting + stolen)
-    };
-    Some(TICK.mul_f64(cores.iter().map(ticks).sum::<Option<u64>>()? as f64))
+        ticks = [ticks[0] + idle + waiting, ticks[1] + stolen];
+    }
+    Some(ticks.map(|ticks| TICK.mul_f64(ticks as f64)))
 }
 
 fn thread_states(pid: u32) -> impl Iterator<Item = char> {
