@@ -45,8 +45,10 @@ pub enum Rule {
     Fence,
     /// A gateway refuses a datagram that a query has overtaken
     Overtaken,
-    /// A gateway lets no other host open a flow with a packet that may have crossed its answer
+    /// A gateway lets no other host open a flow with a packet that may have crossed its answer to an unplaced stay
     Crossed,
+    /// A stay has the gateways forget only a flow that no later stay can have opened
+    TimelyForget,
     /// Under a prepared binding a host serves only once the old host has answered
     Consent,
     /// Assumed: a running guest never passes for one that has just booted
@@ -55,8 +57,6 @@ pub enum Rule {
     TrueArrival,
     /// Assumed: a host that has forgotten its freeze does not get the guest back under the old binding
     KeptFreeze,
-    /// Assumed: a stay tells the gateways to forget flows from before a boot only while it has the guest
-    TimelyForget,
     /// Assumed: once its port is bound elsewhere, a guest stops before a gateway reboots, and after a rollback within 191 s
     LeavesSoon,
     /// Assumed: a guest that has left the host of a prepared binding does not come back under it

@@ -8,7 +8,7 @@ use crate::{
     search::{play, search_after},
     store::Write::{Bind, Prepare, Restore, Rotate},
     world::{
-        Event::{self, AskGateways, Attach, Frame, Learn, LoseTables, ProveBoot, Pull, Reboot},
+        Event::{self, Attach, Frame, Learn, LoseTables, ProveBoot, Pull, Reboot},
         Step::{self, BootOn, Host, ResumeOn, Store},
     },
 };
@@ -56,19 +56,21 @@ impl Rule {
             Self::ForgottenStays | Self::LostTable => "--faults 1",
             Self::Restore => "--writes 2 --moves 1 --faults 1 --only restore --connections 1",
             Self::WholeTable | Self::TrueBoot => "--moves 1",
-            Self::NoGap => "--moves 1 --faults 1",
-            Self::Disputes => "--moves 2",
+            Self::NoGap => "--faults 2",
+            Self::Disputes => "--moves 1 --faults 1",
             Self::WaitFromArrival => "--writes 1 --moves 1 --faults 1 --only wait",
             Self::KnownRanges | Self::UnusedSpare => "--protocol tcp --moves 2",
             Self::DistrustSpare => {
                 "--protocol tcp --writes 3 --moves 1 --faults 1 --mishaps 1 --connections 3"
             }
             Self::RestoredSpare => "--protocol tcp --writes 2 --moves 1 --faults 2",
-            Self::Overtaken => "--moves 1 --mishaps 1",
-            Self::Crossed => "--writes 2 --moves 2 --mishaps 1 --connections 1",
+            Self::Overtaken => "--faults 1 --mishaps 1",
+            Self::Crossed => {
+                "--writes 2 --moves 2 --mishaps 1 --faults 1 --only reboot --connections 1"
+            }
             Self::TrueArrival => "--writes 3 --moves 2 --connections 1",
             Self::KeptFreeze => "--writes 1 --moves 1 --faults 1 --only reboot",
-            Self::TimelyForget => "--writes 1 --moves 3",
+            Self::TimelyForget => "--writes 1 --moves 2 --faults 1",
             Self::LeavesSoon => "--writes 1 --moves 1 --faults 1 --only gateway",
             Self::OneTry => {
                 "--protocol tcp --writes 4 --moves 3 --faults 2 --mishaps 1 --connections 3"
@@ -87,7 +89,7 @@ impl Rule {
         let send = |port| Event::Send(Flow { socket: 0, port });
         let boot_away = [write(Bind(1), 1, 1), boot_on(1)].concat();
         match self {
-            Self::UnplacedIsHeld => vec![resume_on(0), on(0, &[AskGateways]), boot_away],
+            Self::UnplacedIsHeld => vec![boot_on(0), boot_away],
             Self::DistrustSpare => vec![
                 on(0, &[send(0), LoseTables, Attach]),
                 write(Prepare(1), 1, 1),

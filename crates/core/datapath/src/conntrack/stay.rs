@@ -120,7 +120,7 @@ pub struct Knowledge {
 
 impl Knowledge {
     /// Of a guest that has just booted.
-    pub const BOOTED: Self = Self { datagrams: Datagrams::Booted, ranges: Ranges::ALL };
+    pub const BOOTED: Self = Self { datagrams: Datagrams::Unsettled, ranges: Ranges::ALL };
 
     /// Whether it has every live translation that is not TCP.
     pub fn is_whole(self) -> bool {
@@ -153,9 +153,10 @@ pub enum Datagrams {
     /// All that are alive.
     #[schema(2)]
     All,
-    /// The same, because the guest has booted. The gateways' record has yet to be settled with that.
+    /// The same, but the gateways have yet to be asked under a sure binding. After a boot their record has
+    /// flows that have ended, and after an unplaced stay's query they refuse other hosts.
     #[schema(3)]
-    Booted,
+    Unsettled,
 }
 
 /// Which SNAT ranges new TCP connections may take. Of two values, the greater knows more.

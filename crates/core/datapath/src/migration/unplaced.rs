@@ -83,7 +83,9 @@ impl Unplaced {
         self.knowledge = self.knowledge.with(placed);
         // An unplaced stay may have turned to a later spare range, and the store rested the others.
         let ranges = if has_all_tcp { self.knowledge.ranges } else { Ranges::default() };
-        (flows, Knowledge { ranges, ..placed })
+        // It may also have left the gateways' record unsettled.
+        let datagrams = if placed.is_whole() { self.knowledge.datagrams } else { placed.datagrams };
+        (flows, Knowledge { datagrams, ranges })
     }
 }
 

@@ -3,7 +3,10 @@
 
 use meshgate_model::{HostId, HostRef, Port};
 
-use super::{Report, queries::Queries};
+use super::{
+    Report,
+    queries::{Asker, FIRST_RETRY, LAST_RETRY, Queries},
+};
 use crate::{
     Counter, DropReason,
     conntrack::{DATAGRAM_IDLE, Datagrams, DisputedTuples, Flow, Guest, Millis, Ranges, Stay},
@@ -60,7 +63,7 @@ impl Recovery {
         self.ask_gateways(cx);
         let has_new_flows = match cx.stay().knowledge.datagrams {
             Datagrams::Unknown => self.recover_datagrams(cx),
-            Datagrams::Booted => self.settle_ended_flows(cx),
+            Datagrams::Unsettled => self.settle_ended_flows(cx),
             Datagrams::All => false,
         };
         if !cx.stay().knowledge.ranges.are_known {
@@ -80,7 +83,12 @@ impl Recovery {
             return self.stop();
         }
         // What the gateways have said to another stay or binding does not hold for this one.
-        let asker = (stay.number, stay.generation, cx.epoch());
+        let asker = Asker {
+            stay: stay.number,
+            generation: stay.generation,
+            epoch: cx.epoch(),
+            is_unplaced: stay.is_unplaced,
+        };
         self.queries.take_if(|queries| queries.asker != asker);
         let start = || Box::new(Queries::new(asker, cx.host.nonces.draw(), now));
         let queries = self.queries.get_or_insert_with(start);
@@ -109,32 +117,36 @@ impl Recovery {
             cx.emit(Effect::WakeAt(queries.due(now)));
         }
         if is_whole {
-            cx.update_stay(|stay| stay.knowledge.datagrams = Datagrams::All);
+            cx.update_stay(settle);
         } else if now < timeout {
             cx.emit(Effect::WakeAt(timeout));
         }
         has_new_flows
     }
 
-    /// After a boot, every reported flow that the table lacks has ended. If its tuples are free they are
+    /// Every reported flow that a whole table lacks has ended. If its tuples are free they are
     /// kept out of use, because its server may still send. Otherwise its gateway is told to forget it.
     fn settle_ended_flows(&mut self, cx: &mut Context) -> bool {
         debug_assert!(cx.stay().knowledge.is_whole(), "only a whole table can contradict a report");
         let Some(queries) = &mut self.queries else { return false };
-        let (reports, now) = (queries.take_reports(), cx.host.now);
+        let (reports, stay, now) = (queries.take_reports(), cx.stay(), cx.host.now);
+        // A flow that has had a packet since may be that of a later stay, which this host has yet to hear of.
+        let was_latest_at = stay.began.max(cx.host.config_current_at);
         for report in &reports {
             let flow = report.flow(cx.index);
             if !cx.host.flows.contradicts(&flow, now) {
                 _ = resume(&flow, cx);
+            } else if stay.guest != Guest::Seen || report.last_seen() > was_latest_at {
+                queries.ask_again(report.by, now + LAST_RETRY);
             } else if let Some(&tunnel) = cx.host.gateways.get(&report.by) {
                 let gateway = HostRef { id: report.by, tunnel };
                 cx.emit(Effect::Send(gateway, Message::Forget(report.translation.key)));
-                queries.ask_again(report.by, now);
+                queries.ask_again(report.by, now + FIRST_RETRY);
             }
         }
         cx.emit(Effect::WakeAt(queries.due(now)));
-        if queries.is_answered() || now >= Self::whole_at(&cx.stay()) {
-            cx.update_stay(|stay| stay.knowledge.datagrams = Datagrams::All);
+        if queries.is_answered() || now >= Self::whole_at(&stay) {
+            cx.update_stay(settle);
         }
         !reports.is_empty()
     }
@@ -149,6 +161,12 @@ impl Recovery {
             cx.update_stay(|stay| stay.knowledge.ranges = Ranges { are_known: true, spare });
         }
     }
+}
+
+/// Gateways that have answered an unplaced stay refuse other hosts for a while. So it asks again once it
+/// is placed, or else the next stay does.
+fn settle(stay: &mut Stay) {
+    stay.knowledge.datagrams = if stay.is_unplaced { Datagrams::Unsettled } else { Datagrams::All };
 }
 
 fn resume(flow: &Flow, cx: &mut Context) -> Result<(), DropReason> {

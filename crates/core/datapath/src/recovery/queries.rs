@@ -11,17 +11,25 @@ use crate::conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, Millis, PortIndex};
 const HOLD_TIME: Millis = 900;
 
 /// A query is repeated after this, and then half as often each time.
-const FIRST_RETRY: Millis = 20;
-const LAST_RETRY: Millis = 1_000;
+pub const FIRST_RETRY: Millis = 20;
+pub const LAST_RETRY: Millis = 1_000;
 
 /// The most reported flows that are kept until the other gateways have answered.
 const MAX_REPORTED: usize = 262_144;
 
+/// Once any of this changes, the reports so far no longer hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Asker {
+    pub stay: u32,
+    pub generation: Generation,
+    pub epoch: Epoch,
+    pub is_unplaced: bool,
+}
+
 /// None of it is saved. After a restart or a move, the host asks again.
 #[derive(Debug)]
 pub struct Queries {
-    /// The stay's number and generation, and the epoch of its config.
-    pub asker: (u32, Generation, Epoch),
+    pub asker: Asker,
     round: u64,
     began: Millis,
     gateways: BTreeMap<HostId, Gateway>,
@@ -39,6 +47,11 @@ pub struct Reported {
 }
 
 impl Reported {
+    /// The gateway carried the flow's last packet no later than this.
+    pub fn last_seen(&self) -> Millis {
+        self.came.saturating_sub(self.translation.age)
+    }
+
     pub fn flow(&self, port_index: PortIndex) -> Flow {
         self.translation.flow(port_index, self.came)
     }
@@ -56,7 +69,7 @@ struct Gateway {
 
 impl Queries {
     /// `seed` must differ from that of any earlier one.
-    pub fn new(asker: (u32, Generation, Epoch), seed: u64, now: Millis) -> Self {
+    pub fn new(asker: Asker, seed: u64, now: Millis) -> Self {
         Self {
             asker,
             round: seed,
@@ -83,12 +96,13 @@ impl Queries {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
             self.round = self.round.wrapping_add(1);
         }
-        let (mut queries, (_, generation, _)) = (Vec::new(), self.asker);
+        let (mut queries, Asker { generation, is_unplaced, .. }) = (Vec::new(), self.asker);
         for ((&id, gateway), &tunnel) in self.gateways.iter_mut().zip(fleet.values()) {
             if !gateway.is_done && now >= gateway.query_at {
                 gateway.retry = (gateway.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
                 gateway.query_at = now + gateway.retry;
-                let query = Query { generation, round: self.round, after: gateway.after };
+                let query =
+                    Query { generation, round: self.round, after: gateway.after, is_unplaced };
                 queries.push((HostRef { id, tunnel }, query));
             }
         }
@@ -156,9 +170,9 @@ impl Queries {
         (self.is_complete(now) && self.reported.is_empty()).then_some(&self.disputed)
     }
 
-    /// Has a gateway report again from the start, to see that it has done as it was told.
-    pub fn ask_again(&mut self, id: HostId, now: Millis) {
-        self.gateways.insert(id, Gateway { query_at: now + FIRST_RETRY, ..Gateway::default() });
+    /// Has a gateway report again from the start, at that time.
+    pub fn ask_again(&mut self, id: HostId, query_at: Millis) {
+        self.gateways.insert(id, Gateway { query_at, ..Gateway::default() });
     }
 
     /// A reported flow found no room in the table.

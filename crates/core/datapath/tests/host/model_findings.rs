@@ -93,3 +93,79 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
         assert!(live.iter().all(|it| it.response.to != fresh.response.to), "a shared public port");
     }
 }
+
+/// Nothing reaches a gateway from that host. Returns what it would have.
+fn divert_to_gateways(
+    world: &mut World,
+    host: usize,
+    act: impl FnOnce(&mut World),
+) -> Vec<Datagram> {
+    world.network = Box::new(move |it| (usize::from(it.from != host || it.to < HOSTS), false));
+    world.capture.clear();
+    act(world);
+    world.network = Box::new(|_| (1, false));
+    world.capture.drain(..).filter(|it| it.from == host && it.to >= HOSTS).collect()
+}
+
+/// The guest goes to host 1 and back, unknown to host 0 and the gateways. Host 0 reboots meanwhile.
+#[test]
+fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_not_told_of() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    boot(&mut world, vm, 1);
+    world.wait(1_000);
+    let old_disk = world.hosts[0].copy_disk();
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let mut late = divert_to_gateways(&mut world, 1, |world| {
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.send_rarp(vm);
+        world.send(vm, &request);
+    });
+    assert_eq!(late.len(), 1);
+
+    world.hosts[1].kill();
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.hosts[0].reboot_on(old_disk, world.now);
+    world.plug(vm, 2, false);
+    world.connect(vm, SERVER, UDP).unwrap();
+    let live = world.send(vm, &request).unwrap().1.from;
+    world.receive(late.remove(0));
+    assert_eq!(world.arrival().map_or(live, |(_, seen)| seen.from), live);
+}
+
+/// The guest boots on host 0 and then on host 1, unknown to host 0, whose queries come late. Host 1's never
+/// come, and the gateways restart with config from before the move.
+#[test]
+fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.ignore_queries();
+    boot(&mut world, vm, 1);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let dead = world.send(vm, &request).unwrap().1.from;
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.hosts[0].pause();
+    world.wait(100);
+
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    boot(&mut world, vm, 1);
+    world.connect(vm, SERVER, UDP).unwrap();
+    let live = world.send(vm, &request).unwrap().1.from;
+    assert_ne!(live, dead);
+
+    world.hosts[1].kill();
+    for gateway in &mut world.gateways {
+        gateway.restart_with_record(world.now);
+        gateway.ignores_queries = false;
+    }
+    world.hosts[0].resume(world.now);
+    world.wait(2_000);
+    world.restart(1, Disk::Empty);
+    world.wait(1_000);
+    assert!(world.send(vm, &request).is_none_or(|(_, seen)| seen.from == live));
+}

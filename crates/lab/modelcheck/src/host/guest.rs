@@ -13,6 +13,10 @@ pub struct Attachment {
 }
 
 impl Attachment {
+    pub fn is_past_boot(&self) -> bool {
+        !self.may_show_boot && self.boot_under.is_none()
+    }
+
     pub fn cancel_boot(&mut self) {
         self.boot_under = None;
     }
@@ -93,8 +97,9 @@ impl Host {
         };
         if is_new {
             let Stay { generation, has_served, .. } = stay;
-            self.own
-                .replace(Stay { generation, has_served, is_unplaced: true, ..Stay::default() }, cx);
+            let has_reappeared = stay.guest != Guest::Unseen && stay.device.is_some();
+            let new = Stay { generation, has_served, has_reappeared, ..Stay::default() };
+            self.own.replace(Stay { is_unplaced: true, ..new }, cx);
             self.restart_walk();
         }
         let stay = self.own.stay.as_mut()?;

@@ -85,6 +85,7 @@ impl Host {
     pub fn confirm(&mut self, cx: &Context) {
         self.is_unconfirmed = false;
         self.own.place(cx);
+        self.own.stay.iter_mut().for_each(|stay| stay.later = Flows::NONE);
     }
 
     pub fn restart(&mut self) {

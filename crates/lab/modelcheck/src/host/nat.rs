@@ -17,6 +17,10 @@ impl Stay {
         self.is_old && has_guest && !self.knowledge.is_whole()
     }
 
+    fn settled(&self) -> Datagrams {
+        if self.is_unplaced { Datagrams::Unsettled } else { Datagrams::All }
+    }
+
     fn resume(&mut self, flows: Flows) {
         self.has_opened |= !flows.is_empty();
         self.import(flows);
@@ -57,9 +61,29 @@ impl Host {
 
     pub fn needs_reports(&self, cx: &Context) -> bool {
         self.active(cx).is_some_and(|stay| match cx.setup.is_tcp() {
+            // The table may have become whole by waiting, which a search of TCP leaves out.
             true => !stay.knowledge.ranges.are_known,
-            false => stay.knowledge.datagrams != Datagrams::All && self.disputed.is_none(),
+            false => {
+                let needs_config =
+                    stay.is_unplaced && stay.has_reappeared && !stay.knowledge.is_whole();
+                stay.knowledge.datagrams != Datagrams::All
+                    && self.disputed.is_none()
+                    && !needs_config
+            }
         })
+    }
+
+    /// Only a stay that may yet have the gateways forget the flow needs to tell it from an older one.
+    pub fn note_later_datagram(&mut self, flow: Flow) {
+        let is_frozen = self.own.frozen_for().is_some();
+        if let Some(stay) = self.own.stay.as_mut().filter(|_| !is_frozen)
+            && (stay.guest == Guest::Seen || stay.is_unplaced)
+            && !(stay.is_complete
+                && stay.knowledge.datagrams == Datagrams::All
+                && self.attachment.is_past_boot())
+        {
+            stay.later = stay.later | flow.into();
+        }
     }
 
     /// Returns the flows that the gateways are to forget.
@@ -70,17 +94,22 @@ impl Host {
             let ranges = &mut stay.knowledge.ranges;
             ranges.are_known = ranges.spare == cx.config.spare
                 && (ranges.spare > used || !cx.setup.has(Rule::UnusedSpare));
-        } else if stay.knowledge.datagrams == Datagrams::Booted {
+        } else if stay.knowledge.datagrams == Datagrams::Unsettled {
             // The flows that the table lacks have ended. Those that it contradicts leave the record.
             stay.resume(record);
-            stay.knowledge.datagrams = Datagrams::All;
-            return record.filter(|flow| !stay.table.contains(flow));
+            let rivals = record.filter(|flow| !stay.table.contains(flow));
+            let is_older = |flow| stay.guest == Guest::Seen && !stay.later.contains(flow);
+            let ended = rivals.filter(|flow| is_older(flow) || !cx.setup.has(Rule::TimelyForget));
+            if ended == rivals {
+                stay.knowledge.datagrams = stay.settled();
+            }
+            return ended;
         } else if !has_gap || !cx.setup.has(Rule::NoGap) {
             let disputed =
                 if cx.setup.has(Rule::Disputes) { record.disputed() } else { Flows::NONE };
             stay.resume(record.filter(|flow| !disputed.contains(flow)));
             if disputed.is_empty() {
-                stay.knowledge.datagrams = Datagrams::All;
+                stay.knowledge.datagrams = stay.settled();
             }
             self.disputed = Some(disputed).filter(|it| !it.is_empty());
         }
@@ -115,7 +144,7 @@ impl Host {
     pub fn become_whole(&mut self) {
         self.disputed = None;
         if let Some(stay) = &mut self.own.stay {
-            stay.knowledge.datagrams = Datagrams::All;
+            stay.knowledge.datagrams = stay.settled();
         }
     }
 }

@@ -40,7 +40,11 @@ pub struct Stay {
     pub knowledge: Knowledge,
     pub handed_to: Option<Generation>,
     pub latest_binding: Option<Generation>,
+    pub has_reappeared: bool,
     pub table: Flows,
+    /// The flows that the gateways have carried for other hosts since it began, and since a relay last
+    /// confirmed the config. In the datapath, their age shows that.
+    pub later: Flows,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -62,8 +66,8 @@ pub enum Datagrams {
     #[default]
     Unknown,
     All,
-    /// All, and the gateways' record has yet to be settled with the boot.
-    Booted,
+    /// All, but the gateways have yet to be asked under a sure binding.
+    Unsettled,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -188,7 +192,7 @@ impl Ownership {
 
     /// Drops every table.
     pub fn release(&mut self) {
-        let reach = |stay: &Stay| match stay.is_unplaced {
+        let reach = |stay: &Stay| match stay.is_unplaced && !stay.is_blank() {
             true => stay.latest_binding.unwrap_or(self.fence()),
             false => stay.generation,
         };
@@ -221,13 +225,13 @@ impl Stay {
     }
 
     pub fn lose_table(&mut self) {
-        (self.table, self.is_old) = (Flows::NONE, false);
+        (self.table, self.later, self.is_old) = (Flows::NONE, Flows::NONE, false);
         (self.knowledge.datagrams, self.knowledge.ranges.are_known) = (Datagrams::Unknown, false);
     }
 }
 
 impl Knowledge {
-    pub const BOOTED: Self = Self { datagrams: Datagrams::Booted, ranges: Ranges::ALL };
+    pub const BOOTED: Self = Self { datagrams: Datagrams::Unsettled, ranges: Ranges::ALL };
 
     pub fn is_whole(self) -> bool {
         self.datagrams != Datagrams::Unknown

@@ -171,7 +171,8 @@ impl Walk {
         held.knowledge = held.knowledge.with(placed);
         self.held = Some(held);
         let ranges = if has_all_tcp { held.knowledge.ranges } else { Ranges::default() };
-        self.accept(flows | released, Knowledge { ranges, ..placed }, own);
+        let datagrams = if placed.is_whole() { held.knowledge.datagrams } else { placed.datagrams };
+        self.accept(flows | released, Knowledge { datagrams, ranges }, own);
     }
 
     fn dispute(&mut self, flows: Flows) {

@@ -63,7 +63,9 @@ impl World {
             return;
         }
         self.gateways.fence = rank;
-        let is_crossed = |sender| sender != cx.me && cx.setup.has(Rule::Crossed);
+        let is_unplaced = self.host(cx.me).own.stay.is_some_and(|stay| stay.is_unplaced);
+        let is_closed = is_unplaced && !cx.setup.is_tcp() && cx.setup.has(Rule::Crossed);
+        let is_crossed = |sender| is_closed && sender != cx.me;
         if let Some(packet) =
             self.straggler.as_mut().filter(|it| it.lateness != Lateness::Overtaken)
         {
@@ -76,12 +78,8 @@ impl World {
         if let Some((device, lateness)) = &mut self.left {
             *lateness = if is_crossed(device.host) { Lateness::Crossed } else { Lateness::None };
         }
-        let has_guest =
-            self.host(cx.me).own.stay.is_some_and(|it| it.device == Some(self.guest.id));
         let ended = self.hosts[usize::from(cx.me)].on_reports(&self.gateways, cx);
-        if has_guest || !cx.setup.has(Rule::TimelyForget) {
-            self.gateways.forget(ended);
-        }
+        self.gateways.forget(ended);
     }
 
     /// A gateway passes the packet to the outside, or refuses it.
@@ -94,9 +92,11 @@ impl World {
         self.spent.connections += u8::from(!self.live.contains(flow));
         self.live = self.live | flow.into();
         if setup.is_tcp() {
-            self.gateways.carry_syn(flow)
+            self.gateways.carry_syn(flow);
         } else {
-            self.gateways.carry_datagram(flow)
+            self.gateways.carry_datagram(flow);
+            let others = (0..).zip(&mut self.hosts).filter(|(host, _)| *host != packet.sender);
+            others.for_each(|(_, host)| host.note_later_datagram(flow));
         }
         Ok(())
     }

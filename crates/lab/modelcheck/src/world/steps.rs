@@ -179,7 +179,9 @@ impl World {
         let host = self.host(me);
         let (bound, active) = (host.bound(cx), host.active(cx));
         (host.version + 1..=latest).for_each(|version| offer(true, Event::Learn(version)));
-        let needs_relay = host.is_unconfirmed || host.own.stays().any(|stay| stay.awaits_config());
+        let needs_relay = host.is_unconfirmed
+            || host.own.stays().any(|stay| stay.awaits_config())
+            || active.is_some_and(|stay| !stay.later.is_empty());
         offer(needs_relay && host.version == latest, Event::Confirm);
 
         let is_new = self.device_on(me).is_some_and(|it| host.attachment.device != Some(it.id));

@@ -17,7 +17,9 @@ impl Bench {
             sequence: self.sequence,
             ..Header::default()
         };
-        let payload = Message::Query(Query { generation, round: 1, after: None }).encode();
+        let payload =
+            Message::Query(Query { generation, round: 1, after: None, is_unplaced: false })
+                .encode();
         self.gateway.handle_state_message(
             &header,
             host.tunnel,

@@ -17,7 +17,7 @@ use meshgate_wire::tunnel::Header;
 
 use self::{
     coverage::Covered,
-    fences::Fence,
+    fences::{Fence, LONGEST_TRANSIT},
     saved::{Item, SavedRecord, Slot},
 };
 pub use self::{
@@ -70,6 +70,8 @@ struct PortRecord {
     /// A flow that found no room may be alive until then.
     incomplete_until: Millis,
     fence: Option<Fence>,
+    /// When the first page of the last answer was sent.
+    answered_at: Millis,
     /// The newest range that has carried a packet while it was the spare.
     used_spare: Id,
     spare_slot: Option<Slot>,
@@ -173,6 +175,12 @@ impl NatRecord {
         })
     }
 
+    /// Whether a packet must open no flow, because an answer that lacks it has just gone to another host.
+    pub fn may_have_crossed_answer(&self, port: ObjectRef, header: &Header, now: Millis) -> bool {
+        let fence = self.ports.get(&port).and_then(|record| record.fence);
+        fence.is_some_and(|fence| fence.may_have_crossed(header, now))
+    }
+
     /// Whether a later binding than this has asked about the port.
     pub fn has_later_asker(&self, port: ObjectRef, binding: (Epoch, Generation)) -> bool {
         self.ports.get(&port).and_then(|record| record.fence).is_some_and(|it| binding < it.binding)
@@ -215,11 +223,15 @@ impl NatRecord {
         }
     }
 
-    /// Only the host that asked last may correct the answer, and only after it asked.
+    /// Only the host that asked last may correct the answer, and only after it asked. A flow that has had
+    /// a packet since is not the one that it means.
     pub fn forget(&mut self, port: ObjectRef, header: &Header, key: TranslationKey) {
         let is_asker = |fence: Fence| fence.asker == header.sender && !fence.has_overtaken(header);
         let record = self.ports.get_mut(&port).filter(|it| it.fence.is_some_and(is_asker));
-        if let Some(entry) = record.and_then(|record| record.flows.remove(&key)) {
+        let is_idle = |it: &&mut PortRecord| {
+            it.flows.get(&key).is_some_and(|flow| flow.seen <= it.answered_at)
+        };
+        if let Some(entry) = record.filter(is_idle).and_then(|record| record.flows.remove(&key)) {
             self.copy.remove(entry.slot);
             self.count(port.tenant, -1);
         }
@@ -257,13 +269,20 @@ impl NatRecord {
             .port(port, now)
             .fence
             .filter(|fence| fence.binding == binding && fence.has_overtaken(header));
-        let fence =
-            later.unwrap_or(Fence { binding, asker: header.sender, sequence: header.sequence });
+        let fence = later.unwrap_or(Fence {
+            binding,
+            asker: header.sender,
+            sequence: header.sequence,
+            closed_until: if query.is_unplaced { now + LONGEST_TRANSIT } else { 0 },
+        });
         self.saved.save(port, fence);
         let unrecorded_until = unrecorded_until.max(self.unsaved_until);
         let record = self.port(port, now);
         debug_assert!(record.fence.is_none_or(|old| old.binding <= binding), "a fence never falls");
         record.fence = Some(fence);
+        if query.after.is_none() {
+            record.answered_at = now;
+        }
 
         let from = query.after.map_or(Bound::Unbounded, Bound::Excluded);
         let flows = record.flows.range((from, Bound::Unbounded));
@@ -413,7 +432,7 @@ mod tests {
         let destination = End { port: Id(1), generation: Generation::NONE };
         let header =
             Header { tenant: TenantId(tenant), destination, sequence, ..Header::default() };
-        let query = Query { generation: Generation(5), round: 0, after: None };
+        let query = Query { generation: Generation(5), round: 0, after: None, is_unplaced: false };
         record.answer((&header, &query), Covered::default(), 0, now)
     }
 
