@@ -55,7 +55,7 @@ pub enum Rule {
     TrueBoot,
     /// Assumed: a host never takes a guest's arrival for that of an earlier binding
     TrueArrival,
-    /// Assumed: a host that has forgotten its freeze does not get the guest back under the old binding
+    /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
     KeptFreeze,
     /// Assumed: once its port is bound elsewhere, a guest stops before a gateway reboots, and after a rollback within 191 s
     LeavesSoon,

@@ -94,19 +94,6 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
     }
 }
 
-/// Nothing reaches a gateway from that host. Returns what it would have.
-fn divert_to_gateways(
-    world: &mut World,
-    host: usize,
-    act: impl FnOnce(&mut World),
-) -> Vec<Datagram> {
-    world.network = Box::new(move |it| (usize::from(it.from != host || it.to < HOSTS), false));
-    world.capture.clear();
-    act(world);
-    world.network = Box::new(|_| (1, false));
-    world.capture.drain(..).filter(|it| it.from == host && it.to >= HOSTS).collect()
-}
-
 /// The guest goes to host 1 and back, unknown to host 0 and the gateways. Host 0 reboots meanwhile.
 #[test]
 fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_not_told_of() {
@@ -119,12 +106,12 @@ fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
 
     let request = world.packet(vm, SERVER, Kind::Udp);
-    let mut late = divert_to_gateways(&mut world, 1, |world| {
-        world.edit(|cloud| cloud.bind(vm, 1));
-        world.send_rarp(vm);
-        world.send(vm, &request);
-    });
-    assert_eq!(late.len(), 1);
+    let is_late = |it: &Datagram| it.from == 1 && it.to >= HOSTS && it.bytes[13] == 0;
+    world.network = Box::new(move |it| (usize::from(!is_late(it)), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.send_rarp(vm);
+    world.send(vm, &request);
+    let late = world.capture.drain(..).find(is_late).unwrap();
 
     world.hosts[1].kill();
     world.edit(|cloud| cloud.bind(vm, 0));
@@ -132,7 +119,7 @@ fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_
     world.plug(vm, 2, false);
     world.connect(vm, SERVER, UDP).unwrap();
     let live = world.send(vm, &request).unwrap().1.from;
-    world.receive(late.remove(0));
+    world.receive(late);
     assert_eq!(world.arrival().map_or(live, |(_, seen)| seen.from), live);
 }
 

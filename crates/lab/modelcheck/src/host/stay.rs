@@ -259,7 +259,7 @@ impl Holding {
     /// Whether this host may have let the prepared binding of that generation serve the guest.
     pub fn may_have_yielded_to(&self, prepared: Generation) -> bool {
         let Some(stay) = self.stay.filter(|stay| stay.generation < prepared) else { return true };
-        let may_have_forgotten = prepared <= self.forgotten.newest() && stay.guest != Guest::Seen;
+        let may_have_forgotten = prepared <= self.forgotten.newest();
         stay.handed_to.is_some_and(|next| next <= prepared) || may_have_forgotten
     }
 }

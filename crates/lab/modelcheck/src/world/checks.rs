@@ -93,7 +93,7 @@ impl World {
             && stay.guest != Guest::Unseen
             && stay.generation != Generation::FIRST;
         let is_misled = is_trusted && self.rank(&cx) < self.guest.rank;
-        let has_thawed = self.rank(&cx) < self.yielded[usize::from(cx.me)];
+        let has_thawed = self.guest.rank < self.yielded[usize::from(cx.me)];
         is_misled && setup.has(Rule::TrueArrival) || has_thawed && setup.has(Rule::KeptFreeze)
     }
 

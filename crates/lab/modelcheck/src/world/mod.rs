@@ -154,6 +154,8 @@ impl World {
             }
             Event::Confirm => self.hosts[at].confirm(&cx),
             Event::Attach => {
+                // A device's frames are queued only while an agent is attached to it.
+                self.left.take_if(|(device, _)| device.host == me);
                 let device = self.device_on(me).unwrap_or_default();
                 self.hosts[at].attach(device.id, device.is_unused, &cx);
             }
