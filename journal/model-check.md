@@ -28,11 +28,34 @@ The first three were then reproduced on real hosts and gateways, in the datapath
 | A stay that had not seen its guest since a reboot waited out 191 s too. | random runs | The guest must have been seen. |
 | An unplaced table was released before config had dated it. | search, 16 steps | It is kept until then. |
 
-Five more became stated assumptions, which the model's page lists with their runs. One of them, `kept-freeze`,
+Five more became stated assumptions. One of them, `kept-freeze`,
 was widened after a random run: a rebooted old host that was behind got the guest back after a rollback, and kept
 a refused flow on a port that the other host's last frame had opened. The check of progress was narrowed three
 times, until it exempted every run in which an unplaced stay has a table. Such a guest needs the gateways or the
 store although no state was lost.
+
+## From assumptions to rules
+
+The product had dropped the rule `crossed`, because it refused a lawful new host for 3 s. With the model changed to
+match, the wrong answer came back for a host that had rebooted. Each row has a test that fails without its rule.
+
+| wrong answer | the rule now |
+|---|---|
+| A late datagram from B opened a flow just after the gateways had reported to A, which was behind. | Only an unplaced stay's query closes the port. Its table stays *unsettled*, so it asks again once it is placed, or the next stay does, and that opens the port. |
+| A stay that was over had the gateways forget a later stay's flow. This was an assumption. | The flow's last packet must be from before the stay began, or before its config was last confirmed. |
+| A rebooted host took a device for proof that the guest had never left, and skipped B after a rollback. | That exception is gone. `kept-freeze` now covers only a guest that outlives the loss of the guard. |
+
+SIMULATOR
+
+Two assumptions are left that a deployment can break.
+
+- **`kept-freeze`.** A host that has lost its guard, and hears no relay, cannot tell that it was ever frozen. Either
+  it opens nothing, or every new host waits for all gateways. Both give up forwarding during an outage, so neither
+  was built.
+- **`leaves-soon`.** We built "reports prove nothing until the stay has seen its guest", and dropped it. The model
+  still found a wrong socket in 13 steps, through a dead flow that was resumed before the guest came. Not asking
+  at all until then failed eight more of the datapath's tests, in which the server speaks first. The milder form
+  failed both random tests of hosts, where it left packets held. Dropping the resumed flows at the arrival is untried.
 
 ## What failed
 
