@@ -45,7 +45,13 @@ match, the wrong answer came back for a host that had rebooted. Each row has a t
 | A stay that was over had the gateways forget a later stay's flow. This was an assumption. | The flow's last packet must be from before the stay began, or before its config was last confirmed. |
 | A rebooted host took a device for proof that the guest had never left, and skipped B after a rollback. | That exception is gone. `kept-freeze` now covers only a guest that outlives the loss of the guard. |
 
-SIMULATOR
+The simulator gave no wrong answer before or after. Seeds that lost a connection, from 88000000 on:
+
+| seeds | before | with the three rules |
+|---|---|---|
+| 2,000 ordinary | 0 | 1 |
+| 2,000 focused | 5 | 8 |
+| 12,000 more focused | 52 | 52 |
 
 Two assumptions are left that a deployment can break.
 
