@@ -139,6 +139,8 @@ it landed, so those seeds may not repeat there. [reappearing-guests](reappearing
 | fd88d53 | 11,000,000 | 2,000 | 0 | 0 | 0 |
 | before efb46e6, with [stays](stays.md) and complications | 73,000,000 | 100,000 | 1 | 1 | 18 |
 | the same, focused seeds | 1,000,002,700,000 | 200,000 | 1 | 0 | 663 |
+| 083e036 | 75,000,000 | 100,008 | 1, and about 120 ports `ACTIVE` too early | not examined | 19 |
+| the same, focused seeds | 1,000,003,000,000 | 200,016 | 7 | not examined | about 660 |
 
 These failed at c26da83, under the rules that stays have replaced:
 

@@ -69,7 +69,7 @@ its complications.
 
 The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **That is not met.**
 
-The last sweep's three wrong answers, and one from the sweep before it:
+The three wrong answers in the table above, and one from the sweep before it:
 
 | seed | what happened |
 |---|---|
@@ -77,6 +77,10 @@ The last sweep's three wrong answers, and one from the sweep before it:
 | 1000002786359 | A rebooted, stale host asked the gateways. A datagram from a later host, over a second late, then opened a flow that their answer lacked. |
 | 1000002556468 | A guest migrated to a rebooted host that had missed the move, as had the gateways, and the move was rolled back. |
 | 73064088 | A false accusation: a late FIN reached its address's new owner, who had a connection with the same tuple. The check now allows that. |
+
+[The model](model-check.md) has since added three rules, one of them a narrower way to close a port. Before those, a
+sweep of the same size at 083e036 gave eight wrong translations, which have not been examined. An excuse for migrated guests
+had been narrowed in between. They are seed 75075287, and 1,000,003,000,000 plus 13398, 56577, 59177, 95252, 110734, 135002 and 171578.
 
 Any change to the simulator's draws moves these to other seeds.
 
