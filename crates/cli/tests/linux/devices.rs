@@ -161,7 +161,11 @@ fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
 
     cloud.kill("host-1");
     drop(hypervisor);
-    let _hypervisor = tun::attach(&device, Kind::Tap).unwrap();
+    // A program that another test is starting has a copy of the file until its `exec`.
+    let hypervisor = std::cell::OnceCell::new();
+    eventually("the TAP is free", || {
+        tun::attach(&device, Kind::Tap).is_ok_and(|file| hypervisor.set(file).is_ok())
+    });
     cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
     assert_eq!(reappearances(&cloud), 1, "the agent was down, and the kernel has counted");
 }
