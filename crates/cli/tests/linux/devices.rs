@@ -22,6 +22,16 @@ use crate::{
 
 const HOST_MAC: &str = "02:00:00:00:00:01";
 
+/// Starts the first host's agent so that it leaves each TAP's file to a hypervisor.
+fn start_on_link_side(cloud: &mut Cloud) {
+    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+}
+
+fn restart_on_link_side(cloud: &mut Cloud) {
+    cloud.kill("host-1");
+    start_on_link_side(cloud);
+}
+
 #[test]
 fn a_device_may_come_first_be_replaced_and_be_a_veth() {
     let Some(cloud) = Cloud::start() else { return };
@@ -55,8 +65,7 @@ fn a_device_may_come_first_be_replaced_and_be_a_veth() {
 #[test]
 fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     let Some(mut cloud) = Cloud::start() else { return };
-    cloud.kill("host-1");
-    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    restart_on_link_side(&mut cloud);
     let tenant = Tenant::new(&cloud, "a");
     let peer = tenant.boot(&cloud, "10.1.0.10", "host-0");
     let guest = Guest::new(tenant.port(&cloud, "10.1.0.11", "host-1"));
@@ -86,7 +95,7 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
     assert!(!reaches_the_host());
     cloud.kill("host-1");
     assert!(!reaches_the_host(), "the filter must outlive the agent");
-    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    start_on_link_side(&mut cloud);
     peer.exchange(guest.address(), &guest);
     assert!(!reaches_the_host());
     assert_eq!(cloud.counters("host-1").unwrap()["counters"]["device_filter_failures"], 0);
@@ -103,11 +112,7 @@ fn a_guest_behind_a_hypervisor_reaches_its_network_and_not_its_host() {
 #[test]
 fn a_port_is_active_while_a_hypervisor_holds_its_tap() {
     let Some(mut cloud) = Cloud::start() else { return };
-    let restart = |cloud: &mut Cloud| {
-        cloud.kill("host-1");
-        cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
-    };
-    restart(&mut cloud);
+    restart_on_link_side(&mut cloud);
     let guest = Guest::new(Tenant::new(&cloud, "a").port(&cloud, "10.1.0.11", "host-1"));
     let (device, path) = (guest.device(), format!("/v2.0/ports/{}", id(&guest.port)));
     let reads = |cloud: &Cloud, status| cloud.call(Request::get(&path))["port"]["status"] == status;
@@ -123,7 +128,7 @@ fn a_port_is_active_while_a_hypervisor_holds_its_tap() {
     eventually("it is DOWN with its VM", || reads(&cloud, "DOWN"));
 
     let _hypervisor = tun::attach(&device, Kind::Tap).unwrap();
-    restart(&mut cloud);
+    restart_on_link_side(&mut cloud);
     eventually("it is ACTIVE after a restart", || reads(&cloud, "ACTIVE"));
     cloud.fleet.run(&format!("ip link delete {device}"));
     eventually("it is DOWN", || reads(&cloud, "DOWN") && has(&cloud, "devices_missing"));
@@ -132,11 +137,7 @@ fn a_port_is_active_while_a_hypervisor_holds_its_tap() {
 #[test]
 fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
     let Some(mut cloud) = Cloud::start() else { return };
-    let restart = |cloud: &mut Cloud| {
-        cloud.kill("host-1");
-        cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
-    };
-    restart(&mut cloud);
+    restart_on_link_side(&mut cloud);
     let guest = Guest::new(Tenant::new(&cloud, "a").port(&cloud, "10.1.0.11", "host-1"));
     let device = guest.device();
     let figure = |cloud: &Cloud, kind, name| {
@@ -150,13 +151,13 @@ fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
     cloud.fleet.run(&format!("ip tuntap add new mode tap; ip link set new name {device} up"));
     let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
     assert_eq!(reappearances(&cloud), 0);
-    restart(&mut cloud);
+    restart_on_link_side(&mut cloud);
     assert_eq!(reappearances(&cloud), 0, "a restart of the agent ends no stay");
 
     drop(hypervisor);
     eventually("the agent notices", || reappearances(&cloud) == 1);
     let hypervisor = tun::attach(&device, Kind::Tap).unwrap();
-    restart(&mut cloud);
+    restart_on_link_side(&mut cloud);
     assert_eq!(reappearances(&cloud), 0);
 
     cloud.kill("host-1");
@@ -166,7 +167,7 @@ fn a_tap_that_another_hypervisor_opens_counts_as_another_device() {
     eventually("the TAP is free", || {
         tun::attach(&device, Kind::Tap).is_ok_and(|file| hypervisor.set(file).is_ok())
     });
-    cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
+    start_on_link_side(&mut cloud);
     assert_eq!(reappearances(&cloud), 1, "the agent was down, and the kernel has counted");
 }
 
