@@ -28,7 +28,7 @@ stay walks back through the port's bindings and takes their tables in order. It 
 | stays | 100,000 ordinary | 2 | 18 | 2 and 18 |
 | stays | 200,000 focused | 1 | 663 | 0.5 and 332 |
 
-The comparison is not even. Stays had about two hours of fixes after its first sweep, and ranges had half an hour. But
+The comparison is not even. Stays had many rounds of sweeps and fixes, and ranges had few. But
 stays also met a harsher simulator, with islands and early devices, and one that accuses less: it no longer counts a frame
 that is written to a device that the guest has left. Some of the wrong answers of ranges may be of that kind.
 
@@ -61,7 +61,8 @@ its complications.
   made a stay pass on no knowledge until it had heard its guest again. That left 5 wrong answers in 120,000 focused seeds,
   and cut off new UDP in about one ordinary seed of 200. The cause was on the other host.
 - **Closing a port for 3 s after each answer,** so that a late datagram from another host could open no flow. It also
-  stopped the lawful next host for 3 s.
+  stopped the lawful next host for 3 s, so we removed it. That was wrong too: the next sweep found the case again, and
+  the rule came back for unplaced stays alone (8b290d7).
 - **Keeping every unplaced stay in reach of all later bindings.** When an empty one was released, its host said that it
   had forgotten a binding that was only prepared, and the next walk stopped there. That tripled the lost connections.
 
