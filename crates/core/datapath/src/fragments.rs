@@ -11,10 +11,10 @@ use std::{
 use meshgate_model::TenantId;
 use meshgate_wire::packet::PacketMeta;
 
-use crate::conntrack::Millis;
+use crate::time::{Millis, Time};
 
 /// How long after its first fragment a datagram's others may come.
-const LIFETIME: Millis = 2_000;
+const LIFETIME: Millis = Millis(2_000);
 
 /// What the fragments of one datagram share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,13 +37,13 @@ impl Datagram {
 #[derive(Debug)]
 pub struct FragmentTable<K, V, const CAPACITY: usize> {
     /// Each with the time of its first fragment.
-    entries: BTreeMap<K, (V, Millis)>,
+    entries: BTreeMap<K, (V, Time)>,
     /// Each tenant's, oldest first.
     orders: BTreeMap<TenantId, VecDeque<K>>,
     /// The same tenants, by how many they have.
     sizes: BTreeSet<(usize, TenantId)>,
     /// When a full table next forgets all that has expired.
-    next_sweep: Millis,
+    next_sweep: Time,
 }
 
 impl<K, V, const CAPACITY: usize> Default for FragmentTable<K, V, CAPACITY> {
@@ -52,13 +52,13 @@ impl<K, V, const CAPACITY: usize> Default for FragmentTable<K, V, CAPACITY> {
             entries: BTreeMap::new(),
             orders: BTreeMap::new(),
             sizes: BTreeSet::new(),
-            next_sweep: 0,
+            next_sweep: Time::ZERO,
         }
     }
 }
 
 impl<K: Copy + Ord, V: Copy, const CAPACITY: usize> FragmentTable<K, V, CAPACITY> {
-    pub fn insert(&mut self, tenant: TenantId, key: K, value: V, now: Millis) {
+    pub fn insert(&mut self, tenant: TenantId, key: K, value: V, now: Time) {
         if self.entries.insert(key, (value, now)).is_none() {
             self.edit(tenant, |order| order.push_back(key));
         }
@@ -75,7 +75,7 @@ impl<K: Copy + Ord, V: Copy, const CAPACITY: usize> FragmentTable<K, V, CAPACITY
         }
     }
 
-    pub fn get(&self, key: K, now: Millis) -> Option<V> {
+    pub fn get(&self, key: K, now: Time) -> Option<V> {
         let &(value, at) = self.entries.get(&key)?;
         (now <= at + LIFETIME).then_some(value)
     }
@@ -113,12 +113,12 @@ mod tests {
     fn an_entry_lasts_until_it_is_old_or_crowded_out() {
         let mut table = FragmentTable::<char, u8, 2>::default();
         for (key, value, now) in [('a', 1, 0), ('b', 2, 0), ('b', 3, 10), ('c', 4, 20)] {
-            table.insert(TenantId(1), key, value, now);
+            table.insert(TenantId(1), key, value, Time(now));
         }
         for (key, now, expected) in
             [('a', 20, None), ('b', 2_010, Some(3)), ('b', 2_011, None), ('c', 2_011, Some(4))]
         {
-            assert_eq!(table.get(key, now), expected, "{key} at {now}");
+            assert_eq!(table.get(key, Time(now)), expected, "{key} at {now}");
         }
     }
 
@@ -126,10 +126,10 @@ mod tests {
     fn a_flood_of_first_fragments_crowds_out_only_its_own_tenants() {
         let mut table = FragmentTable::<u64, (), 100>::default();
         // These have expired, so they must not count as tenants that need room.
-        (1_000..1_100).for_each(|key| table.insert(TenantId(key), key, (), 0));
-        (0..40).for_each(|key| table.insert(TenantId(1), key, (), 5_000));
-        (100..900).for_each(|key| table.insert(TenantId(2), key, (), 5_000));
-        assert!((0..40).chain(840..900).all(|key| table.get(key, 5_000).is_some()));
+        (1_000..1_100).for_each(|key| table.insert(TenantId(key), key, (), Time::ZERO));
+        (0..40).for_each(|key| table.insert(TenantId(1), key, (), Time(5_000)));
+        (100..900).for_each(|key| table.insert(TenantId(2), key, (), Time(5_000)));
+        assert!((0..40).chain(840..900).all(|key| table.get(key, Time(5_000)).is_some()));
         assert_eq!(table.entries.len(), 100);
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use meshgate_model::TenantId;
 
-use crate::{DropCounts, DropReason, conntrack::Millis};
+use crate::{DropCounts, DropReason, time::Time};
 
 /// How much may wait. A tenant's own bytes and packets count `weight` more times against the totals.
 /// So with a weight of 1 it may hold as much as is still free, and no tenant can keep another out.
@@ -27,7 +27,7 @@ pub struct Waiting<K, C> {
     pub context: C,
     pub bytes: Vec<u8>,
     /// When it is dropped, and under which reason that is counted.
-    pub deadline: Millis,
+    pub deadline: Time,
     pub reason: DropReason,
 }
 
@@ -45,7 +45,7 @@ pub struct Pending<K, C> {
     /// The bytes and the packets of each.
     tenants: BTreeMap<TenantId, (usize, usize)>,
     bytes: usize,
-    next_deadline: Option<Millis>,
+    next_deadline: Option<Time>,
 }
 
 impl<K, C> Default for Pending<K, C> {
@@ -82,7 +82,7 @@ impl<K: Copy + Ord, C> Pending<K, C> {
         self.bytes += packet.cost();
         let (bytes, packets) = self.tenants.entry(packet.tenant).or_default();
         (*bytes, *packets) = (*bytes + packet.cost(), *packets + 1);
-        self.next_deadline = Some(self.next_deadline.unwrap_or(Millis::MAX).min(packet.deadline));
+        self.next_deadline = Some(self.next_deadline.unwrap_or(Time::NEVER).min(packet.deadline));
         self.packets.push(packet);
     }
 
@@ -115,7 +115,7 @@ impl<K: Copy + Ord, C> Pending<K, C> {
 
     /// Drops the packets whose time is up.
     #[inline]
-    pub fn expire(&mut self, now: Millis, drops: &mut DropCounts) {
+    pub fn expire(&mut self, now: Time, drops: &mut DropCounts) {
         if self.next_deadline.is_some_and(|deadline| now >= deadline) {
             for packet in self.take(|packet| now >= packet.deadline) {
                 drops.count(packet.reason);
@@ -124,12 +124,12 @@ impl<K: Copy + Ord, C> Pending<K, C> {
     }
 
     /// When [`expire`](Self::expire) next has something to drop.
-    pub fn deadline(&self) -> Option<Millis> {
+    pub fn deadline(&self) -> Option<Time> {
         self.next_deadline
     }
 
     /// What [`expire`](Self::expire) would count.
-    pub fn overdue(&self, now: Millis) -> impl Iterator<Item = DropReason> {
+    pub fn overdue(&self, now: Time) -> impl Iterator<Item = DropReason> {
         self.packets.iter().filter(move |packet| now >= packet.deadline).map(|it| it.reason)
     }
 }
@@ -138,7 +138,7 @@ impl<K: Copy + Ord, C> Pending<K, C> {
 mod tests {
     use super::*;
 
-    fn filled(packets: &[(char, Millis)]) -> Pending<char, ()> {
+    fn filled(packets: &[(char, Time)]) -> Pending<char, ()> {
         let mut pending = Pending::default();
         for &(key, deadline) in packets {
             let (bytes, reason) = (vec![0; 1_000], DropReason::NotHere);
@@ -156,7 +156,7 @@ mod tests {
 
     #[test]
     fn each_limit_holds_by_itself() {
-        let pending = filled(&[('a', 1), ('a', 1), ('b', 1)]);
+        let pending = filled(&[('a', Time(1)), ('a', Time(1)), ('b', Time(1))]);
         for (key, bytes, packets, packets_per_key, has_room) in [
             ('a', 9_000, 4, 3, true),
             ('a', 3_000, 4, 3, false),
@@ -180,7 +180,7 @@ mod tests {
             let mut held = Vec::new();
             for key in ['a', 'b', 'c'] {
                 while filled(&held).has_room(key, TenantId(key.into()), limits) {
-                    held.push((key, 1));
+                    held.push((key, Time(1)));
                 }
             }
             let counts = ['a', 'b', 'c'].map(|key| filled(&held).count(key) / 4);
@@ -190,12 +190,13 @@ mod tests {
 
     #[test]
     fn packets_leave_in_order_and_give_their_room_back() {
-        let mut pending = filled(&[('a', 30), ('b', 10), ('a', 20), ('b', 40)]);
+        let mut pending =
+            filled(&[('a', Time(30)), ('b', Time(10)), ('a', Time(20)), ('b', Time(40))]);
         let mut drops = DropCounts::default();
-        pending.expire(10, &mut drops);
+        pending.expire(Time(10), &mut drops);
         assert_eq!((drops.get(DropReason::NotHere), pending.count('b')), (1, 1));
         let taken = pending.take(|packet| packet.key == 'a');
-        assert!(taken.iter().map(|packet| packet.deadline).eq([30, 20]));
-        assert_eq!((pending.count('a'), pending.next_deadline), (0, Some(40)));
+        assert!(taken.iter().map(|packet| packet.deadline).eq([Time(30), Time(20)]));
+        assert_eq!((pending.count('a'), pending.next_deadline), (0, Some(Time(40))));
     }
 }

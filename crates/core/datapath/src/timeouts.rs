@@ -1,38 +1,40 @@
-//! How long a flow may stay idle, in milliseconds. Each may run up to a sixteenth longer.
+//! How long a flow may stay idle. Each may run up to a sixteenth longer.
+
+use crate::time::Millis;
 
 /// UDP that has been answered, and any other protocol but TCP and ICMP. RFC 4787 asks for at least
 /// two minutes.
-pub const UDP_STREAM: u64 = 180_000;
+pub const UDP_STREAM: Millis = Millis(180_000);
 
 /// UDP that has never been answered, or a single exchange with one of [`SHORT_UDP_PORTS`].
-pub const UDP_SHORT: u64 = 30_000;
+pub const UDP_SHORT: Millis = Millis(30_000);
 
 /// A VM that has no free NAT port, and gets no more from the store, takes over the port of such an
 /// exchange once that has been quiet for this long. It is how long a resolver waits for an answer.
-pub const UDP_SHORTEST: u64 = 5_000;
+pub const UDP_SHORTEST: Millis = Millis(5_000);
 
 /// DNS and NTP, whose clients use a socket for one question. RFC 4787 (REQ-5a) allows a shorter
 /// timer for such ports. A flow that still carries packets 2 s after its answer is a stream.
 pub const SHORT_UDP_PORTS: [u16; 2] = [53, 123];
 
 /// RFC 5508.
-pub const ICMP: u64 = 60_000;
+pub const ICMP: Millis = Millis(60_000);
 
 /// RFC 5382: two hours and four minutes, so that a default keepalive is in time.
-pub const TCP_ESTABLISHED: u64 = 7_440_000;
+pub const TCP_ESTABLISHED: Millis = Millis(7_440_000);
 
 /// One side has sent its FIN, and the other may go on.
-pub const TCP_HALF_CLOSED: u64 = 1_200_000;
+pub const TCP_HALF_CLOSED: Millis = Millis(1_200_000);
 
 /// A handshake or a close that is not finished, or a connection that config has cut.
-pub const TCP_TRANSITORY: u64 = 30_000;
+pub const TCP_TRANSITORY: Millis = Millis(30_000);
 
 /// Long enough to see a last FIN repeated, and short enough to free a NAT port within 2 s.
-pub const TCP_CLOSED: u64 = 1_500;
+pub const TCP_CLOSED: Millis = Millis(1_500);
 
 /// For this long a closed connection comes back if its peer repeats the FIN, unless its slot or its
 /// NAT port has been needed. Linux repeats a FIN six times in 12.6 s.
-pub const TCP_LAST_ACK: u64 = 15_000;
+pub const TCP_LAST_ACK: Millis = Millis(15_000);
 
 /// [`TCP_CLOSED`] is this after a close without loss, if the VM has no free NAT port and gets no more from the store.
-pub const TCP_CLOSED_SHORTEST: u64 = 250;
+pub const TCP_CLOSED_SHORTEST: Millis = Millis(250);

@@ -69,7 +69,7 @@ mod tests {
                 enforced::TCP_CLOSED,
                 enforced::TCP_LAST_ACK
             ]
-            .map(|ms| ms as i64 * 1000),
+            .map(|ms| ms.0 as i64 * 1000),
         );
         assert!(enforced::SHORT_UDP_PORTS.contains(&meshgate_workload::OPEN_UDP_PORT));
     }

@@ -5,15 +5,16 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_wire::packet::FlowKey;
 
-use super::{Flow, Millis, Side};
+use super::{Flow, Side};
+use crate::time::{Millis, Time};
 
 const SIDES: [Side; 2] = [Side::Vm, Side::Peer];
 
 #[derive(Debug, Default)]
 pub struct DisputedTuples {
     /// By what one side sends, the last instant at which a flow with that tuple may be alive.
-    until: HashMap<(Side, FlowKey), Millis, FixedState>,
-    latest: Millis,
+    until: HashMap<(Side, FlowKey), Time, FixedState>,
+    latest: Time,
 }
 
 impl DisputedTuples {
@@ -41,7 +42,7 @@ impl DisputedTuples {
     }
 
     /// Whether a flow in which `side` sends this tuple may still be alive, with an unknown translation.
-    pub fn contains(&self, side: Side, tuple: FlowKey, now: Millis) -> bool {
+    pub fn contains(&self, side: Side, tuple: FlowKey, now: Time) -> bool {
         self.until.get(&(side, tuple)).is_some_and(|&until| now <= until)
     }
 
@@ -55,11 +56,11 @@ impl DisputedTuples {
     }
 
     /// The first instant at which no tuple is disputed.
-    pub fn over_at(&self) -> Millis {
-        if self.is_empty() { 0 } else { self.latest + 1 }
+    pub fn over_at(&self) -> Time {
+        if self.is_empty() { Time::ZERO } else { self.latest + Millis(1) }
     }
 
-    fn keep(&mut self, tuples: [(Side, FlowKey); 2], expiry: Millis) {
+    fn keep(&mut self, tuples: [(Side, FlowKey); 2], expiry: Time) {
         self.latest = self.latest.max(expiry);
         for tuple in tuples {
             let until = self.until.entry(tuple).or_default();
@@ -79,7 +80,7 @@ pub(super) mod tests {
             let (source, destination) = (source.into(), [9; 4].into());
             FlowKey { protocol, source, source_port, destination, destination_port: 7 }
         };
-        let flow = Flow::new(PortIndex(0), Side::Vm, from([10; 4], private), 1_000);
+        let flow = Flow::new(PortIndex(0), Side::Vm, from([10; 4], private), Time(1_000));
         flow.with_nat(NatKind::Source, from([198; 4], public))
     }
 
@@ -101,7 +102,7 @@ pub(super) mod tests {
             for (report, side) in reports.iter().flat_map(|it| SIDES.map(|side| (it, side))) {
                 let (tuple, expiry) = (*flow(*report).sent_by(side), flow(*report).expiry());
                 assert_eq!(disputed.contains(side, tuple, expiry), !agreed.contains(report));
-                assert!(!disputed.contains(side, tuple, expiry + 1));
+                assert!(!disputed.contains(side, tuple, expiry + Millis(1)));
             }
         }
     }

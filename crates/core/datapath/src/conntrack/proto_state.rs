@@ -2,8 +2,10 @@
 
 use meshgate_wire::packet::{Transport, protocol};
 
-use super::Millis;
-use crate::timeouts;
+use crate::{
+    time::{Millis, Time},
+    timeouts,
+};
 
 /// The longest that a flow of any protocol but TCP may stay idle.
 pub const DATAGRAM_IDLE: Millis = timeouts::UDP_STREAM;
@@ -116,13 +118,13 @@ impl ProtoState {
 
     /// The last instant of a flow whose timer was renewed at `changed`. Packets may have come for
     /// a sixteenth of the idle time after that without renewing it, so that much is added.
-    pub(super) fn expiry(self, protocol: u8, changed: Millis) -> Millis {
+    pub(super) fn expiry(self, protocol: u8, changed: Time) -> Time {
         let limit = self.idle_limit(protocol);
         changed + limit + limit / 16
     }
 
     /// Whether the peer of a flow that last `changed` then may still be waiting for the last ACK.
-    pub(super) fn may_lack_last_ack(self, changed: Millis, now: Millis) -> bool {
+    pub(super) fn may_lack_last_ack(self, changed: Time, now: Time) -> bool {
         self.has_closed_cleanly() && now <= changed + timeouts::TCP_LAST_ACK
     }
 

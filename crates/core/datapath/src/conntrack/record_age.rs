@@ -7,7 +7,8 @@
 //! The flow keeps this in the word that TCP uses for sequence numbers. It is relative to
 //! [`Flow::changed`], so it stays true on another host's clock.
 
-use super::{Flow, Millis, ProtoState};
+use super::{Flow, ProtoState};
+use crate::time::Time;
 
 /// What a packet from the outside needs before it may pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +23,7 @@ pub enum Renewal {
 impl Flow {
     /// For a packet that takes the flow to `after`. The host's clock has run without a stop since
     /// `awake_since`; a gateway's does not stop with it.
-    pub fn renewal(&self, after: ProtoState, awake_since: Millis, now: Millis) -> Renewal {
+    pub fn renewal(&self, after: ProtoState, awake_since: Time, now: Time) -> Renewal {
         if !self.is_translated_datagram() {
             return Renewal::NotDue;
         }
@@ -30,7 +31,7 @@ impl Flow {
         let slack = after.idle_limit(self.protocol()) / 16;
         let recorded = self.recorded_at();
         let needs_longer = self.is_short_service() && after.is_stream() && self.proto.expected == 0;
-        match now.saturating_sub(recorded) {
+        match now.since(recorded) {
             age if age > slack || recorded < awake_since || needs_longer => Renewal::Overdue,
             age if age > slack * 3 / 4 => Renewal::Due,
             _ => Renewal::NotDue,
@@ -38,7 +39,7 @@ impl Flow {
     }
 
     /// A gateway has acknowledged a renewal that was sent at that time, for a stream's idle time or not.
-    pub fn note_recorded(&mut self, sent_at: Millis, as_stream: bool) {
+    pub fn note_recorded(&mut self, sent_at: Time, as_stream: bool) {
         if sent_at >= self.recorded_at() {
             self.set_recorded_at(sent_at);
             self.proto.expected = as_stream.into();
@@ -46,12 +47,12 @@ impl Flow {
     }
 
     /// A new flow counts as recorded: its peer can only answer a packet that crossed a gateway.
-    pub(super) fn recorded_at(&self) -> Millis {
-        self.changed.saturating_add_signed(self.proto.awaited.cast_signed().into())
+    pub(super) fn recorded_at(&self) -> Time {
+        Time(self.changed.0.saturating_add_signed(self.proto.awaited.cast_signed().into()))
     }
 
-    pub(super) fn set_recorded_at(&mut self, time: Millis) {
-        let offset = time.cast_signed() - self.changed.cast_signed();
+    pub(super) fn set_recorded_at(&mut self, time: Time) {
+        let offset = time.0.cast_signed() - self.changed.0.cast_signed();
         self.proto.awaited = i32::try_from(offset).unwrap_or(i32::MIN).cast_unsigned();
     }
 }

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use meshgate_model::{Generation, Id};
 use meshgate_schema::Schema;
 
-use super::Millis;
+use crate::time::Time;
 
 /// One unbroken run of a guest on one device of this host, and what its table is known to have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
@@ -25,7 +25,7 @@ pub struct Stay {
     pub epoch: u32,
     /// By this host's clock. The guest's arrival and a loss of the table each count as a new beginning.
     #[schema(5)]
-    pub began: Millis,
+    pub began: Time,
     /// `None` for an emulated VM, and until the agent has attached to one.
     #[schema(6)]
     pub device: Option<NonZeroU32>,
@@ -101,7 +101,7 @@ impl Stay {
 
     /// What is left of it without its flows. They were later than those of any earlier table.
     #[must_use]
-    pub fn without_table(self, now: Millis) -> Self {
+    pub fn without_table(self, now: Time) -> Self {
         let ranges = Ranges { are_known: false, ..self.knowledge.ranges };
         let knowledge = Knowledge { datagrams: Datagrams::Unknown, ranges };
         Self { began: now, is_complete: true, knowledge, ..self }

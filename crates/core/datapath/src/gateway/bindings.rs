@@ -2,11 +2,11 @@
 
 use meshgate_model::{Generation, Port};
 
-use crate::conntrack::Millis;
+use crate::time::{Millis, Time};
 
 /// How long after a move the old host may still open connections, for what the VM sent before it
 /// left. The new host waits longer than this before it goes on without the old one's flows.
-const MOVE_GRACE: Millis = 400;
+const MOVE_GRACE: Millis = Millis(400);
 
 /// The bindings that a port has had since it came to its present host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,12 +17,12 @@ pub(super) struct CurrentBindings {
     /// The generation that it has now.
     last: Generation,
     /// The generation under which it came to the host before, and until when it is still accepted.
-    grace: (Generation, Millis),
+    grace: (Generation, Time),
 }
 
 impl CurrentBindings {
     /// `known` is what the config said until now.
-    pub fn of(port: &Port, known: Option<Self>, now: Millis) -> Self {
+    pub fn of(port: &Port, known: Option<Self>, now: Time) -> Self {
         let Some((binding, detail)) = port.binding.zip(port.detail.as_deref()) else {
             return Self::default();
         };
@@ -39,7 +39,7 @@ impl CurrentBindings {
             Some(known) if known.first == first => known.grace,
             // A gateway that has missed moves cannot tell how long ago they were.
             Some(known) if is_next(known) => (known.first, now + MOVE_GRACE),
-            _ => (Generation::NONE, 0),
+            _ => (Generation::NONE, Time::ZERO),
         };
         Self { first, last: binding.generation, grace }
     }
@@ -49,7 +49,7 @@ impl CurrentBindings {
         self.first < generation && generation < self.last
     }
 
-    pub fn excludes(&self, generation: Generation, now: Millis) -> bool {
+    pub fn excludes(&self, generation: Generation, now: Time) -> bool {
         let (earlier, until) = self.grace;
         generation < if now < until { earlier } else { self.first }
     }

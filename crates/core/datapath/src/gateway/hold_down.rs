@@ -12,7 +12,10 @@ use meshgate_model::{Epoch, TenantId, Trust};
 use meshgate_schema::Schema;
 
 use super::vouching::Standing;
-use crate::{DropReason, conntrack::Millis};
+use crate::{
+    DropReason,
+    time::{Millis, Time},
+};
 
 /// What a gateway knew of the public addresses just before the last restore. Keep it across reboots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
@@ -45,14 +48,14 @@ impl RestoreNote {
 pub(super) struct HoldDown {
     time: Millis,
     /// For each address that has been released: by whom, and when.
-    releases: BTreeMap<IpAddr, (TenantId, Millis)>,
+    releases: BTreeMap<IpAddr, (TenantId, Time)>,
     /// When the gateway last caught up, and so may have missed a short use of an address.
-    caught_up_at: Option<Millis>,
+    caught_up_at: Option<Time>,
     note: RestoreNote,
     has_unsaved_note: bool,
     /// The epoch of the config, and while a hold-down lasts, its end.
     epoch: Epoch,
-    ends: Option<Millis>,
+    ends: Option<Time>,
 }
 
 impl HoldDown {
@@ -68,13 +71,13 @@ impl HoldDown {
         }
     }
 
-    pub fn release(&mut self, address: IpAddr, tenant: TenantId, now: Millis) {
+    pub fn release(&mut self, address: IpAddr, tenant: TenantId, now: Time) {
         self.releases.insert(address, (tenant, now));
     }
 
     /// The last update came late, or from the log. So its releases may be long past, and other
     /// tenants may have had those addresses since.
-    pub fn catch_up(&mut self, now: Millis) {
+    pub fn catch_up(&mut self, now: Time) {
         self.releases.clear();
         self.caught_up_at = Some(now);
     }
@@ -85,14 +88,14 @@ impl HoldDown {
         epoch: Epoch,
         before: Standing,
         claims: impl Iterator<Item = (IpAddr, TenantId)>,
-        now: Millis,
+        now: Time,
     ) {
         if epoch <= self.epoch {
             return;
         }
         self.expire(now);
         if epoch > self.note.epoch {
-            let recent = self.releases.iter().filter(|(_, (_, at))| now < at + self.time);
+            let recent = self.releases.iter().filter(|(_, (_, at))| now < *at + self.time);
             let mut users: BTreeMap<_, _> =
                 recent.map(|(address, (tenant, _))| (*address, *tenant)).collect();
             users.extend(claims);
@@ -149,7 +152,7 @@ impl HoldDown {
     }
 
     /// Call it before [`check`](Self::check).
-    pub fn expire(&mut self, now: Millis) {
+    pub fn expire(&mut self, now: Time) {
         if self.ends.take_if(|ends| *ends <= now).is_some() {
             self.stop_doubting();
             (self.note.users, self.has_unsaved_note) = (Vec::new(), true);

@@ -59,6 +59,7 @@ use crate::{
     overload::{Admission, Authenticated},
     pending::Waiting,
     recovery::record::{Coverage, NatRecord, SavedFences},
+    time::Time,
 };
 
 /// Adds what gateways tell each other in their probes, and what they save, to a `.proto` file.
@@ -130,7 +131,7 @@ pub struct Gateway {
     fragments: FragmentTable<Datagram, ObjectRef, MAX_DATAGRAMS>,
     record: NatRecord,
     /// When it was given its first frame. No earlier process was running by then.
-    started_at: Option<u64>,
+    started_at: Option<Time>,
     downtime: Duration,
     /// `None` until its config is current.
     coverage: Option<Coverage>,
@@ -148,7 +149,7 @@ impl Gateway {
             config: Config::new(
                 settings.name,
                 (settings.protected, settings.private),
-                HoldDown::new(recovery::millis(settings.hold_down), settings.restore_note),
+                HoldDown::new(settings.hold_down.into(), settings.restore_note),
             ),
             trust: Trust::Empty,
             trust_before_restore: Trust::Empty,

@@ -8,13 +8,13 @@ use meshgate_wire::tunnel::Header;
 use super::{claims::Endpoint, recovery::millis};
 use crate::{
     DropCounts, DropReason,
-    conntrack::Millis,
     fragments::Datagram,
     pending::{Limits, Pending, Waiting},
+    time::Millis,
 };
 
 /// Under TCP's shortest retransmission timeout, after which a packet is of no more use.
-const MAX_WAIT: Millis = 180;
+const MAX_WAIT: Millis = Millis(180);
 
 /// For each of the queues.
 const LIMITS: Limits = Limits { bytes: 4 << 20, packets: 2_048, weight: 1, packets_per_key: 128 };
@@ -46,7 +46,7 @@ impl Queues {
     pub fn deadline(&self) -> Option<Duration> {
         let deadlines =
             [self.outbound.deadline(), self.replies.deadline(), self.fragments.deadline()];
-        deadlines.into_iter().flatten().min().map(Duration::from_millis)
+        deadlines.into_iter().flatten().min().map(|at| Duration::from_millis(at.0))
     }
 }
 

@@ -6,36 +6,39 @@
 
 use std::time::Duration;
 
-use crate::conntrack::{FlowTable, Millis};
+use crate::{
+    conntrack::FlowTable,
+    time::{Millis, Time},
+};
 
 /// Where a new host's clock starts, so that any age that another host reports is in its past.
-const START: Millis = 1 << 32;
+const START: Time = Time(1 << 32);
 
 /// How often the time is written to the rollback guard.
-const SAVE_GAP: Millis = 1_000;
+const SAVE_GAP: Millis = Millis(1_000);
 
 /// The longest sleep while a pause would matter.
-const PULSE: Millis = 8_000;
+const PULSE: Millis = Millis(8_000);
 
 pub struct Clock {
     /// One instant, in the caller's time and in this host's.
-    origin: (Duration, Millis),
-    saved: Millis,
+    origin: (Duration, Time),
+    saved: Time,
 }
 
 impl Clock {
     /// Goes on from where the last process stopped.
-    pub fn resume(flows: &FlowTable, now: Duration) -> (Self, Millis) {
+    pub fn resume(flows: &FlowTable, now: Duration) -> (Self, Time) {
         let time = (flows.guard.clock() + SAVE_GAP).max(START);
         flows.guard.set_clock(time);
         (Self { origin: (now, time), saved: time }, time)
     }
 
-    pub fn read(&self, flows: &FlowTable, now: Duration) -> Millis {
+    pub fn read(&self, flows: &FlowTable, now: Duration) -> Time {
         self.unpaused(now).min(self.pulse(flows).saturating_add(SAVE_GAP))
     }
 
-    pub fn advance(&mut self, flows: &FlowTable, now: Duration) -> Millis {
+    pub fn advance(&mut self, flows: &FlowTable, now: Duration) -> Time {
         let time = self.read(flows, now);
         if time < self.unpaused(now) {
             self.origin = (now, time);
@@ -48,21 +51,21 @@ impl Clock {
     }
 
     /// Since when it has run without a restart or a pause.
-    pub fn awake_since(&self) -> Millis {
+    pub fn awake_since(&self) -> Time {
         self.origin.1
     }
 
     /// When to wake for something that is `due`, or for the pulse.
-    pub fn deadline(&self, flows: &FlowTable, due: Millis) -> Option<Duration> {
+    pub fn deadline(&self, flows: &FlowTable, due: Time) -> Option<Duration> {
         let (due, (start, time)) = (due.min(self.pulse(flows)), self.origin);
-        (due != Millis::MAX).then(|| start + Duration::from_millis(due.saturating_sub(time)))
+        (due != Time::NEVER).then(|| start + due.since(time).into())
     }
 
-    fn pulse(&self, flows: &FlowTable) -> Millis {
-        if self.saved < flows.datagrams_until { self.saved + PULSE } else { Millis::MAX }
+    fn pulse(&self, flows: &FlowTable) -> Time {
+        if self.saved < flows.datagrams_until { self.saved + PULSE } else { Time::NEVER }
     }
 
-    fn unpaused(&self, now: Duration) -> Millis {
-        self.origin.1 + now.saturating_sub(self.origin.0).as_millis() as Millis
+    fn unpaused(&self, now: Duration) -> Time {
+        self.origin.1 + now.saturating_sub(self.origin.0).into()
     }
 }

@@ -24,12 +24,13 @@ use super::{
 };
 use crate::{
     Counter, DropReason, Sink,
-    conntrack::{FlowTable, Holding, Millis, NatKind, PortIndex},
+    conntrack::{FlowTable, Holding, NatKind, PortIndex},
     effects::{Effect, HostParts, Nonces},
     migration::{self, Cursor, Message, Pull},
     overload::Offer,
     pipeline::Fragments,
     ports::{Event, LocalPort, LocalPorts},
+    time::Time,
 };
 
 /// More than any packet needs: its sender's egress twice, and then a local port's ingress.
@@ -43,12 +44,12 @@ pub struct Executor {
     pub gateways: Gateways,
     pub output: Output,
     pub nonces: Nonces,
-    pub now: Millis,
+    pub now: Time,
     /// Since when the clock has run without a restart or a pause.
-    pub awake_since: Millis,
+    pub awake_since: Time,
     fragments: Fragments,
     /// No port needs to be reconciled before this.
-    ports_due: Millis,
+    ports_due: Time,
     /// Empty between packets. It is kept so that a packet needs no allocation.
     side_effects: Vec<SideEffect>,
 }
@@ -61,7 +62,7 @@ enum Next {
 }
 
 impl Executor {
-    pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Millis) -> Self {
+    pub fn new(config: Config, flows: FlowTable, peers: Peers, seed: u64, now: Time) -> Self {
         Self {
             config,
             ports: LocalPorts::restore(&flows, seed),
@@ -79,13 +80,13 @@ impl Executor {
     }
 
     #[inline]
-    pub fn set_time(&mut self, now: Millis) {
+    pub fn set_time(&mut self, now: Time) {
         self.now = self.now.max(now);
         self.queues.expire(self.now, &mut self.output.stats.drops);
     }
 
     /// When [`on_timer`](Self::on_timer) has something to do.
-    pub fn due(&self) -> Millis {
+    pub fn due(&self) -> Time {
         self.ports_due.min(self.gateways.due())
     }
 
@@ -100,7 +101,7 @@ impl Executor {
     }
 
     pub fn reconcile_all(&mut self, sink: &mut dyn Sink) {
-        self.ports_due = Millis::MAX;
+        self.ports_due = Time::NEVER;
         for index in self.ports.iter().map(LocalPort::index).collect::<Vec<_>>() {
             self.port_event(index, Event::Reconcile, sink);
         }
@@ -153,7 +154,7 @@ impl Executor {
         &mut self,
         mut entry: Entry,
         mut bytes: &mut [u8],
-        mut came: Millis,
+        mut came: Time,
         sink: &mut dyn Sink,
     ) {
         for _ in 0..MAX_PASSES {
@@ -178,7 +179,7 @@ impl Executor {
         &mut self,
         entry: &mut Entry,
         bytes: &mut [u8],
-        came: Millis,
+        came: Time,
         sink: &mut dyn Sink,
     ) -> Result<Next, DropReason> {
         let (mut effects, length) = (mem::take(&mut self.side_effects), bytes.len());
@@ -503,7 +504,7 @@ impl Executor {
         }
     }
 
-    pub fn wake_ports_at(&mut self, time: Millis) {
+    pub fn wake_ports_at(&mut self, time: Time) {
         self.ports_due = self.ports_due.min(time);
     }
 

@@ -10,34 +10,34 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use meshgate_model::{HostId, HostRef};
 
-use crate::conntrack::Millis;
+use crate::time::{Millis, Time};
 
 /// With no proof of its gateway for this long, a host switches to one that it has later proof of.
-const SILENCE: Millis = 100;
+const SILENCE: Millis = Millis(100);
 
 /// How long a host goes on sending without new proof, before it probes.
-const PROOF_LIFE: Millis = 400;
+const PROOF_LIFE: Millis = Millis(400);
 
 /// How often a host that had to leave its first choice asks whether that is back, while it sends.
-const HOMING_GAP: Millis = 2_000;
+const HOMING_GAP: Millis = Millis(2_000);
 
 /// How long an answer may take before gateways are probed. With [`SILENCE`], the switch comes
 /// before a guest's first retransmission.
-const ANSWER_TIME: Millis = 60;
+const ANSWER_TIME: Millis = Millis(60);
 
 /// Gateways that answer probes slowly are busy, and probes from every host would make that worse.
 /// So the wait grows with the probes' round trip, up to this much more.
-const MAX_ALLOWANCE: Millis = 400;
+const MAX_ALLOWANCE: Millis = Millis(400);
 
 /// A host that has not trusted a gateway for this long forgets how slow they were.
-const ALLOWANCE_LIFE: Millis = 2_000;
+const ALLOWANCE_LIFE: Millis = Millis(2_000);
 
 /// After this long without a sign of its gateway, one must answer before it is given a packet.
 /// Sending first, and again elsewhere, would make two copies if it was only paused.
-const TRUST_TIME: Millis = 800;
+const TRUST_TIME: Millis = Millis(800);
 
 /// How long packets wait for that answer, before they take their chance.
-const CHECK_TIME: Millis = 150;
+const CHECK_TIME: Millis = Millis(150);
 
 /// How many gateways are probed at a time. The one in use comes last.
 const PER_PROBE: usize = 2;
@@ -59,7 +59,7 @@ pub enum Expectation {
 #[derive(Debug)]
 pub struct Gateways {
     /// In order of id, each with when there was last proof of reaching it.
-    list: Vec<(HostRef, Millis)>,
+    list: Vec<(HostRef, Time)>,
     /// The position in `list` of the gateway in use.
     current: usize,
     /// That of the gateway with the latest proof.
@@ -67,26 +67,26 @@ pub struct Gateways {
     /// The gateway in use has said that it is withdrawn, and has not answered a probe since.
     is_withdrawn: bool,
     /// Which gateway last passed a packet in, and when, unless that is the current one.
-    last_heard: Option<(HostId, Millis)>,
+    last_heard: Option<(HostId, Time)>,
     /// When the first choice is next probed, and the earliest time for the probe after that.
-    homing: (Millis, Millis),
+    homing: (Time, Time),
 
     /// When the first unanswered packet left, and the sum of the expectations since.
-    unanswered: Option<(Millis, u8)>,
+    unanswered: Option<(Time, u8)>,
     /// Whether one of those packets expects proof.
     awaits_proof: bool,
     /// How many probes were sent since the last proof, and after how many to stop.
     probes_sent: usize,
     probes_wanted: usize,
     /// When the first of those left.
-    probed: Millis,
+    probed: Time,
     /// The extra wait for an answer, while gateways are slow.
     allowance: Millis,
-    probe_at: Millis,
+    probe_at: Time,
     /// Until then a packet may be sent without a check.
-    trusted_until: Millis,
+    trusted_until: Time,
     /// When the packets that wait for a check go on. An answer makes it zero.
-    release_at: Millis,
+    release_at: Time,
     seed: u64,
 }
 
@@ -98,17 +98,17 @@ impl Gateways {
             latest: 0,
             is_withdrawn: false,
             last_heard: None,
-            homing: (Millis::MAX, 0),
+            homing: (Time::NEVER, Time::ZERO),
 
             unanswered: None,
             awaits_proof: false,
             probes_sent: 0,
             probes_wanted: 0,
-            probed: 0,
-            allowance: 0,
-            probe_at: Millis::MAX,
-            trusted_until: 0,
-            release_at: Millis::MAX,
+            probed: Time::ZERO,
+            allowance: Millis::ZERO,
+            probe_at: Time::NEVER,
+            trusted_until: Time::ZERO,
+            release_at: Time::NEVER,
             seed,
         }
     }
@@ -116,7 +116,7 @@ impl Gateways {
     pub fn replace(&mut self, gateways: &BTreeMap<HostId, SocketAddr>) {
         let list = gateways.iter().map(|(&id, &tunnel)| HostRef { id, tunnel });
         if !list.clone().eq(self.list.iter().map(|&(host, _)| host)) {
-            let list = list.map(|host| (host, 0)).collect();
+            let list = list.map(|host| (host, Time::ZERO)).collect();
             *self = Self { list, release_at: self.release_at, ..Self::new(self.seed) };
             self.current = self.home();
         }
@@ -131,21 +131,21 @@ impl Gateways {
         self.list.get(self.current).is_some_and(|(host, _)| host.id == gateway)
     }
 
-    fn lately_heard(&self, now: Millis) -> Option<HostRef> {
+    fn lately_heard(&self, now: Time) -> Option<HostRef> {
         let (heard, _) = self.last_heard.filter(|&(_, at)| now < at + SILENCE)?;
         self.list.iter().map(|&(host, _)| host).find(|host| host.id == heard)
     }
 
-    fn proven_at(&self, at: usize) -> Millis {
-        self.list.get(at).map_or(0, |&(_, proven)| proven)
+    fn proven_at(&self, at: usize) -> Time {
+        self.list.get(at).map_or(Time::ZERO, |&(_, proven)| proven)
     }
 
-    fn has_proof(&self, now: Millis) -> bool {
+    fn has_proof(&self, now: Time) -> bool {
         !self.is_withdrawn && now < self.proven_at(self.current) + PROOF_LIFE
     }
 
     /// A gateway has passed on a packet from the outside.
-    pub fn heard(&mut self, gateway: HostId, now: Millis) {
+    pub fn heard(&mut self, gateway: HostId, now: Time) {
         let is_current = self.is_current(gateway);
         self.last_heard = (!is_current).then_some((gateway, now));
         if is_current {
@@ -157,14 +157,14 @@ impl Gateways {
     }
 
     /// A new connection has had its first answer, by whichever gateway.
-    pub fn answered(&mut self, now: Millis) {
+    pub fn answered(&mut self, now: Time) {
         if !self.is_withdrawn {
             self.prove(self.current, now);
         }
     }
 
     /// A gateway has replied to a probe.
-    pub fn replied(&mut self, gateway: HostId, now: Millis) {
+    pub fn replied(&mut self, gateway: HostId, now: Time) {
         let Ok(at) = self.list.binary_search_by_key(&gateway, |(host, _)| host.id) else { return };
         if at == self.home() || self.is_withdrawn {
             (self.current, self.is_withdrawn) = (at, false);
@@ -173,54 +173,54 @@ impl Gateways {
     }
 
     /// A gateway has said that it is withdrawn. Packets wait for the first other one to reply.
-    pub fn withdrawn(&mut self, gateway: HostId, now: Millis) {
+    pub fn withdrawn(&mut self, gateway: HostId, now: Time) {
         if self.is_current(gateway) && !self.is_withdrawn {
             (self.is_withdrawn, self.latest) = (true, self.current);
-            (self.probe_at, self.trusted_until) = (now, 0);
+            (self.probe_at, self.trusted_until) = (now, Time::ZERO);
             self.probes_wanted = self.probes_sent + self.list.len() + PER_PROBE;
         }
     }
 
-    fn prove(&mut self, at: usize, now: Millis) {
+    fn prove(&mut self, at: usize, now: Time) {
         let Some((_, proven)) = self.list.get_mut(at) else { return };
         (*proven, self.latest) = (now, at);
         self.stop_waiting(now);
         self.trust(now);
     }
 
-    fn trust(&mut self, now: Millis) {
+    fn trust(&mut self, now: Time) {
         self.trusted_until = now + TRUST_TIME;
-        if self.release_at != Millis::MAX {
-            self.release_at = 0;
+        if self.release_at != Time::NEVER {
+            self.release_at = Time::ZERO;
         }
     }
 
-    fn stop_waiting(&mut self, now: Millis) {
+    fn stop_waiting(&mut self, now: Time) {
         self.allowance = match self.probes_sent {
             0 => self.allowance / 2,
-            _ => (2 * (now - self.probed)).min(MAX_ALLOWANCE),
+            _ => ((now - self.probed) * 2).min(MAX_ALLOWANCE),
         };
         (self.unanswered, self.awaits_proof) = (None, false);
-        (self.probe_at, self.probes_sent) = (Millis::MAX, 0);
+        (self.probe_at, self.probes_sent) = (Time::NEVER, 0);
     }
 
     /// When there is next something to do.
-    pub fn due(&self) -> Millis {
+    pub fn due(&self) -> Time {
         self.probe_at.min(self.release_at).min(self.homing.0)
     }
 
     /// Whether there has been no sign of the gateway for so long that packets should wait for a probe.
-    pub fn needs_check(&self, now: Millis) -> bool {
-        now >= self.trusted_until && (self.release_at != Millis::MAX || !self.list.is_empty())
+    pub fn needs_check(&self, now: Time) -> bool {
+        now >= self.trusted_until && (self.release_at != Time::NEVER || !self.list.is_empty())
     }
 
     /// Starts a check, unless one is under way. Returns the gateways to probe.
-    pub fn start_check(&mut self, now: Millis) -> Vec<HostRef> {
-        if self.release_at != Millis::MAX {
+    pub fn start_check(&mut self, now: Time) -> Vec<HostRef> {
+        if self.release_at != Time::NEVER {
             return Vec::new();
         }
         if now >= self.trusted_until + ALLOWANCE_LIFE {
-            self.allowance = 0;
+            self.allowance = Millis::ZERO;
         }
         let Some(gateway) = self.choose(Expectation::Strong, now) else { return Vec::new() };
         self.release_at = now + CHECK_TIME;
@@ -231,20 +231,20 @@ impl Gateways {
         }
     }
 
-    pub fn is_check_over(&self, now: Millis) -> bool {
+    pub fn is_check_over(&self, now: Time) -> bool {
         now >= self.release_at
     }
 
-    pub fn end_check(&mut self, now: Millis) {
-        (self.release_at, self.trusted_until) = (Millis::MAX, now + TRUST_TIME);
+    pub fn end_check(&mut self, now: Time) {
+        (self.release_at, self.trusted_until) = (Time::NEVER, now + TRUST_TIME);
     }
 
     /// The gateway that a packet would go to now.
-    pub fn peek(&self, now: Millis) -> Option<HostRef> {
+    pub fn peek(&self, now: Time) -> Option<HostRef> {
         self.list.get(self.best(now)).map(|&(host, _)| host)
     }
 
-    pub fn choose(&mut self, expectation: Expectation, now: Millis) -> Option<HostRef> {
+    pub fn choose(&mut self, expectation: Expectation, now: Time) -> Option<HostRef> {
         self.current = self.best(now);
         if self.current != self.home() && now >= self.homing.1 {
             self.homing = (now, now + HOMING_GAP);
@@ -260,7 +260,7 @@ impl Gateways {
             *sum = sum.saturating_add(weight);
             if *sum >= 2 {
                 self.probes_wanted = self.probes_sent + self.list.len() + PER_PROBE;
-                if self.probe_at == Millis::MAX {
+                if self.probe_at == Time::NEVER {
                     self.probe_at = *since + ANSWER_TIME + self.allowance;
                 }
             }
@@ -268,7 +268,7 @@ impl Gateways {
         self.list.get(self.current).map(|&(host, _)| host)
     }
 
-    fn best(&self, now: Millis) -> usize {
+    fn best(&self, now: Time) -> usize {
         // Two replies to the same round of probes are equally good.
         let proven = self.proven_at(self.current);
         let is_outdone =
@@ -277,16 +277,16 @@ impl Gateways {
     }
 
     /// The gateways to probe now.
-    pub fn take_due_probes(&mut self, now: Millis) -> Vec<HostRef> {
+    pub fn take_due_probes(&mut self, now: Time) -> Vec<HostRef> {
         if now < self.probe_at {
             if now < self.homing.0 {
                 return Vec::new();
             }
-            self.homing.0 = Millis::MAX;
+            self.homing.0 = Time::NEVER;
             return self.list.get(self.home()).map_or_else(Vec::new, |&(home, _)| vec![home]);
         }
         let (count, current) = (self.list.len(), self.current);
-        let width = if self.release_at == Millis::MAX { PER_PROBE } else { PER_CHECK };
+        let width = if self.release_at == Time::NEVER { PER_PROBE } else { PER_CHECK };
         // Each host tries the others in an order of its own, so that no one gateway gets them all.
         let others = count.saturating_sub(1).max(1);
         let first = (self.seed / count.max(1) as u64 % others as u64) as usize;
@@ -299,9 +299,9 @@ impl Gateways {
             self.probed = now;
         }
         self.probes_sent += width;
-        let wait = (ANSWER_TIME + self.allowance) << rounds.min(2);
+        let wait = (ANSWER_TIME + self.allowance) * (1 << rounds.min(2));
         self.probe_at =
-            if self.probes_sent < self.probes_wanted { now + wait } else { Millis::MAX };
+            if self.probes_sent < self.probes_wanted { now + wait } else { Time::NEVER };
         due
     }
 }
@@ -316,19 +316,19 @@ mod tests {
         let next_choice = |host: u64| {
             let mut gateways = Gateways::new(8 * host);
             gateways.replace(&list);
-            gateways.withdrawn(HostId(0), 1);
-            gateways.take_due_probes(1)[0].id.0
+            gateways.withdrawn(HostId(0), Time(1));
+            gateways.take_due_probes(Time(1))[0].id.0
         };
         assert!((0..7).map(next_choice).eq(1..8));
     }
 
     #[test]
     fn after_a_long_silence_other_gateways_are_probed_before_the_check_is_over() {
-        for (now, is_in_time) in [(ALLOWANCE_LIFE - 1, false), (ALLOWANCE_LIFE, true)] {
+        for (silence, is_in_time) in [(ALLOWANCE_LIFE - Millis(1), false), (ALLOWANCE_LIFE, true)] {
             let mut gateways = Gateways::new(0);
             gateways.replace(&[1, 2].map(|id| (HostId(id), ([192, 0, 2, 1], 1).into())).into());
             gateways.allowance = MAX_ALLOWANCE;
-            gateways.start_check(now);
+            gateways.start_check(Time::ZERO + silence);
             assert_eq!(gateways.probe_at < gateways.release_at, is_in_time);
         }
     }

@@ -10,12 +10,15 @@ use meshgate_wire::{
 
 use super::config::Config;
 use crate::{
-    Counter, DropReason, Sink, Stats, conntrack::Millis, migration::Message, overload::Admission,
+    Counter, DropReason, Sink, Stats,
+    migration::Message,
+    overload::Admission,
+    time::{Millis, Time},
 };
 
 /// The same hint is not repeated for this long, and at most [`MAX_HINTS`] are sent in it. A
 /// tenant may have as many of those as are left.
-const HINT_GAP: Millis = 100;
+const HINT_GAP: Millis = Millis(100);
 const MAX_HINTS: usize = 128;
 
 /// A message that only speeds something up. Packets cause them, so their rate is limited.
@@ -41,7 +44,7 @@ pub struct Output {
     pub peers: Peers,
     pub admission: Admission,
     pub stats: Stats,
-    recent_hints: VecDeque<(Hint, Millis)>,
+    recent_hints: VecDeque<(Hint, Time)>,
 }
 
 impl Output {
@@ -120,7 +123,7 @@ impl Output {
             self.send(config, HostRef { id, tunnel }, &Header { sender, ..*probe }, payload, sink);
     }
 
-    pub fn want(&mut self, tenant: TenantId, what: Wanted, now: Millis, sink: &mut dyn Sink) {
+    pub fn want(&mut self, tenant: TenantId, what: Wanted, now: Time, sink: &mut dyn Sink) {
         let want = Want { tenant, what };
         self.rate_limited(Hint::Want(want), now, |output| {
             output.stats.count(Counter::WantsSent);
@@ -129,7 +132,7 @@ impl Output {
     }
 
     /// Calls `send`, unless the same hint or too many others were sent a moment ago.
-    pub fn rate_limited(&mut self, hint: Hint, now: Millis, send: impl FnOnce(&mut Self)) {
+    pub fn rate_limited(&mut self, hint: Hint, now: Time, send: impl FnOnce(&mut Self)) {
         let recent = &mut self.recent_hints;
         recent.drain(..recent.partition_point(|&(_, at)| now >= at + HINT_GAP));
         // Scans for addresses, and forgeries, must not crowd out the hints that packets wait for.
@@ -173,7 +176,7 @@ mod tests {
             for version in 0..1_000 {
                 let want =
                     Want { tenant: TenantId(tenant), what: Wanted::Version(Version(version)) };
-                output.rate_limited(Hint::Want(want), 0, |_| *count += 1);
+                output.rate_limited(Hint::Want(want), Time::ZERO, |_| *count += 1);
             }
         }
         assert_eq!(sent, [64, 32]);

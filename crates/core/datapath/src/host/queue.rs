@@ -11,9 +11,9 @@ use meshgate_wire::tunnel::Header;
 
 use crate::{
     DropCounts, DropReason,
-    conntrack::Millis,
     pending::{Limits, Pending, Waiting},
     recovery::TranslationKey,
+    time::{Millis, Time},
 };
 
 const MAX_PENDING_BYTES: usize = 8 << 20;
@@ -51,11 +51,11 @@ impl Wait {
     fn timeout(self) -> Millis {
         match self {
             // A guest's TCP sends it again after about this long.
-            Self::Config => 200,
+            Self::Config => Millis(200),
             // An import waits 500 ms for a silent host.
-            Self::Migration => 700,
+            Self::Migration => Millis(700),
             // This wait may follow one of the others.
-            Self::Gateway | Self::Renewal(_) => 900,
+            Self::Gateway | Self::Renewal(_) => Millis(900),
         }
     }
 
@@ -76,14 +76,14 @@ pub struct Work {
     pub entry: Entry,
     pub bytes: Vec<u8>,
     /// When it first came to this host.
-    pub came: Millis,
+    pub came: Time,
 }
 
 type Key = (Wait, ObjectRef);
 
 #[derive(Debug, Default)]
 pub struct Queues {
-    pending: Pending<Key, (Entry, Millis)>,
+    pending: Pending<Key, (Entry, Time)>,
     /// What was queued since the last [`pop`](Self::pop), oldest first.
     fresh: Vec<Work>,
     /// The rest of the work, with the next at the end.
@@ -104,7 +104,7 @@ impl Queues {
     }
 
     #[inline]
-    pub fn expire(&mut self, now: Millis, drops: &mut DropCounts) {
+    pub fn expire(&mut self, now: Time, drops: &mut DropCounts) {
         self.pending.expire(now, drops);
     }
 
@@ -118,7 +118,7 @@ impl Queues {
     }
 
     /// The reasons of the packets whose time is up, but that no event has come by to drop.
-    pub fn overdue(&self, now: Millis) -> impl Iterator<Item = DropReason> {
+    pub fn overdue(&self, now: Time) -> impl Iterator<Item = DropReason> {
         self.pending.overdue(now)
     }
 
@@ -179,7 +179,7 @@ impl Queues {
         Some(work)
     }
 
-    fn retry(&mut self, wanted: impl Fn(&Waiting<Key, (Entry, Millis)>) -> bool) {
+    fn retry(&mut self, wanted: impl Fn(&Waiting<Key, (Entry, Time)>) -> bool) {
         for Waiting { context: (entry, came), bytes, .. } in self.pending.take(wanted) {
             self.work_bytes += bytes.len();
             self.fresh.push(Work { entry, bytes, came });
@@ -193,7 +193,7 @@ mod tests {
 
     fn work(bytes: &[u8]) -> Work {
         let entry = Entry::Vm { port: ObjectRef::default(), relayed: false };
-        Work { entry, bytes: bytes.to_vec(), came: 0 }
+        Work { entry, bytes: bytes.to_vec(), came: Time::ZERO }
     }
 
     #[test]

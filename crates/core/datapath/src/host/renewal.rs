@@ -10,10 +10,11 @@ use super::{
 };
 use crate::{
     DropReason,
-    conntrack::{Flow, FlowTable, Found, Millis, NatKind, PortIndex, Renewal, Side},
+    conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side},
     migration::Message,
     pipeline::CtState,
     recovery::Translation,
+    time::Time,
 };
 
 /// Asks for a renewal if this inbound packet makes one due. Returns a verdict if the packet must wait
@@ -58,8 +59,8 @@ pub fn request(
 pub fn note_answer(
     flows: &mut FlowTable,
     port_index: PortIndex,
-    (translation, sent_at): (Translation, Millis),
-    now: Millis,
+    (translation, sent_at): (Translation, Time),
+    now: Time,
 ) {
     let renewed = translation.flow(port_index, now);
     let found = flows.find(port_index, renewed.sent_by(Side::Vm), now);

@@ -18,7 +18,7 @@ use super::{
     queue::Wait,
     verdict::{SideEffect, Verdict},
 };
-use crate::{DropReason, Sink, conntrack::Millis};
+use crate::{DropReason, Sink, time::Time};
 
 #[inline]
 pub fn authenticate(
@@ -62,7 +62,7 @@ pub fn reject(
 }
 
 /// An authentic packet shows how its gateway is, or where its VM now runs.
-pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now: Millis) {
+pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now: Time) {
     let is_withdrawn = header.marks & Header::WITHDRAWN != 0;
     match header.kind {
         Kind::ProbeReply if is_withdrawn => gateways.withdrawn(header.sender, now),

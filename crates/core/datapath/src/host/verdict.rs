@@ -12,12 +12,13 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    conntrack::{Millis, PortIndex, Side},
+    conntrack::{PortIndex, Side},
     migration::{Message, Pull},
     pipeline::Rewrite,
     ports::Event,
     recovery::Translation,
     slab::Slot,
+    time::Time,
 };
 
 #[derive(Debug)]
@@ -90,7 +91,7 @@ pub enum SideEffect {
     /// Sends another agent a message about a port.
     Send(HostRef, ObjectRef, Message),
     /// A gateway has renewed its record of this flow, as it was asked to at that time.
-    Renewed(ObjectRef, (Translation, Millis)),
+    Renewed(ObjectRef, (Translation, Time)),
     /// The config refuses a packet that this side sent in a known flow.
     CutFlow(Slot, Side),
     RemoveFlow(Slot),

@@ -6,10 +6,11 @@ use meshgate_wire::packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4};
 use super::{config::Config, gateways::Gateways, queue::Queues};
 use crate::{
     DropReason,
-    conntrack::{FlowTable, Millis},
+    conntrack::FlowTable,
     migration::Switchover,
     pipeline::{Fragments, View},
     ports::{LocalPort, LocalPorts},
+    time::Time,
 };
 
 /// A host at one instant.
@@ -21,8 +22,8 @@ pub struct HostView<'a> {
     pub fragments: &'a Fragments,
     pub gateways: &'a Gateways,
     pub queues: &'a Queues,
-    pub now: Millis,
-    pub awake_since: Millis,
+    pub now: Time,
+    pub awake_since: Time,
 }
 
 impl<'a> HostView<'a> {

@@ -6,8 +6,9 @@ use meshgate_model::{Id, TenantId};
 use meshgate_wire::packet::PacketMeta;
 
 use crate::{
-    conntrack::{Millis, PortIndex, Side},
+    conntrack::{PortIndex, Side},
     fragments::{Datagram, FragmentTable},
+    time::Time,
 };
 
 /// The most datagrams that a host remembers.
@@ -34,7 +35,7 @@ impl Fragments {
         (tenant, port_index, side): (TenantId, PortIndex, Side),
         packet: &PacketMeta,
         (peer, address): (Id, IpAddr),
-        now: Millis,
+        now: Time,
     ) {
         self.0.insert(tenant, key(port_index, side, packet), First { peer, address }, now);
     }
@@ -44,7 +45,7 @@ impl Fragments {
         port_index: PortIndex,
         side: Side,
         packet: &PacketMeta,
-        now: Millis,
+        now: Time,
     ) -> Option<First> {
         self.0.get(key(port_index, side, packet), now)
     }

@@ -43,10 +43,11 @@ pub use rewrite::Rewrite;
 
 use crate::{
     DropReason,
-    conntrack::{Flow, FlowTable, Millis, PortIndex},
+    conntrack::{Flow, FlowTable, PortIndex},
     services::IcmpError,
     slab::Slot,
     tables::{RoutePath, Tenant},
+    time::Time,
 };
 
 /// A local port at one instant, with all that a decision reads.
@@ -61,7 +62,7 @@ pub struct View<'a> {
     pub port_order: &'a PortOrder,
     pub flows: &'a FlowTable,
     pub fragments: &'a Fragments,
-    pub now: Millis,
+    pub now: Time,
 }
 
 impl View<'_> {

@@ -11,7 +11,10 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use meshgate_wire::packet::{FlowKey, protocol};
 
-use crate::{conntrack::Millis, tables::v4};
+use crate::{
+    tables::v4,
+    time::{Millis, Time},
+};
 
 /// How many ports a new connection tries. At nine tenths full, all fail once in 10^9 times.
 const MAX_PROBES: u64 = 256;
@@ -27,7 +30,7 @@ const CURSORS: usize = 16;
 
 /// Half of Linux's TIME_WAIT. A host asks for more ports when half are in use, so counting those
 /// taken in this time as in use gives each a whole TIME_WAIT of rest.
-const RATE_WINDOW: Millis = 30_000;
+const RATE_WINDOW: Millis = Millis(30_000);
 
 #[derive(Debug)]
 pub struct PortOrder {
@@ -47,8 +50,8 @@ struct Cursor {
 }
 
 impl Cursor {
-    fn at(self, now: Millis) -> Self {
-        let window = (now / RATE_WINDOW) as u32;
+    fn at(self, now: Time) -> Self {
+        let window = (now.0 / RATE_WINDOW.0) as u32;
         let taken = match window.wrapping_sub(self.window) {
             0 => self.taken,
             1 => [0, self.taken[0]],
@@ -77,7 +80,7 @@ impl PortOrder {
     }
 
     /// A new connection has taken a port. `position` is called only if it matters which.
-    pub fn took(&mut self, tuple: FlowKey, position: impl FnOnce() -> Option<u32>, now: Millis) {
+    pub fn took(&mut self, tuple: FlowKey, position: impl FnOnce() -> Option<u32>, now: Time) {
         let Some(index) = self.cursor_of(tuple) else { return self.draws += 1 };
         let mut cursor = self.cursors[index].at(now);
         cursor.next = position().map_or(cursor.next, |position| position + 1);
@@ -86,7 +89,7 @@ impl PortOrder {
     }
 
     /// About how many TCP ports were taken towards this destination in the last 30 s.
-    pub fn recently_taken(&self, tuple: FlowKey, now: Millis) -> u32 {
+    pub fn recently_taken(&self, tuple: FlowKey, now: Time) -> u32 {
         let taken = self.cursor_of(tuple).map(|index| self.cursors[index].at(now).taken);
         taken.map_or(0, |[current, previous]| current.max(previous).into())
     }

@@ -116,7 +116,7 @@ mod tests {
             "U 10.0.0.100:2 10.0.0.5:5353",
         ] {
             let (peer, router) = (tuple(translated).reversed(), [192, 0, 2, 1]);
-            let flow = Flow::new(PortIndex(0), Side::Vm, vm.into(), 0);
+            let flow = Flow::new(PortIndex(0), Side::Vm, vm.into(), crate::time::Time::ZERO);
             let ct_state = CtState::New(flow.with_nat(NatKind::Source, peer.reversed().into()));
             let rewrite = Rewrite { link: None, hops: 0, mtu: u16::MAX };
             let error_from_end = |cause: Tuple| error_about(cause, cause.destination.octets());

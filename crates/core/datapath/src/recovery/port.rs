@@ -9,13 +9,14 @@ use super::{
 };
 use crate::{
     Counter, DropReason,
-    conntrack::{DATAGRAM_IDLE, Datagrams, DisputedTuples, Flow, Guest, Millis, Ranges, Stay},
+    conntrack::{DATAGRAM_IDLE, Datagrams, DisputedTuples, Flow, Guest, Ranges, Stay},
     effects::{Context, Effect},
     migration::Message,
+    time::{Millis, Time},
 };
 
 /// Every flow from before a stay has timed out after this long, unless the stay has it.
-const WHOLE_AFTER: Millis = DATAGRAM_IDLE + DATAGRAM_IDLE / 16 + 1;
+const WHOLE_AFTER: Millis = Millis(DATAGRAM_IDLE.0 + DATAGRAM_IDLE.0 / 16 + 1);
 
 #[derive(Debug, Default)]
 pub struct Recovery {
@@ -28,22 +29,22 @@ impl Recovery {
         self.queries.is_some()
     }
 
-    pub fn expects_reports(&self, now: Millis) -> bool {
+    pub fn expects_reports(&self, now: Time) -> bool {
         self.queries.as_ref().is_some_and(|queries| queries.expects_reports(now))
     }
 
     /// If the table lacks only flows on which the gateways disagree, their tuples.
-    pub fn only_missing(&self, now: Millis) -> Option<&DisputedTuples> {
+    pub fn only_missing(&self, now: Time) -> Option<&DisputedTuples> {
         self.queries.as_ref()?.only_missing(now)
     }
 
     /// When the table will be whole by waiting alone.
-    pub fn whole_at(stay: &Stay) -> Millis {
+    pub fn whole_at(stay: &Stay) -> Time {
         stay.began + WHOLE_AFTER
     }
 
     /// The gateways that have yet to report, and whether a report has a gap.
-    pub fn obstacles(&self, now: Millis) -> (Vec<HostId>, bool) {
+    pub fn obstacles(&self, now: Time) -> (Vec<HostId>, bool) {
         self.queries.as_ref().map(|queries| queries.obstacles(now)).unwrap_or_default()
     }
 
@@ -51,7 +52,7 @@ impl Recovery {
         self.queries = None;
     }
 
-    pub fn on_report(&mut self, from: HostId, report: Report, now: Millis) {
+    pub fn on_report(&mut self, from: HostId, report: Report, now: Time) {
         if let Some(queries) = &mut self.queries {
             queries.receive(from, report, now);
         }

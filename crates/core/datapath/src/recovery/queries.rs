@@ -5,14 +5,17 @@ use std::{collections::BTreeMap, mem, net::SocketAddr};
 use meshgate_model::{Epoch, Generation, HostId, HostRef, Id};
 
 use super::{Query, Report, Translation, TranslationKey, digest_of};
-use crate::conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, Millis, PortIndex};
+use crate::{
+    conntrack::{DATAGRAM_IDLE, DisputedTuples, Flow, PortIndex},
+    time::{Millis, Time},
+};
 
 /// For this long after the first query, packets are held for an answer that may still come.
-const HOLD_TIME: Millis = 900;
+const HOLD_TIME: Millis = Millis(900);
 
 /// A query is repeated after this, and then half as often each time.
-pub const FIRST_RETRY: Millis = 20;
-pub const LAST_RETRY: Millis = 1_000;
+pub const FIRST_RETRY: Millis = Millis(20);
+pub const LAST_RETRY: Millis = Millis(1_000);
 
 /// The most reported flows that are kept until the other gateways have answered.
 const MAX_REPORTED: usize = 262_144;
@@ -31,11 +34,11 @@ pub struct Asker {
 pub struct Queries {
     pub asker: Asker,
     round: u64,
-    began: Millis,
+    began: Time,
     gateways: BTreeMap<HostId, Gateway>,
     reported: Vec<Reported>,
     /// A flow that was not reported, or could not be kept, may be alive until then.
-    incomplete_until: Millis,
+    incomplete_until: Time,
     disputed: DisputedTuples,
 }
 
@@ -43,12 +46,12 @@ pub struct Queries {
 pub struct Reported {
     pub by: HostId,
     pub translation: Translation,
-    came: Millis,
+    came: Time,
 }
 
 impl Reported {
     /// The gateway carried the flow's last packet no later than this.
-    pub fn last_seen(&self) -> Millis {
+    pub fn last_seen(&self) -> Time {
         self.came.saturating_sub(self.translation.age)
     }
 
@@ -63,26 +66,26 @@ struct Gateway {
     after: Option<TranslationKey>,
     is_done: bool,
     unused_spare: Option<Id>,
-    query_at: Millis,
+    query_at: Time,
     retry: Millis,
 }
 
 impl Queries {
     /// `seed` must differ from that of any earlier one.
-    pub fn new(asker: Asker, seed: u64, now: Millis) -> Self {
+    pub fn new(asker: Asker, seed: u64, now: Time) -> Self {
         Self {
             asker,
             round: seed,
             began: now,
             gateways: BTreeMap::new(),
             reported: Vec::new(),
-            incomplete_until: 0,
+            incomplete_until: Time::ZERO,
             disputed: DisputedTuples::default(),
         }
     }
 
     /// Whether a packet that cannot be translated yet should be held.
-    pub fn expects_reports(&self, now: Millis) -> bool {
+    pub fn expects_reports(&self, now: Time) -> bool {
         now < self.began + HOLD_TIME
     }
 
@@ -90,7 +93,7 @@ impl Queries {
     pub fn poll(
         &mut self,
         fleet: &BTreeMap<HostId, SocketAddr>,
-        now: Millis,
+        now: Time,
     ) -> Vec<(HostRef, Query)> {
         if !fleet.keys().eq(self.gateways.keys()) {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
@@ -110,14 +113,14 @@ impl Queries {
     }
 
     /// When to poll again.
-    pub fn due(&self, now: Millis) -> Millis {
+    pub fn due(&self, now: Time) -> Time {
         let queries = self.gateways.values().filter(|it| !it.is_done).map(|it| it.query_at);
         let timeouts = [self.incomplete_until, self.disputed.over_at()];
-        queries.chain(timeouts).filter(|&at| at > now).min().unwrap_or(Millis::MAX)
+        queries.chain(timeouts).filter(|&at| at > now).min().unwrap_or(Time::NEVER)
     }
 
     /// Takes in the next page from a gateway, and ignores any other.
-    pub fn receive(&mut self, from: HostId, report: Report, now: Millis) {
+    pub fn receive(&mut self, from: HostId, report: Report, now: Time) {
         let is_ours =
             (report.round, report.gateways) == (self.round, digest_of(self.gateways.keys()));
         let is_next = |gateway: &&mut Gateway| !gateway.is_done && gateway.after == report.after;
@@ -129,7 +132,7 @@ impl Queries {
             is_done: report.is_last,
             unused_spare: report.unused_spare,
             query_at: if report.pause { now } else { now + FIRST_RETRY },
-            retry: 0,
+            retry: Millis::ZERO,
         };
         let fits = self.reported.len() < MAX_REPORTED;
         let incomplete_for = if fits { report.incomplete_for } else { DATAGRAM_IDLE };
@@ -141,12 +144,12 @@ impl Queries {
     }
 
     /// Whether every gateway has reported, without a gap.
-    pub fn is_complete(&self, now: Millis) -> bool {
+    pub fn is_complete(&self, now: Time) -> bool {
         self.is_answered() && now >= self.incomplete_until
     }
 
     /// The gateways that have yet to report, and whether a report has a gap.
-    pub fn obstacles(&self, now: Millis) -> (Vec<HostId>, bool) {
+    pub fn obstacles(&self, now: Time) -> (Vec<HostId>, bool) {
         let silent = self.gateways.iter().filter(|(_, gateway)| !gateway.is_done);
         (silent.map(|(&id, _)| id).collect(), now < self.incomplete_until)
     }
@@ -166,18 +169,18 @@ impl Queries {
     }
 
     /// Once every agreed flow has been taken, the tuples of all the others that may be alive.
-    pub fn only_missing(&self, now: Millis) -> Option<&DisputedTuples> {
+    pub fn only_missing(&self, now: Time) -> Option<&DisputedTuples> {
         (self.is_complete(now) && self.reported.is_empty()).then_some(&self.disputed)
     }
 
     /// Has a gateway report again from the start, at that time.
-    pub fn ask_again(&mut self, id: HostId, query_at: Millis) {
+    pub fn ask_again(&mut self, id: HostId, query_at: Time) {
         self.gateways.insert(id, Gateway { query_at, ..Gateway::default() });
     }
 
     /// A reported flow found no room in the table.
     pub fn give_up(&mut self, flow: &Flow) {
-        self.incomplete_until = self.incomplete_until.max(flow.expiry() + 1);
+        self.incomplete_until = self.incomplete_until.max(flow.expiry() + Millis(1));
     }
 
     /// Whether every gateway is sure that this spare range has carried nothing.

@@ -17,14 +17,14 @@ use super::{
     v4,
 };
 use crate::{
-    conntrack::Millis,
     slab::{Index, Slab, Slot, Table},
+    time::{Millis, Time},
 };
 
 const UNBOUND: Slot = Slot::MAX;
 
 /// How often a host that sends to a port asks whether its prepared move has happened.
-const LOCATE_GAP: Millis = 500;
+const LOCATE_GAP: Millis = Millis(500);
 
 #[derive(Clone, Copy, Debug)]
 struct Row {
@@ -122,7 +122,7 @@ struct PendingMove {
     host: Slot,
     generation: Generation,
     /// When that host may next be asked whether it has.
-    locate_at: Millis,
+    locate_at: Time,
 }
 
 impl Ports {
@@ -254,17 +254,17 @@ impl Ports {
     /// Notes a port's prepared move, which may complete without any further config.
     pub fn expect_move(&mut self, id: Id, to: Binding, hosts: &mut Hosts) {
         let (host, generation) = (hosts.intern(to.host), to.generation);
-        self.pending.insert(id, PendingMove { host, generation, locate_at: 0 });
+        self.pending.insert(id, PendingMove { host, generation, locate_at: Time::ZERO });
     }
 
     /// Whether the port has a prepared move, and it is time to ask whether that has happened.
     #[inline]
-    pub fn needs_locating(&self, id: Id, now: Millis) -> bool {
+    pub fn needs_locating(&self, id: Id, now: Time) -> bool {
         self.pending.get(&id).is_some_and(|to| now >= to.locate_at)
     }
 
     /// Returns the host to ask.
-    pub fn locate(&mut self, id: Id, now: Millis) -> Option<Slot> {
+    pub fn locate(&mut self, id: Id, now: Time) -> Option<Slot> {
         let to = self.pending.get_mut(&id)?;
         to.locate_at = now + LOCATE_GAP;
         Some(to.host)

@@ -126,7 +126,7 @@ fn flows_expire_by_their_state() {
     assert_eq!(world.count("flows"), 6);
     world.wait(2_000);
     assert_eq!(world.count("flows"), 4);
-    world.wait(UDP_STREAM * 17 / 16);
+    world.wait(UDP_STREAM.0 * 17 / 16);
     assert_eq!(world.count("flows"), 2);
     for _ in 0..3 {
         world.wait(7_200_000);

@@ -40,7 +40,7 @@ fn only_the_right_ack_with_the_right_checksum_ends_a_handshake() {
         } else {
             world.send(Party::Outside, &bare(&syn, "A", 100, number)).unwrap();
         }
-        world.wait(2 * timeouts::TCP_TRANSITORY);
+        world.wait(2 * timeouts::TCP_TRANSITORY.0);
         assert_eq!(world.count("flows"), flows);
     }
 }
@@ -74,7 +74,7 @@ fn no_blind_segment_or_error_shortens_a_connections_life() {
         }
         world.send(Party::Outside, &peers.reply(Kind::tcp("A", 7, 7)).refusal()).unwrap();
         world.restart(0, Disk::Kept);
-        world.wait(timeouts::TCP_ESTABLISHED - 2_000);
+        world.wait(timeouts::TCP_ESTABLISHED.0 - 2_000);
         assert!(world.works(&connection));
     }
 }
@@ -104,7 +104,7 @@ fn a_late_copy_of_a_peers_syn_does_not_restart_its_handshake() {
     let connection = world.connect(Party::Outside, FLOATING, TCP).unwrap();
     world.send(Party::Outside, &bare(&connection.request, "S", 99, 0)).unwrap();
     world.send(vm, &bare(&connection.response, "SA", 499, 100)).unwrap();
-    world.wait(2 * timeouts::TCP_TRANSITORY);
+    world.wait(2 * timeouts::TCP_TRANSITORY.0);
     assert!(world.works(&connection));
 }
 
@@ -143,7 +143,7 @@ fn without_the_store_a_closed_port_may_be_taken_early_but_no_open_one() {
     let all: Vec<_> = (0..64).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
     world.wait(1_000);
     world.close(&all[9]);
-    world.wait(timeouts::TCP_CLOSED_SHORTEST);
+    world.wait(timeouts::TCP_CLOSED_SHORTEST.0);
     assert_eq!(world.connect(vm, SERVER, TCP).unwrap().response.to, all[9].response.to);
     world.wait(60_000);
     assert!(world.connect(vm, SERVER, TCP).is_none());
@@ -161,7 +161,7 @@ fn a_repeated_fin_gets_its_last_ack_long_after_the_close_and_nothing_else_gets_i
         world.close(&too_late);
         world.wait(4_000);
         world.close(&late);
-        world.wait(timeouts::TCP_LAST_ACK - 2_000);
+        world.wait(timeouts::TCP_LAST_ACK.0 - 2_000);
         // These sweep the table.
         (0..20).for_each(|_| _ = world.connect(other, SERVER, TCP).unwrap());
         if has_moved {

@@ -40,8 +40,14 @@ pub(crate) struct ApiDriver {
 
 impl ApiDriver {
     pub fn new(plan: Arc<Plan>, admin: Client, public_network: String) -> Self {
-        let (expected, journal, clock) = Default::default();
-        Self { plan, servers: Servers::watch(admin), public_network, expected, journal, clock }
+        Self {
+            plan,
+            servers: Servers::watch(admin),
+            public_network,
+            expected: Mutex::default(),
+            journal: Mutex::default(),
+            clock: OnceLock::new(),
+        }
     }
 
     /// The id of a VM's port, while it has one.

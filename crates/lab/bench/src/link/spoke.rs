@@ -68,8 +68,12 @@ pub(crate) struct Epoch {
 impl Spoke {
     fn new(send: impl Fn(Up) + Send + Sync + 'static, epoch: Option<Instant>) -> Self {
         let (steps, queue) = mpsc::unbounded_channel();
-        let (observations, failure) = Default::default();
-        let inbox = Arc::new(Inbox { generator: OnceLock::new(), observations, failure, steps });
+        let inbox = Arc::new(Inbox {
+            generator: OnceLock::new(),
+            observations: Default::default(),
+            failure: Default::default(),
+            steps,
+        });
         Self { inbox, steps: Mutex::new(queue), send: Arc::new(send), epoch }
     }
 

@@ -24,7 +24,7 @@ use self::{
     rings::Rings,
     transport::Transport,
     udp::{Agents, Socket},
-    worker::{Command, Mailbox, Worker},
+    worker::{Command, Mailbox, ShardThread},
 };
 use crate::{
     GeneratorIx, Notice, ShardMap, Stats,
@@ -119,7 +119,7 @@ impl Generator {
                 ring_sockets.iter().filter(|&&(agent, _)| world.shard_map.serves(index, agent));
             // Gateways come last in the list, and gain the most.
             let sockets = sockets.rev().take(most_rings).cloned();
-            let mut worker = Worker {
+            let mut worker = ShardThread {
                 shard: Shard::new(world.clone(), traffic.clone(), index),
                 transport: Transport {
                     socket: Socket::bind(address, agents.clone()).map_err(failed)?,

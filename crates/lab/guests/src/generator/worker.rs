@@ -73,7 +73,7 @@ impl Mailbox {
     }
 }
 
-pub(super) struct Worker {
+pub(super) struct ShardThread {
     pub shard: Shard,
     pub transport: Transport,
     pub mailbox: Arc<Mailbox>,
@@ -84,7 +84,7 @@ pub(super) struct Worker {
     pub last_frame: Time,
 }
 
-impl Worker {
+impl ShardThread {
     /// Fails with a host that does not answer.
     pub fn attach(&mut self) -> Result<(), HostIx> {
         let deadline = Instant::now() + ATTACH_TIMEOUT;

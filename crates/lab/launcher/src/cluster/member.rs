@@ -23,8 +23,13 @@ pub(crate) struct Member {
 
 impl Member {
     pub fn new(place: Place, launch: Launch) -> Self {
-        let (process, conditions, totals) = Default::default();
-        Self { place, launch, process, conditions, totals }
+        Self {
+            place,
+            launch,
+            process: Mutex::default(),
+            conditions: Default::default(),
+            totals: Mutex::default(),
+        }
     }
 
     pub fn pid(&self) -> Option<u32> {

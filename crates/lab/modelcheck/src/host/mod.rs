@@ -231,7 +231,8 @@ impl Host {
             (stay.has_served, stay.is_complete) = (true, is_complete);
         }
         if is_complete {
-            (self.walk, self.own.aside) = Default::default();
+            self.walk = Walk::default();
+            self.own.aside.clear();
         }
     }
 
@@ -242,7 +243,8 @@ impl Host {
 
     /// No answer to an earlier pull or query counts any more.
     fn restart_walk(&mut self) {
-        (self.walk, self.disputed) = Default::default();
+        self.walk = Walk::default();
+        self.disputed = None;
     }
 
     /// The prepared binding, if it is on this host.

@@ -198,7 +198,8 @@ impl Ownership {
         };
         let served = self.stays().filter(|stay| stay.has_served);
         self.forgotten.up_to = served.map(reach).fold(self.forgotten.up_to, Ord::max);
-        (self.stay, self.aside) = Default::default();
+        self.stay = None;
+        self.aside.clear();
     }
 }
 

@@ -86,7 +86,8 @@ impl World {
             Step::Store(write) => self.write(write),
             Step::BootOn(host) => {
                 self.start_on(host, true);
-                (self.live, self.left, self.straggler, self.paused) = Default::default();
+                self.live = Flows::default();
+                (self.left, self.straggler, self.paused) = (None, None, None);
             }
             Step::ResumeOn(host) => self.start_on(host, !setup.has(Rule::TrueBoot)),
             Step::FallBack => {

@@ -34,7 +34,7 @@ pub fn start(fleet: Fleet, agent: usize, disk: &mut Disk, io: &mut Io) -> Role {
     let peers = disk.peers(io.now.as_nanos() as u64);
     if fleet.is_gateway(agent) {
         // Nothing ran before the run began.
-        let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED) } else { Now::ZERO };
+        let downtime = if io.now.is_zero() { ms(timeouts::TCP_ESTABLISHED.0) } else { Now::ZERO };
         let settings = GatewaySettings {
             name,
             seed,

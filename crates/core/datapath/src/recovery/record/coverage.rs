@@ -11,7 +11,10 @@ use meshgate_model::{
 };
 
 use super::lifetime;
-use crate::conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE, Millis};
+use crate::{
+    conntrack::{DATAGRAM_IDLE, ESTABLISHED_IDLE},
+    time::{Millis, Time},
+};
 
 /// The ids that date a port.
 #[derive(Clone, Copy, Default)]
@@ -42,16 +45,16 @@ impl PortIds {
 #[derive(Clone, Copy, Default)]
 pub struct Covered {
     /// A flow from before the record began may be alive until then.
-    pub unrecorded_until: Millis,
+    pub unrecorded_until: Time,
     /// Its spare range, if the record has seen every connection that could still be using it.
     pub spare: Option<Id>,
 }
 
 /// Where the record began. A later process can go on from this, if it has the record too.
 pub struct Origin {
-    pub began: Millis,
+    pub began: Time,
     pub downtime: Millis,
-    pub restored_at: Millis,
+    pub restored_at: Time,
     /// Of each tenant that existed then.
     pub newest_ranges: Vec<(TenantId, Id)>,
 }
@@ -59,20 +62,20 @@ pub struct Origin {
 impl Origin {
     pub fn new(
         newest: impl Iterator<Item = (TenantId, Id)>,
-        began: Millis,
+        began: Time,
         downtime: Millis,
     ) -> Self {
-        Self { began, downtime, restored_at: 0, newest_ranges: newest.collect() }
+        Self { began, downtime, restored_at: Time::ZERO, newest_ranges: newest.collect() }
     }
 }
 
 pub struct Coverage {
     /// Flows may have passed unrecorded until then.
-    began: Millis,
+    began: Time,
     /// How much longer than that this gateway is known to have carried nothing.
     downtime: Millis,
     /// When a restore was last seen. It can turn a range that has been used into a spare again.
-    restored_at: Millis,
+    restored_at: Time,
     /// The tenants that existed at the beginning.
     tenants: BTreeMap<TenantId, Ranges>,
 }
@@ -89,7 +92,7 @@ impl Coverage {
         Self { began, downtime, restored_at, tenants }
     }
 
-    pub fn note_restore(&mut self, now: Millis) {
+    pub fn note_restore(&mut self, now: Time) {
         self.restored_at = now;
     }
 
@@ -101,7 +104,7 @@ impl Coverage {
         }
     }
 
-    pub fn of(&self, tenant: TenantId, ids: PortIds, epoch: Epoch, now: Millis) -> Covered {
+    pub fn of(&self, tenant: TenantId, ids: PortIds, epoch: Epoch, now: Time) -> Covered {
         // A binding draws its generation just before its ranges.
         let came_later = self.tenants.get(&tenant).is_none_or(|ranges| {
             let pair = ids.first_generation.zip(ranges.oldest_after);
@@ -112,7 +115,7 @@ impl Coverage {
         let has_watched = now > self.began.max(self.restored_at) + lifetime(ESTABLISHED_IDLE);
         Covered {
             unrecorded_until: if came_later {
-                0
+                Time::ZERO
             } else {
                 self.began + lifetime(DATAGRAM_IDLE).saturating_sub(self.downtime)
             },
@@ -146,22 +149,24 @@ mod tests {
 
     #[test]
     fn only_a_vm_that_was_first_bound_after_the_beginning_is_wholly_covered() {
-        let mut coverage = Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), 0, 0));
+        let mut coverage =
+            Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), Time::ZERO, Millis::ZERO));
         // The second had no ranges at the beginning, but may have had some before.
         let ports = [bound_at(10, 11), bound_at(25, 40), bound_at(30, 31), bound_at(50, 60)];
         ports.iter().for_each(|&ids| coverage.note_port(TENANT, ids, Epoch(0)));
         // A restore brings back a range that was given up before the beginning.
         coverage.note_port(TENANT, bound_at(25, 26), Epoch(1));
-        let of = |epoch| ports.map(|ids| coverage.of(TENANT, ids, Epoch(epoch), 0));
-        assert_eq!(of(1).map(|it| it.unrecorded_until == 0), [false, false, true, true]);
+        let of = |epoch| ports.map(|ids| coverage.of(TENANT, ids, Epoch(epoch), Time::ZERO));
+        assert_eq!(of(1).map(|it| it.unrecorded_until == Time::ZERO), [false, false, true, true]);
         assert_eq!(of(0).map(|it| it.spare.is_some()), [false, true, true, true]);
         assert_eq!(of(1).map(|it| it.spare.is_some()), [false; 4]);
     }
 
     #[test]
     fn the_time_that_a_gateway_was_down_shortens_the_wait() {
-        let coverage = Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), 5_000, 60_000));
-        let covered = coverage.of(TENANT, bound_at(10, 11), Epoch(0), 5_000);
-        assert_eq!(covered.unrecorded_until, lifetime(DATAGRAM_IDLE) - 55_000);
+        let coverage =
+            Coverage::new(Origin::new([(TENANT, Id(20))].into_iter(), Time(5_000), Millis(60_000)));
+        let covered = coverage.of(TENANT, bound_at(10, 11), Epoch(0), Time(5_000));
+        assert_eq!(covered.unrecorded_until, Time::ZERO + lifetime(DATAGRAM_IDLE) - Millis(55_000));
     }
 }

@@ -8,7 +8,10 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use meshgate_model::{Epoch, Generation, HostId, Id, ObjectRef, TenantId};
 use meshgate_wire::tunnel::Header;
 
-use crate::{PersistentMemory, conntrack::Millis};
+use crate::{
+    PersistentMemory,
+    time::{Millis, Time},
+};
 
 /// The usual size: 16,384 slots. A port overwrites any other that has its slot.
 pub const FENCE_BYTES: usize = 16_384 * SLOT_WORDS * 8;
@@ -18,7 +21,7 @@ pub const FENCE_BYTES: usize = 16_384 * SLOT_WORDS * 8;
 const SLOT_WORDS: usize = 7;
 
 /// No tunnel packet is accepted that has been on its way for longer.
-pub const LONGEST_TRANSIT: Millis = 3_000;
+pub const LONGEST_TRANSIT: Millis = Millis(3_000);
 
 /// The last query about a port. Whatever was sent before it must not add to the answer.
 #[derive(Clone, Copy)]
@@ -29,7 +32,7 @@ pub struct Fence {
     /// Of the query's tunnel header.
     pub sequence: u64,
     /// Until then no other host may open a flow, whatever its binding.
-    pub closed_until: Millis,
+    pub closed_until: Time,
 }
 
 impl Fence {
@@ -41,7 +44,7 @@ impl Fence {
 
     /// Whether another host may have sent this packet before the answer. The asker may be behind, and
     /// have the guest back from a later binding that neither it nor this gateway knew of.
-    pub fn may_have_crossed(self, header: &Header, now: Millis) -> bool {
+    pub fn may_have_crossed(self, header: &Header, now: Time) -> bool {
         header.sender != self.asker && now < self.closed_until
     }
 }
@@ -63,7 +66,7 @@ impl SavedFences {
             port.id.0,
             asker.0,
             sequence,
-            closed_until,
+            closed_until.0,
             epoch.0.into(),
             generation.0,
         ];
@@ -83,7 +86,12 @@ impl SavedFences {
                 let binding = (Epoch(epoch as u32), Generation(generation));
                 (generation != 0).then_some((
                     port,
-                    Fence { binding, asker: HostId(asker), sequence, closed_until },
+                    Fence {
+                        binding,
+                        asker: HostId(asker),
+                        sequence,
+                        closed_until: Time(closed_until),
+                    },
                 ))
             };
         slots.filter_map(fence).collect()

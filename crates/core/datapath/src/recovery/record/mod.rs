@@ -27,8 +27,9 @@ pub use self::{
 };
 use crate::{
     PersistentMemory,
-    conntrack::{DATAGRAM_IDLE, Millis, NatKind},
+    conntrack::{DATAGRAM_IDLE, NatKind},
     recovery::{Query, Report, Translation, TranslationKey},
+    time::{Millis, Time},
 };
 
 /// The most flows in the whole record, at about 70 bytes each. A tenant may hold no more than
@@ -43,8 +44,8 @@ const FLOWS_PER_PAGE: usize = 21;
 const PAGES_PER_QUERY: usize = 21;
 
 /// Every port is swept once in this time, a few at each step, while flows are being recorded.
-const SWEEP_ROUND: Millis = 8_000;
-const SWEEP_STEP: Millis = 20;
+const SWEEP_ROUND: Millis = Millis(8_000);
+const SWEEP_STEP: Millis = Millis(20);
 
 pub struct NatRecord {
     ports: HashMap<ObjectRef, PortRecord, FixedState>,
@@ -55,11 +56,11 @@ pub struct NatRecord {
     saved: SavedFences,
     pub copy: SavedRecord,
     /// A flow that an earlier process could not save may be alive until then.
-    unsaved_until: Millis,
+    unsaved_until: Time,
     /// The ports that this round has yet to sweep, and when to go on.
     unswept: Vec<ObjectRef>,
-    sweep_at: Millis,
-    round_at: Millis,
+    sweep_at: Time,
+    round_at: Time,
     /// How many packets found no room.
     pub overflows: u64,
 }
@@ -68,14 +69,14 @@ pub struct NatRecord {
 struct PortRecord {
     flows: BTreeMap<TranslationKey, Entry>,
     /// A flow that found no room may be alive until then.
-    incomplete_until: Millis,
+    incomplete_until: Time,
     fence: Option<Fence>,
     /// When the first page of the last answer was sent.
-    answered_at: Millis,
+    answered_at: Time,
     /// The newest range that has carried a packet while it was the spare.
     used_spare: Id,
     spare_slot: Option<Slot>,
-    touched: Millis,
+    touched: Time,
 }
 
 #[derive(Clone, Copy)]
@@ -86,32 +87,32 @@ struct Entry {
     /// How long it is kept.
     kept_s: u16,
     version: Version,
-    seen: Millis,
+    seen: Time,
     slot: Option<Slot>,
 }
 
 impl Entry {
-    fn new(flow: &Translation, seen: Millis) -> Self {
+    fn new(flow: &Translation, seen: Time) -> Self {
         let Translation { kind, is_inbound, version, idle_s, .. } = *flow;
-        let kept_s = lifetime(flow.longest_idle_limit().min(DATAGRAM_IDLE)).div_ceil(1000) as u16;
+        let kept_s = lifetime(flow.longest_idle_limit().min(DATAGRAM_IDLE)).ceil_secs() as u16;
         Self { kind, is_inbound, idle_s, kept_s, version, seen, slot: None }
     }
 
     fn idle_limit(&self) -> Millis {
-        Millis::from(self.idle_s) * 1000
+        Millis::from_secs(self.idle_s.into())
     }
 
-    fn is_expired(&self, now: Millis) -> bool {
+    fn is_expired(&self, now: Time) -> bool {
         now > self.expiry()
     }
 
-    fn expiry(&self) -> Millis {
-        self.seen + Millis::from(self.kept_s) * 1000
+    fn expiry(&self) -> Time {
+        self.seen + Millis::from_secs(self.kept_s.into())
     }
 
-    fn translation(&self, key: TranslationKey, now: Millis) -> Translation {
+    fn translation(&self, key: TranslationKey, now: Time) -> Translation {
         let Self { kind, is_inbound, idle_s, version, seen, .. } = *self;
-        Translation { key, kind, is_inbound, version, idle_s, age: now.saturating_sub(seen) }
+        Translation { key, kind, is_inbound, version, idle_s, age: now.since(seen) }
     }
 }
 
@@ -129,10 +130,10 @@ impl NatRecord {
             capacity: MAX_FLOWS,
             saved: SavedFences::default(),
             copy: SavedRecord::default(),
-            unsaved_until: 0,
+            unsaved_until: Time::ZERO,
             unswept: Vec::new(),
-            sweep_at: 0,
-            round_at: 0,
+            sweep_at: Time::ZERO,
+            round_at: Time::ZERO,
             overflows: 0,
         }
     }
@@ -140,7 +141,7 @@ impl NatRecord {
     /// Takes up the fences of an earlier process, and saves later ones in the same place.
     pub fn keep_fences_in(&mut self, saved: SavedFences) {
         for (port, fence) in saved.load() {
-            self.port(port, 0).fence = Some(fence);
+            self.port(port, Time::ZERO).fence = Some(fence);
         }
         self.saved = saved;
     }
@@ -154,7 +155,7 @@ impl NatRecord {
                 self.count(port.tenant, is_new.into());
             }
             Item::UsedSpare(port, spare) => {
-                let record = self.port(port, 0);
+                let record = self.port(port, Time::ZERO);
                 (record.used_spare, record.spare_slot) = (spare, Some(slot));
             }
             Item::Tenant(..) => {}
@@ -176,7 +177,7 @@ impl NatRecord {
     }
 
     /// Whether a packet must open no flow, because an answer that lacks it has just gone to another host.
-    pub fn may_have_crossed_answer(&self, port: ObjectRef, header: &Header, now: Millis) -> bool {
+    pub fn may_have_crossed_answer(&self, port: ObjectRef, header: &Header, now: Time) -> bool {
         let fence = self.ports.get(&port).and_then(|record| record.fence);
         fence.is_some_and(|fence| fence.may_have_crossed(header, now))
     }
@@ -187,12 +188,12 @@ impl NatRecord {
     }
 
     /// Whether this flow is alive, with this translation.
-    pub fn has(&self, port: ObjectRef, flow: &Translation, now: Millis) -> bool {
+    pub fn has(&self, port: ObjectRef, flow: &Translation, now: Time) -> bool {
         let entry = self.ports.get(&port).and_then(|record| record.flows.get(&flow.key));
         entry.is_some_and(|it| now < it.seen + it.idle_limit())
     }
 
-    pub fn record(&mut self, port: ObjectRef, flow: &Translation, now: Millis) {
+    pub fn record(&mut self, port: ObjectRef, flow: &Translation, now: Time) {
         let flow = &flow.with_plausible_kind();
         let (key, entry) = (flow.key, Entry::new(flow, now));
         // A floating IP gives a flow the same translation again, so the record can do without it.
@@ -237,7 +238,7 @@ impl NatRecord {
         }
     }
 
-    pub fn note_spare_used(&mut self, port: ObjectRef, spare: Id, now: Millis) {
+    pub fn note_spare_used(&mut self, port: ObjectRef, spare: Id, now: Time) {
         let PortRecord { used_spare, spare_slot, .. } = *self.port(port, now);
         if spare > used_spare {
             let slot = self.copy.save(spare_slot, Item::UsedSpare(port, spare));
@@ -256,7 +257,7 @@ impl NatRecord {
         (header, query): (&Header, &Query),
         Covered { unrecorded_until, spare }: Covered,
         gateways: u64,
-        now: Millis,
+        now: Time,
     ) -> Vec<Report> {
         let port = ObjectRef { tenant: header.tenant, id: header.destination.port };
         let binding = (header.version.epoch(), query.generation);
@@ -273,7 +274,7 @@ impl NatRecord {
             binding,
             asker: header.sender,
             sequence: header.sequence,
-            closed_until: if query.is_unplaced { now + LONGEST_TRANSIT } else { 0 },
+            closed_until: if query.is_unplaced { now + LONGEST_TRANSIT } else { Time::ZERO },
         });
         self.saved.save(port, fence);
         let unrecorded_until = unrecorded_until.max(self.unsaved_until);
@@ -300,7 +301,7 @@ impl NatRecord {
                 translations,
                 is_last,
                 pause: is_last || pages.len() + 1 == PAGES_PER_QUERY,
-                incomplete_for: unrecorded_until.max(record.incomplete_until).saturating_sub(now),
+                incomplete_for: unrecorded_until.max(record.incomplete_until).since(now),
                 unused_spare: spare.filter(|&spare| spare > record.used_spare),
                 gateways,
             });
@@ -316,18 +317,18 @@ impl NatRecord {
 
     /// Takes one step of the sweep, if one is due. A port's fence is kept while it `exists`, since
     /// a host can be cut off for any length of time.
-    pub fn sweep(&mut self, exists: impl Fn(ObjectRef) -> bool, now: Millis) {
+    pub fn sweep(&mut self, exists: impl Fn(ObjectRef) -> bool, now: Time) {
         if now < self.sweep_at {
             return;
         }
-        let steps = ((now - self.sweep_at) / SWEEP_STEP + 1) as usize;
+        let steps = ((now - self.sweep_at).0 / SWEEP_STEP.0 + 1) as usize;
         self.sweep_at = now + SWEEP_STEP;
         if self.unswept.is_empty() && now >= self.round_at {
             self.unswept.extend(self.ports.keys());
             self.unswept.sort_unstable();
             self.round_at = now + SWEEP_ROUND;
         }
-        let per_step = self.ports.len().div_ceil((SWEEP_ROUND / SWEEP_STEP) as usize);
+        let per_step = self.ports.len().div_ceil((SWEEP_ROUND.0 / SWEEP_STEP.0) as usize);
         for _ in 0..per_step * steps.min(8) {
             let Some(port) = self.unswept.pop() else { return };
             let Some(record) = self.ports.get_mut(&port) else { continue };
@@ -346,7 +347,7 @@ impl NatRecord {
         }
     }
 
-    fn port(&mut self, port: ObjectRef, now: Millis) -> &mut PortRecord {
+    fn port(&mut self, port: ObjectRef, now: Time) -> &mut PortRecord {
         if !self.ports.contains_key(&port) {
             self.count(port.tenant, 1);
         }
@@ -398,7 +399,7 @@ mod tests {
             is_inbound: true,
             version: meshgate_model::Version(max),
             idle_s: u16::MAX,
-            age: max,
+            age: Millis(max),
         };
         let report = Report {
             round: max,
@@ -406,7 +407,7 @@ mod tests {
             translations: vec![flow; FLOWS_PER_PAGE],
             is_last: true,
             pause: true,
-            incomplete_for: max,
+            incomplete_for: Millis(max),
             unused_spare: Some(Id(max)),
             gateways: max,
         };
@@ -422,13 +423,19 @@ mod tests {
             let (private, remote) =
                 (SocketAddrV4::new([10; 4].into(), kind as u16), SocketAddrV4::new(n.into(), 53));
             let key = TranslationKey { private, public: private, remote, protocol: 17 };
-            let (is_inbound, version, age) = Default::default();
-            let flow = Translation { key, kind, is_inbound, version, idle_s: 30, age };
-            record.record(port(tenant), &flow, 0);
+            let flow = Translation {
+                key,
+                kind,
+                is_inbound: false,
+                version: Version::ZERO,
+                idle_s: 30,
+                age: Millis::ZERO,
+            };
+            record.record(port(tenant), &flow, Time::ZERO);
         }
     }
 
-    fn query(record: &mut NatRecord, tenant: u64, sequence: u64, now: Millis) -> Vec<Report> {
+    fn query(record: &mut NatRecord, tenant: u64, sequence: u64, now: Time) -> Vec<Report> {
         let destination = End { port: Id(1), generation: Generation::NONE };
         let header =
             Header { tenant: TenantId(tenant), destination, sequence, ..Header::default() };
@@ -442,8 +449,8 @@ mod tests {
         fill(&mut record, 1, NatKind::Source, 5_000);
         fill(&mut record, 2, NatKind::Source, 200);
         assert_eq!(record.len(), 499 + 200);
-        let mut gap = |tenant, now| query(&mut record, tenant, 0, now)[0].incomplete_for;
-        assert_eq!([gap(1, 0), gap(2, 0), gap(1, 32_000)], [32_000, 0, 0]);
+        let mut gap = |tenant, now| query(&mut record, tenant, 0, now)[0].incomplete_for.0;
+        assert_eq!([gap(1, Time::ZERO), gap(2, Time::ZERO), gap(1, Time(32_000))], [32_000, 0, 0]);
     }
 
     #[test]
@@ -454,7 +461,8 @@ mod tests {
             first.keep_copy_in(PersistentMemory::Heap(memory.clone()));
             fill(&mut first, 1, NatKind::Source, flows);
             second.keep_copy_in(PersistentMemory::Heap(memory));
-            let gaps = [&mut first, &mut second].map(|it| query(it, 1, 0, 0)[0].incomplete_for);
+            let gaps =
+                [&mut first, &mut second].map(|it| query(it, 1, 0, Time::ZERO)[0].incomplete_for.0);
             assert_eq!((gaps, second.len()), ([0, gap], 3));
         }
     }
@@ -473,8 +481,8 @@ mod tests {
         let saved = || SavedFences(Some(PersistentMemory::Heap(memory.clone())));
         let [mut record, mut restarted] = [10, 10].map(record_of);
         record.keep_fences_in(saved());
-        query(&mut record, 1, 1_100, 0);
-        query(&mut record, 1, 90, 0);
+        query(&mut record, 1, 1_100, Time::ZERO);
+        query(&mut record, 1, 90, Time::ZERO);
         restarted.keep_fences_in(saved());
         for (epoch, generation, sequence, is_fenced) in [
             (0, 4, 2_000, true),

@@ -21,8 +21,9 @@ use meshgate_model::{Id, ObjectRef, TenantId, Version};
 use super::coverage::Origin;
 use crate::{
     PersistentMemory,
-    conntrack::{Millis, NatKind},
+    conntrack::NatKind,
     recovery::{Translation, TranslationKey},
+    time::{Millis, Time},
 };
 
 /// The usual size, which has room for about a million flows. Pages are used from the start.
@@ -59,7 +60,7 @@ pub struct Slot(NonZeroU32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Item {
     /// With the time of its last packet.
-    Flow(ObjectRef, Translation, Millis),
+    Flow(ObjectRef, Translation, Time),
     /// The newest range that has carried a packet while it was that port's spare.
     UsedSpare(ObjectRef, Id),
     /// A tenant that existed when the record began, with its newest range at that time.
@@ -110,12 +111,12 @@ impl SavedRecord {
     }
 
     /// Notes that a flow which is missing from the copy may be alive until then.
-    pub fn note_unsaved(&mut self, until: Millis) {
-        self.set_header(UNSAVED_UNTIL_AT, until.max(self.unsaved_until()));
+    pub fn note_unsaved(&mut self, until: Time) {
+        self.set_header(UNSAVED_UNTIL_AT, until.max(self.unsaved_until()).0);
     }
 
-    pub fn unsaved_until(&self) -> Millis {
-        self.header(UNSAVED_UNTIL_AT)
+    pub fn unsaved_until(&self) -> Time {
+        Time(self.header(UNSAVED_UNTIL_AT))
     }
 
     /// Where the saved record began, if the fleet's config is still at the version that the last
@@ -126,9 +127,9 @@ impl SavedRecord {
             _ => None,
         };
         (self.header(FLEET_AT).checked_sub(1) == Some(fleet.0)).then(|| Origin {
-            began: self.header(BEGAN_AT),
-            downtime: self.header(DOWNTIME_AT),
-            restored_at: self.header(RESTORED_AT),
+            began: Time(self.header(BEGAN_AT)),
+            downtime: Millis(self.header(DOWNTIME_AT)),
+            restored_at: Time(self.header(RESTORED_AT)),
             newest_ranges: self.tenants.iter().filter_map(tenant).collect(),
         })
     }
@@ -142,9 +143,9 @@ impl SavedRecord {
             let Some(slot) = self.save(None, Item::Tenant(tenant, newest)) else { return };
             self.tenants.push(slot);
         }
-        self.set_header(BEGAN_AT, origin.began);
-        self.set_header(DOWNTIME_AT, origin.downtime);
-        self.set_header(RESTORED_AT, origin.restored_at);
+        self.set_header(BEGAN_AT, origin.began.0);
+        self.set_header(DOWNTIME_AT, origin.downtime.0);
+        self.set_header(RESTORED_AT, origin.restored_at.0);
         self.set_header(FLEET_AT, fleet.0.wrapping_add(1));
     }
 
@@ -153,12 +154,12 @@ impl SavedRecord {
         self.set_header(FLEET_AT, 0);
     }
 
-    pub fn note_restore(&mut self, now: Millis) {
-        self.set_header(RESTORED_AT, now);
+    pub fn note_restore(&mut self, now: Time) {
+        self.set_header(RESTORED_AT, now.0);
     }
 
     /// The origin, if there is one, allows for every change to the fleet up to this version.
-    pub fn follow_fleet(&mut self, fleet: Version, now: Millis) {
+    pub fn follow_fleet(&mut self, fleet: Version, now: Time) {
         let Some(last) = self.header(FLEET_AT).checked_sub(1) else { return };
         // The process may end before the restore reaches any tenant.
         if Version(last).epoch() != fleet.epoch() {
@@ -210,7 +211,7 @@ impl Item {
                 let (idle_s, inbound) = (flow.idle_s.min(MAX_IDLE_S), u64::from(flow.is_inbound));
                 let tag = pack(public) | u64::from(idle_s) << 4 | inbound << 3;
                 let tag = tag | flow.kind as u64;
-                [port.tenant.0, port.id.0, private, remote, tag, flow.version.0, seen, 0]
+                [port.tenant.0, port.id.0, private, remote, tag, flow.version.0, seen.0, 0]
             }
             Self::UsedSpare(port, id) => [port.tenant.0, port.id.0, id.0, 0, SPARE_TAG, 0, 0, 0],
             Self::Tenant(tenant, newest) => [tenant.0, 0, newest.0, 0, TENANT_TAG, 0, 0, 0],
@@ -236,9 +237,9 @@ impl Item {
                     is_inbound: tag & 1 << 3 != 0,
                     version: Version(version),
                     idle_s: tag as u16 >> 4,
-                    age: 0,
+                    age: Millis::ZERO,
                 };
-                Self::Flow(port, flow, seen)
+                Self::Flow(port, flow, Time(seen))
             }
         })
     }
@@ -264,8 +265,8 @@ mod tests {
         let [private, remote, public] =
             ["10.0.0.5:65535", "203.0.113.9:53", "198.18.0.1:1025"].map(|it| it.parse().unwrap());
         let (key, version) = (TranslationKey { private, public, remote, protocol: 17 }, Version(3));
-        let flow = Translation { key, kind, is_inbound, version, idle_s: 180, age: 0 };
-        Item::Flow(PORT, flow, 12_345)
+        let flow = Translation { key, kind, is_inbound, version, idle_s: 180, age: Millis::ZERO };
+        Item::Flow(PORT, flow, Time(12_345))
     }
 
     #[test]
@@ -295,12 +296,13 @@ mod tests {
             let memory = FlowMemory::heap_words(3 * 64);
             let open = || SavedRecord::open(PersistentMemory::Heap(memory.clone()), |_, _| {});
             let newest_ranges = Vec::from_iter((0..tenants).map(|id| (TenantId(id), Id(20))));
-            let origin = Origin { began: 1, downtime: 2, restored_at: 3, newest_ranges };
+            let origin =
+                Origin { began: Time(1), downtime: Millis(2), restored_at: Time(3), newest_ranges };
             open().set_origin(&origin, Version(5));
-            open().follow_fleet(Version(6), 4);
+            open().follow_fleet(Version(6), Time(4));
             let found = open().origin(Version(fleet));
             let found = found.map(|it| (it.began, it.restored_at, it.newest_ranges.len()));
-            assert_eq!(found, is_found.then_some((1, 3, 2)));
+            assert_eq!(found, is_found.then_some((Time(1), Time(3), 2)));
         }
     }
 }

@@ -135,10 +135,18 @@ impl<'a> Checker<'a> {
         needs.retain(|&ack| {
             stopped(&stops, self.ack(ack).at, self.ack(ack).at + APPLY_DEADLINE) == 0
         });
-        let (holds, highest) = Default::default();
         let cuts = downtime.iter().filter_map(|down| down.cut).collect();
-        let mut agent =
-            Agent { index, name, own_stops, cuts, stops, holds, highest, reborn_at: 0, needs };
+        let mut agent = Agent {
+            index,
+            name,
+            own_stops,
+            cuts,
+            stops,
+            holds: HashMap::default(),
+            highest: HashMap::default(),
+            reborn_at: 0,
+            needs,
+        };
         for record in log {
             match *record {
                 ApplyRecord::Started { unix_us, .. } => {

@@ -76,14 +76,14 @@ impl Connection {
 
     /// Whether its ends still count on it.
     pub fn is_live(&self, now: Now) -> bool {
-        let idle_ms = match self.protocol {
+        let idle = match self.protocol {
             Protocol::Tcp if self.is_established => timeouts::TCP_ESTABLISHED,
             Protocol::Tcp => timeouts::TCP_TRANSITORY,
             Protocol::Udp if self.is_accepted => timeouts::UDP_STREAM,
             Protocol::Udp => timeouts::UDP_SHORT,
             Protocol::Icmp => timeouts::ICMP,
         };
-        !self.is_closed && now < self.passed_at + ms(idle_ms - IDLE_MARGIN_MS)
+        !self.is_closed && now < self.passed_at + ms(idle.0 - IDLE_MARGIN_MS)
     }
 }
 
