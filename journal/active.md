@@ -67,7 +67,15 @@ placement, and not one that has left just before. Now any departure turns the ne
 
 Seed 125 then found a hole that is older than this change. A relay that has been cut off from the store for 3 s is no longer
 waited for, but its hosts still counted as present. A port that came back to one of them read `ACTIVE` on the device of its earlier stay. Such
-hosts now keep what was ready until then, and take nothing newer before their relay has caught up.
+hosts then kept what was ready until then, and took nothing newer before their relay had caught up.
+
+That was the second patch on one rule, and about 115 seeds in 100,000 still found a port `ACTIVE` before its host had the binding. All three faults
+came from *inferring* what a host holds from what its relay does not wait for. Now the host says it: a port's own hosts are sent the version
+that last placed it, and repeat that with its device. The API server's list of hosts that were left behind is gone, and so is the copy of the
+watermark that it kept for each reconnecting host. All 114 failing seeds of that sweep pass, and 12,000 others found no new one.
+
+My first thought was to repeat the binding's generation. That fails twice: activating a prepared move keeps the generation, and a
+rollback changes it on a host whose VM never stopped. The price of the version is one more list of devices from the new host of a move.
 
 The task that tells Nova slept for 10 ms after each round, and then waited for a *further* view. A plug that came during the sleep
 waited for the next tick, up to 50 ms. It now takes any view that it has not seen. I have not timed the event with real Nova since.

@@ -43,7 +43,7 @@ impl Sink for Wire {
     }
     fn want(&mut self, _: Want) {}
     fn ask_ranges(&mut self, _: RangeRequest) {}
-    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+    fn port_placed(&mut self, _: ObjectRef, _: Option<Version>) {}
 }
 
 fn host_ref(index: u32) -> HostRef {

@@ -55,8 +55,6 @@ pub struct View {
     pub(crate) live: Revision,
     /// Up to where each tenant's ports have reached the agents that their VMs depend on.
     pub(crate) ready: Watermark,
-    /// The hosts whose relay is no longer waited for, each with what was ready until then.
-    pub(crate) left_behind: OrdMap<HostId, Watermark>,
     /// What every gateway has confirmed, and how long ago.
     pub(crate) hold_downs: HoldDowns,
 }
@@ -77,7 +75,6 @@ pub struct PoolUsage {
 #[derive(Clone, Debug)]
 pub(crate) struct LastSeen {
     pub devices: Devices,
-    pub ready: Watermark,
     pub until: Duration,
 }
 
@@ -147,11 +144,7 @@ impl View {
 
     /// Whether `host` is connected, and a port that was placed in this version waits for no agent.
     pub fn is_ready(&self, host: HostId, tenant: TenantId, version: Version) -> bool {
-        self.is_present(host) && self.ready_on(host).covers(tenant, version)
-    }
-
-    pub(crate) fn ready_on(&self, host: HostId) -> &Watermark {
-        self.left_behind.get(&host).unwrap_or(&self.ready)
+        self.is_present(host) && self.ready.covers(tenant, version)
     }
 
     /// A host's devices, or `None` if it is not connected or has yet to list them.
@@ -164,17 +157,16 @@ impl View {
     /// moment before that is activated, so a device there counts too.
     pub fn is_active(&self, id: ObjectRef, port: &Port) -> bool {
         port.object.binding.is_some()
+            && self.ready.covers(id.tenant, port.placed_at)
             && port.object.placed_on().any(|host| self.runs_on(host, id, port))
     }
 
+    /// Only the host's own word counts. Its relay may be stale, and no longer be waited for.
     fn runs_on(&self, host: HostId, id: ObjectRef, port: &Port) -> bool {
         let connected = self.devices(host).filter(|_| self.is_present(host));
-        let last_seen = || self.reconnecting.get(&host).map(|last| (&last.devices, &last.ready));
-        let known = connected.map(|devices| (devices, self.ready_on(host))).or_else(last_seen);
-        known.is_some_and(|(devices, ready)| {
-            devices.get(id).is_some_and(|device| device.carrier)
-                && ready.covers(id.tenant, port.placed_at)
-        })
+        let last_seen = || self.reconnecting.get(&host).map(|last| &last.devices);
+        let device = connected.or_else(last_seen).and_then(|devices| devices.get(id));
+        device.is_some_and(|device| device.carrier && device.placement >= port.placed_at)
     }
 
     /// Every port whose host has its binding and says that it has no device for it.

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use meshgate_datapath::{Sink, gateway::GatewaySink};
-use meshgate_model::{ObjectRef, RangeRequest};
+use meshgate_model::{ObjectRef, RangeRequest, Version};
 use meshgate_wire::{packet::Ipv4, stream::Want};
 
 /// Who sends or receives a tenant's packet.
@@ -50,7 +50,7 @@ impl Sink for Outputs {
     fn ask_ranges(&mut self, ask: RangeRequest) {
         self.0.push(Output::Ask(ask));
     }
-    fn port_present(&mut self, _: ObjectRef, _: bool) {}
+    fn port_placed(&mut self, _: ObjectRef, _: Option<Version>) {}
 }
 
 impl GatewaySink for Outputs {

@@ -174,8 +174,9 @@ fn rings_stand_in_for_an_address_until_either_side_ends() {
 /// The names of an agent's threads.
 fn threads(agent: &Running) -> Vec<String> {
     let tasks = std::fs::read_dir(format!("/proc/{}/task", agent.0.id())).unwrap();
-    let name = |task: std::fs::DirEntry| std::fs::read_to_string(task.path().join("comm")).unwrap();
-    tasks.map(|task| name(task.unwrap()).trim().to_owned()).collect()
+    let name = |task: std::fs::DirEntry| std::fs::read_to_string(task.path().join("comm")).ok();
+    // A thread may end between the listing and the reading.
+    tasks.filter_map(|task| Some(name(task.ok()?)?.trim().to_owned())).collect()
 }
 
 #[test]

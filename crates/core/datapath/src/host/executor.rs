@@ -445,7 +445,7 @@ impl Executor {
                     self.output.state_message(&self.config, to, port, &message, sink);
                 }
                 Effect::RequestRanges(request) => sink.ask_ranges(request),
-                Effect::SetPresent(is_present) => sink.port_present(port, is_present),
+                Effect::SetPlacement(placement) => sink.port_placed(port, placement),
                 Effect::FollowMove(generation) => self.config.follow_move(port, generation),
                 Effect::RetryPackets => self.queues.retry_port(port),
                 Effect::WakeAt(time) => self.wake_ports_at(time),

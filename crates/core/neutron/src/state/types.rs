@@ -175,6 +175,11 @@ impl Port {
     pub fn detail_mut(&mut self) -> &mut model::PortDetail {
         self.object.detail.get_or_insert_default()
     }
+
+    /// It was bound or brought up in this version, and is `DOWN` until its host has that.
+    pub fn place(&mut self, version: Version) {
+        (self.placed_at, self.detail_mut().placement) = (version, version);
+    }
 }
 
 /// A port's binding to a host, as Nova sees it.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{ObjectRef, Version};
 use meshgate_schema::{Error, Proto, Raw, Schema, Value};
 
 /// A relay keeps this many devices per host. Any further ports of that host read `DOWN`.
@@ -25,6 +25,9 @@ pub struct Device {
     /// When the agent found it in this state, in seconds since 1970. Zero for an emulated VM.
     #[schema(4)]
     pub since: u64,
+    /// The port's [`placement`](meshgate_model::Port::placement) in the host's config.
+    #[schema(5)]
+    pub placement: Version,
 }
 
 /// All the devices of one host, sorted by port. A clone is cheap.

@@ -81,7 +81,7 @@ impl StoreCache {
 
     /// Replaces all that came from the store. After an error the cache is of no further use.
     pub fn reset(&mut self, snapshot: &Snapshot, now: Duration) -> Result<(), DecodeError> {
-        let View { present, devices, reconnecting, live, ready, left_behind, hold_downs, .. } =
+        let View { present, devices, reconnecting, live, ready, hold_downs, .. } =
             std::mem::take(&mut self.view);
         let revision = snapshot.revision;
         self.view = View {
@@ -91,7 +91,6 @@ impl StoreCache {
             reconnecting,
             live,
             ready,
-            left_behind,
             hold_downs,
             ..View::default()
         };
@@ -222,7 +221,6 @@ impl StoreCache {
     }
 
     fn advance_live(&mut self, now: Duration) {
-        self.relays.mark_left_behind(&mut self.view, now);
         let Some(reached) = self.relays.reached(&self.view, now) else { return };
         let view = &mut self.view;
         view.live = view.live.max(reached.applied.min(view.revision));

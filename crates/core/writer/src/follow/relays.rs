@@ -54,8 +54,6 @@ pub(super) struct Relays {
 #[derive(Debug, Default)]
 struct Relay {
     linked: bool,
-    /// Ports may have turned ready without it, and it has yet to catch up with them.
-    is_left_behind: bool,
     heard: Duration,
     stale_when_heard: Duration,
     revision: Revision,
@@ -84,15 +82,6 @@ impl Relay {
         for (agent, _) in admitted {
             self.agents.insert(agent);
             *view.present.entry(agent).or_default() += 1;
-            self.mark(view, agent);
-        }
-    }
-
-    fn mark(&self, view: &mut View, agent: HostId) {
-        if !self.is_left_behind {
-            view.left_behind.remove(&agent);
-        } else if view.present.get(&agent) == Some(&1) {
-            view.left_behind.insert(agent, view.ready.clone());
         }
     }
 
@@ -102,13 +91,10 @@ impl Relay {
             return;
         }
         if let Some(devices) = view.devices(agent).cloned() {
-            let (ready, until) = (view.ready_on(agent).clone(), now + FAILOVER_TIME);
-            view.reconnecting.insert(agent, LastSeen { devices, ready, until });
+            view.reconnecting.insert(agent, LastSeen { devices, until: now + FAILOVER_TIME });
         }
         if let Some(relays @ 2..) = view.present.remove(&agent) {
             view.present.insert(agent, relays - 1);
-        } else {
-            view.left_behind.remove(&agent);
         }
     }
 
@@ -186,17 +172,6 @@ impl Relays {
         for (index, mut relay) in self.relays.extract_if(.., is_gone).collect::<Vec<_>>() {
             for host in relay.dismiss_all(view, now) {
                 self.set_devices(view, host, index, None);
-            }
-        }
-    }
-
-    /// Call it before ports turn ready: not on the hosts of a relay that is no longer waited for.
-    pub fn mark_left_behind(&mut self, view: &mut View, now: Duration) {
-        for relay in self.relays.values_mut() {
-            let is_catching_up = relay.is_left_behind && relay.ready() < view.ready.revision;
-            let is_behind = is_catching_up || !relay.counts(view, now);
-            if std::mem::replace(&mut relay.is_left_behind, is_behind) != is_behind {
-                relay.agents.iter().for_each(|&agent| relay.mark(view, agent));
             }
         }
     }

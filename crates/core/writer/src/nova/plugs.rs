@@ -29,6 +29,7 @@ struct Plug {
     server: Uuid,
     host: HostId,
     ifindex: u32,
+    /// The version that bound it there, or that prepared the move.
     placed_at: Version,
     /// For a prepared binding, the port's revision. Nova edits the port while it waits, so it
     /// gets its event even if the TAP was there already.
@@ -105,7 +106,8 @@ impl Plugs {
             (_, Some((plug, _))) => {
                 let is_bound = slot == Slot::Bound;
                 let version = if is_bound { plug.placed_at } else { view.version(id.tenant) };
-                Some((event(EventName::Plugged, plug), Some(Needs { host: plug.host, version })))
+                let needs = Needs { host: plug.host, placement: plug.placed_at, version };
+                Some((event(EventName::Plugged, plug), Some(needs)))
             }
             (Some(old), None) => {
                 let is_still_its_port = port.and_then(server_of) == Some(old.server);
@@ -126,7 +128,7 @@ impl Plugs {
             server: server_of(port)?,
             host,
             ifindex: device.ifindex,
-            placed_at: port.placed_at,
+            placed_at: if is_bound { port.placed_at } else { port.object.placement() },
             revision: if is_bound { 0 } else { port.common.revision },
         };
         let is_plugged = !is_bound || (device.carrier && port.object.up);

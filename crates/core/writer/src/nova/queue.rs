@@ -24,10 +24,12 @@ pub(super) enum Slot {
     Saved(Uuid),
 }
 
-/// A plug is announced only while its host is connected, and once this version is ready.
+/// A plug is announced only while its host is connected and reports the device under this
+/// placement, and once this version is ready.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Needs {
     pub host: HostId,
+    pub placement: Version,
     pub version: Version,
 }
 
@@ -51,8 +53,11 @@ impl Pending {
     }
 
     fn is_due(&self, view: &View, now: Duration) -> bool {
-        let is_met = |Needs { host, version }| {
-            view.devices(host).is_some() && view.is_ready(host, self.event.port.tenant, version)
+        let port = self.event.port;
+        let is_met = |Needs { host, placement, version }| {
+            let device = view.devices(host).and_then(|devices| devices.get(port));
+            device.is_some_and(|device| device.placement >= placement)
+                && view.is_ready(host, port.tenant, version)
         };
         self.not_before <= now && self.needs.is_none_or(is_met)
     }

@@ -51,7 +51,10 @@ impl Vm {
     /// Every host has every change, and this one has a TAP with this index and carrier.
     fn report(&mut self, host: &str, tap: Option<(u32, bool)>) {
         let (host, port) = (self.rig.agent(host), self.port);
-        let tap = tap.map(|(ifindex, carrier)| Device { port, ifindex, carrier, since: 1000 });
+        self.rig.feed(0);
+        let placement = self.rig.servers[0].cache.view().version(port.tenant);
+        let tap =
+            tap.map(|(ifindex, carrier)| Device { port, ifindex, carrier, since: 1000, placement });
         let (presence, devices) = (vec![(host, true)], vec![(host, Vec::from_iter(tap).into())]);
         let applied = self.rig.store.revision;
         self.progress(Progress { applied, presence, devices, ..Progress::default() });
@@ -129,6 +132,8 @@ fn a_move_is_announced_once_it_is_live_and_its_new_host_has_the_device() {
     vm.rig.call("admin", "PUT", &format!("{bindings}/host-1/activate"), json!({}));
     assert_eq!(vm.told(), NOTHING);
     vm.report("host-0", None);
+    assert_eq!(vm.told(), NOTHING);
+    vm.report("host-1", Some((1, true)));
     assert_eq!(vm.told(), [Plugged]);
 }
 

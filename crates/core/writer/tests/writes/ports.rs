@@ -12,9 +12,12 @@ use crate::rig::*;
 fn all_devices(rig: &mut Rig, host: &str, carrier: bool) -> Vec<(HostId, Devices)> {
     rig.feed(0);
     let tenants = rig.servers[0].cache.view().tenants();
-    let ports =
-        tenants.flat_map(|tenant| tenant.all::<Port>().map(|(id, _)| tenant.object_ref(id)));
-    let devices: Vec<_> = ports.map(|port| Device { port, carrier, ..Device::default() }).collect();
+    let device = |port, placement| Device { port, carrier, placement, ..Device::default() };
+    let devices = tenants.flat_map(|tenant| {
+        let ports = tenant.all::<Port>();
+        ports.map(|(id, port)| device(tenant.object_ref(id), port.object.placement()))
+    });
+    let devices: Vec<_> = devices.collect();
     vec![(rig.agent(host), devices.into())]
 }
 
@@ -131,14 +134,25 @@ fn a_dead_relay_is_waited_for_until_its_hosts_have_moved_or_for_three_seconds() 
 
 #[test]
 fn a_port_is_not_active_on_a_host_whose_relay_is_too_stale_to_be_waited_for() {
-    let (mut rig, port, before, after) = booted();
-    let devices = all_devices(&mut rig, "host-0", true);
-    let stale = Progress { applied: before, stale_ms: 5000, devices, ..Progress::default() };
-    rig.servers[0].cache.on_progress(0, &stale, rig.now);
-    report(&mut rig, 1, after, true);
-    assert_eq!(rig.get("a", &port)["status"], "DOWN");
-    report(&mut rig, 0, after, true);
-    assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+    // The relay may be stale from the start, or the host may also be listed by a second stale one.
+    for stale_relays in [&[0][..], &[0, 2]] {
+        let (mut rig, port, _, before) = booted();
+        let of_earlier_stay = all_devices(&mut rig, "host-0", true);
+        for host in ["host-1", "host-0"] {
+            rig.call("admin", "PUT", &port, json!({"port": {"binding:host_id": host}}));
+        }
+        for &relay in stale_relays {
+            let (presence, devices) = (vec![(rig.agent("host-0"), true)], of_earlier_stay.clone());
+            let stale = Progress { applied: before, stale_ms: 5000, ..Progress::default() };
+            let stale = Progress { presence, devices, ..stale };
+            rig.servers[0].cache.on_progress(relay, &stale, rig.now);
+        }
+        let after = rig.store.revision;
+        report(&mut rig, 1, after, true);
+        assert_eq!(rig.get("a", &port)["status"], "DOWN");
+        report(&mut rig, 0, after, true);
+        assert_eq!(rig.get("a", &port)["status"], "ACTIVE");
+    }
 }
 
 #[test]

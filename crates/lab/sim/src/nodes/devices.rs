@@ -1,11 +1,8 @@
 //! The devices of a host's VMs, and the agent's report of them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    num::NonZeroU32,
-};
+use std::{collections::BTreeMap, num::NonZeroU32};
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{ObjectRef, Version};
 use meshgate_sync::follow::DeviceReport;
 use meshgate_wire::stream::Device;
 
@@ -14,7 +11,7 @@ use crate::checks::status::has_device;
 #[derive(Default)]
 pub struct HostDevices {
     agent: usize,
-    ports: BTreeSet<ObjectRef>,
+    ports: BTreeMap<ObjectRef, Version>,
     /// Each port that is placed here, and the device that the datapath was last told of.
     attached: BTreeMap<ObjectRef, Option<NonZeroU32>>,
     pub report: DeviceReport,
@@ -45,18 +42,19 @@ impl HostDevices {
         *self.attached.get(&port)?
     }
 
-    pub fn set_present(&mut self, port: ObjectRef, present: bool) {
-        if present {
+    pub fn set_placement(&mut self, port: ObjectRef, placement: Option<Version>) {
+        if placement.is_some() {
             self.attached.entry(port).or_default();
         } else {
             self.attached.remove(&port);
         }
-        if present && has_device(port, self.agent) {
-            self.ports.insert(port);
+        if let Some(placement) = placement.filter(|_| has_device(port, self.agent)) {
+            self.ports.insert(port, placement);
         } else {
             self.ports.remove(&port);
         }
-        let device = |&port| Device { port, carrier: true, ..Device::default() };
+        let device =
+            |(&port, &placement)| Device { port, placement, carrier: true, ..Device::default() };
         self.report.set(self.ports.iter().map(device).collect::<Vec<_>>().into());
     }
 }

@@ -7,7 +7,7 @@ use meshgate_datapath::{
     gateway::{GatewaySettings, GatewaySink},
     timeouts,
 };
-use meshgate_model::{ObjectRef, RangeRequest};
+use meshgate_model::{ObjectRef, RangeRequest, Version};
 use meshgate_sync::{fanout::StreamId, timing::Now};
 pub use meshgate_testkit::Agent as Role;
 use meshgate_wire::{
@@ -128,8 +128,8 @@ impl Sink for Outputs<'_> {
         self.tell_relay(FromAgent::Ranges(ask));
     }
 
-    fn port_present(&mut self, port: ObjectRef, present: bool) {
-        self.devices.borrow_mut().set_present(port, present);
+    fn port_placed(&mut self, port: ObjectRef, placement: Option<Version>) {
+        self.devices.borrow_mut().set_placement(port, placement);
         self.report_devices();
     }
 }

@@ -257,7 +257,7 @@ impl Sink for Outputs<'_> {
         self.uplink.requests.push(FromAgent::Ranges(ask));
     }
 
-    fn port_present(&mut self, port: ObjectRef, present: bool) {
-        self.vms.set_present(port, present, self.now);
+    fn port_placed(&mut self, port: ObjectRef, placement: Option<Version>) {
+        self.vms.set_placement(port, placement, self.now);
     }
 }

@@ -1,8 +1,8 @@
 //! A host's VMs as its shell sees them: the ports that are placed here, and their devices.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{ObjectRef, Version};
 use meshgate_wire::{
     admin::{Trace, TraceEntry, TraceOutcome, TraceQuery, TraceStep},
     stream::{Device, Devices},
@@ -18,8 +18,8 @@ pub struct Vms {
     pub captures: Captures,
     /// Frames that were dropped because their port had no VM attached.
     pub not_attached: u64,
-    /// The ports that are bound to this host or prepared for it.
-    placed: BTreeSet<ObjectRef>,
+    /// The ports that are bound to this host or prepared for it, each with its placement.
+    placed: BTreeMap<ObjectRef, Version>,
     placed_changed: bool,
 }
 
@@ -34,15 +34,19 @@ impl Vms {
             socket,
             captures: Captures::default(),
             not_attached: 0,
-            placed: BTreeSet::new(),
+            placed: BTreeMap::new(),
             // The relay must be sent a first list, even an empty one.
             placed_changed: true,
         })
     }
 
-    pub fn set_present(&mut self, port: ObjectRef, present: bool, now: Duration) {
-        self.placed_changed |=
-            if present { self.placed.insert(port) } else { self.placed.remove(&port) };
+    pub fn set_placement(&mut self, port: ObjectRef, placement: Option<Version>, now: Duration) {
+        let before = match placement {
+            Some(placement) => self.placed.insert(port, placement),
+            None => self.placed.remove(&port),
+        };
+        self.placed_changed |= before != placement;
+        let present = placement.is_some();
         if let Some(taps) = &mut self.taps {
             taps.set_present(port, present, now);
         }
@@ -65,7 +69,9 @@ impl Vms {
     }
 
     fn devices(&self) -> impl Iterator<Item = Device> {
-        self.placed.iter().filter_map(|&port| self.device(port))
+        self.placed
+            .iter()
+            .filter_map(|(&port, &placement)| Some(Device { placement, ..self.device(port)? }))
     }
 
     /// All the devices, if they may have changed since the last call.

@@ -116,7 +116,9 @@ async fn a_port_turns_active_and_nova_hears_when_its_host_has_it_and_its_device(
     assert_eq!((status().await, told.lock().len()), (json!("DOWN"), 0));
 
     let id = ObjectRef::from_uuid(port.parse().unwrap()).unwrap();
-    applied.lock().1 = vec![Device { port: id, carrier: true, ..Device::default() }].into();
+    let placement = meshgate_model::Version(u64::MAX);
+    applied.lock().1 =
+        vec![Device { port: id, carrier: true, placement, ..Device::default() }].into();
     until(async || status().await == "ACTIVE" && told.lock().len() == 3).await;
     let event = json!({"name": "network-vif-plugged", "server_uuid": VM, "tag": port, "status": "completed"});
     assert_eq!(told.lock()[2], json!({"events": [event]}));

@@ -92,7 +92,7 @@ fn update(edit: &mut Edit<'_>, id: Id, call: Call<'_>) -> Result<()> {
     if old.object.router.is_some() {
         let mut new: Port = edit.copy(id)?;
         new.object.up = old.object.up;
-        new.placed_at = old.placed_at;
+        (new.placed_at, new.detail_mut().placement) = (old.placed_at, old.object.placement());
         if new != old {
             return Err(owned_by_router(edit, id));
         }
@@ -105,7 +105,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     let was_up = port.object.up;
     fields.assign("admin_state_up", &mut port.object.up, Field::boolean)?;
     if port.object.up && !was_up {
-        port.placed_at = edit.version();
+        port.place(edit.version());
     }
     assign_device(&mut port, fields)?;
     addresses::assign(edit, id, &mut port, fields)?;

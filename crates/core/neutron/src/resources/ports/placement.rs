@@ -80,7 +80,7 @@ pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
             succeed(port, Binding { host, generation: Generation(edit.take_id().0) });
         }
     }
-    port.placed_at = edit.version();
+    port.place(edit.version());
 }
 
 /// Prepares a move to `host`, in place of any other.
@@ -90,6 +90,7 @@ pub fn prepare(edit: &mut Edit<'_>, port: &mut Port, host: HostRef) {
     let reserved = edit.take_id();
     debug_assert_eq!(Generation(reserved.0), prepared.rollback_generation());
     port.object.prepared = Some(prepared);
+    port.detail_mut().placement = edit.version();
 }
 
 /// Withdraws the prepared binding, if there is one. The store cannot know whether the guest has

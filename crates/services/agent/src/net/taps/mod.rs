@@ -203,7 +203,8 @@ impl Taps {
         // The kernel says nothing of a device in another namespace, so its carrier is assumed.
         let elsewhere = Link { ifindex: 0, carrier: true };
         let Link { ifindex, carrier } = self.links.query(&port.tap_name()).unwrap_or(elsewhere);
-        self.states.insert(port, Device { port, ifindex, carrier, since: clock::unix_seconds() });
+        let since = clock::unix_seconds();
+        self.states.insert(port, Device { port, ifindex, carrier, since, ..Device::default() });
         self.changed = true;
         self.devices.insert(number, (port, super::Device::new(file, Framing::Ethernet)));
     }
