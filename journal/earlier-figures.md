@@ -49,7 +49,7 @@ queued for so long that some last probes got no answer in time, which counts as 
 slowest change takes 10 to 20 ms. The p99 comes from the boot storm, at 30 to 40 s, when the cores run
 out. Each packet wakes two processes with cold caches, and that is the bottleneck;
 [its entry](one-machine.md) has the profile and each attack on it. With more room,
-at 4,000 hosts and 20,000 a second and without the storm, p99 is 11 to 26 ms: see [growth](#growth).
+at 4,000 hosts and 20,000 a second and without the storm, p99 is 11 to 26 ms: see [growth](../docs/performance.md#growth-with-the-fleet).
 
 ### Against the baseline
 

@@ -1,9 +1,11 @@
 # Checking the promises from outside
 
-The checker in `tests/promises` was written from the documents alone. [docs/promises.md](../docs/promises.md) says what
+The checker in `tests/promises` was written from the documents alone. [Its README](../tests/promises/README.md) says what
 it checks now. This entry keeps what its earlier runs found, and the reviews of fault tests that were changed.
 
 ## Results
+
+Before `9f1eb02`, `reboot_in_outage` was 50 ms late in two runs of four.
 
 **At commit `2455a3c`, seed 1 passed all the episodes' checks and all 25 scenarios,** at a load average of 15 to 40 on
 32 cores. The slowest change took 1.7 s of its 3. Seeds 2 and 3 were not run there. The simulator is not clean: see
@@ -39,6 +41,116 @@ Earlier runs broke promises. The system was fixed; those checks were not changed
 
 No episode here has a host lose its rollback guard while its relay is behind the store. The simulator
 covers that; see [the datapath](../docs/datapath.md) for the rule.
+
+## What each scenario found before its fix
+
+Unless a row names another commit, this is what the programs of `c033b1e` did.
+
+| scenario | before |
+|---|---|
+| `time_wait` | 1,347 hung |
+| `released_address` | delivered |
+| `firewall` | all forged packets delivered |
+| `there_and_back` | second translation |
+| `fragments` | mixed |
+| `blind_packets` | 200 of 200 flows; 3 of 8 killed |
+| `host_loses_state` | dead |
+| `restore` | dead; granted, and delivered to the other tenant |
+| `udp_timers` | dead; three ports |
+| `gateway_withdraws` | dead; "healthy" |
+| `reboot_in_outage` | dead |
+| `gateway_with_old_disk` | dead |
+| `dead_member`, `two_dead_members` | dead |
+| `dns_in_outage` | 58% failed |
+| `relays_restart` | passed: it needs a large fleet to fail |
+| `migration_in_outage` | dead |
+| `rollback` | dead until activated |
+| `saved_guest` | not run; a second translation at `02efb23` |
+| `restore_returns_address` | not run; delivered at `02efb23` |
+| `all_forget` | passed: it guards the newer rule |
+| `announcement_in_outage` | failed at `2f11008` |
+| `rebuilt_then_moved` | failed at `2f11008` |
+| `caller_restarts_after_move` | failed at `2f11008` |
+| `config_disk_full`, `config_disk_read_only`, `config_disk_stalled`, `stale_config_disk`, `gateway_disk_heals`, `runtime_folder_full` | failed at `2f11008` |
+| `gateway_loses_underlay`, `gateways_lose_default_route` | failed at `2f11008` |
+| `gateway_outlives_voucher`, `gateway_with_empty_disk_outlives_voucher`, `voucher_is_behind` | failed at `2f11008` |
+| `restore_then_gateways_reboot` | failed at `2f11008` |
+| `storm_of_hosts`, `storm_of_hosts_and_gateways`, `storm_of_restores` | `storm_of_hosts`: a third of the old connections dead |
+| `storm_of_members` | passed: it guards the newer rule |
+
+## How much one run examines
+
+The cases that each check examined in one run with seed 1.
+
+| check | cases |
+|---|---|
+| At the end, each server lists every acknowledged port once, and none that was refused or deleted. | 19,374 |
+| A read or delete on any server sees what was acknowledged before it. | 14,803 |
+| A write gets a higher version than all that were acknowledged before it began. | 18,303 |
+| No agent goes back to an older version, even over a restart with an old disk. | 89,720 |
+| Each host of the tenant has each change within 3 s; each gateway has each move and floating IP. | 89,365 |
+| A rule admits no packet before it is made, or later than 3 s after it is deleted. | 23,123 |
+| A new rule admits packets after 3 s. | 126 |
+| Each packet reaches only the VM that it is for. VMs listen on every host. | 412,395 |
+| A call to a floating IP never reaches a former owner once the next is acknowledged. | 5,079 |
+| The outside sees one address and port for a connection, from its first reply on. Nothing excuses this. | 88,100 |
+| Packets arrive with their own addresses and ports, and good checksums. | 422,289 |
+| A closed port, and TCP without a handshake, stay refused. | 8,233 |
+| After each episode every connection works again, moved or not, unless its host lost its disk. | 3,495 |
+| Linux guests' TCP through NAT has the same SHA-256 at both ends. It is never reset, and stalls only with a lost disk. | 150 |
+| No packet arrives twice. | 422,289 |
+| No agent tunnels a packet twice, by the agents' own captures of every second packet. | 212,990 |
+| No write or read succeeds, other than the replay of an earlier one. | 816 |
+| A call that begins 3 s or more into the outage gets 503. Before that, 504 is allowed. | 430 |
+| Established connections go on, also on a host that restarts meanwhile. | 1,756 |
+| New TCP connections open, inside and through NAT. | 273 |
+
+## On separate machines
+
+[`tests/machines`](../tests/machines/README.md) spreads the same load and checks over several
+machines. It too was written from the documents alone, by another tester. It has 27 checks, and each
+must catch its own forgery.
+
+**At commit `e4b1024`, no promise was broken in three runs.** The datapath and the agents' protocol
+have changed since, and the runs were not repeated.
+
+The machines were virtual, with 8 cores each, and joined by tunnels. Three ran a store member, a
+relay and an API server each. Two or three ran eight hosts between them, and a gateway each. One
+recorded five tenants with the same addresses: about 500 API calls, 4 moves and 3,500 packets a second.
+
+| | power | partitions | partitions again |
+|---|---|---|---|
+| machines, seconds, seed | 5, 330, 1 | 7, 350, 2 | 7, 350, 2 |
+| checks passed | 27 | 26 | 27 |
+| API calls, and reads of a rising count | 145,872 and 48,284 | 181,922 and 60,781 | 198,876 and 66,640 |
+| moves | 1,252 | 1,317 | 1,384 |
+| flows, and packets sent | 39,458 and 1,140,567 | 41,970 and 1,230,080 | 41,957 and 1,230,748 |
+| old and new connections judged in outages | 4,276 and 1,841 | 2,923 and 1,211 | 2,743 and 1,197 |
+| slowest change on a connected agent | 1.07 s | 2.05 s | 2.04 s |
+| longest wait for a write, with a majority | 1.01 s | 1.88 s | 1.15 s |
+| the same, once a majority was back | 1.84 s | 1.66 s | 1.00 s |
+
+**Power.** A power loss dropped the unsynced writes and the rollback guards. It hit each control machine
+alone (the leader's twice), two together, all three twice, and one of the agents' machines. Those
+agents were also killed once, and came back five hours later by their clock. One control machine
+was replaced by a blank one. From a third of the way in, clocks were off by +1 h, -1 day, +7 s or
+-15 min, and -2 h or +3 h. The recorder shared the second agents' machine.
+
+**Partitions.** There were 17, of 6 to 16 s; ten were one-way. They cut off each control machine
+both ways, outwards only and inwards only; all three from each other; two that both reached the
+third; agents along with a minority; agents from the control plane; and agents from each other. In
+the last run seven of them cut off the leader alone. For the last ten, three clocks were off by
+-1 h, +10 min and +1 day.
+
+**The failed check** was that a running server answers a write: 5,980 writes got no answer, all
+within 33 ms. The recorder had run out of source ports. A bare loop of connects failed there in the
+same way, and the one server whose counters were read had counted exactly the 201s, 204s, 404s, 409s
+and 504s that the record holds. The recorder now leaves no port in `TIME_WAIT`. The third run has
+that change, and the same faults, load and limits.
+
+**Not checked:** five members; torn blocks; replacing the leader, or a member that stays away for
+long; lossy or slow links; clocks that drift and do not step; a small MTU; TLS to the API; Linux
+guests; a large fleet. The three power cuts of one outage came about 0.6 s apart, not at one instant.
 
 ## Review of the changed fault tests
 

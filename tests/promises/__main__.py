@@ -1,4 +1,4 @@
-"""Checks Meshgate's promises from outside. See docs/promises.md."""
+"""Checks Meshgate's promises from outside. See README.md in this folder."""
 
 import argparse
 import gc

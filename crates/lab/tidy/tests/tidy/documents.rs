@@ -6,6 +6,9 @@ use crate::tree::{files, root};
 const FOLDERS: [&str; 7] =
     ["benchmarks/", "crates/", "deploy/", "docs/", "journal/", "tests/", "workloads/"];
 
+/// The file that CONTRIBUTING.md's recipe has its reader create.
+const EXAMPLE: &str = "neutron/resources/deny_lists.rs";
+
 #[test]
 fn links_lead_somewhere() {
     for (path, text) in files(&root(), ".md") {
@@ -13,6 +16,40 @@ fn links_lead_somewhere() {
         for target in targets.filter(|target| !target.contains("://")) {
             let is_there = path.with_file_name(target).exists();
             assert!(is_there, "{} links to {target}", path.display());
+        }
+    }
+}
+
+#[test]
+fn links_to_a_heading_find_it() {
+    let anchor = |heading: &str| {
+        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+        words.replace(|letter: char| !letter.is_alphanumeric() && !"-_".contains(letter), "")
+    };
+    for (path, text) in files(&root(), ".md") {
+        let targets = text.split("](").skip(1).filter_map(|rest| rest.split(')').next());
+        let targets = targets.filter(|target| !target.contains("://"));
+        for (file, wanted) in targets.filter_map(|target| target.split_once('#')) {
+            let page = if file.is_empty() { path.clone() } else { path.with_file_name(file) };
+            let page = std::fs::read_to_string(page).unwrap();
+            let is_there = page.lines().any(|line| line.starts_with('#') && anchor(line) == wanted);
+            assert!(is_there, "{} links to {file}#{wanted}", path.display());
+        }
+    }
+}
+
+/// They name a source file by the end of its path, without `src`.
+#[test]
+fn the_walks_and_the_recipe_name_real_files() {
+    let sources = files(&root().join("crates"), ".rs").into_iter();
+    let sources = Vec::from_iter(sources.map(|(it, _)| it.display().to_string()));
+    for page in ["ARCHITECTURE.md", "CONTRIBUTING.md"] {
+        let text = std::fs::read_to_string(root().join(page)).unwrap();
+        let spans = text.lines().flat_map(|line| line.split('`').skip(1).step_by(2));
+        for span in spans.filter(|span| span.ends_with(".rs") && *span != EXAMPLE) {
+            let end = format!("/{span}").replace("/src/", "/");
+            let is_there = sources.iter().any(|path| path.replace("/src/", "/").ends_with(&end));
+            assert!(is_there, "{page} names `{span}`");
         }
     }
 }
