@@ -11,7 +11,7 @@ use meshgate_wire::{
     admin::{TraceEntry, TraceOutcome, TraceQuery},
     packet::{ETHERNET_BYTES, Ethernet, icmp, protocol},
     stream::{UpdateKind, Wanted, put_entry},
-    tunnel::End,
+    tunnel::{End, PrivateSource},
 };
 
 use super::*;
@@ -116,6 +116,7 @@ struct Bench {
     host: u16,
     version: Version,
     sequence: u64,
+    private_source: Option<PrivateSource>,
 }
 
 type Outcome = Result<Vec<Output>, DropReason>;
@@ -147,7 +148,7 @@ impl Bench {
         };
         let gateway = Gateway::new(settings, Peers::in_memory(8, 0));
         let mut bench =
-            Self { gateway, now: Duration::ZERO, host: 1, version: Version(1), sequence: 0 };
+            Self { gateway, now: Duration::ZERO, host: 1, version: Version(1), sequence: 0, private_source: None };
         let host = Host {
             name: "gateway".into(),
             tunnel: binding(100).host.tunnel,
@@ -176,7 +177,7 @@ impl Bench {
         self.sequence += 1;
         let Binding { host, generation } = binding(self.host);
         let (tenant, source) = (from.tenant, End { port: from.id, generation });
-        let Self { version, sequence, .. } = *self;
+        let Self { version, sequence, private_source, .. } = *self;
         let header = Header {
             kind,
             tenant,
@@ -184,6 +185,7 @@ impl Bench {
             sender: host.id,
             version,
             sequence,
+            private_source,
             ..Header::default()
         };
         let frame = [&Ethernet::ipv4(Mac::default(), Mac::default()).to_bytes(), packet].concat();

@@ -50,3 +50,18 @@ fn after_a_restart_with_old_config_nothing_goes_to_a_binding_before_the_asker() 
     after.write(LOW, 2, port(2, range(1000)));
     assert_eq!(after.inbound(&reply), reaches(LOW, 2));
 }
+
+#[test]
+fn a_datagram_that_waits_for_its_grant_opens_no_flow_after_a_query() {
+    for (is_asked, sent) in [(false, vec![Output::Outside]), (true, vec![])] {
+        let mut bench = Bench::new();
+        let address = "10.0.0.1:7".parse().unwrap();
+        bench.private_source = Some(PrivateSource { address, is_inbound: false, idle_s: 30 });
+        (bench.host, bench.version) = (2, Version(2));
+        bench.outbound(LOW, &udp("198.18.0.1:2000", SERVER)).unwrap();
+        if is_asked {
+            bench.query(2).unwrap();
+        }
+        assert_eq!(bench.write(LOW, 2, port(2, range(2000))), sent);
+    }
+}
