@@ -10,7 +10,7 @@ pub const UDP_STREAM: Millis = Millis(180_000);
 pub const UDP_SHORT: Millis = Millis(30_000);
 
 /// A VM that has no free NAT port, and gets no more from the store, takes over the port of such an
-/// exchange once that has been quiet for this long. It is how long a resolver waits for an answer.
+/// exchange once every question has been answered, and it has been quiet for this long.
 pub const UDP_SHORTEST: Millis = Millis(5_000);
 
 /// DNS and NTP, whose clients use a socket for one question. RFC 4787 (REQ-5a) allows a shorter

@@ -67,6 +67,9 @@ pub(super) mod flag {
     pub const RETRIED: u16 = 1 << 14;
 }
 
+/// In [`ProtoState::expected`]: a gateway keeps this DNS or NTP flow for a stream's idle time.
+pub(super) const RECORDED_AS_STREAM: u32 = 1;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     /// One side has yet to answer or to acknowledge.
@@ -84,7 +87,8 @@ pub struct ProtoState {
     /// The end of what the VM has sent, which the peer should acknowledge. While a FIN is pending it
     /// is the end of that instead, which the VM should acknowledge.
     pub(super) awaited: u32,
-    /// The VM's last acknowledgement, moved on by the data that has since come in order.
+    /// The VM's last acknowledgement, moved on by the data that has since come in order. In a flow of
+    /// datagrams, [`RECORDED_AS_STREAM`] and above that the number of [answers owed](Self::answers_owed).
     pub(super) expected: u32,
 }
 
@@ -144,6 +148,17 @@ impl ProtoState {
 
     pub(super) fn set_stream(&mut self, is_stream: bool) {
         self.bits |= if is_stream { flag::MATURE } else { 0 };
+    }
+
+    /// How many of the VM's DNS or NTP questions may still get an answer.
+    pub(super) fn answers_owed(self) -> u32 {
+        self.expected >> 1
+    }
+
+    /// Notes a question or an answer of a DNS or NTP flow.
+    pub fn count_datagram(&mut self, side: Side) {
+        let owed = self.answers_owed().saturating_add_signed(if side == Side::Vm { 1 } else { -1 });
+        self.expected = owed.min(u32::MAX >> 1) << 1 | self.expected & RECORDED_AS_STREAM;
     }
 
     pub fn has_answered(self, side: Side) -> bool {

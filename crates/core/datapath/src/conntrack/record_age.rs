@@ -7,7 +7,7 @@
 //! The flow keeps this in the word that TCP uses for sequence numbers. It is relative to
 //! [`Flow::changed`], so it stays true on another host's clock.
 
-use super::{Flow, ProtoState};
+use super::{Flow, ProtoState, proto_state::RECORDED_AS_STREAM};
 use crate::time::Time;
 
 /// What a packet from the outside needs before it may pass.
@@ -30,7 +30,9 @@ impl Flow {
         // The record, like the flow, is kept for a sixteenth longer than the idle time.
         let slack = after.idle_limit(self.protocol()) / 16;
         let recorded = self.recorded_at();
-        let needs_longer = self.is_short_service() && after.is_stream() && self.proto.expected == 0;
+        let needs_longer = self.is_short_service()
+            && after.is_stream()
+            && self.proto.expected & RECORDED_AS_STREAM == 0;
         match now.since(recorded) {
             age if age > slack || recorded < awake_since || needs_longer => Renewal::Overdue,
             age if age > slack * 3 / 4 => Renewal::Due,
@@ -42,7 +44,7 @@ impl Flow {
     pub fn note_recorded(&mut self, sent_at: Time, as_stream: bool) {
         if sent_at >= self.recorded_at() {
             self.set_recorded_at(sent_at);
-            self.proto.expected = as_stream.into();
+            self.proto.expected = self.proto.expected & !RECORDED_AS_STREAM | u32::from(as_stream);
         }
     }
 

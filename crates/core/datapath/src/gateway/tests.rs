@@ -147,8 +147,14 @@ impl Bench {
             ..Default::default()
         };
         let gateway = Gateway::new(settings, Peers::in_memory(8, 0));
-        let mut bench =
-            Self { gateway, now: Duration::ZERO, host: 1, version: Version(1), sequence: 0, private_source: None };
+        let mut bench = Self {
+            gateway,
+            now: Duration::ZERO,
+            host: 1,
+            version: Version(1),
+            sequence: 0,
+            private_source: None,
+        };
         let host = Host {
             name: "gateway".into(),
             tunnel: binding(100).host.tunnel,
