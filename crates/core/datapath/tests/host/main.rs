@@ -19,4 +19,5 @@ mod stale;
 mod switchover;
 mod tcp;
 mod udp;
+mod unplaced;
 mod world;

@@ -4,32 +4,26 @@ use meshgate_model::{Epoch, Version};
 
 use crate::world::*;
 
-fn boot(world: &mut World, vm: meshgate_model::ObjectRef, device: u32) {
-    world.plug(vm, device, true);
-    world.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
-    world.settle();
-}
-
 /// The guest boots on host 1 and then on host 0 again, unknown to host 0 and the gateways. Host 1's pull
 /// comes last of all.
 #[test]
 fn a_late_pull_does_not_date_an_unplaced_stay() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
-    boot(&mut world, vm, 1);
+    world.boot(vm, 1);
     world.cut(0, true);
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
 
     world.edit(|cloud| cloud.bind(vm, 1));
-    boot(&mut world, vm, 1);
+    world.boot(vm, 1);
     world.wait(1_000);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let dead = world.send(vm, &request).unwrap().1.from;
 
     world.cut(1, true);
     world.edit(|cloud| cloud.bind(vm, 0));
-    boot(&mut world, vm, 2);
+    world.boot(vm, 2);
     world.connect(vm, SERVER, UDP);
     let live = world.send(vm, &request).unwrap().1.from;
     assert_ne!(live, dead);
@@ -47,7 +41,7 @@ fn a_late_pull_does_not_date_an_unplaced_stay() {
 fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    boot(&mut world, vm, 1);
+    world.boot(vm, 1);
     world.connect(vm, SERVER, UDP);
     let stream = world.connect(vm, SERVER, UDP).unwrap();
     world.cut(0, true);
@@ -99,7 +93,7 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
 fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_not_told_of() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
-    boot(&mut world, vm, 1);
+    world.boot(vm, 1);
     world.wait(1_000);
     let old_disk = world.hosts[0].copy_disk();
     world.cut(0, true);
@@ -130,7 +124,7 @@ fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.ignore_queries();
-    boot(&mut world, vm, 1);
+    world.boot(vm, 1);
     let request = world.packet(vm, SERVER, Kind::Udp);
     let dead = world.send(vm, &request).unwrap().1.from;
     world.cut(0, true);
@@ -140,7 +134,7 @@ fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
 
     world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
     world.edit(|cloud| cloud.bind(vm, 1));
-    boot(&mut world, vm, 1);
+    world.boot(vm, 1);
     world.connect(vm, SERVER, UDP).unwrap();
     let live = world.send(vm, &request).unwrap().1.from;
     assert_ne!(live, dead);

@@ -73,6 +73,13 @@ impl World {
         self.settle();
     }
 
+    /// The guest starts afresh, on the device with that number.
+    pub fn boot(&mut self, vm: ObjectRef, device: u32) {
+        self.plug(vm, device, true);
+        self.inject(vm, &Packet::dhcp_discover(Default::default()).bytes());
+        self.settle();
+    }
+
     /// As QEMU does for a guest that it has resumed.
     pub fn send_rarp(&mut self, vm: ObjectRef) {
         let frame = [&[0xff; 6][..], &self.cloud.read(vm).mac.0, &[0x80, 0x35], &[0; 46]].concat();
