@@ -38,6 +38,21 @@ fn a_replaced_binding_gets_no_report() {
     assert_eq!(bench.query(2), Ok(()));
 }
 
+/// The old host may have rebooted, and forgotten that the guest has left it.
+#[test]
+fn a_move_that_only_packets_have_shown_replaces_the_binding_too() {
+    let mut bench = Bench::new();
+    let Some(Object::Port(bound)) = port(1, range(1000)) else { unreachable!() };
+    bench.write(LOW, 2, Some(Object::Port(Port { prepared: Some(binding(2)), ..bound })));
+    let mut syn = Vec::new();
+    let ip = PacketBuilder::ipv4([198, 18, 0, 1], [203, 0, 113, 1], 64);
+    ip.tcp(1000, 80, 0, 1000).syn().write(&mut syn, &[]).unwrap();
+    for (host, outcome) in [(1, Ok(())), (2, Ok(())), (1, Err(DropReason::StaleBinding))] {
+        bench.host = host;
+        assert_eq!(bench.outbound(LOW, &syn).map(drop), outcome, "from host {host}");
+    }
+}
+
 #[test]
 fn after_a_restart_with_old_config_nothing_goes_to_a_binding_before_the_asker() {
     let (mut before, mut after) = (Bench::new(), Bench::new());
