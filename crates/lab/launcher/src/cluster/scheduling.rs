@@ -30,7 +30,7 @@ impl Cluster {
         blocking(move || {
             let usage = |member: &Member| {
                 let (process, host) = (member.process.lock(), member.place.id.index);
-                Some(Usage { host, pid: process.pid()?, cores: process.last_rise.as_secs_f64() })
+                Some(Usage { host, pid: process.pid()?, cores: process.cores })
             };
             let (hosts, others): (Vec<_>, Vec<_>) =
                 cluster.members().partition(|member| member.place.id.role == Role::Host);

@@ -1,5 +1,6 @@
 //! What the kernel knows about a process, and about the cores.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
 
@@ -61,18 +62,16 @@ pub(crate) fn threads(pid: u32) -> impl Iterator<Item = u32> {
     threads.filter_map(|thread| thread.file_name().to_str()?.parse().ok())
 }
 
-/// For how long these cores together have run nothing, and for how long the hypervisor has withheld
-/// them.
-pub(crate) fn idle_and_stolen(cores: &[usize]) -> Option<[Duration; 2]> {
-    let stat = fs::read_to_string("/proc/stat").ok()?;
-    let mut ticks = [0, 0];
-    for name in cores.iter().map(|core| format!("cpu{core} ")) {
-        let row = stat.lines().find_map(|line| line.strip_prefix(&name))?;
-        let fields: Vec<u64> = row.split(' ').filter_map(|field| field.parse().ok()).collect();
-        let &[_, _, _, idle, waiting, _, _, stolen] = fields.first_chunk()?;
-        ticks = [ticks[0] + idle + waiting, ticks[1] + stolen];
-    }
-    Some(ticks.map(|ticks| TICK.mul_f64(ticks as f64)))
+/// For how long each core, by its number, has had nothing to run. Time that the hypervisor has withheld
+/// is not among that.
+pub(crate) fn idle_times() -> BTreeMap<usize, Duration> {
+    let row = |line: &str| {
+        let (core, fields) = line.strip_prefix("cpu")?.split_once(' ')?;
+        let fields: Vec<u64> = fields.split(' ').filter_map(|field| field.parse().ok()).collect();
+        let &[_, _, _, idle, waiting] = fields.first_chunk()?;
+        Some((core.parse().ok()?, TICK.mul_f64((idle + waiting) as f64)))
+    };
+    fs::read_to_string("/proc/stat").unwrap_or_default().lines().filter_map(row).collect()
 }
 
 fn thread_states(pid: u32) -> impl Iterator<Item = char> {

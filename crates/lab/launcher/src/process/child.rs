@@ -25,9 +25,10 @@ pub(crate) struct Process {
     child: Option<Child>,
     /// The CPU time of its earlier lives.
     spent: Duration,
-    last_reading: Option<Duration>,
-    /// The CPU time between the last two readings.
-    pub last_rise: Duration,
+    /// When its CPU time was last read, and what it was.
+    last_reading: Option<(Instant, Duration)>,
+    /// How many cores it used between the last two readings.
+    pub cores: f64,
     /// Whether it has children to take along: a supervisor's etcd.
     is_parent: bool,
 }
@@ -102,8 +103,11 @@ impl Process {
 
     /// [`cpu_time`](Self::cpu_time), remembered until the next reading.
     pub fn read_cpu_time(&mut self) -> Duration {
-        let time = self.cpu_time();
-        self.last_rise = time.saturating_sub(self.last_reading.replace(time).unwrap_or(time));
+        let (now, time) = (Instant::now(), self.cpu_time());
+        if let Some((then, before)) = self.last_reading.replace((now, time)).filter(|it| it.0 < now)
+        {
+            self.cores = time.saturating_sub(before).div_duration_f64(now - then);
+        }
         time
     }
 

@@ -1,5 +1,6 @@
 //! Keeps processes on the cores that they were given, as those change with the load.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, Pid, sched_setaffinity};
@@ -13,18 +14,39 @@ use crate::{ProcessId, Role};
 /// The kernel counts idle time in hundredths of a second, so a shorter span says too little.
 const SHORTEST_SPAN: Duration = Duration::from_millis(800);
 
+struct IdleTimes {
+    read_at: Instant,
+    by_core: BTreeMap<usize, Duration>,
+}
+
+impl IdleTimes {
+    /// How many cores each side has kept busy since `before`. That includes programs that are not
+    /// ours, and withheld time, which is no room to spare either.
+    ///
+    /// Each side is read from its own cores. To take the hosts' use from the whole would turn any
+    /// error in it into room on the other side, just when that side is too full to read them in time.
+    fn used_since(&self, before: &Self, hosts: &[usize], others: &[usize]) -> Option<Sides> {
+        let span = Some(self.read_at - before.read_at).filter(|span| *span >= SHORTEST_SPAN)?;
+        let used = |core| {
+            let idle = self.by_core.get(&core)?.saturating_sub(*before.by_core.get(&core)?);
+            Some(1.0 - idle.div_duration_f64(span))
+        };
+        let sum = |cores: &'_ [usize]| cores.iter().copied().map(used).sum::<Option<f64>>();
+        Some(Sides { hosts: sum(hosts)?, others: sum(others)? })
+    }
+}
+
 pub(super) struct Cores {
     pub split: Split,
     /// `None` if the kernel places the hosts.
     placement: Option<Placement>,
-    /// When the cores' idle and stolen times were last read, and their sums.
-    unused: Option<(Instant, [Duration; 2])>,
+    idle: Option<IdleTimes>,
 }
 
 impl Cores {
     pub fn new(split: Split, demand: &Demand, pin_hosts: bool) -> Self {
         let placement = pin_hosts.then(|| Placement::new(split.hosts().len(), &demand.hosts));
-        Self { split, placement, unused: None }
+        Self { split, placement, idle: None }
     }
 
     pub fn are_hosts_pinned(&self) -> bool {
@@ -43,9 +65,11 @@ impl Cores {
     }
 
     pub fn rebalance(&mut self, hosts: &[Usage], others: &[u32]) {
-        let Some([idle, stolen]) = self.read_unused_cores() else { return };
-        let all = self.split.all().len() as f64;
-        let used = sides(all, idle, stolen, hosts.iter().map(|host| host.cores).sum());
+        let idle = IdleTimes { read_at: Instant::now(), by_core: procfs::idle_times() };
+        let since = |before| idle.used_since(&before, self.split.hosts(), self.split.others());
+        let used = self.idle.take().and_then(since);
+        self.idle = Some(idle);
+        let Some(used) = used else { return };
         let is_new_split = self.split.follow(used);
         let moved = match &mut self.placement {
             Some(placement) => placement.rebalance(self.split.hosts().len(), hosts),
@@ -57,23 +81,6 @@ impl Cores {
         }
         moved.iter().for_each(|it| confine(it.pid, self.of(Role::Host.at(it.host))));
     }
-
-    /// How many were idle and how many withheld since the last call, if that was long enough ago.
-    fn read_unused_cores(&mut self) -> Option<[f64; 2]> {
-        let (now, unused) = (Instant::now(), procfs::idle_and_stolen(self.split.all())?);
-        let (then, before) = self.unused.replace((now, unused))?;
-        let cores =
-            |nth: usize| unused[nth].saturating_sub(before[nth]).div_duration_f64(now - then);
-        (now - then >= SHORTEST_SPAN).then(|| [0, 1].map(cores))
-    }
-}
-
-/// What is not the hosts' includes programs that are not ours, such as the network's own. Withheld
-/// time is no room to spare, so each side has a share of it.
-fn sides(all: f64, idle: f64, stolen: f64, hosts: f64) -> Sides {
-    let taken = all - idle;
-    let hosts = hosts * taken / (taken - stolen).max(hosts).max(f64::EPSILON);
-    Sides { hosts, others: taken - hosts }
 }
 
 /// Keeps all of a process's threads on these cores.
@@ -94,11 +101,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn withheld_time_does_not_look_like_room() {
-        let used = |stolen, hosts| {
-            let Sides { hosts, others } = sides(32.0, 2.0, stolen, hosts);
-            [hosts, others]
+    fn a_full_side_looks_full_however_late_the_reading_is() {
+        let start = Instant::now();
+        let after = |seconds: u64| {
+            let idle = [600, 600, 0].map(|ms| Duration::from_millis(ms * seconds));
+            let read_at = start + Duration::from_secs(seconds);
+            IdleTimes { read_at, by_core: (0..).zip(idle).collect() }
         };
-        assert_eq!([used(0.0, 20.0), used(6.0, 16.0)], [[20.0, 10.0]; 2]);
+        for seconds in [1, 3] {
+            let used = after(seconds).used_since(&after(0), &[0, 1], &[2]).unwrap();
+            assert_eq!([used.hosts, used.others], [0.8, 1.0]);
+        }
+        assert!(after(0).used_since(&after(0), &[0, 1], &[2]).is_none());
     }
 }

@@ -118,10 +118,6 @@ impl Split {
         Some(split)
     }
 
-    pub fn all(&self) -> &[usize] {
-        &self.cores
-    }
-
     pub fn hosts(&self) -> &[usize] {
         &self.cores[..self.host_cores]
     }
