@@ -37,7 +37,7 @@ impl Channel {
     /// Takes over a socket, connected or connecting. On each event for `token`, call
     /// [`receive`](Self::receive) and [`flush`](Self::flush).
     pub fn open(
-        mut socket: TcpStream,
+        socket: TcpStream,
         tls: Connection,
         registry: &Registry,
         token: Token,
@@ -45,8 +45,20 @@ impl Channel {
         socket.set_nodelay(true)?;
         meshgate_sys::mark_as_control(&socket);
         SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
-        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), outbox_sent: 0 })
+        let mut channel =
+            Self { socket, tls, inbox: Vec::new(), outbox: Vec::new(), outbox_sent: 0 };
+        channel.register(registry, token)?;
+        Ok(channel)
+    }
+
+    /// Stops its events, so that another thread can [`register`](Self::register) it.
+    pub fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut self.socket)
+    }
+
+    /// Starts its events again.
+    pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
+        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     /// Has its events reported under another token.
@@ -66,7 +78,12 @@ impl Channel {
 
     /// Encodes and sends one message.
     pub fn send<'a>(&mut self, message: &impl Message<'a>) -> io::Result<()> {
-        put_message(&mut self.outbox, message);
+        self.send_all(std::slice::from_ref(message))
+    }
+
+    /// The same for several, in one write.
+    pub fn send_all<'a>(&mut self, messages: &[impl Message<'a>]) -> io::Result<()> {
+        messages.iter().for_each(|message| put_message(&mut self.outbox, message));
         self.flush()
     }
 

@@ -1,9 +1,10 @@
 //! The relay: one watch on the store, one stream to each agent.
 //!
 //! This is the I/O around [`meshgate_sync::fanout`]. The store's client runs on tokio and hands
-//! its feed to one thread, which owns the fan-out and every socket. A relay uses one core, and
-//! a fleet gets more by running more relays.
+//! its feed to one thread, which owns the fan-out and every open stream. Another shakes hands with new
+//! ones. So a relay fans out on one core, and a fleet gets more by running more relays.
 
+mod handshakes;
 mod metrics;
 mod probes;
 mod router;
@@ -12,17 +13,22 @@ mod streams;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::{io, thread};
 
 use anyhow::Context;
 use meshgate_pki::Credentials;
 use meshgate_store::{Store, StoreArgs};
 use meshgate_telemetry::{Health, MetricsArgs, registry};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
-use crate::{metrics::Metrics, server::Server};
+use crate::{handshakes::Handshakes, metrics::Metrics, server::Server};
 
 /// How far the store's client may run ahead of the fan-out thread.
 const FEED_QUEUE_ITEMS: usize = 1024;
+
+/// How far the handshakes may.
+const ARRIVALS_QUEUE_ITEMS: usize = 1024;
 
 /// Follows the store, and sends each agent the changes of its own tenants.
 #[derive(Clone, Debug, clap::Args)]
@@ -48,12 +54,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     health.set_waiting("loading the store");
     let metrics = Metrics::register(&mut registry, health.clone());
     let (to_server, feed) = mpsc::channel(FEED_QUEUE_ITEMS);
-    let (server, waker) = Server::bind(args.listen, tls, feed, metrics)
-        .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?;
+    let (arrived, arrivals) = std::sync::mpsc::sync_channel(ARRIVALS_QUEUE_ITEMS);
+    let cannot_listen = || format!("cannot listen on {}; choose another --listen", args.listen);
+    let handshakes = Handshakes::listen(args.listen, tls).with_context(cannot_listen)?;
+    let (server, waker) =
+        Server::bind(args.listen, feed, arrivals, metrics).with_context(cannot_listen)?;
     args.metrics.serve(registry, health).await?;
 
-    let (stopped, why_stopped) = oneshot::channel();
-    std::thread::Builder::new().name("fanout".into()).spawn(move || stopped.send(server.run()))?;
+    let (waker, (stopped, mut why_stopped)) = (Arc::new(waker), mpsc::unbounded_channel());
+    let (their_waker, also_stopped) = (waker.clone(), stopped.clone());
+    let hand_over = move |outcome| {
+        arrived.send(outcome).map_err(|_| io::Error::other("the fan-out ended"))?;
+        their_waker.wake()
+    };
+    let named = |name: &str| thread::Builder::new().name(name.into());
+    named("fanout").spawn(move || stopped.send(server.run()))?;
+    named("handshakes").spawn(move || also_stopped.send(handshakes.run(hand_over)))?;
     let store = Store::connect(&args.store).await?;
     let mut from_store = store.follow();
     tokio::spawn(async move {
@@ -63,5 +79,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
         }
     });
-    why_stopped.await?.context("the relay stopped")
+    let Err(error) = why_stopped.recv().await.context("the relay stopped")?;
+    Err(error).context("the relay stopped")
 }

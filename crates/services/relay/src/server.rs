@@ -1,13 +1,13 @@
 //! The relay's loop. Each turn takes the store's news first and sends it, and then does a little of
-//! everything else: confirmations, probes and handshakes.
+//! everything else: confirmations, probes and new streams.
 //!
 //! A busy relay always has something to send, and loses little by putting it off, because changes
-//! merge. So reading and handshakes may wait for a burst of sends, but not for long.
+//! merge. So reading may wait for a burst of sends, but not for long.
 
-use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use meshgate_channel::{Channel, SCRATCH_BYTES};
@@ -18,7 +18,6 @@ use meshgate_sync::timing::Now;
 use meshgate_wire::stream::{FromAgent, MAX_UP_BYTES, ToAgent};
 use mio::{Events, Poll, Token, Waker};
 use rustix::time::{ClockId, clock_gettime};
-use rustls::ServerConfig;
 use tokio::sync::mpsc::{Receiver, error::TryRecvError};
 
 use crate::{
@@ -28,15 +27,15 @@ use crate::{
     streams::{Message, Streams},
 };
 
-const FEED: Token = Token(0);
+/// Another thread has queued something.
+const WAKER: Token = Token(0);
 const PROBES: Token = Token(1);
-const LISTENER: Token = Token(2);
+const FIRST_STREAM: Token = Token(2);
 
 const EVENTS_PER_TURN: usize = 64;
-const HANDSHAKES_PER_TURN: usize = 8;
 const SENDS_PER_TURN: usize = 256;
 
-/// Once streams or handshakes have waited for this long, a turn sends only this many at a time.
+/// Once streams have waited for this long, a turn sends only this many at a time.
 const READ_PATIENCE: Duration = Duration::from_millis(20);
 const FEW_SENDS: usize = 16;
 
@@ -59,7 +58,8 @@ pub(crate) struct Server {
     feed: Receiver<Feed>,
     probes: ProbePort,
     streams: Streams,
-    handshakes: VecDeque<StreamId>,
+    /// The outcomes of handshakes.
+    arrivals: mpsc::Receiver<io::Result<Channel>>,
     fanout: Fanout,
     router: MessageRouter,
     metrics: Metrics,
@@ -70,22 +70,22 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    /// Wake it after each item put in `feed`.
+    /// Wake it after each item put in `feed` or `arrivals`.
     pub fn bind(
         address: SocketAddr,
-        tls: Arc<ServerConfig>,
         feed: Receiver<Feed>,
+        arrivals: mpsc::Receiver<io::Result<Channel>>,
         metrics: Metrics,
     ) -> io::Result<(Self, Waker)> {
         let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), FEED)?;
+        let waker = Waker::new(poll.registry(), WAKER)?;
         let server = Self {
             started: Instant::now(),
-            streams: Streams::listen(address, tls, poll.registry(), LISTENER)?,
+            streams: Streams::new(address, FIRST_STREAM),
             probes: ProbePort::bind(address, poll.registry(), PROBES)?,
             poll,
             feed,
-            handshakes: VecDeque::new(),
+            arrivals,
             fanout: Fanout::default(),
             router: MessageRouter::default(),
             metrics,
@@ -97,7 +97,7 @@ impl Server {
         Ok((server, waker))
     }
 
-    pub fn run(mut self) -> io::Result<()> {
+    pub fn run(mut self) -> io::Result<Infallible> {
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         let (mut busy, mut read_up_at) = (false, Now::ZERO);
         loop {
@@ -106,26 +106,21 @@ impl Server {
             self.send(if is_overdue { FEW_SENDS } else { SENDS_PER_TURN })?;
             for event in &events {
                 match event.token() {
-                    FEED => {}
+                    WAKER => {}
                     PROBES => self.probes.is_readable = true,
-                    LISTENER => self.accept(),
-                    Token(id) => self.on_event(StreamId(id as u64)),
+                    Token(id) => self.serve(StreamId(id as u64)),
                 }
             }
             let now = self.now();
             self.probes.receive(&self.fanout, &mut self.scratch, now);
-            for _ in 0..HANDSHAKES_PER_TURN {
-                if let Some(stream) = self.handshakes.pop_front() {
-                    self.serve(stream);
-                }
-            }
-            if self.handshakes.is_empty() && events.iter().count() < EVENTS_PER_TURN {
+            let has_more_arrivals = self.take_arrivals();
+            if events.iter().count() < EVENTS_PER_TURN {
                 read_up_at = self.now();
             }
             self.run_timers();
             busy = self.send(FEW_SENDS)?;
             busy |= self.probes.send(&self.fanout, &self.metrics, self.now());
-            busy |= self.probes.is_readable || !self.handshakes.is_empty();
+            busy |= self.probes.is_readable || has_more_arrivals;
             let now = self.now();
             self.router.report_news(&mut self.fanout, now);
             for (stream, bytes) in std::mem::take(&mut self.router.outbox) {
@@ -233,17 +228,16 @@ impl Server {
         }
     }
 
-    fn accept(&mut self) {
-        if let Err(error) = self.streams.accept(self.poll.registry(), self.now()) {
-            tracing::warn!(%error, "cannot accept a stream; check the limit on open files");
+    /// Takes over some new streams, and says whether more may be waiting.
+    fn take_arrivals(&mut self) -> bool {
+        for _ in 0..EVENTS_PER_TURN {
+            let (Ok(arrival), now) = (self.arrivals.try_recv(), self.now()) else { return false };
+            match arrival.and_then(|channel| self.streams.add(channel, self.poll.registry(), now)) {
+                Ok(id) => self.serve(id),
+                Err(error) => self.log_end("unknown", &error),
+            }
         }
-    }
-
-    fn on_event(&mut self, id: StreamId) {
-        match self.streams.get_mut(id) {
-            Some(stream) if stream.channel.is_handshaking() => self.handshakes.push_back(id),
-            _ => self.serve(id),
-        }
+        true
     }
 
     fn serve(&mut self, id: StreamId) {
@@ -285,13 +279,16 @@ impl Server {
         let Some(mut stream) = self.streams.remove(id) else { return };
         self.fanout.close(id);
         self.router.close(id);
-        let peer = stream.name();
+        self.log_end(stream.name(), error);
+        if error.kind() == ErrorKind::Other && matches!(stream.peer, Peer::Agent(_)) {
+            let _ = stream.channel.send(&ToAgent::Refused(&error.to_string()));
+        }
+    }
+
+    fn log_end(&self, peer: &str, error: &io::Error) {
         if error.kind() == ErrorKind::Other {
             self.metrics.bad_streams.inc();
             tracing::warn!(peer, %error, "closed a stream");
-            if matches!(stream.peer, Some(Peer::Agent(_))) {
-                let _ = stream.channel.send(&ToAgent::Refused(&error.to_string()));
-            }
         } else {
             tracing::debug!(peer, %error, "a stream ended");
         }

@@ -1,8 +1,7 @@
-//! The relay's open streams: accepting them, reading and writing them, and ending those that are stuck.
+//! The relay's open streams: reading and writing them, and ending those that are stuck.
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -11,16 +10,10 @@ use meshgate_model::{Format, Formats};
 use meshgate_pki::Peer;
 use meshgate_sync::{fanout::StreamId, timing::Now};
 use meshgate_wire::stream::{FromAgent, FromApi, MAX_UP_BYTES, take_message};
-use mio::net::TcpListener;
-use mio::{Interest, Registry, Token};
-use rustls::{ServerConfig, ServerConnection};
-use socket2::{Domain, SockRef, Socket, Type};
-
-/// A whole fleet may connect in the same moment.
-const LISTEN_BACKLOG: i32 = 4096;
+use mio::{Registry, Token};
 
 /// A stream is closed after this long without a first message, or without taking what it was sent.
-const STUCK: Duration = Duration::from_secs(15);
+pub(crate) const STUCK: Duration = Duration::from_secs(15);
 
 /// While this much waits for slow subscribers, no new agent is sent its first batch.
 const JOIN_BACKLOG_BYTES: usize = 256 << 20;
@@ -31,8 +24,7 @@ const MAX_NAMED: usize = 5;
 #[derive(Debug)]
 pub(crate) struct Stream {
     pub channel: Channel,
-    /// Known once the handshake is done.
-    pub peer: Option<Peer>,
+    pub peer: Peer,
     /// The newest that the client supports, once it has said hello.
     format: Option<Format>,
     /// An agent has listed its relays. It may then put off its hello for as long as it likes.
@@ -49,7 +41,7 @@ pub(crate) enum Message {
 
 impl Stream {
     pub fn name(&self) -> &str {
-        self.peer.as_ref().map_or("unknown", Peer::name)
+        self.peer.name()
     }
 
     fn is_standby(&self) -> bool {
@@ -58,18 +50,11 @@ impl Stream {
 
     /// The message after the `used` bytes of the inbox, which it adds to.
     pub fn next_message(&mut self, used: &mut usize) -> io::Result<Option<Message>> {
-        if self.peer.is_none() && !self.channel.is_handshaking() {
-            let peer = meshgate_pki::peer(self.channel.peer_certificates());
-            self.peer = Some(peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?);
-        }
         let unread = &self.channel.inbox()[*used..];
         let taken = match self.peer {
-            None => return Ok(None),
-            Some(Peer::Agent(_)) => take(unread, Message::Agent)?,
-            Some(Peer::Control(_)) => take(unread, Message::Api)?,
-            Some(Peer::Reader(_)) => {
-                return Err(io::Error::other("its certificate is for the store"));
-            }
+            Peer::Agent(_) => take(unread, Message::Agent)?,
+            Peer::Control(_) => take(unread, Message::Api)?,
+            Peer::Reader(_) => return Err(io::Error::other("its certificate is for the store")),
         };
         let Some((message, length)) = taken else { return Ok(None) };
         *used += length;
@@ -116,8 +101,8 @@ fn take<T: for<'a> meshgate_schema::Message<'a>>(
 
 #[derive(Debug)]
 pub(crate) struct Streams {
-    listener: TcpListener,
-    tls: Arc<ServerConfig>,
+    /// The relay's own.
+    address: SocketAddr,
     open: HashMap<StreamId, Stream>,
     /// The latest stream that each agent has left idle.
     standbys: HashMap<String, StreamId>,
@@ -126,28 +111,10 @@ pub(crate) struct Streams {
 }
 
 impl Streams {
-    /// Streams get tokens above the listener's.
-    pub fn listen(
-        address: SocketAddr,
-        tls: Arc<ServerConfig>,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
-        socket.set_reuse_address(true)?;
-        socket.set_nonblocking(true)?;
-        socket.bind(&address.into())?;
-        socket.listen(LISTEN_BACKLOG)?;
-        let mut listener = TcpListener::from_std(socket.into());
-        registry.register(&mut listener, token, Interest::READABLE)?;
-        Ok(Self {
-            listener,
-            tls,
-            open: HashMap::new(),
-            standbys: HashMap::new(),
-            next_id: token.0 as u64 + 1,
-            backlog_bytes: 0,
-        })
+    /// Streams get tokens from `first` on.
+    pub fn new(address: SocketAddr, first: Token) -> Self {
+        let (open, standbys) = (HashMap::new(), HashMap::new());
+        Self { address, open, standbys, next_id: first.0 as u64, backlog_bytes: 0 }
     }
 
     /// The newest format that this relay and all its clients support, and who holds that back.
@@ -162,7 +129,7 @@ impl Streams {
         let oldest = self.open.values().filter(|stream| stream.format == Some(common));
         let mut oldest: Vec<_> = oldest.map(Stream::name).collect();
         oldest.sort_unstable();
-        let relay = self.listener.local_addr().ok().filter(|_| own == common);
+        let relay = Some(self.address).filter(|_| own == common);
         let relay = relay.map(|address| format!("the relay at {address}"));
         (
             common,
@@ -170,24 +137,21 @@ impl Streams {
         )
     }
 
-    /// Takes every connection that waits. After an error the rest wait for the next call.
-    pub fn accept(&mut self, registry: &Registry, now: Now) -> io::Result<()> {
-        loop {
-            let socket = match self.listener.accept() {
-                Ok((socket, _)) => socket,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
-                Err(error) => return Err(error),
-            };
-            // Without this, a host that lost power would count as present for a quarter of an hour.
-            SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK))?;
-            let tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
-            let channel =
-                Channel::open(socket, tls.into(), registry, Token(self.next_id as usize))?;
-            let (peer, format, waiting_since) = (None, None, Some(now));
-            let stream = Stream { channel, peer, format, may_stand_by: false, waiting_since };
-            self.open.insert(StreamId(self.next_id), stream);
-            self.next_id += 1;
-        }
+    /// Takes over a stream whose handshake is done. Its first messages may be in its inbox.
+    pub fn add(
+        &mut self,
+        mut channel: Channel,
+        registry: &Registry,
+        now: Now,
+    ) -> io::Result<StreamId> {
+        let peer = meshgate_pki::peer(channel.peer_certificates());
+        let peer = peer.ok_or_else(|| io::Error::other("its certificate names nobody"))?;
+        let id = StreamId(self.next_id);
+        channel.register(registry, Token(id.0 as usize))?;
+        let (format, waiting_since) = (None, Some(now));
+        self.open.insert(id, Stream { channel, peer, format, may_stand_by: false, waiting_since });
+        self.next_id += 1;
+        Ok(id)
     }
 
     pub fn get_mut(&mut self, id: StreamId) -> Option<&mut Stream> {

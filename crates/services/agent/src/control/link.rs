@@ -200,7 +200,7 @@ impl Link {
                 tracing::info!(relay = %stream.relay, "following a relay");
             }
         }
-        replies.iter().try_for_each(|reply| stream.channel.send(reply))
+        stream.channel.send_all(replies)
     }
 
     /// Sends a message, unless the stream is busy or has not been served yet.

@@ -1,0 +1,124 @@
+//! Accepts streams and shakes hands with them, on a thread of its own.
+//!
+//! A handshake costs as much as a hundred batches, and thousands may come together. On the fan-out's
+//! thread they would silence the agents that it serves, which would then leave and shake hands too.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hashbrown::HashMap;
+use meshgate_channel::{Channel, SCRATCH_BYTES};
+use meshgate_wire::stream::MAX_UP_BYTES;
+use mio::event::Event;
+use mio::net::TcpListener;
+use mio::{Events, Interest, Poll, Token};
+use rustls::{ServerConfig, ServerConnection};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::streams::STUCK;
+
+const LISTENER: Token = Token(0);
+
+/// A whole fleet may connect in the same moment.
+const LISTEN_BACKLOG: i32 = 4096;
+
+const EVENTS_PER_TURN: usize = 16;
+const SWEEP_PERIOD: Duration = Duration::from_secs(1);
+
+struct Handshake {
+    channel: Channel,
+    began: Instant,
+    has_spoken: bool,
+}
+
+pub(crate) struct Handshakes {
+    poll: Poll,
+    listener: TcpListener,
+    tls: Arc<ServerConfig>,
+    open: HashMap<Token, Handshake>,
+    last_token: usize,
+    scratch: Vec<u8>,
+}
+
+impl Handshakes {
+    pub fn listen(address: SocketAddr, tls: Arc<ServerConfig>) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(socket.into()));
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let (open, scratch) = (HashMap::new(), vec![0; SCRATCH_BYTES]);
+        Ok(Self { poll, listener, tls, open, last_token: LISTENER.0, scratch })
+    }
+
+    /// Gives `ended` each stream whose client has proved who it is, or the reason why it has not.
+    pub fn run(
+        mut self,
+        mut ended: impl FnMut(io::Result<Channel>) -> io::Result<()>,
+    ) -> io::Result<Infallible> {
+        let (mut events, mut swept) = (Events::with_capacity(EVENTS_PER_TURN), Instant::now());
+        loop {
+            match self.poll.poll(&mut events, Some(SWEEP_PERIOD)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                other => other?,
+            }
+            for event in &events {
+                if event.token() != LISTENER {
+                    self.advance(event).into_iter().try_for_each(&mut ended)?;
+                } else if let Err(error) = self.accept() {
+                    tracing::warn!(%error, "cannot accept a stream; check the limit on open files");
+                }
+            }
+            if swept.elapsed() >= SWEEP_PERIOD {
+                swept = Instant::now();
+                let mut stuck = self.open.extract_if(|_, it| it.began + STUCK < swept);
+                stuck
+                    .try_for_each(|_| ended(Err(io::Error::other("its handshake never ended"))))?;
+            }
+        }
+    }
+
+    /// Takes every connection that waits. After an error the rest wait for the next call.
+    fn accept(&mut self) -> io::Result<()> {
+        loop {
+            let socket = match self.listener.accept() {
+                Ok((socket, _)) => socket,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            // Without this, a host that lost power would count as present for a quarter of an hour.
+            SockRef::from(&socket).set_tcp_user_timeout(Some(STUCK))?;
+            let tls = ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
+            self.last_token += 1;
+            let token = Token(self.last_token);
+            let channel = Channel::open(socket, tls.into(), self.poll.registry(), token)?;
+            self.open
+                .insert(token, Handshake { channel, began: Instant::now(), has_spoken: false });
+        }
+    }
+
+    /// Takes a handshake one step further, and returns its outcome if that was the last.
+    fn advance(&mut self, event: &Event) -> Option<io::Result<Channel>> {
+        let mut handshake = self.open.remove(&event.token())?;
+        // After a pause or in a crowd, many clients have given up before their turn.
+        if event.is_read_closed() && !handshake.has_spoken {
+            return None;
+        }
+        let channel = &mut handshake.channel;
+        let heard = channel.receive(&mut self.scratch, MAX_UP_BYTES);
+        match heard.and_then(|heard| channel.flush().map(|()| heard)) {
+            Ok(heard) if channel.is_handshaking() => {
+                handshake.has_spoken |= heard;
+                self.open.insert(event.token(), handshake);
+                None
+            }
+            Ok(_) => Some(channel.deregister(self.poll.registry()).map(|()| handshake.channel)),
+            Err(error) => Some(Err(error)),
+        }
+    }
+}
