@@ -18,7 +18,7 @@ mod metrics;
 mod nova;
 mod relays;
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 pub use args::{Args, Clients, Limits};
@@ -27,7 +27,7 @@ use meshgate_pki::Credentials;
 use meshgate_store::Store;
 use meshgate_telemetry::{Health, registry};
 use tokio::{
-    net::TcpListener,
+    net::TcpSocket,
     signal::unix::{SignalKind, signal},
     task::JoinSet,
 };
@@ -46,18 +46,21 @@ use crate::{
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let listener = http::listen(args.listen)
-        .with_context(|| format!("cannot listen on {}; choose another --listen", args.listen))?;
+    let socket = http::bind(args.listen).with_context(|| cannot_listen(args.listen))?;
     let stop = async {
         tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
     };
-    serve(args, listener, stop).await
+    serve(args, socket, stop).await
 }
 
-/// Runs an API server on `listener` until `stop`, then answers the writes that it has taken.
+fn cannot_listen(address: SocketAddr) -> String {
+    format!("cannot listen on {address}; choose another --listen")
+}
+
+/// Runs an API server on a bound `socket` until `stop`, then answers the writes that it has taken.
 pub async fn serve(
     args: Args,
-    listener: TcpListener,
+    socket: TcpSocket,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let credentials = Credentials::load(&args.credentials)?;
@@ -82,11 +85,18 @@ pub async fn serve(
     if let Some(nova) = nova {
         tasks.spawn(nova::notify(nova, engine.clone()));
     }
-    tracing::info!(address = %listener.local_addr()?, tls = !args.no_tls, "serving the API");
-    let tls = (!args.no_tls).then_some(tls);
+    let (address, tls) = (args.listen, (!args.no_tls).then_some(tls));
     let server = Server::new(args, identity, engine.clone(), links, audit.clone());
+    let serve_http = async {
+        // A refused connection sends a client or a load balancer on to another server at once.
+        engine.loaded_or_cut_off().await;
+        let listener = http::listen(socket).with_context(|| cannot_listen(address))?;
+        tracing::info!(%address, tls = tls.is_some(), "serving the API");
+        http::serve(listener, tls, connections, lanes.clone(), server.routes()).await;
+        anyhow::Ok(())
+    };
     tokio::select! {
-        () = http::serve(listener, tls, connections, lanes.clone(), server.routes()) => {}
+        served = serve_http => served?,
         () = stop => {}
         Some(ended) = tasks.join_next() => ended??,
     }

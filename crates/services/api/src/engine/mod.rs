@@ -20,7 +20,7 @@ use meshgate_writer::{Answer, RequestContext, Settings, View, Write};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     task::JoinSet,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use self::{
@@ -32,6 +32,8 @@ use crate::metrics::Metrics;
 const READ_TIME: Duration = Duration::from_millis(4500);
 /// How long a write waits for a server that has just started to load the store.
 const LOAD_TIME: Duration = Duration::from_secs(2);
+/// While it loads the store, it asks this often whether that is still there.
+const LOAD_CHECK_PAUSE: Duration = Duration::from_millis(200);
 const MAX_QUEUED_EVENTS: usize = 1024;
 
 /// The latest view, once the store has been read.
@@ -132,6 +134,17 @@ impl Engine {
     /// The latest view, once that is another than `seen`.
     pub async fn view_after(&self, seen: &View) -> Arc<View> {
         self.view_when(|view| !std::ptr::eq(view, seen)).await
+    }
+
+    /// Returns once this server has read the store, or has found that it cannot. In that case others
+    /// may be no better off, and a 503 with the reason is the best that clients can get.
+    pub async fn loaded_or_cut_off(&self) {
+        let cut_off = async {
+            while self.why_unreadable().is_none() && self.store.revision().await.is_ok() {
+                sleep(LOAD_CHECK_PAUSE).await;
+            }
+        };
+        tokio::select! { _ = self.view_when(|_| true) => {}, () = cut_off => {} }
     }
 
     /// Why this server cannot follow the store, although the store answers.

@@ -37,10 +37,15 @@ const WINDOW_BYTES: u32 = 256 << 10;
 /// An evacuation opens thousands of connections at once, and one that finds no room waits a second.
 const BACKLOG: u32 = 8192;
 
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+/// Takes the address. Connections are refused until [`listen`].
+pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
+    Ok(socket)
+}
+
+pub fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
@@ -155,7 +160,7 @@ mod tests {
         let mark = async |Extension(connection): Extension<Arc<Connection>>| connection.mark_busy();
         let thread = async || std::thread::current().name().unwrap().to_owned();
         let routes = Router::new().route("/mark", get(mark)).route("/thread", get(thread));
-        let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = bind(([127, 0, 0, 1], 0).into()).and_then(listen).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let connections =
             Connections::new(16, HANDSHAKE_TIME, &Metrics::new(&mut Registry::default()));

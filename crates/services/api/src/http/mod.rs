@@ -20,7 +20,7 @@ use axum::{
 };
 pub use connections::Connections;
 pub use lanes::Lanes;
-pub use listener::{listen, serve};
+pub use listener::{bind, listen, serve};
 use meshgate_neutron::Error;
 
 use self::{lanes::RequestRates, memory::Memory, reply::Reply};

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::{
     io::AsyncWriteExt,
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpSocket, TcpStream},
 };
 
 const USERS: &str = r#"
@@ -59,8 +59,16 @@ impl Site {
 
     /// Starts a server, which ends with the test. A flag in `flags` overrides the usual one.
     pub async fn server(&self, flags: &[&str]) -> Api {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
+        let api = self.listening_server(flags).await;
+        until(async || api.get("admin", "/v2.0/networks").await.status != 503).await;
+        api
+    }
+
+    /// The same, but it returns as soon as the server takes connections.
+    pub async fn listening_server(&self, flags: &[&str]) -> Api {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = socket.local_addr().unwrap();
         let mut line =
             format!("api --no-tls --listen {address} --store {}", self.etcd.args().store[0]);
         line += &format!(" --credentials {}", self.credentials().display());
@@ -70,12 +78,11 @@ impl Site {
         }
         let args = Command::parse_from(line.split(' ').chain(flags.iter().copied())).args;
         tokio::spawn(async {
-            meshgate_api::serve(args, listener, std::future::pending()).await.unwrap()
+            meshgate_api::serve(args, socket, std::future::pending()).await.unwrap()
         });
         let client = reqwest::Client::builder().no_proxy().build().unwrap();
-        let api = Api { url: format!("http://{address}"), client };
-        until(async || api.get("admin", "/v2.0/networks").await.status != 503).await;
-        api
+        until(async || TcpStream::connect(address).await.is_ok()).await;
+        Api { url: format!("http://{address}"), client }
     }
 }
 

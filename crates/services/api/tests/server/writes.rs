@@ -1,6 +1,6 @@
 //! Writes through two servers, and without a store.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Instant};
 
 use reqwest::Method;
 use rustix::process::{Pid, Signal, kill_process};
@@ -80,6 +80,19 @@ async fn one_key_sent_to_both_servers_is_one_write() {
     }
     let late = site.server(&[]).await;
     assert_eq!(keyed(&late, "n0").await.headers["idempotent-replayed"], "true");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_server_takes_no_call_until_it_has_read_the_store_or_failed_to() {
+    let site = Site::new().await;
+    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
+    kill_process(etcd, Signal::STOP).unwrap();
+    let began = Instant::now();
+    let api = site.listening_server(&[]).await;
+    assert!(began.elapsed().as_secs_f64() > 2.5, "it did not wait for the store");
+    assert_eq!(keyed(&api, "early").await.status, 503);
+    kill_process(etcd, Signal::CONT).unwrap();
+    until(async || keyed(&api, "late").await.status == 201).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
