@@ -1,45 +1,57 @@
 """Breaks each rule on purpose, one at a time, in a scratch copy, and says which check notices.
 
-The simulator goes first. If it passes, the named crate's own tests get their turn. The exit code
-is 1 if any mutant survives both, or no longer applies.
+The named crate's own tests go first, because they are quick. If they pass, the simulator gets its
+turn. A check counts only if it passes on the unchanged code. The exit code is 1 if any mutant
+survives both, or no longer applies. A run that was stopped goes on from there, until a file changes.
 """
 
 import argparse
+import contextlib
+import hashlib
+import json
 import os
 import re
+import signal
 import subprocess
 import sys
+import time
 import tomllib
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "mutants"
 TREE = TARGET / "tree"
+PROGRESS = TARGET / "progress.json"
+ENV = {
+    "MESHGATE_ETCD": str(ROOT / "bin/etcd"),  # The scratch copy has no bin/.
+    **os.environ,
+    "CARGO_TARGET_DIR": str(TARGET),
+    "CARGO_PROFILE_DEV_DEBUG": "false",
+    "RUST_BACKTRACE": "0",
+}
+SIMULATOR = "simulator"
 
 
 class Unusable(Exception):
     """The mutant does not fit the code any more."""
 
 
-def run(*command):
-    env = {**os.environ, "CARGO_TARGET_DIR": str(TARGET), "RUST_BACKTRACE": "0"}
-    env.setdefault("MESHGATE_ETCD", str(ROOT / "bin/etcd"))  # The scratch copy has no bin/.
-    return subprocess.run(command, cwd=TREE, env=env, capture_output=True, text=True)
-
-
 def copy_tree():
-    """Writes only what differs, so that Cargo rebuilds only that."""
+    """Writes only what differs, so that Cargo rebuilds only that. Returns a digest of it all."""
     listing = ["git", "ls-files", "--cached", "--others", "--exclude-standard"]
     names = set(subprocess.check_output(listing, cwd=ROOT, text=True).splitlines())
     names = {name for name in names if (ROOT / name).is_file()}
     for path in TREE.rglob("*"):
         if path.is_file() and str(path.relative_to(TREE)) not in names:
             path.unlink()
-    for name in names:
+    digest = hashlib.sha256()
+    for name in sorted(names):
         wanted, copy = (ROOT / name).read_bytes(), TREE / name
+        digest.update(name.encode() + wanted)
         if not copy.exists() or copy.read_bytes() != wanted:
             copy.parent.mkdir(parents=True, exist_ok=True)
             copy.write_bytes(wanted)
+    return digest.hexdigest()
 
 
 def mutate(source, mutant):
@@ -52,68 +64,120 @@ def mutate(source, mutant):
 
 
 def build(*arguments):
-    built = run("cargo", *arguments, "--quiet")
+    command = ["cargo", *arguments, "--quiet"]
+    built = subprocess.run(command, cwd=TREE, env=ENV, capture_output=True, text=True)
     if built.returncode != 0:
         errors = [line for line in built.stderr.splitlines() if line.startswith("error")]
         raise Unusable(f"it does not compile: {errors[:1]}")
 
 
+def first_match(pattern, *command):
+    """Stops the command, and all that it has started, at the first line that matches."""
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL, "text": True}
+    with subprocess.Popen(command, cwd=TREE, env=ENV, process_group=0, **pipes) as child:
+        try:
+            return next(filter(None, (re.match(pattern, line) for line in child.stdout)), None)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(child.pid, signal.SIGKILL)
+
+
 def simulate(seeds):
     build("build", "-p", "meshgate-sim")
     # As in the tests, there are five times as many focused seeds, and those may lose a connection.
-    sweeps = [("ordinary", seeds, 1, ()), ("focused", 5 * seeds, 50, ("broken", "unreachable"))]
-    for kind, count, limit, tolerated in sweeps:
+    sweeps = [("ordinary", seeds, 1, ""), ("focused", 5 * seeds, 50, "(?!broken]|unreachable])")]
+    for kind, count, limit, unless in sweeps:
         options = [f"--kind={kind}", f"--seeds={count}", f"--failures={limit}"]
-        output = run(TARGET / "debug/meshgate-sim", *options).stdout
-        failures = re.findall(r"^seed (\d+): \[(.+?)\]", output, re.MULTILINE)
-        failures = [(int(seed), check) for seed, check in failures if check not in tolerated]
-        if failures:
-            seed, check = min(failures)
-            return f"simulator: {check}, seed {seed}"
+        pattern = rf"seed (\d+): \[{unless}(.+?)\]"
+        if failure := first_match(pattern, TARGET / "debug/meshgate-sim", *options):
+            return f"simulator: {failure[2]}, seed {failure[1]}"
     return None
 
 
 def test(selection):
     build("test", "--no-run", "-p", *selection.split())
-    output = run("cargo", "test", "-p", *selection.split()).stdout
-    failure = re.search(r"^test (\S+) \.\.\. FAILED", output, re.MULTILINE)
+    failure = first_match(r"test (\S+) \.\.\. FAILED", "cargo", "test", "-p", *selection.split())
     return failure and f"test: `{failure[1]}`"
 
 
-def judge(mutant, seeds):
+def check(name, seeds):
+    """What fails in the simulator, or in a selection of tests. `None` if nothing does."""
+    return simulate(seeds) if name == SIMULATOR else test(name)
+
+
+@contextlib.contextmanager
+def applied(mutant):
     path = TREE / "crates" / mutant["file"]
     source = path.read_text()
     try:
         path.write_text(mutate(source, mutant))
-        caught = mutant.get("simulate", True) and simulate(seeds)
-        return caught or "tests" in mutant and test(mutant["tests"]) or "SURVIVED"
-    except Unusable as why:
-        return f"UNUSABLE: {why}"
+        yield
     finally:
         path.write_text(source)
+
+
+def judge(mutant, args, passing):
+    """`passing` lists the checks that are known to pass on the unchanged code."""
+    checks = [mutant["tests"]] if "tests" in mutant else []
+    if mutant.get("simulate", True):
+        checks.insert(0 if args.simulator_first else len(checks), SIMULATOR)
+    for name in checks:
+        if name not in passing:
+            if failure := check(name, args.seeds):
+                sys.exit(f"The code fails without any mutant ({failure}). Fix that first.")
+            passing.append(name)
+        try:
+            with applied(mutant):
+                if failure := check(name, args.seeds):
+                    return failure
+        except Unusable as why:
+            return f"UNUSABLE: {why}"
+    return "SURVIVED"
+
+
+def misfits(mutants):
+    for name, mutant in mutants.items():
+        try:
+            mutate((ROOT / "crates" / mutant["file"]).read_text(), mutant)
+        except (Unusable, FileNotFoundError) as why:
+            yield f"{name}: {why}"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="mutants to run (default: all)")
     parser.add_argument("--seeds", type=int, default=300, help="for each (default: the tests' set)")
+    parser.add_argument("--simulator-first", action="store_true", help="see what it catches (slow)")
+    parser.add_argument("--fit", action="store_true", help="only check that each still applies")
+    parser.add_argument("--minutes", type=float, help="begin no mutant after this long; exits with 2")
     args = parser.parse_args()
     mutants = tomllib.loads(Path(__file__).with_name("mutants.toml").read_text())
     if unknown := set(args.names) - mutants.keys():
         parser.error(f"no such mutant: {', '.join(unknown)}; see tests/mutants/mutants.toml")
-    copy_tree()
-    if failure := simulate(args.seeds):
-        sys.exit(f"The code fails without any mutant ({failure}). Fix that first.")
-    chosen = [mutants[name] for name in args.names or mutants]
-    for selection in sorted({mutant["tests"] for mutant in chosen if "tests" in mutant}):
-        if failure := test(selection):
-            sys.exit(f"The code fails without any mutant ({failure}). Fix that first.")
+    mutants = {name: mutants[name] for name in args.names or mutants}
+    if stale := "\n".join(misfits(mutants)):
+        sys.exit(f"{stale}\nMend these in tests/mutants/mutants.toml, since the code has changed.")
+    if args.fit:
+        return print(f"All {len(mutants)} mutants apply.")
+
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("Stopped. Run it again to go on."))
+    began, subject = time.monotonic(), [copy_tree(), args.seeds, args.simulator_first]
+    progress = json.loads(PROGRESS.read_text()) if PROGRESS.exists() else {}
+    if progress.get("subject") != subject:
+        progress = {"subject": subject, "passing": [], "verdicts": {}}
+    verdicts = progress["verdicts"]
     print("| mutant | what it does | caught by |\n|---|---|---|")
-    verdicts = []
-    for name in args.names or mutants:
-        verdicts.append(judge(mutants[name], args.seeds))
-        print(f"| {name} | {mutants[name]['does']} | {verdicts[-1]} |", flush=True)
-    sys.exit(any(verdict.startswith(("SURVIVED", "UNUSABLE")) for verdict in verdicts))
+    for name, mutant in mutants.items():
+        if name not in verdicts:
+            if args.minutes and time.monotonic() - began > 60 * args.minutes:
+                print(f"{len(mutants.keys() - verdicts.keys())} are left. Run it again to go on.")
+                sys.exit(2)
+            try:
+                verdicts[name] = judge(mutant, args, progress["passing"])
+            finally:
+                PROGRESS.write_text(json.dumps(progress))
+        print(f"| {name} | {mutant['does']} | {verdicts[name]} |", flush=True)
+    sys.exit(any(verdicts[name].startswith(("SURVIVED", "UNUSABLE")) for name in mutants))
 
 
 if __name__ == "__main__":
