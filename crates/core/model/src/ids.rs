@@ -7,25 +7,15 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 use uuid::Uuid;
 
+use crate::number::number;
+
 /// A UUID has 122 free bits, and an [`Id`] takes 64.
 const TENANT_MASK: u64 = (1 << 58) - 1;
 
-/// A tenant, as hosts know it.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Schema,
-    Serialize,
-    Deserialize,
-)]
-pub struct TenantId(pub u64);
+number! {
+    /// A tenant, as hosts know it.
+    TenantId(u64)
+}
 
 impl TenantId {
     /// The tenant whose objects are the hosts and gateways. Every agent follows it.
@@ -46,44 +36,20 @@ impl fmt::Display for TenantId {
     }
 }
 
-/// An object within its tenant, from [`Head::take_id`](crate::Head::take_id).
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Schema,
-    Serialize,
-    Deserialize,
-)]
-pub struct Id(pub u64);
+number! {
+    /// An object within its tenant, from [`Head::take_id`](crate::Head::take_id).
+    Id(u64)
+}
 
 impl Id {
     /// Where every tenant keeps its [`Secret`](crate::Secret).
     pub const SECRET: Self = Self(0);
 }
 
-/// A host or gateway: the [`Id`] of its object in [`TenantId::FLEET`].
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Schema,
-    Serialize,
-    Deserialize,
-)]
-pub struct HostId(pub u64);
+number! {
+    /// A host or gateway: the [`Id`] of its object in [`TenantId::FLEET`].
+    HostId(u64)
+}
 
 impl From<Id> for HostId {
     fn from(id: Id) -> Self {

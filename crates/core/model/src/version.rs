@@ -3,28 +3,15 @@
 
 use std::fmt;
 
-use meshgate_schema::Schema;
-use serde::{Deserialize, Serialize};
+use crate::number::number;
 
 const NUMBER_BITS: u32 = 40;
 const NUMBER_MASK: u64 = (1 << NUMBER_BITS) - 1;
 
-/// One life of the store. A new store is in epoch 0, and each restore starts a higher one.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    Schema,
-    Serialize,
-    Deserialize,
-)]
-pub struct Epoch(pub u32);
+number! {
+    /// One life of the store. A new store is in epoch 0, and each restore starts a higher one.
+    Epoch(u32)
+}
 
 impl Epoch {
     /// The highest epoch that fits in a version.
@@ -37,9 +24,7 @@ impl Epoch {
 
 macro_rules! position {
     ($(#[$doc:meta])* $name:ident) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Schema, Serialize, Deserialize)]
-        pub struct $name(pub u64);
+        number! { $(#[$doc])* $name(u64) }
 
         impl $name {
             /// Before anything happened.

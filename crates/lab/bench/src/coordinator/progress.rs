@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, convert::Infallible};
 
+use meshgate_guests::Progress;
 use meshgate_workload::{HostIx, Micros, SECOND};
 use tokio::sync::watch;
 
@@ -9,7 +10,7 @@ use super::Stage;
 use crate::{
     api_driver::AttemptResult,
     clock::seconds,
-    link::{Down, Heartbeat, Hub, Reports, Up},
+    link::{Down, Hub, Reports, Up},
     site::Site,
 };
 
@@ -17,7 +18,7 @@ const LINE_PERIOD: Micros = 5 * SECOND;
 
 /// The latest that the machines have said.
 pub(super) struct ProgressTable {
-    heartbeats: Vec<Heartbeat>,
+    heartbeats: Vec<Progress>,
     /// For each fault, when each machine that has done so undid it.
     undone: Vec<Vec<Micros>>,
     /// For each fault, the agents that it hits, once they are named.
@@ -27,7 +28,7 @@ pub(super) struct ProgressTable {
 impl ProgressTable {
     pub fn new(site: &Site) -> Self {
         let faults = site.plan.faults.len();
-        let heartbeats = vec![Heartbeat::default(); site.machines()];
+        let heartbeats = vec![Progress::default(); site.machines()];
         Self { heartbeats, undone: vec![Vec::new(); faults], victims: vec![Vec::new(); faults] }
     }
 
@@ -55,7 +56,7 @@ impl ProgressTable {
         sums
     }
 
-    fn sum(&self, of: impl Fn(&Heartbeat) -> u64) -> u64 {
+    fn sum(&self, of: impl Fn(&Progress) -> u64) -> u64 {
         self.heartbeats.iter().map(of).sum()
     }
 }

@@ -1,6 +1,6 @@
 //! What is said on the link, in the order in which a run says it.
 
-use meshgate_guests::Notice;
+use meshgate_guests::{Notice, Progress};
 use meshgate_model::{TenantId, Version};
 use meshgate_workload::{HostIx, Micros, VmIx};
 use serde::{Deserialize, Serialize};
@@ -23,8 +23,8 @@ pub(crate) enum Up {
     Ping,
     /// Its guests are attached, and it knows the time.
     Attached,
-    /// How it is doing.
-    Heartbeat(Heartbeat),
+    /// Its running totals. `by_agent` is filled only shortly before a fault that hits the busiest.
+    Heartbeat(Progress),
     /// It has undone its part of a fault.
     FaultOver { fault: u32, at: Micros },
     /// One of its guests has something for another machine's.
@@ -58,19 +58,6 @@ pub(crate) enum Down {
     Verdict(Verdict),
     /// The run cannot go on.
     Failed(String),
-}
-
-/// A machine's running totals.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    pub offered: u64,
-    pub completed: u64,
-    pub retried: u64,
-    pub violations: u64,
-    /// It is past the end, with nothing in flight.
-    pub idle: bool,
-    /// Connections so far. Sent only shortly before a fault that hits the busiest.
-    pub by_agent: Vec<(HostIx, u64)>,
 }
 
 /// What decides a fault's victims, and is known only at run time.

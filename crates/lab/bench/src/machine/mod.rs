@@ -28,7 +28,7 @@ pub(crate) use underlay::Pings;
 use self::faults::Downtime;
 use crate::{
     clock::Clock,
-    link::{Down, Ending, Heartbeat, Spoke, Up},
+    link::{Down, Ending, Spoke, Up},
     results::{HeldTables, MachineResult},
     site::Site,
 };
@@ -152,15 +152,11 @@ async fn send_heartbeats(
         let soon = clock.now()..clock.now() + BUSIEST_NOTICE;
         let mut faults = site.plan.faults.iter().filter(|fault| soon.contains(&fault.at));
         let ranking_due = faults.any(|fault| matches!(fault.victims, Victims::Busiest { .. }));
-        let progress = generator.progress();
-        spoke.say(Up::Heartbeat(Heartbeat {
-            offered: progress.offered,
-            completed: progress.completed,
-            retried: progress.retried,
-            violations: progress.violations,
-            idle: progress.idle,
-            by_agent: if ranking_due { progress.by_agent } else { Vec::new() },
-        }));
+        let mut progress = generator.progress();
+        if !ranking_due {
+            progress.by_agent.clear();
+        }
+        spoke.say(Up::Heartbeat(progress));
     }
 }
 
