@@ -3,8 +3,10 @@
 import os
 import pathlib
 import re
+import signal
 import socket
 import subprocess
+import tempfile
 import time
 
 import openstack
@@ -48,6 +50,20 @@ def nova_events(outcome):
     return int(found[1]) if found else 0
 
 
+class Tool:
+    """A program that prints until it is interrupted."""
+
+    def __init__(self, *command):
+        self.output = tempfile.TemporaryFile("a+")  # noqa: SIM115
+        self.process = subprocess.Popen(command, stdout=self.output, stderr=subprocess.STDOUT)
+
+    def stop(self):
+        self.process.send_signal(signal.SIGINT)
+        self.process.wait()
+        self.output.seek(0)
+        return self.output.read()
+
+
 class Cloud:
     def __init__(self):
         self.admin = openstack.connect()
@@ -58,9 +74,9 @@ class Cloud:
         self.public = self.demo.network.find_network("public").id
         self.servers = []
 
-    def create_server(self, name):
+    def create_server(self, name, networks=None):
         """Asks for a server, and does not wait for it."""
-        networks, flavor = [{"uuid": self.private}], self.flavors["small"]
+        networks, flavor = networks or [{"uuid": self.private}], self.flavors["small"]
         created = self.demo.compute.create_server(
             name=name, image_id=self.image, flavor_id=flavor, networks=networks
         )

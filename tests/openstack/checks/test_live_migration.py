@@ -9,30 +9,13 @@ The outside pings the guest. Of the silence that it sees, two parts are not the 
 
 import itertools
 import re
-import signal
-import subprocess
-import tempfile
 import time
 
-from cloud import HYPERVISORS, eventually
+from cloud import HYPERVISORS, Tool, eventually
 
 INTERVAL = 0.005
 MAX_OUTAGE_BEYOND_PAUSE = 0.050
 MIGRATIONS = 4
-
-
-class Tool:
-    """A program that prints until it is interrupted."""
-
-    def __init__(self, *command):
-        self.output = tempfile.TemporaryFile("a+")  # noqa: SIM115
-        self.process = subprocess.Popen(command, stdout=self.output, stderr=subprocess.STDOUT)
-
-    def stop(self):
-        self.process.send_signal(signal.SIGINT)
-        self.process.wait()
-        self.output.seek(0)
-        return self.output.read()
 
 
 class Watch:
