@@ -22,9 +22,16 @@ pub fn read(request: &Request, cloud: &dyn Cloud) -> Response {
 
 /// A read that shows this many ordinary resources takes about a millisecond.
 const COSTLY_WEIGHT: usize = 100;
+/// The size of an ordinary resource.
+pub(super) const RESOURCE_BYTES: usize = 512;
 
-/// Whether [`read`] may take more than about a millisecond. Finding that out does not.
+/// Whether making the reply may take more than about a millisecond. Finding that out does not.
 pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
+    if request.is_write() {
+        let (tenant, most) =
+            (cloud.tenant(request.target().tenant), COSTLY_WEIGHT * RESOURCE_BYTES);
+        return tenant.is_some_and(|tenant| request.shown_bytes(&tenant, most) >= most);
+    }
     let reader = Reader { request, cloud };
     let find = |item: &Option<Item>| item.as_ref().and_then(|item| reader.find(item).ok());
     let cost = match &request.route {
@@ -42,7 +49,7 @@ pub fn is_costly(request: &Request, cloud: &dyn Cloud) -> bool {
 pub(super) fn weight(tenant: &Tenant, id: Id, most: usize) -> usize {
     let inner = [Kind::Rule, Kind::Subnet, Kind::PortForwarding].into_iter();
     let inner = inner.flat_map(|kind| tenant.ids(Key::Names(id, kind))).take(most);
-    inner.chain([id]).map(|id| tenant.bytes_to_write(id).div_ceil(512)).sum()
+    inner.chain([id]).map(|id| tenant.bytes_to_write(id).div_ceil(RESOURCE_BYTES)).sum()
 }
 
 /// A read in progress.

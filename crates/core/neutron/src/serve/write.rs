@@ -5,6 +5,7 @@ use serde_json::Value;
 
 use super::{
     Request, quotas,
+    read::{RESOURCE_BYTES, weight},
     request::named_project,
     route::{Item, Method, Part, QuotaRoute, Route, require_under},
     tags,
@@ -33,6 +34,18 @@ impl Request {
             quotas::enforce(&self.caller, &before, edit)?;
         }
         Ok(response)
+    }
+
+    /// About how long the resource is that this write's reply shows, before `fields` shortens it.
+    /// It stops counting at `most`.
+    pub fn shown_bytes(&self, tenant: &Tenant, most: usize) -> usize {
+        let item = match (&self.route, self.method) {
+            (Route::Item(item, _), Method::Put)
+            | (Route::Part(item, Part::AddRoutes | Part::RemoveRoutes), _) => item,
+            _ => return 0,
+        };
+        let id = item.collection.find(tenant, &item.id);
+        id.map_or(0, |id| weight(tenant, id, most / RESOURCE_BYTES) * RESOURCE_BYTES)
     }
 
     fn dispatch(&self, edit: &mut Edit<'_>) -> Result<Response> {

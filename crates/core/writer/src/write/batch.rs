@@ -72,6 +72,11 @@ impl<'a> Batch<'a> {
         }
     }
 
+    /// With the writes so far.
+    pub fn tenant(&self) -> &Tenant {
+        self.draft.tenant()
+    }
+
     pub fn is_full(&self) -> bool {
         self.draft.touched().len() + self.saved_replies.len() >= FULL_RECORDS
             || self.bytes >= FULL_BYTES

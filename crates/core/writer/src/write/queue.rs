@@ -228,24 +228,24 @@ impl<T> WriteQueue<T> {
         let mut batch = Batch::new(context, tenant.unwrap_or_else(|| Tenant::new(self.tenant)));
         let mut jobs: Vec<(Job<T>, Response)> = Vec::new();
         while let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs)) {
+            // Again, because the writes ahead of it may have run up a debt.
+            if let Err(refusal) = self.check_debt(&job.write) {
+                self.answer(job, refusal);
+                continue;
+            }
             if let Some(answer) = self.replay(&job.write, context) {
+                self.charge_reply(&job.write, &answer.response, batch.tenant());
                 self.answer(job, answer);
                 continue;
             }
             // A host repeats its request, so it needs no more than what it has seen itself.
             let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
                 || matches!(job.write.work, Work::Reclaim(_));
-            // Again, because the writes ahead of it may have run up a debt.
-            if let Err(refusal) = self.check_debt(&job.write) {
-                self.answer(job, refusal);
-                continue;
-            }
             let decision = batch.decide(&job.write, job.confirmed || seen);
-            if let Decision::Made(response) | Decision::Unconfirmed(response) = &decision
-                && job.write.limited
-            {
-                self.rates.charge_reply(response.body.len(), self.now);
-            }
+            let (Decision::Made(response)
+            | Decision::Unconfirmed(response)
+            | Decision::NoRoom(Answer { response, .. })) = &decision;
+            self.charge_reply(&job.write, response, batch.tenant());
             match decision {
                 Decision::NoRoom(refusal) => self.answer(job, refusal),
                 Decision::Unconfirmed(_) => self.awaiting_read.push((Check::Wanted, job)),
@@ -269,6 +269,14 @@ impl<T> WriteQueue<T> {
 
     fn check_debt(&self, write: &Write) -> Result<(), Answer> {
         if write.limited { self.rates.check_debt(write.work.is_delete(), self.now) } else { Ok(()) }
+    }
+
+    /// A reply costs as much to make if `fields` or a refusal then leaves most of it out.
+    fn charge_reply(&mut self, write: &Write, response: &Response, tenant: &Tenant) {
+        if let (true, Work::Request(request)) = (write.limited, &write.work) {
+            let bytes = response.body.len().max(request.shown_bytes(tenant, usize::MAX));
+            self.rates.charge_reply(bytes, self.now);
+        }
     }
 
     fn replay(&self, write: &Write, context: RequestContext<'_>) -> Option<Answer> {

@@ -219,11 +219,16 @@ fn a_write_with_a_large_reply_counts_by_that_reply() {
     let rules = Vec::from_iter((1..100).map(rule));
     rig.call("a", "POST", "security-group-rules", json!({"security_group_rules": rules}));
     // It changes nothing, and shows the group with its 1.3 MB of rules.
-    let path = format!("security-groups/{group}");
-    let put =
-        |rig: &mut Rig| rig.run(0, write("a", "PUT", &path, json!({"security_group": {}}), None));
-    let statuses = [0; 30].map(|_| put(&mut rig).response.status);
-    assert_eq!((statuses[0], statuses[29]), (200, 429));
-    rig.pass(1000);
-    assert_eq!(put(&mut rig).response.status, 200);
+    // That costs the same if the reply is then shortened, or is a replay.
+    for (query, key) in [("", None), ("?fields=name", None), ("", Some("key"))] {
+        let path = format!("security-groups/{group}{query}");
+        let put = |rig: &mut Rig| {
+            rig.run(0, write("a", "PUT", &path, json!({"security_group": {}}), key)).response.status
+        };
+        let statuses = [0; 60].map(|_| put(&mut rig));
+        assert_eq!((statuses[0], statuses[59]), (200, 429), "{query} {key:?}");
+        rig.pass(1000);
+        assert_eq!(put(&mut rig), 200);
+        rig.pass(2000);
+    }
 }

@@ -36,10 +36,11 @@ pub fn caller(project: &str) -> Caller {
 }
 
 pub fn write(project: &str, method: &str, path: &str, body: Value, key: Option<&str>) -> Write {
+    let (path, query) = path.split_once('?').unwrap_or((path, ""));
     let (caller, path) = (caller(project), format!("/v2.0/{path}"));
     let body = if body.is_null() { Vec::new() } else { body.to_string().into_bytes() };
     let key = key.map(|key| IdempotencyKey::new(key.as_bytes(), &caller, method, &path, &body));
-    let request = Request::parse(caller, method, &path, "", &body, None).unwrap();
+    let request = Request::parse(caller, method, &path, query, &body, None).unwrap();
     Write { work: Work::Request(request), key, limited: project != "admin" }
 }
 

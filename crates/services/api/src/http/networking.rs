@@ -61,7 +61,9 @@ pub async fn handle(
         let memory = server.memory.reserve(caller, response.body.len())?;
         return Ok(Reply(Answer { response, position: None, replayed: false }, Some(memory)));
     }
-    let effort = effort.max(Effort::heavy_if(request.is_far_reaching()));
+    let engine = &server.engine;
+    let is_costly = engine.latest().is_some_and(|view| engine.is_costly(&view, &request));
+    let effort = effort.max(Effort::heavy_if(is_costly || request.is_far_reaching()));
     let key = idempotency_key(&parts, caller, &body)?;
     let write = Write { work: Work::Request(request), key, limited: caller.role != Role::Admin };
     let answer = server.write(write, effort, &parts, &principal, held).await;
