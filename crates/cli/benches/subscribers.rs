@@ -2,21 +2,21 @@
 //! `cargo bench -p meshgate-cli --bench subscribers [-- HOSTS...]`.
 //!
 //! The store and the relays are the real programs. Each subscriber is the real follower on its own
-//! TLS stream, but a few threads run them all, and they have no datapath and no standby streams.
+//! TLS stream, but a few processes run them all, and they have no datapath and no standby streams.
 //! A host has 22.5 VMs, as at Corvale. One is the edited tenant's; the rest are in tenants of 30.
 
-#![allow(clippy::unwrap_used, clippy::panic, reason = "a benchmark")]
+#![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "a benchmark")]
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/store/members.rs"]
 mod members;
 
+use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use members::Members;
+use members::{Members, eventually};
 use meshgate_channel::{Channel, SCRATCH_BYTES};
 use meshgate_model::*;
 use meshgate_pki::{Authority, Credentials, control_name};
@@ -32,69 +32,80 @@ const EDITED: TenantId = TenantId(1);
 const EDITS: u64 = 20;
 const EDIT_PAUSE: Duration = Duration::from_secs(1);
 const SMALL_TENANT_VMS: usize = 30;
-const THREADS: usize = 8;
-
-/// How many subscribers hold each version of the edited tenant.
-type Holders = [AtomicUsize; EDITS as usize + 2];
+const STORE_MEMBERS: usize = 3;
+/// The subscribers are divided among this many processes.
+const GROUPS: usize = 16;
+/// Set in those processes, to the relays' IP address.
+const RELAYS_AT: &str = "MESHGATE_SUBSCRIBE_AT";
 
 #[tokio::main]
 async fn main() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).unwrap();
     let given: Vec<usize> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
-    println!("hosts,vms,relays,median_ms,slowest_ms,relay_cores,mib_per_relay");
+    if let (Ok(address), &[first, hosts]) = (std::env::var(RELAYS_AT), &given[..]) {
+        let relays = relay_addresses(address.parse().unwrap(), hosts);
+        let own = (first..hosts).step_by(GROUPS).map(|n| (n, relays[n / GROUPS % relays.len()]));
+        subscribe(own);
+    }
+    println!("hosts,vms,relays,median_ms,slowest_ms,relay_cores,mib_per_relay,start_s");
     for hosts in if given.is_empty() { vec![4000, 10_000, 20_000, 40_000] } else { given } {
-        let has_room = maximum.is_none_or(|files| files > hosts as u64 + 100);
-        assert!(has_room, "each subscriber takes a socket; raise `ulimit -Hn` above {hosts}");
         measure(hosts).await;
     }
 }
 
 async fn measure(hosts: usize) {
-    let members = Members::started(1).await;
+    let members = Members::started(STORE_MEMBERS).await;
     let store = members.client().await;
     let vms = fill(&store, hosts).await;
-    let authority = Authority::fleet(&meshgate_pki::Secret::new("bench")).unwrap();
-    authority.issue_control("relay", &[]).unwrap().save(members.path("relay")).unwrap();
-    let relays = 0..hosts.div_ceil(500).clamp(2, 32) as u16;
-    let relays = Vec::from_iter(relays.map(|n| SocketAddr::new(members.address(0).ip(), 9700 + n)));
-    let mut children = Vec::from_iter(relays.iter().map(|relay| start_relay(&members, *relay)));
-    tokio::time::sleep(EDIT_PAUSE).await;
-
-    let (holders, is_over) = (Holders::default(), AtomicBool::new(false));
-    let await_all = |version: u64| {
-        while holders[version as usize].load(Relaxed) < hosts {
-            std::thread::sleep(Duration::from_micros(500));
+    authority().issue_control("relay", &[]).unwrap().save(members.path("relay")).unwrap();
+    let (address, started) = (members.address(0).ip(), Instant::now());
+    let relays = relay_addresses(address, hosts);
+    let relays = Vec::from_iter(relays.iter().map(|relay| start_relay(&members, *relay)));
+    for relay in relay_addresses(address, hosts) {
+        eventually("a relay listens", async || std::net::TcpStream::connect(relay).is_ok()).await;
+    }
+    let mut groups = Vec::from_iter((0..GROUPS).map(|first| start_group(address, first, hosts)));
+    let mut reports =
+        Vec::from_iter(groups.iter_mut().map(|it| BufReader::new(it.stdout.take().unwrap())));
+    let mut await_all = |version: u64| {
+        for report in &mut reports {
+            let line = report.lines().next().expect("a group of subscribers has ended").unwrap();
+            assert_eq!(line, version.to_string());
         }
     };
-    std::thread::scope(|scope| {
-        for first in 0..THREADS {
-            let own =
-                (first..hosts).step_by(THREADS).map(|n| (n, relays[n / THREADS % relays.len()]));
-            scope.spawn(|| subscribe(own, &authority, &holders, &is_over));
-        }
-        await_all(1);
-        let (began, cpu_before) = (Instant::now(), children.iter().map(cpu_s).sum::<f64>());
-        let mut times = Vec::from_iter((2..EDITS + 2).map(|version| {
-            std::thread::sleep(EDIT_PAUSE);
-            let edit =
-                change(EDITED, version, [(u64::MAX - version, Object::Rule(Rule::default()))]);
-            let (sent, runtime) = (Instant::now(), tokio::runtime::Handle::current());
-            tokio::task::block_in_place(|| runtime.block_on(save(&store, vec![edit])));
-            await_all(version);
-            sent.elapsed().as_millis()
-        }));
-        let cpu = children.iter().map(cpu_s).sum::<f64>() - cpu_before;
-        let cores = cpu / began.elapsed().as_secs_f64();
-        let mib = children.iter().map(resident_mib).max().unwrap();
-        times.sort_unstable();
-        let (median, slowest) = (times[times.len() / 2], times[times.len() - 1]);
-        println!("{hosts},{vms},{},{median},{slowest},{cores:.2},{mib}", relays.len());
-        is_over.store(true, Relaxed);
-    });
-    for child in &mut children {
+    await_all(1);
+    let start_s = started.elapsed().as_secs();
+
+    let (began, cpu_before) = (Instant::now(), relays.iter().map(cpu_s).sum::<f64>());
+    let mut times = Vec::new();
+    for version in 2..EDITS + 2 {
+        tokio::time::sleep(EDIT_PAUSE).await;
+        let edit = change(EDITED, version, [(u64::MAX - version, Object::Rule(Rule::default()))]);
+        let sent = Instant::now();
+        save(&store, vec![edit]).await;
+        await_all(version);
+        times.push(sent.elapsed().as_millis());
+    }
+    let cpu = relays.iter().map(cpu_s).sum::<f64>() - cpu_before;
+    let cores = cpu / began.elapsed().as_secs_f64();
+    let mib = relays.iter().map(resident_mib).max().unwrap();
+    times.sort_unstable();
+    let (median, slowest) = (times[times.len() / 2], times[times.len() - 1]);
+    println!("{hosts},{vms},{},{median},{slowest},{cores:.2},{mib},{start_s}", relays.len());
+    for mut child in groups.into_iter().chain(relays) {
         child.kill().and_then(|()| child.wait()).unwrap();
     }
+}
+
+fn authority() -> Authority {
+    Authority::fleet(&meshgate_pki::Secret::new("bench")).unwrap()
+}
+
+/// One for every 500 hosts, and 32 at most.
+fn relay_addresses(address: IpAddr, hosts: usize) -> Vec<SocketAddr> {
+    let count = hosts.div_ceil(500).clamp(2, 32) as u16;
+    (0..count).map(|n| SocketAddr::new(address, 9700 + n)).collect()
 }
 
 fn host(n: usize) -> HostRef {
@@ -159,20 +170,24 @@ async fn fill(store: &Store, hosts: usize) -> usize {
 
 fn start_relay(members: &Members, address: SocketAddr) -> Child {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
-    command.args(["relay", "--listen", &address.to_string(), "--store", &members.args().store[0]]);
+    command.args(["relay", "--listen", &address.to_string(), "--store"]);
+    command.arg(members.args().store.join(","));
     command.arg("--credentials").arg(members.path("relay"));
     command.arg("--store-credentials").arg(members.path("credentials")).stderr(Stdio::null());
     meshgate_sys::die_with_parent(&mut command).spawn().unwrap()
 }
 
-/// Runs these hosts' followers. Each starts with the edited tenant's first version, as after a
-/// restart: sending every host its snapshot would take minutes.
-fn subscribe(
-    hosts: impl Iterator<Item = (usize, SocketAddr)>,
-    authority: &Authority,
-    holders: &Holders,
-    is_over: &AtomicBool,
-) {
+/// Starts this program again, to run one in every [`GROUPS`] subscribers.
+fn start_group(relays_at: IpAddr, first: usize, hosts: usize) -> Child {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.env(RELAYS_AT, relays_at.to_string()).args([first.to_string(), hosts.to_string()]);
+    meshgate_sys::die_with_parent(command.stdout(Stdio::piped())).spawn().unwrap()
+}
+
+/// Runs these hosts' followers, and prints each version of the edited tenant once they all hold it.
+/// Each starts with the first, as after a restart: sending every host its snapshot would take minutes.
+fn subscribe(hosts: impl Iterator<Item = (usize, SocketAddr)>) -> ! {
+    let authority = authority();
     let (mut poll, dir) = (Poll::new().unwrap(), tempfile::tempdir().unwrap());
     let credentials = Vec::from_iter(hosts.map(|(n, relay)| {
         authority.issue_agent(&format!("host-{n}")).unwrap().save(dir.path()).unwrap();
@@ -192,8 +207,9 @@ fn subscribe(
         streams.push((channel, resumed.clone(), 0));
     }
     let (mut events, mut scratch) = (Events::with_capacity(1024), vec![0; SCRATCH_BYTES]);
-    while !is_over.load(Relaxed) {
-        poll.poll(&mut events, Some(EDIT_PAUSE)).unwrap();
+    let (mut holders, all) = ([0; EDITS as usize + 2], streams.len());
+    loop {
+        poll.poll(&mut events, None).unwrap();
         for event in &events {
             let (channel, follower, counted) = &mut streams[event.token().0];
             channel.receive(&mut scratch, MAX_DOWN_BYTES).and_then(|_| channel.flush()).unwrap();
@@ -205,7 +221,10 @@ fn subscribe(
                 follower.advance(&batch);
                 let (version, confirm) = (follower.held()[&EDITED].0, batch.confirm);
                 if batch.current && std::mem::replace(counted, version) < version {
-                    holders[version as usize].fetch_add(1, Relaxed);
+                    holders[version as usize] += 1;
+                    if holders[version as usize] == all {
+                        println!("{version}");
+                    }
                 }
                 channel.consume(length);
                 if confirm {
