@@ -110,8 +110,8 @@ fn cores_do_no_io() {
             assert!(PURE_LIBRARIES.contains(&used.as_str()), "{name} uses {used}");
         }
     }
-    let sources = files(&root().join("crates/core"), ".rs");
-    for (path, text) in sources.iter().filter(|(path, _)| path.iter().any(|part| part == "src")) {
+    let cores = root().join("crates/core").read_dir().unwrap();
+    for (path, text) in cores.flat_map(|core| files(&core.unwrap().path().join("src"), ".rs")) {
         let code = text.lines().filter_map(|line| line.split("//").next());
         for word in code.flat_map(|line| line.split(|c: char| !c.is_alphanumeric() && c != '_')) {
             assert!(!IMPURE_WORDS.contains(&word), "{} uses {word}", path.display());
