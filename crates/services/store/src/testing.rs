@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use meshgate_model::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
+use rustix::io::retry_on_intr;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
@@ -65,8 +67,23 @@ impl Etcd {
         StoreArgs { store, store_credentials: None, store_prefix: "/meshgate/".into() }
     }
 
-    /// Its process id, to pause or kill it.
-    pub fn pid(&self) -> Option<u32> {
-        self.child.id()
+    /// Freezes it. A signal only begins that, so this waits until its last thread has stopped.
+    pub fn pause(&self) -> anyhow::Result<()> {
+        let pid = self.pid()?;
+        kill_process(pid, Signal::STOP)?;
+        // An exit ends the wait too, and is left for `child` to collect.
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let status = retry_on_intr(|| waitid(WaitId::Pid(pid), options))?;
+        ensure!(status.is_some_and(|status| status.stopped()), "etcd has ended");
+        Ok(())
+    }
+
+    /// Lets it run again.
+    pub fn resume(&self) -> anyhow::Result<()> {
+        Ok(kill_process(self.pid()?, Signal::CONT)?)
+    }
+
+    fn pid(&self) -> anyhow::Result<Pid> {
+        self.child.id().and_then(|id| Pid::from_raw(id.cast_signed())).context("etcd has ended")
     }
 }

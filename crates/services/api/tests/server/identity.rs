@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::{task::JoinSet, time::sleep};
 
@@ -112,14 +111,13 @@ async fn the_audit_log_names_who_wrote_captured_or_was_turned_away() {
     // A client that hangs up is logged all the same, if its write was taken.
     let hung_up = |entry: &Value| entry["user"] == "bob";
     let post = "POST /v2.0/networks HTTP/1.1\r\nX-Auth-Token: b\r\nContent-Length: 14\r\n\r\n{\"network\":{}}";
-    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
     until(async || {
-        kill_process(etcd, Signal::STOP).unwrap();
+        site.etcd.pause().unwrap();
         let stream = api.raw(post).await;
         sleep(Duration::from_millis(100)).await;
         drop(stream);
         sleep(Duration::from_millis(100)).await;
-        kill_process(etcd, Signal::CONT).unwrap();
+        site.etcd.resume().unwrap();
         sleep(Duration::from_millis(300)).await;
         site.audit().iter().any(hung_up)
     })

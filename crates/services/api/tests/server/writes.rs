@@ -3,7 +3,6 @@
 use std::{collections::BTreeSet, time::Instant};
 
 use reqwest::Method;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -85,13 +84,12 @@ async fn one_key_sent_to_both_servers_is_one_write() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_server_takes_no_call_until_it_has_read_the_store_or_failed_to() {
     let site = Site::new().await;
-    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
-    kill_process(etcd, Signal::STOP).unwrap();
+    site.etcd.pause().unwrap();
     let began = Instant::now();
     let api = site.listening_server(&[]).await;
     assert!(began.elapsed().as_secs_f64() > 2.5, "it did not wait for the store");
     assert_eq!(keyed(&api, "early").await.status, 503);
-    kill_process(etcd, Signal::CONT).unwrap();
+    site.etcd.resume().unwrap();
     until(async || keyed(&api, "late").await.status == 201).await;
 }
 
@@ -99,14 +97,13 @@ async fn a_new_server_takes_no_call_until_it_has_read_the_store_or_failed_to() {
 async fn in_an_outage_answers_are_honest_and_retries_settle_them() {
     let site = Site::new().await;
     let apis = [site.server(&[]).await, site.server(&[]).await];
-    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
-    kill_process(etcd, Signal::STOP).unwrap();
+    site.etcd.pause().unwrap();
     let (first, read) = tokio::join!(keyed(&apis[0], "first"), apis[1].get("a", "/v2.0/networks"));
     let (later, status) =
         tokio::join!(keyed(&apis[0], "later"), apis[1].get("admin", "/meshgate/v1/status"));
     assert_eq!(read.status, 503);
     assert!(status.body["problems"].to_string().contains("no majority"), "{status:?}");
-    kill_process(etcd, Signal::CONT).unwrap();
+    site.etcd.resume().unwrap();
 
     until(async || apis[1].get("a", "/v2.0/networks").await.status == 200).await;
     for (name, reply) in [("first", first), ("later", later)] {
@@ -169,8 +166,7 @@ async fn a_large_body_needs_a_place_even_if_it_hides_its_length() {
 async fn a_project_that_fills_its_share_of_the_queue_is_refused_at_once_and_alone() {
     let site = Site::new().await;
     let api = site.server(&["--max-queued-writes", "20"]).await;
-    let etcd = Pid::from_raw(site.etcd.pid().unwrap().try_into().unwrap()).unwrap();
-    kill_process(etcd, Signal::STOP).unwrap();
+    site.etcd.pause().unwrap();
     let post = |token: &'static str| {
         let api = api.clone();
         async move { api.post(token, "/v2.0/networks", json!({"network": {}})).await }
@@ -186,7 +182,7 @@ async fn a_project_that_fills_its_share_of_the_queue_is_refused_at_once_and_alon
     }
     assert_eq!(refused, 1, "none of {ended} was refused");
     assert_ne!(post("b").await.status, 429);
-    kill_process(etcd, Signal::CONT).unwrap();
+    site.etcd.resume().unwrap();
     flood.join_all().await;
     until(async || post("a").await.status == 201).await;
 }
