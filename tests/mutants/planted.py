@@ -51,7 +51,11 @@ def plant(hook):
 
 
 def build_with(hooks):
-    copy_tree()
+    """Keeps the last build until a file changes, so that bugs can be tried a few at a time."""
+    digest, stamp = copy_tree(), BIN / "digest"
+    if stamp.exists() and stamp.read_text() == digest:
+        return
+    stamp.unlink(missing_ok=True)
     model = TREE / "crates/core/model/src"
     shutil.copy2(HERE / "switch.rs", model / "planted.rs")
     with open(model / "lib.rs", "a") as lib:
@@ -63,6 +67,7 @@ def build_with(hooks):
     built = [TARGET / "debug" / name for name in ("meshgate", "meshgate-lab", "meshgate-agent")]
     for program in [*built, ROOT / "bin/etcd"]:
         shutil.copy(program, BIN)
+    stamp.write_text(digest)
 
 
 def bench(name, bug, port_ranges):
