@@ -53,8 +53,9 @@ impl Credentials {
     ) -> Result<Self, rustls::Error> {
         let holder = crate::peer(&chain);
         let is_store_writer = crate::identity::is_store_writer(&chain);
-        let own = Arc::new(SingleCertAndKey::from(CertifiedKey::from_der(chain, key, &ring())?));
-        let mutual = WebPkiClientVerifier::builder_with_provider(roots.clone(), ring())
+        let own =
+            Arc::new(SingleCertAndKey::from(CertifiedKey::from_der(chain, key, &provider())?));
+        let mutual = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .build()
             .map_err(|reason| rustls::Error::General(reason.to_string()))?;
         Ok(Self {
@@ -99,15 +100,21 @@ pub fn client_config_trusting(ca_file: &Path) -> Result<Arc<ClientConfig>, Error
     Ok(without_resumption(builder.with_no_client_auth()))
 }
 
+#[cfg(feature = "aws-lc")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::aws_lc_rs::default_provider())
+}
+
+#[cfg(not(feature = "aws-lc"))]
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but keeps the agent small")]
-fn ring() -> Arc<CryptoProvider> {
+fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn client(
     roots: Arc<RootCertStore>,
 ) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, rustls::Error> {
-    Ok(ClientConfig::builder_with_provider(ring())
+    Ok(ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots))
 }
@@ -121,7 +128,7 @@ fn server(
     verifier: Arc<dyn ClientCertVerifier>,
     own: Arc<SingleCertAndKey>,
 ) -> Result<Arc<ServerConfig>, rustls::Error> {
-    let mut config = ServerConfig::builder_with_provider(ring())
+    let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_cert_resolver(own);

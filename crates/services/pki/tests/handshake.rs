@@ -2,7 +2,10 @@
 #![expect(clippy::unwrap_used, reason = "test helpers")]
 
 use meshgate_pki::{Authority, Credentials, Issued, Peer, Secret, control_name, peer};
-use rustls::{ClientConnection, Connection, ServerConnection};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{
+    ClientConfig, ClientConnection, Connection, NamedGroup, RootCertStore, ServerConnection, crypto,
+};
 
 fn reload(issued: Issued) -> Credentials {
     let dir = tempfile::tempdir().unwrap();
@@ -44,6 +47,30 @@ fn machines_that_share_a_secret_trust_each_other() {
     let relay = reload(fleet("one").issue_control("relay-0", &["10.0.0.1".into()]).unwrap());
     assert_eq!(handshake(&agent, &relay), Ok(Some(Peer::Agent("host-7".into()))));
     assert_eq!(handshake(&relay, &relay), Ok(Some(Peer::Control("relay-0".into()))));
+}
+
+#[test]
+fn the_key_exchange_is_post_quantum_unless_the_client_has_only_ring() {
+    let relay = reload(fleet("one").issue_control("relay-0", &[]).unwrap());
+    let agreed = |client| {
+        let mut client = ClientConnection::new(client, control_name()).unwrap().into();
+        let open = relay.server_config_without_client_auth();
+        let mut server = ServerConnection::new(open).unwrap().into();
+        for _ in 0..2 {
+            pass(&mut client, &mut server).and_then(|()| pass(&mut server, &mut client)).unwrap();
+        }
+        assert!(!server.is_handshaking());
+        server.negotiated_key_exchange_group().unwrap().name()
+    };
+    assert_eq!(agreed(relay.client_config()), NamedGroup::X25519MLKEM768);
+
+    // As the packaged agent is built.
+    #[allow(deprecated)]
+    let ring = ClientConfig::builder_with_provider(crypto::ring::default_provider().into());
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(fleet("one").pem().as_bytes()).unwrap()).unwrap();
+    let ring = ring.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    assert_eq!(agreed(ring.with_no_client_auth().into()), NamedGroup::secp384r1);
 }
 
 #[test]
