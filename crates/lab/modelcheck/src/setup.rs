@@ -9,6 +9,8 @@ pub enum Rule {
     NewDevice,
     /// An unplaced stay takes no table until a relay has confirmed its config
     UnplacedWaits,
+    /// Nor does it believe the gateways until then
+    UnplacedDistrustsReports,
     /// An unplaced table is held until the walk has seen every table that may be later
     UnplacedIsHeld,
     /// An unplaced table is not released until a relay has confirmed the config
@@ -45,8 +47,6 @@ pub enum Rule {
     Fence,
     /// A gateway refuses a datagram that a query has overtaken
     Overtaken,
-    /// A gateway lets no other host open a flow with a packet that may have crossed its answer to an unplaced stay
-    Crossed,
     /// A stay has the gateways forget only a flow that no later stay can have opened
     TimelyForget,
     /// Under a prepared binding a host serves only once the old host has answered

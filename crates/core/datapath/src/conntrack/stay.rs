@@ -51,9 +51,6 @@ pub struct Stay {
     /// If it is unplaced: the latest binding that it may belong to, once confirmed config has shown that.
     #[schema(14)]
     pub latest_binding: Option<Generation>,
-    /// This host knew the guest's earlier device, so it knows that the guest has stopped or been away.
-    #[schema(15)]
-    pub has_reappeared: bool,
 }
 
 /// Whether a stay has met its guest.
@@ -92,6 +89,13 @@ impl Stay {
     /// Whether it may belong to a binding that this host has yet to hear of.
     pub fn awaits_config(&self) -> bool {
         self.is_unplaced && self.latest_binding.is_none()
+    }
+
+    /// Whether the gateways' reports can make its table whole. The guest of an unplaced stay may have come
+    /// under a binding that they have missed too. Its old host is then not frozen, and would never learn of
+    /// the flows that open here. An emulated VM has no device, and only the gateways protect it in any case.
+    pub fn believes_gateways(&self) -> bool {
+        !self.is_unplaced || self.device.is_none()
     }
 
     /// Notes the first later binding that is given its table.
@@ -153,8 +157,7 @@ pub enum Datagrams {
     /// All that are alive.
     #[schema(2)]
     All,
-    /// The same, but the gateways have yet to be asked under a sure binding. After a boot their record has
-    /// flows that have ended, and after an unplaced stay's query they refuse other hosts.
+    /// The same, after a boot. The gateways' record may still have flows that have ended.
     #[schema(3)]
     Unsettled,
 }

@@ -77,19 +77,11 @@ impl Recovery {
         let (stay, now) = (cx.stay(), cx.host.now);
         let lacks_range = !stay.knowledge.ranges.are_known && cx.spare_range().is_some();
         let lacks_flows = stay.knowledge.datagrams != Datagrams::All;
-        // The guest has probably come back under a binding that this host has missed. Gateways that have
-        // missed it too would answer, and the host that it came from would never learn of its new flows.
-        let needs_config = stay.is_unplaced && stay.has_reappeared && !stay.knowledge.is_whole();
-        if !lacks_flows && !lacks_range || needs_config || !cx.config.is_some_and(Port::is_public) {
+        if !lacks_flows && !lacks_range || !cx.config.is_some_and(Port::is_public) {
             return self.stop();
         }
         // What the gateways have said to another stay or binding does not hold for this one.
-        let asker = Asker {
-            stay: stay.number,
-            generation: stay.generation,
-            epoch: cx.epoch(),
-            is_unplaced: stay.is_unplaced,
-        };
+        let asker = Asker { stay: stay.number, generation: stay.generation, epoch: cx.epoch() };
         self.queries.take_if(|queries| queries.asker != asker);
         let start = || Box::new(Queries::new(asker, cx.host.nonces.draw(), now));
         let queries = self.queries.get_or_insert_with(start);
@@ -103,7 +95,9 @@ impl Recovery {
         let (timeout, now) = (Self::whole_at(&cx.stay()), cx.host.now);
         let has_outwaited = now >= timeout && cx.stay().guest == Guest::Seen;
         let (mut is_whole, mut has_new_flows) = (has_outwaited, false);
-        if let Some(queries) = self.queries.as_mut().filter(|it| it.is_complete(now)) {
+        let may_believe = cx.stay().believes_gateways();
+        if let Some(queries) = self.queries.as_mut().filter(|it| may_believe && it.is_complete(now))
+        {
             let (flows, disputed) = queries.take_flows(cx.index);
             (0..disputed).for_each(|_| cx.emit(Effect::Count(Counter::FlowsDisputed)));
             for flow in flows {
@@ -164,10 +158,8 @@ impl Recovery {
     }
 }
 
-/// Gateways that have answered an unplaced stay refuse other hosts for a while. So it asks again once it
-/// is placed, or else the next stay does.
 fn settle(stay: &mut Stay) {
-    stay.knowledge.datagrams = if stay.is_unplaced { Datagrams::Unsettled } else { Datagrams::All };
+    stay.knowledge.datagrams = Datagrams::All;
 }
 
 fn resume(flow: &Flow, cx: &mut Context) -> Result<(), DropReason> {

@@ -26,7 +26,6 @@ pub struct Asker {
     pub stay: u32,
     pub generation: Generation,
     pub epoch: Epoch,
-    pub is_unplaced: bool,
 }
 
 /// None of it is saved. After a restart or a move, the host asks again.
@@ -39,7 +38,8 @@ pub struct Queries {
     reported: Vec<Reported>,
     /// A flow that was not reported, or could not be kept, may be alive until then.
     incomplete_until: Time,
-    disputed: DisputedTuples,
+    /// `None` until the agreed flows have been taken.
+    disputed: Option<DisputedTuples>,
 }
 
 #[derive(Debug)]
@@ -80,7 +80,7 @@ impl Queries {
             gateways: BTreeMap::new(),
             reported: Vec::new(),
             incomplete_until: Time::ZERO,
-            disputed: DisputedTuples::default(),
+            disputed: None,
         }
     }
 
@@ -99,13 +99,12 @@ impl Queries {
             self.gateways = fleet.keys().map(|&id| (id, Gateway::default())).collect();
             self.round = self.round.wrapping_add(1);
         }
-        let (mut queries, Asker { generation, is_unplaced, .. }) = (Vec::new(), self.asker);
+        let (mut queries, generation) = (Vec::new(), self.asker.generation);
         for ((&id, gateway), &tunnel) in self.gateways.iter_mut().zip(fleet.values()) {
             if !gateway.is_done && now >= gateway.query_at {
                 gateway.retry = (gateway.retry * 2).clamp(FIRST_RETRY, LAST_RETRY);
                 gateway.query_at = now + gateway.retry;
-                let query =
-                    Query { generation, round: self.round, after: gateway.after, is_unplaced };
+                let query = Query { generation, round: self.round, after: gateway.after };
                 queries.push((HostRef { id, tunnel }, query));
             }
         }
@@ -115,7 +114,10 @@ impl Queries {
     /// When to poll again.
     pub fn due(&self, now: Time) -> Time {
         let queries = self.gateways.values().filter(|it| !it.is_done).map(|it| it.query_at);
-        let timeouts = [self.incomplete_until, self.disputed.over_at()];
+        let timeouts = [
+            self.incomplete_until,
+            self.disputed.as_ref().map_or(Time::ZERO, DisputedTuples::over_at),
+        ];
         queries.chain(timeouts).filter(|&at| at > now).min().unwrap_or(Time::NEVER)
     }
 
@@ -158,7 +160,8 @@ impl Queries {
     pub fn take_flows(&mut self, port_index: PortIndex) -> (Vec<Flow>, usize) {
         debug_assert!(self.is_answered(), "a later report might contradict them");
         let reports = self.take_reports();
-        let agreed = self.disputed.sort_out(reports.iter().map(|it| it.flow(port_index)).collect());
+        let flows = reports.iter().map(|it| it.flow(port_index)).collect();
+        let agreed = self.disputed.get_or_insert_default().sort_out(flows);
         let disputed = reports.len() - agreed.len();
         (agreed, disputed)
     }
@@ -170,7 +173,7 @@ impl Queries {
 
     /// Once every agreed flow has been taken, the tuples of all the others that may be alive.
     pub fn only_missing(&self, now: Time) -> Option<&DisputedTuples> {
-        (self.is_complete(now) && self.reported.is_empty()).then_some(&self.disputed)
+        self.disputed.as_ref().filter(|_| self.is_complete(now) && self.reported.is_empty())
     }
 
     /// Has a gateway report again from the start, at that time.

@@ -90,7 +90,7 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
 
 /// The guest goes to host 1 and back, unknown to host 0 and the gateways. Host 0 reboots meanwhile.
 #[test]
-fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_not_told_of() {
+fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdate() {
     let mut world = World::new();
     let vm = world.vm(0, "10.0.0.5");
     world.boot(vm, 1);
@@ -111,10 +111,17 @@ fn a_late_datagram_from_a_later_binding_opens_no_flow_that_an_unplaced_stay_was_
     world.edit(|cloud| cloud.bind(vm, 0));
     world.hosts[0].reboot_on(old_disk, world.now);
     world.plug(vm, 2, false);
-    world.connect(vm, SERVER, UDP).unwrap();
-    let live = world.send(vm, &request).unwrap().1.from;
+    assert!(world.connect(vm, SERVER, UDP).is_none() && world.send(vm, &request).is_none());
     world.receive(late);
-    assert_eq!(world.arrival().map_or(live, |(_, seen)| seen.from), live);
+    let live = world.arrival().unwrap().1.from;
+
+    world.wait(2_000);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.cut(0, false);
+    world.hosts[0].confirm_config();
+    world.plug(vm, 2, false);
+    world.wait(2_000);
+    assert_eq!(world.send(vm, &request).unwrap().1.from, live);
 }
 
 /// The guest boots on host 0 and then on host 1, unknown to host 0, whose queries come late. Host 1's never
@@ -149,4 +156,47 @@ fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
     world.restart(1, Disk::Empty);
     world.wait(1_000);
     assert!(world.send(vm, &request).is_none_or(|(_, seen)| seen.from == live));
+}
+
+/// Host 0 awaits the guest and is then cut off. The guest boots on host 1, and then on host 0.
+#[test]
+fn a_host_that_is_out_of_touch_does_not_take_an_arrival_for_the_one_that_it_awaits() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.boot(vm, 1);
+    world.wait(2_000);
+
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.boot(vm, 1);
+    world.wait(1_000);
+    let streams = [(); 2].map(|()| world.connect(vm, SERVER, UDP).unwrap());
+    world.network = Box::new(|_| (1, false));
+    world.cut(0, false);
+    world.plug(vm, 1, false);
+    world.wait(2_000);
+    assert!(streams.iter().all(|stream| world.works(stream)));
+}
+
+/// The guest boots on host 1 and migrates to host 0. Host 1 reads its first frame only once the move
+/// back is prepared.
+#[test]
+fn a_boot_under_a_prepared_binding_is_left_over_from_an_earlier_stay() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm, 1);
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.cloud.runs_on.insert(vm, 1);
+    world.boot(vm, 1);
+    world.cloud.runs_on.insert(vm, 0);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+
+    world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.inject(vm, &stream.request.bytes());
+    world.wait(1_000);
+    assert!(world.connect(vm, SERVER, UDP).is_none());
 }

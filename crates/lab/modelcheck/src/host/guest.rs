@@ -41,6 +41,14 @@ impl Host {
         self.meet_guest(if is_unused { Guest::Awaited } else { Guest::Seen }, cx);
     }
 
+    /// A stay that has not met its guest meets the device that the agent already has.
+    pub fn meet_attached(&mut self, cx: &Context) {
+        let Attachment { device, may_show_boot, .. } = self.attachment;
+        if device.is_some() && self.own.stay.is_some_and(|stay| stay.guest == Guest::Unseen) {
+            self.meet_guest(if may_show_boot { Guest::Awaited } else { Guest::Seen }, cx);
+        }
+    }
+
     /// Any frame from the device.
     pub fn on_frame(&mut self, cx: &Context) {
         if let Some(to) = self.incoming(cx).filter(|to| self.own.fence() < to.generation) {
@@ -97,9 +105,8 @@ impl Host {
         };
         if is_new {
             let Stay { generation, has_served, .. } = stay;
-            let has_reappeared = stay.guest != Guest::Unseen && stay.device.is_some();
-            let new = Stay { generation, has_served, has_reappeared, ..Stay::default() };
-            self.own.replace(Stay { is_unplaced: true, ..new }, cx);
+            self.own
+                .replace(Stay { generation, has_served, is_unplaced: true, ..Stay::default() }, cx);
             self.restart_walk();
         }
         let stay = self.own.stay.as_mut()?;

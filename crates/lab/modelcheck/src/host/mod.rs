@@ -192,6 +192,7 @@ impl Host {
                 None => self.begin_stay(generation, cx),
             }
         }
+        self.meet_attached(cx);
         self.distrust_spare(cx);
         self.attachment.check_boot(self.own.stay.unwrap_or_default(), cx);
         self.poll_import(silence, cx);

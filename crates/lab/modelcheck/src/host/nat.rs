@@ -17,10 +17,6 @@ impl Stay {
         self.is_old && has_guest && !self.knowledge.is_whole()
     }
 
-    fn settled(&self) -> Datagrams {
-        if self.is_unplaced { Datagrams::Unsettled } else { Datagrams::All }
-    }
-
     fn resume(&mut self, flows: Flows) {
         self.has_opened |= !flows.is_empty();
         self.import(flows);
@@ -63,13 +59,7 @@ impl Host {
         self.active(cx).is_some_and(|stay| match cx.setup.is_tcp() {
             // The table may have become whole by waiting, which a search of TCP leaves out.
             true => !stay.knowledge.ranges.are_known,
-            false => {
-                let needs_config =
-                    stay.is_unplaced && stay.has_reappeared && !stay.knowledge.is_whole();
-                stay.knowledge.datagrams != Datagrams::All
-                    && self.disputed.is_none()
-                    && !needs_config
-            }
+            false => stay.knowledge.datagrams != Datagrams::All && self.disputed.is_none(),
         })
     }
 
@@ -101,15 +91,17 @@ impl Host {
             let is_older = |flow| stay.guest == Guest::Seen && !stay.later.contains(flow);
             let ended = rivals.filter(|flow| is_older(flow) || !cx.setup.has(Rule::TimelyForget));
             if ended == rivals {
-                stay.knowledge.datagrams = stay.settled();
+                stay.knowledge.datagrams = Datagrams::All;
             }
             return ended;
+        } else if stay.is_unplaced && cx.setup.has(Rule::UnplacedDistrustsReports) {
+            // The datapath keeps the reports until the stay is placed. Here it asks again.
         } else if !has_gap || !cx.setup.has(Rule::NoGap) {
             let disputed =
                 if cx.setup.has(Rule::Disputes) { record.disputed() } else { Flows::NONE };
             stay.resume(record.filter(|flow| !disputed.contains(flow)));
             if disputed.is_empty() {
-                stay.knowledge.datagrams = stay.settled();
+                stay.knowledge.datagrams = Datagrams::All;
             }
             self.disputed = Some(disputed).filter(|it| !it.is_empty());
         }
@@ -144,7 +136,7 @@ impl Host {
     pub fn become_whole(&mut self) {
         self.disputed = None;
         if let Some(stay) = &mut self.own.stay {
-            stay.knowledge.datagrams = stay.settled();
+            stay.knowledge.datagrams = Datagrams::All;
         }
     }
 }

@@ -40,7 +40,6 @@ pub struct Stay {
     pub knowledge: Knowledge,
     pub handed_to: Option<Generation>,
     pub latest_binding: Option<Generation>,
-    pub has_reappeared: bool,
     pub table: Flows,
     /// The flows that the gateways have carried for other hosts since it began, and since a relay last
     /// confirmed the config. In the datapath, their age shows that.
@@ -66,7 +65,7 @@ pub enum Datagrams {
     #[default]
     Unknown,
     All,
-    /// All, but the gateways have yet to be asked under a sure binding.
+    /// All, after a boot. The gateways may still have flows that have ended.
     Unsettled,
 }
 

@@ -7,7 +7,7 @@ mod steps;
 pub use checks::Harm;
 pub use steps::{Event, Step};
 
-use self::network::{Lateness, Packet};
+use self::network::Packet;
 use crate::{
     Rule, Setup,
     flows::{Flow, Flows},
@@ -28,7 +28,7 @@ pub struct World {
     /// The copy that a live migration has left paused on the old host.
     paused: Option<Device>,
     /// The device that the guest has just left, whose frames may still be queued.
-    left: Option<(Device, Lateness)>,
+    left: Option<Device>,
     /// The guest has run on the host of the prepared binding, and has left it.
     has_left_prepared: bool,
     /// The store has bound the port elsewhere, and the guest has yet to leave.
@@ -156,7 +156,7 @@ impl World {
             Event::Confirm => self.hosts[at].confirm(&cx),
             Event::Attach => {
                 // A device's frames are queued only while an agent is attached to it.
-                self.left.take_if(|(device, _)| device.host == me);
+                self.left.take_if(|device| device.host == me);
                 let device = self.device_on(me).unwrap_or_default();
                 self.hosts[at].attach(device.id, device.is_unused, &cx);
             }
@@ -201,7 +201,7 @@ impl World {
         let left = std::mem::replace(&mut self.guest, device);
         let prepared = self.store.latest().pending().map(|to| to.host);
         self.has_left_prepared |= prepared == Some(left.host) && device.host != left.host;
-        (self.left, self.is_lingering) = (Some((left, Lateness::None)), false);
+        (self.left, self.is_lingering) = (Some(left), false);
         self.spent.moves += 1;
     }
 

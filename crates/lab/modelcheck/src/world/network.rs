@@ -14,18 +14,8 @@ pub struct Packet {
     flow: Flow,
     sender: HostId,
     rank: Rank,
-    lateness: Lateness,
-}
-
-/// What the gateways have answered since a packet was sent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Lateness {
-    #[default]
-    None,
-    /// A query of another host.
-    Crossed,
-    /// A query under the same binding.
-    Overtaken,
+    /// The gateways have answered a query under the same binding since it was sent.
+    is_overtaken: bool,
 }
 
 impl World {
@@ -33,9 +23,7 @@ impl World {
     pub(super) fn send(&mut self, flow: Flow, cx: &Context) -> Packet {
         self.hosts[usize::from(cx.me)].send(flow);
         self.has_sent = true;
-        let left = self.left.filter(|_| cx.me != self.guest.host);
-        let lateness = left.map(|(_, lateness)| lateness).unwrap_or_default();
-        Packet { flow, sender: cx.me, rank: self.rank(cx), lateness }
+        Packet { flow, sender: cx.me, rank: self.rank(cx), is_overtaken: false }
     }
 
     pub(super) fn pull(&mut self, of: HostId, is_answered: bool, cx: &Context) {
@@ -63,20 +51,8 @@ impl World {
             return;
         }
         self.gateways.fence = rank;
-        let is_unplaced = self.host(cx.me).own.stay.is_some_and(|stay| stay.is_unplaced);
-        let is_closed = is_unplaced && !cx.setup.is_tcp() && cx.setup.has(Rule::Crossed);
-        let is_crossed = |sender| is_closed && sender != cx.me;
-        if let Some(packet) =
-            self.straggler.as_mut().filter(|it| it.lateness != Lateness::Overtaken)
-        {
-            packet.lateness = match packet.rank == rank && cx.setup.has(Rule::Overtaken) {
-                true => Lateness::Overtaken,
-                false if is_crossed(packet.sender) => Lateness::Crossed,
-                false => Lateness::None,
-            };
-        }
-        if let Some((device, lateness)) = &mut self.left {
-            *lateness = if is_crossed(device.host) { Lateness::Crossed } else { Lateness::None };
+        if let Some(packet) = &mut self.straggler {
+            packet.is_overtaken |= packet.rank == rank && cx.setup.has(Rule::Overtaken);
         }
         let ended = self.hosts[usize::from(cx.me)].on_reports(&self.gateways, cx);
         self.gateways.forget(ended);
@@ -84,7 +60,7 @@ impl World {
 
     /// A gateway passes the packet to the outside, or refuses it.
     pub(super) fn forward(&mut self, packet: Packet, setup: &Setup) -> Result<(), Harm> {
-        if !self.is_passed(packet, setup) {
+        if packet.is_overtaken || self.is_fenced(packet.rank, setup) {
             return Ok(());
         }
         let flow = packet.flow;
@@ -99,11 +75,6 @@ impl World {
             others.for_each(|(_, host)| host.note_later_datagram(flow));
         }
         Ok(())
-    }
-
-    fn is_passed(&self, Packet { flow, rank, lateness, .. }: Packet, setup: &Setup) -> bool {
-        let is_fenced = lateness == Lateness::Overtaken || self.is_fenced(rank, setup);
-        !is_fenced && (lateness != Lateness::Crossed || self.gateways.record.contains(flow))
     }
 
     pub(super) fn is_fenced(&self, rank: Rank, setup: &Setup) -> bool {

@@ -209,7 +209,7 @@ impl World {
     fn packets(&self, cx: &Context, offer: &mut impl FnMut(bool, Event)) {
         let (host, setup) = (self.host(cx.me), cx.setup);
         let is_guests = cx.me == self.guest.host && self.is_attached();
-        let sender = if is_guests { Some(self.guest) } else { self.left.map(|(device, _)| device) };
+        let sender = if is_guests { Some(self.guest) } else { self.left };
         // A frame that changes the stay is a step of its own.
         let has_met = |device| host.has_met(device, cx);
         if !sender.is_some_and(|device| device.host == cx.me && has_met(device.id)) {

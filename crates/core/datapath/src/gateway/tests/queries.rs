@@ -17,9 +17,7 @@ impl Bench {
             sequence: self.sequence,
             ..Header::default()
         };
-        let payload =
-            Message::Query(Query { generation, round: 1, after: None, is_unplaced: false })
-                .encode();
+        let payload = Message::Query(Query { generation, round: 1, after: None }).encode();
         self.gateway.handle_state_message(
             &header,
             host.tunnel,

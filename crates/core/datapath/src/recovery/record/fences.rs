@@ -8,20 +8,14 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use meshgate_model::{Epoch, Generation, HostId, Id, ObjectRef, TenantId};
 use meshgate_wire::tunnel::Header;
 
-use crate::{
-    PersistentMemory,
-    time::{Millis, Time},
-};
+use crate::PersistentMemory;
 
 /// The usual size: 16,384 slots. A port overwrites any other that has its slot.
 pub const FENCE_BYTES: usize = 16_384 * SLOT_WORDS * 8;
 
-/// A slot has the tenant, the port, the asker, the sequence number, the time, the epoch and the generation,
+/// A slot has the tenant, the port, the asker, the sequence number, the epoch and the generation,
 /// which is zero while it is empty.
-const SLOT_WORDS: usize = 7;
-
-/// No tunnel packet is accepted that has been on its way for longer.
-pub const LONGEST_TRANSIT: Millis = Millis(3_000);
+const SLOT_WORDS: usize = 6;
 
 /// The last query about a port. Whatever was sent before it must not add to the answer.
 #[derive(Clone, Copy)]
@@ -31,8 +25,6 @@ pub struct Fence {
     pub asker: HostId,
     /// Of the query's tunnel header.
     pub sequence: u64,
-    /// Until then no other host may open a flow, whatever its binding.
-    pub closed_until: Time,
 }
 
 impl Fence {
@@ -40,12 +32,6 @@ impl Fence {
     /// across a host's reboot.
     pub fn has_overtaken(self, header: &Header) -> bool {
         self.sequence.wrapping_sub(header.sequence).cast_signed() > 0
-    }
-
-    /// Whether another host may have sent this packet before the answer. The asker may be behind, and
-    /// have the guest back from a later binding that neither it nor this gateway knew of.
-    pub fn may_have_crossed(self, header: &Header, now: Time) -> bool {
-        header.sender != self.asker && now < self.closed_until
     }
 }
 
@@ -56,20 +42,12 @@ impl SavedFences {
     pub fn save(
         &self,
         port: ObjectRef,
-        Fence { binding: (epoch, generation), asker, sequence, closed_until }: Fence,
+        Fence { binding: (epoch, generation), asker, sequence }: Fence,
     ) {
         let slots = self.0.as_deref().unwrap_or_default().as_chunks::<SLOT_WORDS>().0;
         let at = port.tenant.0.wrapping_add(port.id.0).checked_rem(slots.len() as u64);
         let Some(slot) = at.map(|at| &slots[at as usize]) else { return };
-        let words = [
-            port.tenant.0,
-            port.id.0,
-            asker.0,
-            sequence,
-            closed_until.0,
-            epoch.0.into(),
-            generation.0,
-        ];
+        let words = [port.tenant.0, port.id.0, asker.0, sequence, epoch.0.into(), generation.0];
         // The generation goes last, so that a kill leaves no mixture of two ports.
         if [0, 1].iter().any(|&at| slot[at].load(Relaxed) != words[at]) {
             slot[SLOT_WORDS - 1].store(0, Release);
@@ -80,20 +58,11 @@ impl SavedFences {
     pub fn load(&self) -> Vec<(ObjectRef, Fence)> {
         let slots = self.0.as_deref().unwrap_or_default().as_chunks::<SLOT_WORDS>().0;
         let slots = slots.iter().map(|slot| slot.each_ref().map(|word| word.load(Relaxed)));
-        let fence =
-            |[tenant, id, asker, sequence, closed_until, epoch, generation]: [u64; SLOT_WORDS]| {
-                let port = ObjectRef { tenant: TenantId(tenant), id: Id(id) };
-                let binding = (Epoch(epoch as u32), Generation(generation));
-                (generation != 0).then_some((
-                    port,
-                    Fence {
-                        binding,
-                        asker: HostId(asker),
-                        sequence,
-                        closed_until: Time(closed_until),
-                    },
-                ))
-            };
+        let fence = |[tenant, id, asker, sequence, epoch, generation]: [u64; SLOT_WORDS]| {
+            let port = ObjectRef { tenant: TenantId(tenant), id: Id(id) };
+            let binding = (Epoch(epoch as u32), Generation(generation));
+            (generation != 0).then_some((port, Fence { binding, asker: HostId(asker), sequence }))
+        };
         slots.filter_map(fence).collect()
     }
 }

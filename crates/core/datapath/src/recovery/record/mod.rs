@@ -17,7 +17,7 @@ use meshgate_wire::tunnel::Header;
 
 use self::{
     coverage::Covered,
-    fences::{Fence, LONGEST_TRANSIT},
+    fences::Fence,
     saved::{Item, SavedRecord, Slot},
 };
 pub use self::{
@@ -176,12 +176,6 @@ impl NatRecord {
         })
     }
 
-    /// Whether a packet must open no flow, because an answer that lacks it has just gone to another host.
-    pub fn may_have_crossed_answer(&self, port: ObjectRef, header: &Header, now: Time) -> bool {
-        let fence = self.ports.get(&port).and_then(|record| record.fence);
-        fence.is_some_and(|fence| fence.may_have_crossed(header, now))
-    }
-
     /// Whether a later binding than this has asked about the port.
     pub fn has_later_asker(&self, port: ObjectRef, binding: (Epoch, Generation)) -> bool {
         self.ports.get(&port).and_then(|record| record.fence).is_some_and(|it| binding < it.binding)
@@ -270,12 +264,8 @@ impl NatRecord {
             .port(port, now)
             .fence
             .filter(|fence| fence.binding == binding && fence.has_overtaken(header));
-        let fence = later.unwrap_or(Fence {
-            binding,
-            asker: header.sender,
-            sequence: header.sequence,
-            closed_until: if query.is_unplaced { now + LONGEST_TRANSIT } else { Time::ZERO },
-        });
+        let fence =
+            later.unwrap_or(Fence { binding, asker: header.sender, sequence: header.sequence });
         self.saved.save(port, fence);
         let unrecorded_until = unrecorded_until.max(self.unsaved_until);
         let record = self.port(port, now);
@@ -439,7 +429,7 @@ mod tests {
         let destination = End { port: Id(1), generation: Generation::NONE };
         let header =
             Header { tenant: TenantId(tenant), destination, sequence, ..Header::default() };
-        let query = Query { generation: Generation(5), round: 0, after: None, is_unplaced: false };
+        let query = Query { generation: Generation(5), round: 0, after: None };
         record.answer((&header, &query), Covered::default(), 0, now)
     }
 

@@ -4,7 +4,11 @@ mod cloud;
 mod node;
 mod traffic;
 
-use std::{collections::VecDeque, net::SocketAddr, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    net::SocketAddr,
+    time::Duration,
+};
 
 pub use cloud::{Cloud, GROUP, ROUTER, ip, net};
 use meshgate_datapath::{Arrival, DropReason};
@@ -68,7 +72,7 @@ impl World {
 
     pub fn with_table(bytes: usize) -> Self {
         let mut world = Self {
-            now: Duration::from_secs(1),
+            now: Duration::from_millis(900),
             cloud: Cloud::new(),
             hosts: (0..HOSTS).map(|index| Node::new(index, bytes)).collect(),
             gateways: (HOSTS..HOSTS + 2).map(GatewayNode::new).collect(),
@@ -84,6 +88,8 @@ impl World {
             last_port: 1023,
         };
         world.publish();
+        // A relay's first words count only after a moment.
+        world.wait(100);
         world
     }
 
@@ -101,6 +107,7 @@ impl World {
 
     pub fn publish(&mut self) {
         self.sync();
+        self.heartbeat();
         self.settle();
     }
 
@@ -117,6 +124,22 @@ impl World {
 
     pub fn wait(&mut self, millis: u64) {
         let end = self.now + Duration::from_millis(millis);
+        // A relay speaks every second. In a long wait, only its first and last words can matter.
+        let seconds = self.now.as_secs() + 1..=end.as_secs();
+        for second in BTreeSet::from_iter(seconds.clone().take(2).chain(seconds.rev().take(2))) {
+            self.run_until(Duration::from_secs(second));
+            self.heartbeat();
+        }
+        self.run_until(end);
+    }
+
+    fn heartbeat(&mut self) {
+        if !self.store_down {
+            self.hosts.iter_mut().for_each(|node| node.hear_relay(self.now));
+        }
+    }
+
+    fn run_until(&mut self, end: Duration) {
         while let Some(due) = self.hosts.iter().filter_map(Node::deadline).min() {
             if due > end {
                 break;

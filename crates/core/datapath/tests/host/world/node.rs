@@ -155,6 +155,12 @@ impl Node {
         self.host.iter_mut().for_each(|host| host.set_current(true));
     }
 
+    pub fn hear_relay(&mut self, now: Duration) {
+        if self.is_running() && !self.is_cut {
+            self.host.iter_mut().for_each(|host| host.heard_relay(Duration::ZERO, now));
+        }
+    }
+
     pub fn is_running(&self) -> bool {
         self.host.is_some() && self.backlog.is_none()
     }

@@ -290,8 +290,13 @@ impl Guests {
         let Some(vm) = self.vms.get_mut(&id) else { return };
         (vm.stopped_at, vm.booted, vm.needs_lease) = (now, Some((now, vm.generation)), true);
         vm.taps.make(vm.host, Use::Booted);
-        vm.owed_rarp = None;
+        (vm.owed_rarp, vm.outlasted_reboot_at) = (None, None);
         self.close_all(id);
+    }
+
+    /// Whether a VM has gone on running through a reboot of its host since that time.
+    pub fn has_outlasted_reboot(&self, vm: ObjectRef, since: Now) -> bool {
+        self.vms.get(&vm).is_some_and(|vm| vm.outlasted_reboot_at >= Some(since))
     }
 
     /// When a VM booted afresh, if it has not moved since.
@@ -323,6 +328,7 @@ impl Guests {
         for id in self.vms() {
             let Some(vm) = self.vms.get_mut(&id).filter(|vm| vm.host == host) else { continue };
             vm.send_owed_rarp(io);
+            vm.outlasted_reboot_at = Some(io.now);
             let was_saved = !vm.needs_lease && io.random.random();
             vm.needs_lease |= io.random.random::<bool>();
             if was_saved {
