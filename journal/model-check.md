@@ -53,6 +53,9 @@ The simulator gave no wrong answer before or after. Seeds that lost a connection
 | 2,000 focused | 5 | 8 |
 | 12,000 more focused | 52 | 52 |
 
+The first of these rules was later [replaced by a simpler one](stays.md#what-the-sweeps-found): an unplaced stay believes no
+report, so no late datagram can make one incomplete.
+
 Two assumptions are left that a deployment can break.
 
 - **`kept-freeze`.** A host that has lost its guard, and hears no relay, cannot tell that it was ever frozen. Either

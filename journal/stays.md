@@ -53,6 +53,19 @@ its complications.
 | A late pull from a stale binding seemed to date an unplaced stay. | Only confirmed config dates it. The model found this one. |
 | A guest migrated to a host that had missed the move. Its gateways had missed it too, and answered. | A guest that reappears on a new device waits for config, whatever the gateways say. |
 
+A sweep at 083e036 then had eight wrong translations, and one at d088772 had one more. Two of the nine no longer
+failed, after the model's rules. The other seven had three causes.
+
+| seeds | cause | rule now |
+|---|---|---|
+| 1,000,003,000,000 plus 110734, 135002, 171578 and 450303 | The last row above, but the host had rebooted. It did not know the earlier device, so the guest had not "reappeared", and the gateways were believed. | This was that rule's second bug, so it became simpler: **an unplaced stay believes no gateway.** Two mechanisms went with it: the mark for a guest that reappeared, and the closing of a port after a query. |
+| 1000003013398 | A host awaited the guest under one binding and was then cut off. The guest came under a later one. | A host that has heard no relay for 1.5 s does not take a device for the one that it awaits. |
+| 75075287, 1000003095252 | A frame left over from an earlier boot was counted under a binding that was only prepared. | A boot counts only under a binding that has begun. |
+
+The first rule has a price. A guest that was saved over its host's reboot waits about a second for a relay before it has
+UDP through NAT, and up to 191 s if the store is down. Guests that boot do not wait. In 12,000 focused seeds the three rules
+together lost 39 connections, against 45 before.
+
 ## Wrong guesses
 
 - **"Or else the gateways stop it."** We took the gateways for a second line that always holds. They can be as stale as
@@ -62,7 +75,12 @@ its complications.
   and cut off new UDP in about one ordinary seed of 200. The cause was on the other host.
 - **Closing a port for 3 s after each answer,** so that a late datagram from another host could open no flow. It also
   stopped the lawful next host for 3 s, so we removed it. That was wrong too: the next sweep found the case again, and
-  the rule came back for unplaced stays alone (8b290d7).
+  the rule came back for unplaced stays alone (8b290d7). It went for good when those stopped believing the gateways.
+  Removing it while they still believed them gave a wrong translation at once (seed 1000003304936).
+- **Treating a guest without a device as always placed.** It would have spared emulated VMs a special case, and it
+  mistranslated in a host test.
+- **Counting a boot only under a binding that the store has recorded.** A guest that booted just ahead of its config was
+  then unreachable.
 - **Keeping every unplaced stay in reach of all later bindings.** When an empty one was released, its host said that it
   had forgotten a binding that was only prepared, and the next walk stopped there. That tripled the lost connections.
 
