@@ -80,7 +80,8 @@ together lost 39 connections, against 45 before.
 - **Treating a guest without a device as always placed.** It would have spared emulated VMs a special case, and it
   mistranslated in a host test.
 - **Counting a boot only under a binding that the store has recorded.** A guest that booted just ahead of its config was
-  then unreachable.
+  then unreachable. Even the rule that we kept cost 9 of 34,000 ordinary seeds their new UDP at first, because an early
+  DISCOVER used up the guest's one chance to show a boot. A DISCOVER that no host answers is now ignored.
 - **Keeping every unplaced stay in reach of all later bindings.** When an empty one was released, its host said that it
   had forgotten a binding that was only prepared, and the next walk stopped there. That tripled the lost connections.
 

@@ -94,8 +94,7 @@ impl World {
             && stay.generation != Generation::FIRST;
         let is_misled = is_trusted && self.rank(&cx) < self.guest.rank;
         let has_thawed = self.guest.rank < self.yielded[usize::from(cx.me)];
-        is_misled && setup.has(Rule::TrueArrival)
-            || has_thawed && setup.has(Rule::KeptFreeze)
+        is_misled && setup.has(Rule::TrueArrival) || has_thawed && setup.has(Rule::KeptFreeze)
     }
 
     /// The live connections whose packets get from the guest to the outside.
