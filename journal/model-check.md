@@ -54,7 +54,8 @@ The simulator gave no wrong answer before or after. Seeds that lost a connection
 | 12,000 more focused | 52 | 52 |
 
 The first of these rules was later [replaced by a simpler one](stays.md#what-the-sweeps-found): an unplaced stay believes no
-report, so no late datagram can make one incomplete.
+report, so no late datagram can make one incomplete. The assumption `true-arrival` became the rule `first-device`, after the
+simulator had broken it three times.
 
 Two assumptions are left that a deployment can break.
 

@@ -59,12 +59,13 @@ failed, after the model's rules. The other seven had three causes.
 | seeds | cause | rule now |
 |---|---|---|
 | 1,000,003,000,000 plus 110734, 135002, 171578 and 450303 | The last row above, but the host had rebooted. It did not know the earlier device, so the guest had not "reappeared", and the gateways were believed. | This was that rule's second bug, so it became simpler: **an unplaced stay believes no gateway.** Two mechanisms went with it: the mark for a guest that reappeared, and the closing of a port after a query. |
-| 1000003013398 | A host awaited the guest under one binding and was then cut off. The guest came under a later one. | A host that has heard no relay for 1.5 s does not take a device for the one that it awaits. |
+| 1000003013398 | A host awaited the guest under one binding and was then cut off. The guest came under a later one. | A stay's first device is unplaced too, until a relay has confirmed the config since it appeared. |
 | 75075287, 1000003095252 | A frame left over from an earlier boot was counted under a binding that was only prepared. | A boot counts only under a binding that has begun. |
 
-The first rule has a price. A guest that was saved over its host's reboot waits about a second for a relay before it has
-UDP through NAT, and up to 191 s if the store is down. Guests that boot do not wait. In 12,000 focused seeds the three rules
-together lost 39 connections, against 45 before.
+The first two rules have a price. A running guest that comes without a prepared move, or was saved over its host's reboot,
+waits for a relay before it can use NAT. So a relay now confirms a host as soon as it can after that host lists a new
+device, which takes up to 250 ms and not the second of a heartbeat. If the store is down the wait for UDP is 191 s. Guests that boot
+and prepared live migrations do not wait.
 
 ## Wrong guesses
 
@@ -77,11 +78,14 @@ together lost 39 connections, against 45 before.
   stopped the lawful next host for 3 s, so we removed it. That was wrong too: the next sweep found the case again, and
   the rule came back for unplaced stays alone (8b290d7). It went for good when those stopped believing the gateways.
   Removing it while they still believed them gave a wrong translation at once (seed 1000003304936).
+- **A clock in place of a proof.** The second rule first said that a host trusts an arrival if it has heard a relay in the last
+  1.5 s. The next sweep moved a guest twice within that time, in seeds 79003079 and 79003593. The model had known of this case
+  all along, as its assumption `true-arrival`, and we had believed the assumption. It is now a rule there too.
 - **Treating a guest without a device as always placed.** It would have spared emulated VMs a special case, and it
   mistranslated in a host test.
 - **Counting a boot only under a binding that the store has recorded.** A guest that booted just ahead of its config was
   then unreachable. Even the rule that we kept cost 9 of 34,000 ordinary seeds their new UDP at first, because an early
-  DISCOVER used up the guest's one chance to show a boot. A DISCOVER that no host answers is now ignored.
+  DISCOVER used up the guest's one chance to show a boot. Its repetition now counts.
 - **Keeping every unplaced stay in reach of all later bindings.** When an empty one was released, its host said that it
   had forgotten a binding that was only prepared, and the next walk stopped there. That tripled the lost connections.
 

@@ -7,6 +7,8 @@ use clap::{Parser, ValueEnum};
 pub enum Rule {
     /// A new device begins a new stay
     NewDevice,
+    /// So does the first device under a binding, unless a relay has confirmed the config since
+    FirstDevice,
     /// An unplaced stay takes no table until a relay has confirmed its config
     UnplacedWaits,
     /// Nor does it believe the gateways until then
@@ -53,8 +55,6 @@ pub enum Rule {
     Consent,
     /// Assumed: a running guest never passes for one that has just booted
     TrueBoot,
-    /// Assumed: a host never takes a guest's arrival for that of an earlier binding
-    TrueArrival,
     /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
     KeptFreeze,
     /// Assumed: once its port is bound elsewhere, a guest stops before a gateway reboots, and after a rollback within 191 s

@@ -68,7 +68,7 @@ impl Rule {
             Self::UnplacedDistrustsReports => {
                 "--writes 2 --moves 2 --mishaps 1 --faults 1 --only reboot --connections 1"
             }
-            Self::TrueArrival => "--writes 3 --moves 2 --connections 1",
+            Self::FirstDevice => "--writes 3 --moves 2 --connections 1",
             Self::KeptFreeze => "--protocol tcp --writes 1 --moves 1 --faults 1 --only reboot",
             Self::TimelyForget => "--writes 1 --moves 2 --faults 1",
             Self::LeavesSoon => "--writes 1 --moves 1 --faults 1 --only gateway",
@@ -103,7 +103,7 @@ impl Rule {
                 write(Restore(0), 0, 2),
             ],
             Self::UnplacedDistrustsReports | Self::UnplacedIsKept => vec![boot_away],
-            Self::TrueArrival => vec![write(Bind(1), 1, 1), on(1, &[Pull(0)])],
+            Self::FirstDevice => vec![write(Bind(1), 1, 1), on(1, &[Pull(0)])],
             Self::TimelyForget => {
                 vec![on(0, &[send(0)]), boot_on(0), write(Bind(1), 1, 1), boot_on(1)]
             }

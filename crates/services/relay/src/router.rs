@@ -81,7 +81,7 @@ impl MessageRouter {
             FromAgent::Synced(revision) => fanout.synced(stream, revision),
             FromAgent::Warnings(warnings) => fanout.set_warnings(stream, warnings),
             FromAgent::OnEveryDisk(revision) => fanout.on_every_disk(stream, revision),
-            FromAgent::Devices(devices) => fanout.set_devices(stream, devices),
+            FromAgent::Devices(devices) => fanout.set_devices(stream, devices, now),
             FromAgent::Want(want) => fanout.want(stream, want, now),
             FromAgent::Ranges(ask) => {
                 // In turn, so that a repeated request gets past a frozen API server.

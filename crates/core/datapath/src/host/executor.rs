@@ -102,6 +102,7 @@ impl Executor {
 
     pub fn reconcile_all(&mut self, sink: &mut dyn Sink) {
         self.ports_due = Time::NEVER;
+        self.wake_when_confirmed();
         for index in self.ports.iter().map(LocalPort::index).collect::<Vec<_>>() {
             self.port_event(index, Event::Reconcile, sink);
         }
@@ -501,6 +502,14 @@ impl Executor {
     fn enqueue(&mut self, entry: Entry, bytes: Vec<u8>) {
         if let Err(reason) = self.queues.push(Work { entry, bytes, came: self.now }) {
             self.output.stats.drops.count(reason);
+        }
+    }
+
+    /// If a port waits for a relay's word, it is reconciled once the latest such word counts.
+    pub fn wake_when_confirmed(&mut self) {
+        let due = self.config.freshness.due(self.now);
+        if due < self.ports_due && self.ports.awaits_relay() {
+            self.ports_due = due;
         }
     }
 

@@ -160,7 +160,7 @@ fn a_stay_that_is_over_does_not_have_the_gateways_forget_a_later_stays_flow() {
 
 /// Host 0 awaits the guest and is then cut off. The guest boots on host 1, and then on host 0.
 #[test]
-fn a_host_that_is_out_of_touch_does_not_take_an_arrival_for_the_one_that_it_awaits() {
+fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_relays_word() {
     let mut world = World::without_recovery();
     let vm = world.vm(0, "10.0.0.5");
     world.cut(0, true);
@@ -168,7 +168,7 @@ fn a_host_that_is_out_of_touch_does_not_take_an_arrival_for_the_one_that_it_awai
     world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
     world.edit(|cloud| cloud.bind(vm, 1));
     world.boot(vm, 1);
-    world.wait(2_000);
+    world.wait(600);
 
     world.edit(|cloud| cloud.bind(vm, 0));
     world.boot(vm, 1);

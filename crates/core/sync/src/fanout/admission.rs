@@ -34,6 +34,7 @@ impl Fanout {
         let Some(subscriber) = self.subscribers.remove(&stream) else { return };
         self.wheel.remove(stream);
         self.waiting.remove(&stream);
+        self.awaiting_confirmation.remove(&stream);
         if self.waits.advance(stream, self.catalog.revision) {
             self.news.get_or_insert_default();
         }

@@ -70,6 +70,9 @@ pub struct Fanout {
     followers: BTreeMap<TenantId, Followers>,
     /// Streams that are open but not served yet.
     waiting: BTreeSet<StreamId>,
+    /// Hosts that have just listed other devices, and when. Until such a host hears that its config was
+    /// current after a device appeared, a running guest on that device cannot use NAT.
+    awaiting_confirmation: BTreeMap<StreamId, Now>,
     refused: Vec<(StreamId, String)>,
     queues: PriorityQueues,
     wheel: Wheel,
@@ -106,6 +109,15 @@ impl Fanout {
         self.catalog.revision = self.catalog.revision.max(revision);
         self.fresh_at = self.fresh_at.max(Some(asked_at));
         self.admit_waiting(now);
+        for (stream, listed_at) in std::mem::take(&mut self.awaiting_confirmation) {
+            if listed_at < asked_at {
+                self.enqueue(stream, Priority::Prompt);
+            }
+            // One more, because a host ignores a confirmation that comes right after another.
+            if asked_at < listed_at + MERGE_PERIOD {
+                self.awaiting_confirmation.insert(stream, listed_at);
+            }
+        }
     }
 
     /// The host at the other end of a stream that is being served.
@@ -131,9 +143,10 @@ impl Fanout {
     }
 
     /// The agent said which of its ports have devices.
-    pub fn set_devices(&mut self, stream: StreamId, devices: Devices) {
+    pub fn set_devices(&mut self, stream: StreamId, devices: Devices, now: Now) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
             subscriber.devices = Some(devices);
+            self.awaiting_confirmation.insert(stream, now);
             self.news.get_or_insert_default().relisted.insert(stream);
         }
     }

@@ -104,9 +104,25 @@ fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
     rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
     assert!(rig.fanout.has_news());
     let devices = Devices::from(vec![Device::default()]);
-    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices.clone());
+    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices.clone(), rig.now);
     let news = rig.fanout.take_news().unwrap();
     let (revision, devices) = (rig.revision, vec![(HostId(2), devices)]);
     let expected = Progress { revision, devices, presence: Vec::new(), ..last.clone() };
     assert_eq!(rig.fanout.amend(&last, &news, &mut known, rig.now), expected);
+}
+
+#[test]
+fn a_host_with_a_new_device_is_confirmed_without_waiting_for_its_heartbeat() {
+    let mut rig = Rig::new(2);
+    rig.pass(100);
+    let batches = |rig: &Rig| [1, 2].map(|host| rig.agents[&host].batches);
+    let [other, host] = batches(&rig);
+    let devices = Devices::from(vec![Device::default()]);
+    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices, rig.now);
+    rig.pass(20);
+    assert_eq!(batches(&rig), [other, host + 1]);
+    rig.pass(300);
+    let [_, after] = batches(&rig);
+    rig.pass(300);
+    assert_eq!(batches(&rig)[1], after, "then it is left in peace");
 }

@@ -6,6 +6,8 @@ use crate::{Rule, store::Generation};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Attachment {
     pub device: Option<DeviceId>,
+    /// A relay has confirmed the config since the agent attached to it.
+    pub is_confirmed: bool,
     /// Its next frame may show that the guest has just booted.
     may_show_boot: bool,
     /// It has, under this binding, unless a RARP follows.
@@ -37,7 +39,7 @@ impl Attachment {
 impl Host {
     pub fn attach(&mut self, device: DeviceId, is_unused: bool, cx: &Context) {
         self.attachment =
-            Attachment { device: Some(device), may_show_boot: is_unused, boot_under: None };
+            Attachment { device: Some(device), may_show_boot: is_unused, ..Attachment::default() };
         self.meet_guest(if is_unused { Guest::Awaited } else { Guest::Seen }, cx);
     }
 
@@ -47,6 +49,13 @@ impl Host {
         if device.is_some() && self.own.stay.is_some_and(|stay| stay.guest == Guest::Unseen) {
             self.meet_guest(if may_show_boot { Guest::Awaited } else { Guest::Seen }, cx);
         }
+    }
+
+    /// Whether a confirmation would spare the guest's arrival an unplaced stay.
+    pub fn awaits_guest_on_device(&self, cx: &Context) -> bool {
+        let Attachment { device, is_confirmed, .. } = self.attachment;
+        let has_device = self.bound(cx).is_some_and(|stay| stay.device.is_some());
+        device.is_some() && !is_confirmed && !has_device
     }
 
     /// Any frame from the device.
@@ -100,8 +109,11 @@ impl Host {
         let is_other = device != stay.device && cx.setup.has(Rule::NewDevice);
         let is_new = match stay.guest {
             Guest::Unseen => true,
-            Guest::Awaited => stay.device.is_some() && is_other,
-            Guest::Seen => is_other,
+            Guest::Awaited if stay.device.is_none() => {
+                let is_known = self.attachment.is_confirmed || self.unrecorded(cx).is_some();
+                device.is_some() && !is_known && cx.setup.has(Rule::FirstDevice)
+            }
+            Guest::Awaited | Guest::Seen => is_other,
         };
         if is_new {
             let Stay { generation, has_served, .. } = stay;
@@ -110,7 +122,7 @@ impl Host {
             self.restart_walk();
         }
         let stay = self.own.stay.as_mut()?;
-        let has_arrived = stay.guest != Guest::Seen && guest == Guest::Seen && !stay.is_unplaced;
+        let has_arrived = stay.guest != Guest::Seen && guest == Guest::Seen;
         stay.is_old &= !(has_arrived && cx.setup.has(Rule::WaitFromArrival));
         (stay.device, stay.guest) = (device, guest);
         Some(stay)

@@ -83,6 +83,7 @@ impl Host {
 
     /// A relay says that the config is current.
     pub fn confirm(&mut self, cx: &Context) {
+        self.attachment.is_confirmed = self.attachment.device.is_some();
         self.is_unconfirmed = false;
         self.own.place(cx);
         self.own.stay.iter_mut().for_each(|stay| stay.later = Flows::NONE);

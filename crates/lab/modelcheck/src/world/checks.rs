@@ -4,8 +4,8 @@ use super::{World, steps::Event};
 use crate::{
     Rule, Setup,
     flows::{Flow, Flows},
-    host::{Guest, Stay},
-    store::{Generation, HOSTS},
+    host::Stay,
+    store::HOSTS,
 };
 
 /// What went wrong.
@@ -82,19 +82,12 @@ impl World {
         }
     }
 
-    /// Whether the guest's host is in a state that [`Rule::TrueArrival`] or [`Rule::KeptFreeze`] rules out.
+    /// Whether the guest's host is in a state that [`Rule::KeptFreeze`] rules out.
     pub fn is_assumed_away(&self, setup: &Setup) -> bool {
         let cx = self.context(self.guest.host, setup);
-        let Some(stay) = self.host(cx.me).bound(&cx).filter(|_| self.is_attached()) else {
-            return false;
-        };
-        // The first binding had its arrival before the search began.
-        let is_trusted = !stay.is_unplaced
-            && stay.guest != Guest::Unseen
-            && stay.generation != Generation::FIRST;
-        let is_misled = is_trusted && self.rank(&cx) < self.guest.rank;
         let has_thawed = self.guest.rank < self.yielded[usize::from(cx.me)];
-        is_misled && setup.has(Rule::TrueArrival) || has_thawed && setup.has(Rule::KeptFreeze)
+        let may_serve = self.host(cx.me).bound(&cx).is_some() && self.is_attached();
+        has_thawed && may_serve && setup.has(Rule::KeptFreeze)
     }
 
     /// The live connections whose packets get from the guest to the outside.

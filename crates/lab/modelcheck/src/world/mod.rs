@@ -134,6 +134,8 @@ impl World {
         self.has_left_prepared &= write == Write::Rotate;
         let (config, is_restore) = (self.store.latest(), matches!(write, Write::Restore(_)));
         self.is_lingering |= was_bound && config.binding_on(self.guest.host).is_none();
+        // A restore takes far longer than an agent lets a frame wait.
+        self.left.take_if(|_| is_restore);
         // Nobody resumes the paused copy once the store has given up its host.
         self.paused.take_if(|it| is_restore || it.host != config.binding().host);
     }

@@ -181,6 +181,7 @@ impl World {
         (host.version + 1..=latest).for_each(|version| offer(true, Event::Learn(version)));
         let needs_relay = host.is_unconfirmed
             || host.own.stays().any(|stay| stay.awaits_config())
+            || host.awaits_guest_on_device(cx)
             || active.is_some_and(|stay| !stay.later.is_empty());
         offer(needs_relay && host.version == latest, Event::Confirm);
 

@@ -73,6 +73,14 @@ impl World {
         self.settle();
     }
 
+    /// The same for a guest's first device, and a relay has confirmed the config since.
+    pub fn plug_ahead(&mut self, vm: ObjectRef, id: u32) {
+        self.plug(vm, id, true);
+        self.wait(100);
+        self.publish();
+        self.wait(100);
+    }
+
     /// The guest starts afresh, on the device with that number.
     pub fn boot(&mut self, vm: ObjectRef, device: u32) {
         self.plug(vm, device, true);
