@@ -78,6 +78,9 @@ and prepared live migrations do not wait.
   stopped the lawful next host for 3 s, so we removed it. That was wrong too: the next sweep found the case again, and
   the rule came back for unplaced stays alone (8b290d7). It went for good when those stopped believing the gateways.
   Removing it while they still believed them gave a wrong translation at once (seed 1000003304936).
+- **Distrusting the gateways under every unplaced stay.** Two tests with Linux guests then failed: a host that loses its run
+  folder in a store outage must give a running guest its UDP back. Such a guest has kept its device, and the device's counters
+  show that an agent has served it. That is the one case in which an unplaced stay believes them.
 - **A clock in place of a proof.** The second rule first said that a host trusts an arrival if it has heard a relay in the last
   1.5 s. The next sweep moved a guest twice within that time, in seeds 79003079 and 79003593. The model had known of this case
   all along, as its assumption `true-arrival`, and we had believed the assumption. It is now a rule there too.

@@ -65,7 +65,7 @@ impl Rule {
             }
             Self::RestoredSpare => "--protocol tcp --writes 2 --moves 1 --faults 2",
             Self::Overtaken => "--faults 1 --mishaps 1",
-            Self::UnplacedDistrustsReports => {
+            Self::UnplacedDistrustsReports | Self::KeptDoubt => {
                 "--writes 2 --moves 2 --mishaps 1 --faults 1 --only reboot --connections 1"
             }
             Self::FirstDevice => "--writes 3 --moves 2 --connections 1",
@@ -102,7 +102,9 @@ impl Rule {
                 on(0, &[Event::Confirm, send(2)]),
                 write(Restore(0), 0, 2),
             ],
-            Self::UnplacedDistrustsReports | Self::UnplacedIsKept => vec![boot_away],
+            Self::UnplacedDistrustsReports | Self::KeptDoubt | Self::UnplacedIsKept => {
+                vec![boot_away]
+            }
             Self::FirstDevice => vec![write(Bind(1), 1, 1), on(1, &[Pull(0)])],
             Self::TimelyForget => {
                 vec![on(0, &[send(0)]), boot_on(0), write(Bind(1), 1, 1), boot_on(1)]

@@ -51,6 +51,9 @@ pub struct Stay {
     /// If it is unplaced: the latest binding that it may belong to, once confirmed config has shown that.
     #[schema(14)]
     pub latest_binding: Option<Generation>,
+    /// It is unplaced only because this host has lost its records. The guest has kept its device.
+    #[schema(15)]
+    pub has_kept_device: bool,
 }
 
 /// Whether a stay has met its guest.
@@ -95,7 +98,7 @@ impl Stay {
     /// under a binding that they have missed too. Its old host is then not frozen, and would never learn of
     /// the flows that open here. An emulated VM has no device, and only the gateways protect it in any case.
     pub fn believes_gateways(&self) -> bool {
-        !self.is_unplaced || self.device.is_none()
+        !self.is_unplaced || self.has_kept_device || self.device.is_none()
     }
 
     /// Notes the first later binding that is given its table.

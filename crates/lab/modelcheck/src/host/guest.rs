@@ -6,6 +6,7 @@ use crate::{Rule, store::Generation};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Attachment {
     pub device: Option<DeviceId>,
+    was_served: bool,
     /// A relay has confirmed the config since the agent attached to it.
     pub is_confirmed: bool,
     /// Its next frame may show that the guest has just booted.
@@ -37,9 +38,18 @@ impl Attachment {
 }
 
 impl Host {
-    pub fn attach(&mut self, device: DeviceId, is_unused: bool, cx: &Context) {
-        self.attachment =
-            Attachment { device: Some(device), may_show_boot: is_unused, ..Attachment::default() };
+    pub fn attach(
+        &mut self,
+        device: DeviceId,
+        (is_unused, was_served): (bool, bool),
+        cx: &Context,
+    ) {
+        self.attachment = Attachment {
+            device: Some(device),
+            was_served,
+            may_show_boot: is_unused,
+            ..Attachment::default()
+        };
         self.meet_guest(if is_unused { Guest::Awaited } else { Guest::Seen }, cx);
     }
 
@@ -117,8 +127,10 @@ impl Host {
         };
         if is_new {
             let Stay { generation, has_served, .. } = stay;
+            let has_kept_device = stay.guest == Guest::Unseen && self.attachment.was_served;
+            let (is_unplaced, new) = (true, Stay::default());
             self.own
-                .replace(Stay { generation, has_served, is_unplaced: true, ..Stay::default() }, cx);
+                .replace(Stay { generation, has_served, is_unplaced, has_kept_device, ..new }, cx);
             self.restart_walk();
         }
         let stay = self.own.stay.as_mut()?;

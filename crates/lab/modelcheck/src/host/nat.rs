@@ -94,7 +94,10 @@ impl Host {
                 stay.knowledge.datagrams = Datagrams::All;
             }
             return ended;
-        } else if stay.is_unplaced && cx.setup.has(Rule::UnplacedDistrustsReports) {
+        } else if stay.is_unplaced
+            && !stay.has_kept_device
+            && cx.setup.has(Rule::UnplacedDistrustsReports)
+        {
             // The datapath keeps the reports until the stay is placed. Here it asks again.
         } else if !has_gap || !cx.setup.has(Rule::NoGap) {
             let disputed =

@@ -40,6 +40,7 @@ pub struct Stay {
     pub knowledge: Knowledge,
     pub handed_to: Option<Generation>,
     pub latest_binding: Option<Generation>,
+    pub has_kept_device: bool,
     pub table: Flows,
     /// The flows that the gateways have carried for other hosts since it began, and since a relay last
     /// confirmed the config. In the datapath, their age shows that.

@@ -99,7 +99,7 @@ impl World {
     }
 
     /// The stay that passes the guest's packets.
-    fn serving(&self, setup: &Setup) -> Option<Stay> {
+    pub(super) fn serving(&self, setup: &Setup) -> Option<Stay> {
         let me = Some(self.guest.host).filter(|_| self.is_attached())?;
         self.host(me).active(&self.context(me, setup))
     }

@@ -51,6 +51,8 @@ struct Device {
     rank: Rank,
     /// It has carried no RARP, and no agent has read a frame from it.
     is_unused: bool,
+    /// An agent has delivered frames to it.
+    was_served: bool,
     /// Its host has rebooted, and the guest has yet to start again.
     is_gone: bool,
 }
@@ -160,7 +162,7 @@ impl World {
                 // A device's frames are queued only while an agent is attached to it.
                 self.left.take_if(|device| device.host == me);
                 let device = self.device_on(me).unwrap_or_default();
-                self.hosts[at].attach(device.id, device.is_unused, &cx);
+                self.hosts[at].attach(device.id, (device.is_unused, device.was_served), &cx);
             }
             Event::Frame => {
                 self.guest.is_unused = false;
@@ -184,6 +186,9 @@ impl World {
             Event::LoseTables => self.hosts[at].lose_tables(setup),
         }
         self.hosts[at].reconcile(silence, &cx);
+        if let Some(stay) = self.serving(setup) {
+            self.guest.was_served |= !stay.is_unplaced || !setup.has(Rule::KeptDoubt);
+        }
         self.may_lose_flows |=
             self.host(me).own.stay.is_some_and(|it| it.is_unplaced && !it.is_blank());
         Ok(())
@@ -196,7 +201,7 @@ impl World {
         let paused = Device { is_unused: false, ..self.guest };
         self.paused = Some(paused).filter(|it| host != active && it.host == active && !it.is_gone);
         let (id, rank) = (self.spent.moves + 1, (config.epoch, generation));
-        self.move_to(Device { host, id, rank, is_unused, is_gone: false });
+        self.move_to(Device { host, id, rank, is_unused, ..Device::default() });
     }
 
     fn move_to(&mut self, device: Device) {

@@ -10,7 +10,11 @@ mod relay;
 mod role;
 mod store;
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU32,
+    rc::Rc,
+};
 
 pub use agent::Agent;
 pub use api::{Api, HOLD_DOWN, settings};
@@ -49,6 +53,8 @@ pub struct Io {
     pub waited: Now,
     pub random: SmallRng,
     pub outputs: Vec<Output>,
+    /// The devices that an agent has delivered a frame to. Their counters outlast the agent.
+    pub served_devices: BTreeSet<(ObjectRef, NonZeroU32)>,
 }
 
 impl Io {

@@ -75,7 +75,10 @@ pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
         (Role::Host(host), _, Message::FromVm(port, mut frame, device)) => {
             let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));
             match (attach, device) {
-                (Some(Attach::Now), Some(device)) => host.plug(port, device, now, out),
+                (Some(Attach::Now), Some(device)) => {
+                    let was_served = out.io.served_devices.contains(&(port, device.id));
+                    host.plug(port, meshgate_datapath::Device { was_served, ..device }, now, out);
+                }
                 // The agent misses a DISCOVER or a RARP. Other frames are passed on, so that
                 // the hold for config is tried too, as an emulated VM's frames would.
                 (Some(Attach::NotYet), _) if frame.starts_with(&[0xff; 6]) => return,
@@ -113,6 +116,7 @@ impl Sink for Outputs<'_> {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         let packet = frame.get(ETHERNET_BYTES..).unwrap_or_default();
         let device = self.devices.borrow().attached(port);
+        self.io.served_devices.extend(device.map(|id| (port, id)));
         self.io.show(Observation::Delivered(Some(port), packet.to_vec(), device));
     }
 

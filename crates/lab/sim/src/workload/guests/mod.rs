@@ -294,7 +294,8 @@ impl Guests {
         self.close_all(id);
     }
 
-    /// Whether a VM has gone on running through a reboot of its host since that time.
+    /// Whether a VM has gone on running through a reboot of its host since that time, on a device that
+    /// shows nothing of that.
     pub fn has_outlasted_reboot(&self, vm: ObjectRef, since: Now) -> bool {
         self.vms.get(&vm).is_some_and(|vm| vm.outlasted_reboot_at >= Some(since))
     }
@@ -328,8 +329,11 @@ impl Guests {
         for id in self.vms() {
             let Some(vm) = self.vms.get_mut(&id).filter(|vm| vm.host == host) else { continue };
             vm.send_owed_rarp(io);
-            vm.outlasted_reboot_at = Some(io.now);
             let was_saved = !vm.needs_lease && io.random.random();
+            let device = vm.taps.find(host, false).map(|device| (id, device.id));
+            if was_saved || device.is_some_and(|it| !io.served_devices.contains(&it)) {
+                vm.outlasted_reboot_at = Some(io.now);
+            }
             vm.needs_lease |= io.random.random::<bool>();
             if was_saved {
                 self.resume(id, history, io);

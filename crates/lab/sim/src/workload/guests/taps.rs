@@ -40,7 +40,8 @@ impl Taps {
             Use::Resumed => is_announcing,
             Use::Used => false,
         };
-        Some(Device { id: NonZeroU32::new(id)?, is_unused })
+        // The agent fills this in, from `Io::served_devices`.
+        Some(Device { id: NonZeroU32::new(id)?, is_unused, was_served: false })
     }
 
     /// The same, just before the guest sends a frame.

@@ -26,6 +26,7 @@ pub(super) struct Search {
     namespaces: Option<PathBuf>,
     /// Of the devices in the agent's own namespace.
     history: History,
+    last_start: LastStart,
     pub filters: Filters,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
@@ -41,7 +42,8 @@ impl Search {
         last_start: LastStart,
         filters: Filters,
     ) -> Self {
-        Self { side, namespaces, history: History::start(last_start), filters, last_problem: None }
+        let history = History::start(last_start);
+        Self { side, namespaces, history, last_start, filters, last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
@@ -95,10 +97,13 @@ impl Search {
                 }
                 TapSide::File => counts.sent == 0,
             });
+            // The host's kernel may send on a device too. After a reboot, nobody else has.
+            let was_served = self.last_start != LastStart::EarlierBoot
+                && counts.get(&name).is_some_and(|counts| counts.sent > 0 && counts.received > 0);
             if side == TapSide::Link && is_own_namespace {
                 self.filters.add(name, ifindex);
             }
-            found.push((port, file, side, Device { id, is_unused }));
+            found.push((port, file, side, Device { id, is_unused, was_served }));
         }
     }
 
@@ -129,7 +134,7 @@ impl Search {
 pub(super) fn after_carrier_loss(name: &str, ifindex: u32) -> Device {
     let counts = FrameCounts::of_all_devices().remove(name);
     let is_unused = counts.is_some_and(|counts| (counts.received, counts.dropped) == (0, 0));
-    Device { id: identify(ifindex, TapSide::Link), is_unused }
+    Device { id: identify(ifindex, TapSide::Link), is_unused, was_served: false }
 }
 
 /// A number that differs for each run of a guest on this machine, and outlasts a restart of the agent.
