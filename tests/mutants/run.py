@@ -64,10 +64,10 @@ def mutate(source, mutant):
 
 
 def build(*arguments):
-    command = ["cargo", *arguments, "--quiet"]
+    command = ["cargo", *arguments, "--quiet", "--message-format=short"]
     built = subprocess.run(command, cwd=TREE, env=ENV, capture_output=True, text=True)
     if built.returncode != 0:
-        errors = [line for line in built.stderr.splitlines() if line.startswith("error")]
+        errors = [line for line in built.stderr.splitlines() if re.match(r"(\S+ )?error", line)]
         raise Unusable(f"it does not compile: {errors[:1]}")
 
 
