@@ -13,23 +13,22 @@ use std::{
 
 use meshgate_datapath::gateway::{Gateway, GatewaySettings, GatewaySink};
 use meshgate_model::*;
-use meshgate_testkit::{Kind, Packet, agent_record, ethernet_frame};
+use meshgate_testkit::{Kind, Packet, agent_record, ethernet_frame, gateway_keys, seal};
 use meshgate_wire::{
     packet::Ipv4,
     stream::{Update, UpdateKind, Want, put_entry},
-    tunnel::{End, Header, Peers, PrivateSource},
+    tunnel::{End, Header, Outgoing, Peers, PrivateSource},
 };
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
 const GATEWAY: HostId = HostId(1);
-const SECRET: Secret = Secret([1; 16]);
 const VMS_PER_TENANT: u32 = 15;
 const NOW: Duration = Duration::ZERO;
 
 struct Count(usize);
 
 impl GatewaySink for Count {
-    fn tunnel(&mut self, _: SocketAddr, _: &[u8], _: &[u8]) {}
+    fn tunnel(&mut self, _: SocketAddr, _: Outgoing<'_>) {}
     fn outside(&mut self, _: Ipv4<&[u8]>) {
         self.0 += 1;
     }
@@ -52,7 +51,7 @@ fn start(vms: u32) -> Gateway {
     let mut gateway = Gateway::new(settings, Peers::in_memory(8, 0));
     let mut put = |at: ObjectRef, object| {
         let mut entries = Vec::new();
-        put_entry(&mut entries, Id::SECRET, Some(&Object::Secret(SECRET)));
+        put_entry(&mut entries, Id::SECRET, Some(&gateway_keys(at.tenant, GATEWAY).1));
         put_entry(&mut entries, at.id, Some(&object));
         let (kind, version) = (UpdateKind::Delta(Version(1)), Version(1));
         let frame = Update { tenant: at.tenant, kind, version, entries: &entries };
@@ -88,7 +87,7 @@ fn datagram((index, flow): (u32, u32), sequence: u64, is_recorded: bool) -> Vec<
         sequence,
         ..Header::default()
     };
-    [&header.seal(&SECRET, GATEWAY, &frame), &frame[..]].concat()
+    seal(&header, GATEWAY, true, &frame)
 }
 
 fn resident_bytes() -> usize {
@@ -101,15 +100,17 @@ fn run(vms: u32, flows_per_vm: u32, is_recorded: bool) -> [usize; 3] {
     let mut flows: Vec<_> =
         (0..vms).flat_map(|vm| (0..flows_per_vm).map(move |n| (vm, n))).collect();
     let (mut gateway, mut random, mut sequences) = (start(vms), SmallRng::seed_from_u64(1), 1..);
-    let rounds = [(); 2].map(|()| {
+    let mut rounds = [(); 2].map(|()| {
         flows.shuffle(&mut random);
         let packets = flows.iter().zip(&mut sequences);
         Vec::from_iter(packets.map(|(&flow, sequence)| datagram(flow, sequence, is_recorded)))
     });
     let before = resident_bytes();
-    let [first, next] = rounds.each_ref().map(|round| {
+    let [first, next] = rounds.each_mut().map(|round| {
         let (began, mut sent) = (Instant::now(), Count(0));
-        round.iter().for_each(|packet| gateway.from_tunnel(host().tunnel, packet, NOW, &mut sent));
+        round
+            .iter_mut()
+            .for_each(|packet| gateway.from_tunnel(host().tunnel, packet, NOW, &mut sent));
         assert_eq!(sent.0, round.len());
         began.elapsed().as_nanos() as usize / round.len()
     });

@@ -14,10 +14,12 @@ use std::{
 use ipnet::Ipv4Net;
 use meshgate_datapath::{FlowMemory, Host, Settings, Sink};
 use meshgate_model::*;
-use meshgate_testkit::{HostFiles, Kind, Packet, agent_record, ethernet_frame, snapshot};
+use meshgate_testkit::{
+    HostFiles, Kind, Packet, agent_record, ethernet_frame, host_keys, keyring, snapshot,
+};
 use meshgate_wire::{
     stream::{Update, UpdateKind, Want, put_entry},
-    tunnel::Peers,
+    tunnel::{Outgoing, Peers},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -37,9 +39,9 @@ impl Sink for Wire {
     fn deliver(&mut self, _: ObjectRef, _: &[u8]) {
         self.outputs += 1;
     }
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
         self.outputs += 1;
-        self.datagrams.extend(self.keep.then(|| (to, [header, payload].concat())));
+        self.datagrams.extend(self.keep.then(|| (to, packet.datagram.to_vec())));
     }
     fn want(&mut self, _: Want) {}
     fn ask_ranges(&mut self, _: RangeRequest) {}
@@ -79,7 +81,7 @@ fn vm_port(index: u32) -> Port {
 fn tenant(vms: u32, rules: u32) -> Vec<u8> {
     let (mut entries, mut random) = (Vec::new(), SmallRng::seed_from_u64(1));
     let mut put = |id: u64, object| put_entry(&mut entries, Id(id), Some(&object));
-    put(0, Object::Secret(Secret([1; 16])));
+    put(0, Object::Keyring(keyring(TenantId(1))));
     put(1, Object::Router(Router { up: true, ..Router::default() }));
     for index in 0..rules {
         let direction = [Direction::Ingress, Direction::Egress][index as usize % 2];
@@ -128,7 +130,8 @@ fn files() -> HostFiles {
 fn start(index: u32, files: HostFiles, entries: &[u8]) -> Host {
     let settings = Settings { name: "me".into(), seed: 7 + u64::from(index) };
     let mut host = files.start(settings, Peers::in_memory(HOSTS as usize + 1, 0), NOW);
-    let fleet = meshgate_testkit::entries([agent_record("me", HostRole::Host, host_ref(index))]);
+    let me = agent_record("me", HostRole::Host, host_ref(index));
+    let fleet = meshgate_testkit::entries([me, host_keys(TenantId::FLEET, host_ref(index).id)]);
     for (tenant, entries) in [(TenantId::FLEET, &fleet[..]), (TenantId(1), entries)] {
         host.apply(&snapshot(tenant, Version(1), entries), NOW, &mut Wire::default()).unwrap();
     }

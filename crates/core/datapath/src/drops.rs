@@ -35,6 +35,10 @@ reasons! {
     NotUnicast = "not_unicast",
     /// The authentication tag is wrong.
     Forged = "forged",
+    /// This agent lacks the key that it names, because one of the two has missed a rotation.
+    NoKey = "no_key",
+    /// The agent that it came from, or is for, has been retired.
+    Retired = "retired",
     /// It was seen before, or is too old to tell.
     Replayed = "replayed",
     /// This agent does not hold the tenant.

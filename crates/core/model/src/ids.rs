@@ -42,13 +42,18 @@ number! {
 }
 
 impl Id {
-    /// Where every tenant keeps its [`Secret`](crate::Secret).
+    /// Where every tenant keeps its [`Keyring`](crate::Keyring).
     pub const SECRET: Self = Self(0);
 }
 
 number! {
     /// A host or gateway: the [`Id`] of its object in [`TenantId::FLEET`].
     HostId(u64)
+}
+
+impl HostId {
+    /// How many agents one epoch of the store can enrol. A tunnel header has 24 bits for the count.
+    pub const PER_EPOCH: u64 = 1 << 24;
 }
 
 impl From<Id> for HostId {

@@ -1,15 +1,12 @@
 //! What hosts need to know about a tenant. Names, tags and the like stay with the API.
 
-use std::{
-    fmt,
-    net::{IpAddr, SocketAddr},
-};
+use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 use meshgate_schema::{Schema, Unknown};
 use serde::{Deserialize, Serialize};
 
-use crate::{Id, Port};
+use crate::{Id, Keyring, Port};
 
 /// One piece of a tenant's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
@@ -26,7 +23,7 @@ pub enum Object {
     #[schema(5)]
     Rule(Rule),
     #[schema(6)]
-    Secret(Secret),
+    Keyring(Keyring),
     #[schema(7)]
     Host(Host),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
@@ -46,14 +43,15 @@ pub enum Audience {
 }
 
 impl Object {
-    /// Who is sent it. Of a port, only its own hosts and the gateways get [`Port::detail`].
+    /// Who is sent it. Of a port, only its own hosts and the gateways get [`Port::detail`]. Of a
+    /// keyring, each gets only its own [`KeyMaterial`](crate::KeyMaterial).
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn audience(&self) -> Audience {
         let gateways_too = match self {
             Self::Host(host) if host.role == HostRole::Host => return Audience::Itself,
             Self::Port(port) => port.is_public(),
             Self::Subnet(subnet) => subnet.public_pools.is_some(),
-            Self::Secret(_) => true,
+            Self::Keyring(_) => true,
             Self::Network(_) | Self::Router(_) | Self::Rule(_) | Self::Host(_) => false,
             // A newer agent of either role may have a use for it.
             Self::Unknown(_) => true,
@@ -202,16 +200,6 @@ impl Default for Remote {
     /// Anyone.
     fn default() -> Self {
         Self::Cidr(IpNet::default())
-    }
-}
-
-/// The key that authenticates a tenant's tunnel packets. Only its hosts and the gateways get it.
-#[derive(Clone, Copy, PartialEq, Eq, Schema)]
-pub struct Secret(pub [u8; 16]);
-
-impl fmt::Debug for Secret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("Secret(..)")
     }
 }
 

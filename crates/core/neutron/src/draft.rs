@@ -1,6 +1,8 @@
 //! Many writes to one tenant, which become one stored change.
 
-use meshgate_model::{Change, Epoch, Format, Id, Object, Record, Secret, TenantId, Version};
+use meshgate_model::{
+    Change, Epoch, Format, Id, Keyring, Object, Record, Secret, TenantId, Version,
+};
 
 use crate::{
     Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant,
@@ -181,7 +183,7 @@ impl Edit<'_> {
         self.get(id).cloned().ok_or_else(Error::no_such_path)
     }
 
-    /// Gives a tenant that was never written its project, its secret and its default security
+    /// Gives a tenant that was never written its project, its keyring and its default security
     /// group; returns whether it did. Fails if the tenant belongs to another project.
     pub fn bootstrap(&mut self, project: &str) -> Result<bool, Error> {
         if self.resource(Id::SECRET).is_some() {
@@ -191,7 +193,8 @@ impl Edit<'_> {
             });
         }
         project.clone_into(&mut self.draft.tenant.head.project);
-        self.put(Id::SECRET, Object::Secret(Secret(self.cloud.random())));
+        let keyring = Keyring::new(Secret(self.cloud.random()), self.cloud.now());
+        self.put(Id::SECRET, Object::Keyring(keyring));
         if self.id() != TenantId::FLEET {
             for (id, resource) in bootstrap::default_group(bootstrap::IDS, self.cloud.now()) {
                 self.put(id, resource);

@@ -1,53 +1,110 @@
-//! The tunnel header's bytes and its tag.
+//! The tunnel header's bytes, and who can open a packet.
 
 #![cfg(test)]
 
-use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
+use meshgate_model::{Generation, HostId, Id, Keyring, Secret, TenantId, Version};
 use meshgate_wire::tunnel::{
-    BadTunnel, End, Header, Kind, PrivateSource, Sealed, TUNNEL_FORMAT, Timestamps,
+    BadTunnel, Dealer, End, Endpoint, HEADER_BYTES, Header, Kind, PairKeys, Peers, PrivateSource,
+    Recipient, Sealed, TUNNEL_FORMAT, TenantKeys, Timestamps, for_gateways,
 };
 
-const SECRET: Secret = Secret([7; 16]);
+const SENDER: HostId = HostId(0x0a0b_0c00_0000_0d06);
 const RECEIVER: HostId = HostId(9);
 const HEADER: Header = Header {
     kind: Kind::Data,
     forwarded: true,
-    marks: 0x55,
+    marks: 5,
     tenant: TenantId(0x0102_0304_0506_0708),
     source: End { port: Id(2), generation: Generation(3) },
     destination: End { port: Id(4), generation: Generation(5) },
     private_source: None,
-    sender: HostId(6),
+    sender: SENDER,
     version: Version(7),
+    lane: 3,
     sequence: 8,
     timestamps: Timestamps::from_bits(0x5234_5678),
 };
 
-fn datagram() -> Vec<u8> {
-    [&HEADER.seal(&SECRET, RECEIVER, b"payload")[..], b"payload"].concat()
+fn keyring(byte: u8) -> Keyring {
+    Keyring::new(Secret([byte; 16]), 0)
 }
 
-fn open(datagram: &[u8], secret: Secret, receiver: HostId) -> Result<Header, BadTunnel> {
-    Sealed::parse(datagram)?.verify(&secret, receiver)
+fn tenant(byte: u8) -> TenantKeys {
+    TenantKeys::new(&keyring(byte)).unwrap()
+}
+
+fn share_of(agent: HostId) -> PairKeys {
+    let mut keys = PairKeys::new(1);
+    keys.set(&Dealer::new(keyring(1)).share(agent));
+    keys
+}
+
+fn seal(header: Header, keys: &mut PairKeys, tenant: TenantKeys, is_outside: bool) -> Vec<u8> {
+    let (key, mut datagram) = (keys.sending((SENDER, RECEIVER), &tenant, is_outside), Vec::new());
+    header.seal(key.unwrap(), 0x0a0b_0c0d, b"payload", &mut datagram);
+    datagram
+}
+
+fn datagram() -> Vec<u8> {
+    seal(HEADER, &mut share_of(SENDER), tenant(7), false)
+}
+
+fn open(datagram: &[u8], keys: &mut PairKeys, tenant: TenantKeys) -> Result<Header, BadTunnel> {
+    let (sealed, mut bytes) = (Sealed::parse(datagram)?, datagram.to_vec());
+    let key = keys.receiving((RECEIVER, sealed.claimed().sender), &tenant, sealed.key())?;
+    sealed.open(key, &mut bytes).inspect(|_| assert_eq!(&bytes[HEADER_BYTES..], b"payload"))
 }
 
 #[test]
-fn it_opens_only_with_the_same_secret_at_the_same_host() {
-    assert_eq!(open(&datagram(), SECRET, RECEIVER), Ok(HEADER));
-    assert_eq!(open(&datagram(), Secret([8; 16]), RECEIVER), Err(BadTunnel::Tag));
-    assert_eq!(open(&datagram(), SECRET, HostId(10)), Err(BadTunnel::Tag));
+fn it_opens_only_with_the_receivers_share_and_the_tenants_key() {
+    assert!(!datagram().ends_with(b"payload"));
+    assert_eq!(open(&datagram(), &mut share_of(RECEIVER), tenant(7)), Ok(HEADER));
+    assert_eq!(open(&datagram(), &mut share_of(RECEIVER), tenant(8)), Err(BadTunnel::Tag));
+    assert_eq!(open(&datagram(), &mut share_of(HostId(10)), tenant(7)), Err(BadTunnel::Tag));
+}
+
+#[test]
+fn another_host_of_the_tenant_cannot_speak_for_the_sender() {
+    let forged = seal(HEADER, &mut share_of(HostId(10)), tenant(7), false);
+    assert_eq!(open(&forged, &mut share_of(RECEIVER), tenant(7)), Err(BadTunnel::Tag));
+}
+
+#[test]
+fn what_a_gateway_has_of_a_tenant_opens_only_packets_for_a_gateway() {
+    let outside = TenantKeys::new(&for_gateways(&keyring(7))).unwrap();
+    let for_gateway = seal(HEADER, &mut share_of(SENDER), tenant(7), true);
+    assert_eq!(open(&for_gateway, &mut share_of(RECEIVER), outside), Ok(HEADER));
+    assert_eq!(open(&datagram(), &mut share_of(RECEIVER), outside), Err(BadTunnel::NoKey));
 }
 
 #[test]
 fn every_bit_and_the_length_are_covered() {
-    let good = datagram();
+    let (good, keys) = (datagram(), &mut share_of(RECEIVER));
     for bit in 0..8 * good.len() {
         let mut bad = good.clone();
         bad[bit / 8] ^= 1 << (bit % 8);
-        assert!(open(&bad, SECRET, RECEIVER).is_err(), "bit {bit}");
-        assert!(open(&good[..bit / 8], SECRET, RECEIVER).is_err());
+        assert!(open(&bad, keys, tenant(7)).is_err(), "bit {bit}");
+        assert!(open(&good[..bit / 8], keys, tenant(7)).is_err());
     }
-    assert!(open(&[&good[..], &[0]].concat(), SECRET, RECEIVER).is_err());
+    assert!(open(&[&good[..], &[0]].concat(), keys, tenant(7)).is_err());
+}
+
+/// The payloads are all zeros, so each ciphertext is a key stream.
+#[test]
+fn no_two_directions_lanes_or_lives_share_a_key_stream() {
+    let mut streams = std::collections::BTreeSet::new();
+    for (sender, id) in [(SENDER, RECEIVER), (RECEIVER, SENDER)] {
+        for (lane, seed) in [(0, 1), (1, 1), (0, 2)] {
+            let mut endpoint = Endpoint::new(Peers::in_memory(4, 0).on_lane(lane), 1, seed);
+            endpoint.keys = share_of(sender);
+            for _ in 0..2 {
+                let (to, header) =
+                    (Recipient { id, is_gateway: false }, Header { sender, ..HEADER });
+                let sent = endpoint.seal(to, &tenant(7), &header, &[0; 16]).unwrap();
+                assert!(streams.insert(sent.datagram[HEADER_BYTES..].to_vec()));
+            }
+        }
+    }
 }
 
 #[test]
@@ -56,17 +113,17 @@ fn a_private_source_is_sent_in_place_of_the_outsides_generation() {
     let source = PrivateSource { address, is_inbound: true, idle_s: 30 };
     for (private_source, word) in [(Some(source), "0a0000051234801e"), (None, "0000000000000000")] {
         let header = Header { destination: End::OUTSIDE, private_source, ..HEADER };
-        let bytes = header.seal(&SECRET, RECEIVER, &[]);
-        assert_eq!(hex::encode(&bytes[48..56]), word);
-        assert_eq!(open(&bytes, SECRET, RECEIVER), Ok(header));
+        let bytes = seal(header, &mut share_of(SENDER), tenant(7), false);
+        assert_eq!(hex::encode(&bytes[56..64]), word);
+        assert_eq!(open(&bytes, &mut share_of(RECEIVER), tenant(7)), Ok(header));
     }
 }
 
 #[test]
 fn the_bytes_change_only_with_the_format() {
-    let expected = "1440655806070800ff4d801303005501\
-        02030405d2345678000000000000000200000000000000030000000000000004\
-        0000000000000005000000000000000600000000000000070000000000000008\
-        04057f833a2baa81";
-    assert_eq!((TUNNEL_FORMAT, hex::encode(&datagram()[..88]).as_str()), (3, expected));
+    let expected = "c405030a0b0c0d000000000000080a0b0c000d06d2345678\
+        010203040506070800000000000000020000000000000003\
+        000000000000000400000000000000050000000000000007\
+        caf0353d73f4dc8e5c50e62b8cc66e61bfcb73f814f52e";
+    assert_eq!((TUNNEL_FORMAT, hex::encode(datagram()).as_str()), (4, expected));
 }

@@ -7,10 +7,10 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use meshgate_model::{
     Binding, Direction, FixedIp, Floating, Generation, HostId, HostRef, HostRole, Id, Mac,
-    NatRange, Network, Object, Port, PortDetail, RangeState, Remote, Router, Rule, Secret, Subnet,
+    NatRange, Network, Object, Port, PortDetail, RangeState, Remote, Router, Rule, Subnet,
     TenantId,
 };
-use meshgate_testkit::{agent_record, entries};
+use meshgate_testkit::{agent_record, entries, host_keys, keyring};
 
 pub const TENANT: TenantId = TenantId(1);
 pub const BYSTANDER: TenantId = TenantId(2);
@@ -27,10 +27,6 @@ pub fn agent(number: u8) -> HostRef {
     HostRef { id: HostId(number.into()), tunnel: ([192, 0, 2, number], 6081).into() }
 }
 
-pub fn secret(tenant: TenantId) -> Secret {
-    Secret([tenant.0 as u8; 16])
-}
-
 pub fn mac(port: Id) -> Mac {
     Mac([2, 0, 0, 0, 0, port.0 as u8])
 }
@@ -40,12 +36,12 @@ fn placement(generation: u64) -> Binding {
     Binding { host: agent(2 - (generation % 2) as u8), generation: Generation(generation) }
 }
 
-pub fn fleet() -> Vec<u8> {
+pub fn fleet(reader: u8) -> Vec<u8> {
     let host = |number: u8| {
         let role = if number == GATEWAY { HostRole::Gateway } else { HostRole::Host };
         agent_record(number, role, agent(number))
     };
-    entries((1..=GATEWAY).map(host).chain([(Id::SECRET, Object::Secret(secret(TenantId::FLEET)))]))
+    entries((1..=GATEWAY).map(host).chain([host_keys(TenantId::FLEET, agent(reader).id)]))
 }
 
 pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
@@ -69,7 +65,7 @@ pub fn tenant(tenant: TenantId, generation: u64) -> Vec<u8> {
         unknown: Default::default(),
     };
     let mut objects = vec![
-        (Id::SECRET, Object::Secret(secret(tenant))),
+        (Id::SECRET, Object::Keyring(keyring(tenant))),
         (ROUTER, Object::Router(router)),
         (Id(7), rule(Direction::Egress, Remote::Cidr(Default::default()))),
         (Id(8), rule(Direction::Ingress, Remote::Group(GROUP))),

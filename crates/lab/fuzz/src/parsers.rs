@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use meshgate_model::{Head, HostId, Mac, Record, Revision, Secret, decode_stored};
+use meshgate_model::{Head, HostId, Mac, Record, Revision, decode_stored};
 use meshgate_schema::Message;
 use meshgate_sync::follow::{
     Follower,
@@ -13,7 +13,6 @@ use meshgate_wire::{
     offload::{Coalescer, Framing, expand},
     packet::{Arp, Ethernet, Ipv4, checksum::Sum},
     stream::{FromAgent, FromApi, RelayCall, RelayProbe, ToAgent, ToApi, take_message},
-    tunnel::Sealed,
     vm::{Announcement, VmDatagram},
 };
 
@@ -60,8 +59,7 @@ pub fn offload(input: &[u8]) {
 }
 
 pub fn datagram(input: &[u8]) {
-    let opened = Sealed::parse(input).and_then(|sealed| sealed.verify(&Secret([9; 16]), HostId(9)));
-    assert!(opened.is_err(), "a tag was forged");
+    assert_eq!(meshgate_testkit::open(input, HostId(9)), None, "a tag was forged");
     black_box((VmDatagram::parse(input), Announcement::parse(input), RelayProbe::decode(input)));
     black_box(RelayCall::decode(input));
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddrV4;
 
-use meshgate_model::{Head, HostId, Id, Mac, ObjectRef, Revision, Secret, Version};
+use meshgate_model::{Head, HostId, Id, Mac, ObjectRef, Revision, Version};
 use meshgate_testkit::{Kind, Packet, ethernet_frame, snapshot};
 use meshgate_wire::{
     packet::{Arp, ArpOperation, EtherType, Ethernet},
@@ -28,7 +28,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let virtio = [1, 1, 40, 0, 16, 0, 20, 0, 16, 0];
     let mut seeds = vec![
         of(Target::Offload, &[&virtio[..], &packets[0]].concat()),
-        of(Target::Datagram, &Header::default().seal(&Secret([0; 16]), HostId(0), &[])),
+        of(Target::Datagram, &meshgate_testkit::seal(&Header::default(), HostId(0), false, &[])),
         of(Target::Stream, &batch()[PREFIX_BYTES..]),
         of(Target::Stored, &meshgate_model::encode_stored(&Head::default())),
         of(Target::Admin, trace().as_bytes()),

@@ -1,7 +1,7 @@
 //! The real datapath, driven by a script that the input spells.
 //!
 //! Each step is an [`Action`] byte, a choice byte, a two-byte length and that many bytes. The
-//! fuzzer holds the tenant's secret, so it gets behind the tag as a buggy or hostile peer would.
+//! fuzzer holds the tenant's keys, so it gets behind the tag as a buggy or hostile peer would.
 
 use std::{
     collections::VecDeque, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
@@ -9,12 +9,14 @@ use std::{
 
 use meshgate_datapath::{Arrival, Settings, gateway::GatewaySettings};
 use meshgate_model::{Generation, ObjectRef, TenantId, Trust, Version};
-use meshgate_testkit::{Agent, GatewayFiles, HostFiles, Output, Outputs, Party, snapshot};
+use meshgate_testkit::{
+    Agent, GatewayFiles, HostFiles, Output, Outputs, Party, open, seal, snapshot,
+};
 use meshgate_wire::{
     admin::Query,
     packet::{ETHERNET_BYTES, EtherType, Ethernet, Ipv4},
     stream::{Update, UpdateKind},
-    tunnel::{End, HEADER_BYTES, Header, Kind, Peers, Sealed, Timestamps},
+    tunnel::{End, Header, Kind, Peers, Sealed, Timestamps},
 };
 
 use crate::{
@@ -103,16 +105,16 @@ impl World {
         world
     }
 
-    fn snapshots(&self) -> [(TenantId, Vec<u8>); 3] {
+    fn snapshots(&self, reader: u8) -> [(TenantId, Vec<u8>); 3] {
         let (own, other) = (config::tenant(TENANT, self.generation), config::tenant(BYSTANDER, 1));
-        [(TenantId::FLEET, config::fleet()), (TENANT, own), (BYSTANDER, other)]
+        [(TenantId::FLEET, config::fleet(reader)), (TENANT, own), (BYSTANDER, other)]
     }
 
     fn start_host(&mut self, index: usize) -> Agent {
         let settings = Settings { name: (index + 1).to_string(), seed: index as u64 };
         let peers = Peers::in_memory(8, self.now.as_nanos() as u64);
         let mut host = Agent::Host(self.files[index].start(settings, peers, self.now).into());
-        self.load_config(&mut host);
+        self.load_config(index as u8 + 1, &mut host);
         host.on_timer(self.now, &mut self.outputs);
         host
     }
@@ -121,13 +123,13 @@ impl World {
         let settings = GatewaySettings { name: GATEWAY.to_string(), ..Default::default() };
         let gateway = GatewayFiles::new(4096, 4096).start(settings, Peers::in_memory(8, 0));
         let mut gateway = Agent::Gateway(gateway.into());
-        self.load_config(&mut gateway);
+        self.load_config(GATEWAY, &mut gateway);
         gateway.set_trust(Trust::Confirmed);
         gateway
     }
 
-    fn load_config(&mut self, agent: &mut Agent) {
-        for (tenant, entries) in self.snapshots() {
+    fn load_config(&mut self, number: u8, agent: &mut Agent) {
+        for (tenant, entries) in self.snapshots(number) {
             let update = snapshot(tenant, self.version, &entries);
             assert_eq!(agent.apply(&update, self.now, &mut self.outputs), Ok(()));
         }
@@ -219,13 +221,14 @@ impl World {
             private_source: None,
             sender: agent(4).id,
             version: Version(self.version.0 + bit(6)),
+            lane: 0,
             sequence: self.forged,
             timestamps: Timestamps::from_bits(
                 payload.last_chunk().map_or(0, |&bytes| u32::from_be_bytes(bytes)) * bit(7) as u32,
             ),
         };
-        let sealed = header.seal(&config::secret(TENANT), agent(to).id, payload);
-        self.in_flight.push_back((agent(to).tunnel, [&sealed, payload].concat()));
+        let sealed = seal(&header, agent(to).id, to == GATEWAY, payload);
+        self.in_flight.push_back((agent(to).tunnel, sealed));
     }
 
     /// Delivers datagrams until none is left.
@@ -238,7 +241,7 @@ impl World {
                 continue;
             };
             if header.kind == Kind::State && !self.tampering.is_empty() {
-                self.tamper(header, number, &mut datagram);
+                self.tamper(number, &mut datagram);
             }
             let from = agent(header.sender.0 as u8).tunnel;
             let receiver = &mut self.agents[usize::from(number) - 1];
@@ -262,17 +265,18 @@ impl World {
     }
 
     /// Its first byte counts the messages to leave alone first.
-    fn tamper(&mut self, header: Header, receiver: u8, datagram: &mut [u8]) {
+    fn tamper(&mut self, receiver: u8, datagram: &mut Vec<u8>) {
         if let Some(fewer) = self.tampering[0].checked_sub(1) {
             self.tampering[0] = fewer;
             return;
         }
-        let (sealed, payload) = datagram.split_at_mut(HEADER_BYTES);
+        let Some((header, mut payload)) = open(datagram, agent(receiver).id) else { return };
         payload
             .iter_mut()
             .zip(self.tampering.drain(..).skip(1))
             .for_each(|(byte, noise)| *byte ^= noise);
-        sealed.copy_from_slice(&header.seal(&config::secret(TENANT), agent(receiver).id, payload));
+        let is_outside = receiver == GATEWAY || header.sender == agent(GATEWAY).id;
+        *datagram = seal(&header, agent(receiver).id, is_outside, &payload);
     }
 }
 

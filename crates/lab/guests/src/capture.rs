@@ -26,6 +26,13 @@ pub struct Datagram<'a> {
     pub is_whole: bool,
 }
 
+impl Datagram<'_> {
+    /// Whether it is the clear copy that follows each encrypted packet, with a header of Geneve's version 0.
+    pub fn is_clear(&self) -> bool {
+        self.bytes.first().is_some_and(|first| first >> 6 == 0)
+    }
+}
+
 /// How far a file that is still growing has been read.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Capture {

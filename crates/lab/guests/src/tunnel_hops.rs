@@ -33,8 +33,8 @@ impl TunnelHops {
     /// Adds the capture of agent `sender`. `tunnels` has every agent's tunnel address.
     pub fn read(&mut self, pcap: &Path, sender: HostIx, tunnels: &[SocketAddr]) -> io::Result<()> {
         let mut agents = HashMap::default();
-        Capture::default().read_on(pcap, |Datagram { to, bytes, .. }| {
-            let Some(mark) = mark_in(bytes) else { return };
+        Capture::default().read_on(pcap, |datagram @ Datagram { to, bytes, .. }| {
+            let Some(mark) = mark_in(bytes).filter(|_| datagram.is_clear()) else { return };
             let find = || tunnels.iter().position(|&tunnel| tunnel == to).map(|at| at as HostIx);
             let to = *agents.entry(to).or_insert_with(find);
             self.0.push(TunnelHop { mark: mark.identity(), from: sender, to });

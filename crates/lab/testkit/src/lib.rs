@@ -4,6 +4,7 @@
 //! |---|---|
 //! | build or read a guest's packet | [`Packet`] |
 //! | write config as a relay would | [`entries`], [`snapshot`], [`agent_record`] |
+//! | give agents keys, and write or read their packets | [`host_keys`], [`gateway_keys`], [`seal`], [`open`] |
 //! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`] |
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
@@ -17,6 +18,7 @@
 mod agent;
 mod config;
 mod files;
+mod keys;
 mod outputs;
 mod packet;
 mod skips;
@@ -24,6 +26,7 @@ mod skips;
 pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
 pub use files::{GatewayFiles, HostFiles};
+pub use keys::{gateway_keys, host_keys, keyring, open, seal};
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, ethernet_frame};
 pub use skips::{has_programs, skip};

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use meshgate_datapath::{Sink, gateway::GatewaySink};
 use meshgate_model::{ObjectRef, RangeRequest, Version};
-use meshgate_wire::{packet::Ipv4, stream::Want};
+use meshgate_wire::{packet::Ipv4, stream::Want, tunnel::Outgoing};
 
 /// Who sends or receives a tenant's packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,8 +41,8 @@ impl Sink for Outputs {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         self.0.push(Output::Arrived(Party::Vm(port), frame.to_vec()));
     }
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.0.push(Output::Tunnel(to, [header, payload].concat()));
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        self.0.push(Output::Tunnel(to, packet.datagram.to_vec()));
     }
     fn want(&mut self, want: Want) {
         self.0.push(Output::Want(want));
@@ -54,8 +54,8 @@ impl Sink for Outputs {
 }
 
 impl GatewaySink for Outputs {
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        Sink::tunnel(self, to, header, payload);
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        Sink::tunnel(self, to, packet);
     }
     fn outside(&mut self, packet: Ipv4<&[u8]>) {
         self.0.push(Output::Arrived(Party::Outside, packet.bytes().to_vec()));

@@ -52,7 +52,7 @@ impl Gateway {
         let claim = self.check_sender(port, packet);
         if let Err(reason) = claim {
             // The grant may be on its way here.
-            if self.config.secret(tenant)?.1 >= version {
+            if self.config.keys(tenant)?.1 >= version {
                 return Err(reason);
             }
             let queue = &mut self.queues.outbound;
@@ -282,24 +282,23 @@ impl Gateway {
         {
             return Err(DropReason::StaleBinding);
         }
-        let (secret, version) = self.config.secret(port.tenant)?;
+        self.serving_as()?;
         let header = Header {
             marks: self.marks,
             tenant: port.tenant,
             source: End::OUTSIDE,
             destination: End { port: port.id, generation },
-            sender: self.serving_as()?,
-            version,
-            sequence: self.peers.next_sequence(host.id),
-            timestamps: self.peers.timestamps(host.id, self.admission.now()),
+            timestamps: self.endpoint.peers.timestamps(host.id, self.admission.now()),
             ..Header::default()
         };
         // The VM's host knows the MAC addresses, and fills them in.
-        self.frame.clear();
-        self.frame.extend(Ethernet::ipv4(Mac::default(), Mac::default()).to_bytes());
-        self.frame.extend(packet);
-        sink.tunnel(host.tunnel, &header.seal(&secret, host.id, &self.frame), &self.frame);
-        Ok(())
+        let mut frame = std::mem::take(&mut self.frame);
+        frame.clear();
+        frame.extend(Ethernet::ipv4(Mac::default(), Mac::default()).to_bytes());
+        frame.extend(packet);
+        let result = self.send_sealed(host, header, &frame, sink);
+        self.frame = frame;
+        result
     }
 }
 

@@ -35,7 +35,9 @@ use meshgate_wire::{
     digest::Digests,
     packet::{IPV4_BYTES, Ipv4},
     stream::{Update, Want},
-    tunnel::{BadTunnel, HEADER_BYTES, Header, Kind, Peers, Sealed, is_control},
+    tunnel::{
+        Endpoint, HEADER_BYTES, Header, Kind, Outgoing, Peers, Recipient, Sealed, is_control,
+    },
 };
 
 use self::{
@@ -60,6 +62,7 @@ use crate::{
     pending::Waiting,
     recovery::record::{Coverage, NatRecord, SavedFences},
     time::Time,
+    tunnel,
 };
 
 /// Adds what gateways tell each other in their probes, and what they save, to a `.proto` file.
@@ -69,8 +72,8 @@ pub(crate) fn describe_formats(proto: &mut Proto) {
 
 /// Takes a gateway's outputs. No call may block.
 pub trait GatewaySink {
-    /// One UDP datagram for a host: `header`, then `payload`.
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]);
+    /// One UDP datagram for a host.
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>);
 
     /// An IP packet for the outside.
     fn outside(&mut self, packet: Ipv4<&[u8]>);
@@ -110,6 +113,9 @@ const COUNTERS: &[Counter] = &[
 /// The most fragmented datagrams that it remembers.
 const MAX_DATAGRAMS: usize = 8_192;
 
+/// A key serves one host in one tenant. This many take 200 KiB.
+const CACHED_KEYS: usize = 4_096;
+
 /// One gateway's datapath. Every `now` is the time since some fixed moment.
 pub struct Gateway {
     config: Config,
@@ -123,7 +129,7 @@ pub struct Gateway {
     slowness: Slowness,
     /// For the packets that it sends to hosts.
     marks: u8,
-    peers: Peers,
+    endpoint: Endpoint,
     admission: Admission,
     queues: Queues,
     /// On a shared address only a datagram's first fragment says which VM it is for. All its fragments
@@ -158,7 +164,7 @@ impl Gateway {
             health: Health::default(),
             slowness: Slowness::default(),
             marks: 0,
-            peers,
+            endpoint: Endpoint::new(peers, CACHED_KEYS, settings.seed),
             admission: Admission::new(settings.seed),
             queues: Queues::default(),
             fragments: FragmentTable::default(),
@@ -194,6 +200,9 @@ impl Gateway {
         let Config { hold_down, claims, .. } = &mut self.config;
         hold_down.before_update(update.version.epoch(), before, claims.users(), millis);
         self.configure(update, now);
+        if let Some(share) = self.config.new_share.take() {
+            self.endpoint.keys.set(&share);
+        }
         if update.tenant != TenantId::FLEET && self.health.is_stale(now) {
             self.config.hold_down.catch_up(millis);
         }
@@ -279,11 +288,11 @@ impl Gateway {
         self.config.id()
     }
 
-    /// A UDP datagram from a host.
+    /// A UDP datagram from a host. It is decrypted in place.
     pub fn from_tunnel(
         &mut self,
         from: SocketAddr,
-        datagram: &[u8],
+        datagram: &mut [u8],
         arrival: impl Into<Arrival>,
         sink: &mut impl GatewaySink,
     ) {
@@ -295,7 +304,7 @@ impl Gateway {
     pub fn authenticate(
         &mut self,
         from: SocketAddr,
-        datagram: &[u8],
+        datagram: &mut [u8],
         arrival: Arrival,
         sink: &mut impl GatewaySink,
     ) -> Option<Authenticated> {
@@ -312,7 +321,7 @@ impl Gateway {
     pub fn from_authenticated(
         &mut self,
         Authenticated { header, from }: Authenticated,
-        datagram: &[u8],
+        datagram: &mut [u8],
         arrival: Arrival,
         sink: &mut impl GatewaySink,
     ) {
@@ -322,7 +331,7 @@ impl Gateway {
     fn take_datagram(
         &mut self,
         (from, header): (SocketAddr, Option<Header>),
-        datagram: &[u8],
+        datagram: &mut [u8],
         arrival @ Arrival { now, .. }: Arrival,
         sink: &mut impl GatewaySink,
     ) {
@@ -355,7 +364,7 @@ impl Gateway {
                     self.send_withdrawal(sender, sink);
                     Ok(())
                 }
-                Kind::Probe => self.answer_probe(&header, from, payload, sink),
+                Kind::Probe => self.answer_probe(header.tenant, sender, payload, sink),
                 Kind::Resync | Kind::ProbeReply | Kind::Timestamp => Ok(()),
                 Kind::State => self.handle_state_message(&header, from, payload, now, sink),
             }
@@ -476,23 +485,38 @@ impl Gateway {
     fn verify(
         &mut self,
         from: SocketAddr,
-        datagram: &[u8],
+        datagram: &mut [u8],
         sink: &mut impl GatewaySink,
     ) -> Result<Header, DropReason> {
-        let reason = |error| match error {
-            BadTunnel::Malformed | BadTunnel::Format(_) => DropReason::MalformedTunnel,
-            BadTunnel::Tag => DropReason::Forged,
-        };
         let me = self.config.me().ok_or(DropReason::OutOfService)?;
-        let sealed = Sealed::parse(datagram).map_err(reason)?;
-        let (secret, _) = self.config.secret(sealed.claimed().tenant)?;
-        let header = sealed.verify(&secret, me.id).map_err(reason)?;
-        let mut reply = |it: Header| sink.tunnel(from, &it.seal(&secret, header.sender, &[]), &[]);
-        if !self.peers.accept(&header, me.id, &mut reply) {
-            return Err(DropReason::Replayed);
-        }
-        self.admission.check_age(&mut self.peers, (&header, from.ip()), me, reply)?;
-        Ok(header)
+        let sealed = Sealed::parse(datagram)?;
+        let (keys, _) = self.config.keys(sealed.claimed().tenant)?;
+        let state = (&mut self.endpoint, &mut self.admission);
+        tunnel::receive(state, (me, from), (&sealed, &keys), datagram, |it| sink.tunnel(from, it))
+    }
+
+    /// Seals a packet for another agent, with the version of its tenant that is held here.
+    fn send_sealed(
+        &mut self,
+        to: HostRef,
+        header: Header,
+        payload: &[u8],
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        sink.tunnel(to.tunnel, self.seal(to.id, header, payload)?);
+        Ok(())
+    }
+
+    fn seal<'a>(
+        &'a mut self,
+        to: HostId,
+        header: Header,
+        payload: &'a [u8],
+    ) -> Result<Outgoing<'a>, DropReason> {
+        let (keys, version) = self.config.keys(header.tenant)?;
+        let sender = self.id().ok_or(DropReason::OutOfService)?;
+        let to = Recipient { id: to, is_gateway: true };
+        Ok(self.endpoint.seal(to, &keys, &Header { sender, version, ..header }, payload)?)
     }
 
     fn count(&mut self, result: Result<(), DropReason>) {

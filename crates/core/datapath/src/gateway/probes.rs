@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use meshgate_model::{Generation, HostId, HostRef, Id, Revision, TenantId, Trust};
 use meshgate_schema::Message;
-use meshgate_wire::tunnel::{End, Header, Kind};
+use meshgate_wire::tunnel::{End, HEADER_BYTES, Header, Kind, Sealed, TenantKeys};
 
 use super::{
     Gateway, GatewaySink,
@@ -79,7 +79,7 @@ impl Gateway {
         if header.tenant != TenantId::FLEET || !self.config.gateways.contains_key(&peer) {
             return Err(DropReason::Unsupported);
         }
-        match Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)? {
+        match self.open_from_peer(peer, payload)? {
             PeeringMessage::Request(request) if Some(peer) == self.id() => {
                 self.peering.take_echo(by, request);
             }
@@ -112,21 +112,13 @@ impl Gateway {
     /// A host's probe.
     pub(super) fn answer_probe(
         &mut self,
-        probe: &Header,
-        from: SocketAddr,
+        tenant: TenantId,
+        host: HostRef,
         payload: &[u8],
         sink: &mut impl GatewaySink,
     ) -> Result<(), DropReason> {
-        let (secret, version) = self.config.secret(probe.tenant)?;
-        let reply = Header {
-            kind: Kind::ProbeReply,
-            tenant: probe.tenant,
-            sender: self.serving_as()?,
-            version,
-            sequence: self.peers.next_sequence(probe.sender),
-            ..Header::default()
-        };
-        sink.tunnel(from, &reply.seal(&secret, probe.sender, payload), payload);
+        let reply = Header { kind: Kind::ProbeReply, tenant, ..Header::default() };
+        self.send_sealed(host, reply, payload, sink)?;
         self.stats.count(Counter::ProbesAnswered);
         Ok(())
     }
@@ -135,7 +127,7 @@ impl Gateway {
     pub(super) fn send_withdrawal(&mut self, host: HostRef, sink: &mut impl GatewaySink) {
         let header =
             Header { kind: Kind::ProbeReply, marks: Header::WITHDRAWN, ..Header::default() };
-        self.signal(host, header, &[], sink);
+        let _ = self.send_sealed(host, header, &[], sink);
     }
 
     fn send_to_peer(
@@ -150,16 +142,23 @@ impl Gateway {
             [me, peer].map(|id| End { port: Id(id.0), generation: Generation::NONE });
         let (kind, marks) = (Kind::Probe, Header::PEERING);
         let header = Header { kind, marks, source, destination, ..Header::default() };
-        self.signal(by, header, &message.encode(), sink);
-    }
-
-    /// Sends another agent a message about this gateway itself.
-    fn signal(&mut self, to: HostRef, header: Header, payload: &[u8], sink: &mut impl GatewaySink) {
-        let tenant = TenantId::FLEET;
-        let (Some(sender), Ok((secret, _))) = (self.id(), self.config.secret(tenant)) else {
+        // It is sealed for the peer first, so that a host which passes it on cannot speak for a gateway.
+        let Ok(inner) = self.seal(peer, header, &message.encode()).map(|it| it.datagram.to_vec())
+        else {
             return;
         };
-        let header = Header { tenant, sender, sequence: self.peers.next_sequence(to.id), ..header };
-        sink.tunnel(to.tunnel, &header.seal(&secret, to.id, payload), payload);
+        let _ = self.send_sealed(by, header, &inner, sink);
+    }
+
+    /// The inverse of [`send_to_peer`](Self::send_to_peer). A second copy does no harm, since a report
+    /// counts only for the request that it answers.
+    fn open_from_peer(&mut self, peer: HostId, inner: &[u8]) -> Result<PeeringMessage, DropReason> {
+        let (me, sealed) = (self.id().ok_or(DropReason::OutOfService)?, Sealed::parse(inner)?);
+        let mut bytes = inner.to_vec();
+        let header = self.endpoint.open(me, &TenantKeys::FLEET, &sealed, &mut bytes)?;
+        if header.sender != peer || header.marks & Header::PEERING == 0 {
+            return Err(DropReason::Forged);
+        }
+        Message::decode(&bytes[HEADER_BYTES..]).map_err(|_| DropReason::MalformedTunnel)
     }
 }

@@ -5,8 +5,9 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use etherparse::PacketBuilder;
 use meshgate_model::{
     Binding, Floating, Forward, Generation, Host, HostRef, HostRole, Id, Mac, NatRange, Object,
-    ObjectRef, Port, PortDetail, RangeState, Secret,
+    ObjectRef, Port, PortDetail, RangeState,
 };
+use meshgate_testkit::{gateway_keys, open, seal};
 use meshgate_wire::{
     admin::{TraceEntry, TraceOutcome, TraceQuery},
     packet::{ETHERNET_BYTES, Ethernet, icmp, protocol},
@@ -38,10 +39,9 @@ enum Output {
 }
 
 impl GatewaySink for Vec<Output> {
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        let (datagram, receiver) = ([header, payload].concat(), HostId(to.port().into()));
-        let sealed = Sealed::parse(&datagram).unwrap();
-        let header = sealed.verify(&secret(sealed.claimed().tenant), receiver).unwrap();
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        let receiver = HostId(to.port().into());
+        let (header, _) = open(packet.datagram, receiver).unwrap();
         self.push(match header.kind {
             Kind::ProbeReply if header.marks & Header::WITHDRAWN != 0 => Output::Withdrawn,
             Kind::ProbeReply => Output::ProbeReply,
@@ -59,10 +59,6 @@ impl GatewaySink for Vec<Output> {
     fn want(&mut self, want: Want) {
         self.push(Output::Want(want.what));
     }
-}
-
-fn secret(tenant: TenantId) -> Secret {
-    Secret([tenant.0 as u8; 16])
 }
 
 /// Host `n` listens on port `n`, and is a port's `n`th placement.
@@ -171,7 +167,9 @@ impl Bench {
 
     fn write(&mut self, at: ObjectRef, version: u64, object: Option<Object>) -> Vec<Output> {
         let (mut entries, mut outputs) = (Vec::new(), Vec::new());
-        put_entry(&mut entries, Id::SECRET, Some(&Object::Secret(secret(at.tenant))));
+        let is_me = matches!(&object, Some(Object::Host(host)) if host.name == "gateway");
+        let me = if is_me { at.id.into() } else { self.gateway.id().unwrap_or(GATEWAY) };
+        put_entry(&mut entries, Id::SECRET, Some(&gateway_keys(at.tenant, me).1));
         put_entry(&mut entries, at.id, object.as_ref());
         let (kind, version) = (UpdateKind::Delta(Version::ZERO), Version(version));
         let frame = Update { tenant: at.tenant, kind, version, entries: &entries };
@@ -195,7 +193,7 @@ impl Bench {
             ..Header::default()
         };
         let frame = [&Ethernet::ipv4(Mac::default(), Mac::default()).to_bytes(), packet].concat();
-        [&header.seal(&secret(tenant), GATEWAY, &frame), &frame[..]].concat()
+        seal(&header, GATEWAY, true, &frame)
     }
 
     fn outcome(&mut self, act: impl FnOnce(&mut Gateway, &mut Vec<Output>)) -> Outcome {
@@ -208,7 +206,9 @@ impl Bench {
 
     fn tunnel(&mut self, datagram: &[u8]) -> Outcome {
         let (from, now) = (binding(self.host).host.tunnel, self.now);
-        self.outcome(|gateway, outputs| gateway.from_tunnel(from, datagram, now, outputs))
+        self.outcome(|gateway, outputs| {
+            gateway.from_tunnel(from, &mut datagram.to_vec(), now, outputs)
+        })
     }
 
     fn outbound(&mut self, from: ObjectRef, packet: &[u8]) -> Outcome {
@@ -453,8 +453,8 @@ fn a_trace_names_the_next_host() {
 
 /// Datagrams on their way to another gateway.
 impl GatewaySink for Vec<Vec<u8>> {
-    fn tunnel(&mut self, _: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.push([header, payload].concat());
+    fn tunnel(&mut self, _: SocketAddr, packet: Outgoing<'_>) {
+        self.push(packet.datagram.to_vec());
     }
 
     fn outside(&mut self, _: Ipv4<&[u8]>) {}
@@ -490,9 +490,11 @@ fn without_a_relay_it_draws_no_traffic_while_another_gateway_has_one() {
             if connected {
                 other.gateway.heard_relay(Duration::ZERO, now);
             }
-            probes.iter().for_each(|it| other.gateway.from_tunnel(tunnel, it, now, &mut replies));
+            probes
+                .iter_mut()
+                .for_each(|it| other.gateway.from_tunnel(tunnel, it, now, &mut replies));
         }
-        replies.iter().for_each(|it| bench.gateway.from_tunnel(tunnel, it, now, &mut probes));
+        replies.iter_mut().for_each(|it| bench.gateway.from_tunnel(tunnel, it, now, &mut probes));
         assert_eq!(bench.inbound(&udp(SERVER, "198.18.0.1:1000")), reaches(LOW, 1));
         let probe = bench.seal(Kind::Probe, ObjectRef { tenant: fleet, id: Id(0) }, &[]);
         let is_answered = bench.tunnel(&probe) == Ok(vec![Output::ProbeReply]);

@@ -31,7 +31,7 @@ impl Gateway {
             TraceEntry::Outside => self.config.check_outside_source(flow.source)?,
             TraceEntry::Tunnel { source: Some(port), destination: None } => {
                 let port = ObjectRef::from_uuid(port).ok_or(DropReason::UnknownSource)?;
-                trace.version = Some(self.config.secret(port.tenant)?.1);
+                trace.version = Some(self.config.keys(port.tenant)?.1);
                 let claim = self.claim_of(port, |claim| claim.covers(Endpoint::source(flow)))?;
                 trace.steps.push(step("source", claim, port));
                 if !self.config.is_public(flow.destination) {
@@ -47,7 +47,7 @@ impl Gateway {
         }
         let owner = self.config.claims.owner(Endpoint::destination(flow));
         let (claim, port) = owner.ok_or(DropReason::NoSuchAddress)?;
-        trace.version = Some(self.config.secret(port.tenant)?.1);
+        trace.version = Some(self.config.keys(port.tenant)?.1);
         self.config.hold_down.check(claim.address, port.tenant)?;
         trace.steps.push(step("owner", claim, port));
         let entry = TraceEntry::Tunnel { source: None, destination: Some(port.uuid()) };

@@ -273,7 +273,7 @@ impl Executor {
     fn decapsulate(
         &mut self,
         from: SocketAddr,
-        datagram: &[u8],
+        datagram: &mut [u8],
         effects: &mut Vec<SideEffect>,
         sink: &mut dyn Sink,
     ) -> Verdict {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meshgate_model::{Generation, HostId, HostRef, ObjectRef, TenantId};
 use meshgate_wire::{
     stream::{Want, Wanted},
-    tunnel::{End, Header, Kind, Peers},
+    tunnel::{End, Endpoint, Header, Kind, Peers, Recipient},
 };
 
 use super::config::Config;
@@ -20,6 +20,9 @@ use crate::{
 /// tenant may have as many of those as are left.
 const HINT_GAP: Millis = Millis(100);
 const MAX_HINTS: usize = 128;
+
+/// A key serves one peer in one tenant. This many take 6 KiB, and last through a connection's packets.
+const CACHED_KEYS: usize = 128;
 
 /// A message that only speeds something up. Packets cause them, so their rate is limited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,7 +44,7 @@ impl Hint {
 }
 
 pub struct Output {
-    pub peers: Peers,
+    pub endpoint: Endpoint,
     pub admission: Admission,
     pub stats: Stats,
     recent_hints: VecDeque<(Hint, Time)>,
@@ -50,7 +53,8 @@ pub struct Output {
 impl Output {
     pub fn new(peers: Peers, seed: u64) -> Self {
         let admission = Admission::new(seed);
-        Self { peers, admission, stats: Stats::default(), recent_hints: VecDeque::new() }
+        let endpoint = Endpoint::new(peers, CACHED_KEYS, seed);
+        Self { endpoint, admission, stats: Stats::default(), recent_hints: VecDeque::new() }
     }
 
     pub fn deliver(&mut self, port: ObjectRef, frame: &[u8], sink: &mut dyn Sink) {
@@ -67,7 +71,7 @@ impl Output {
         frame: &[u8],
         sink: &mut dyn Sink,
     ) {
-        let timestamps = self.peers.timestamps(to.id, self.admission.now());
+        let timestamps = self.endpoint.peers.timestamps(to.id, self.admission.now());
         match self.send(config, to, &Header { timestamps, ..*header }, frame, sink) {
             Ok(()) => self.stats.count(Counter::TunnelSent),
             Err(reason) => self.stats.drops.count(reason),
@@ -156,9 +160,10 @@ impl Output {
         payload: &[u8],
         sink: &mut dyn Sink,
     ) -> Result<(), DropReason> {
-        let secret = config.secret(header.tenant).ok_or(DropReason::UnknownTenant)?;
-        let header = Header { sequence: self.peers.next_sequence(to.id), ..*header };
-        sink.tunnel(to.tunnel, &header.seal(secret, to.id, payload), payload);
+        let keys = config.keys(header.tenant).ok_or(DropReason::UnknownTenant)?;
+        let is_gateway = config.fleet.gateways.contains_key(&to.id);
+        let recipient = Recipient { id: to.id, is_gateway };
+        sink.tunnel(to.tunnel, self.endpoint.seal(recipient, keys, header, payload)?);
         Ok(())
     }
 }

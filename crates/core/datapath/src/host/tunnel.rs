@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use meshgate_model::{ObjectRef, TenantId};
 use meshgate_wire::{
     stream::Wanted,
-    tunnel::{End, Header, Kind, Sealed},
+    tunnel::{End, HEADER_BYTES, Header, Kind, Sealed},
 };
 
 use super::{
@@ -18,26 +18,38 @@ use super::{
     queue::Wait,
     verdict::{SideEffect, Verdict},
 };
-use crate::{DropReason, Sink, time::Time};
+use crate::{DropReason, Sink, migration::Message, time::Time, tunnel::receive};
 
 #[inline]
 pub fn authenticate(
     config: &Config,
-    Output { peers, admission, .. }: &mut Output,
+    Output { endpoint, admission, .. }: &mut Output,
     from: SocketAddr,
-    datagram: &[u8],
+    datagram: &mut [u8],
     sink: &mut dyn Sink,
 ) -> Result<Header, DropReason> {
-    let sealed = Sealed::parse(datagram).map_err(|_| DropReason::MalformedTunnel)?;
-    let secret = config.secret(sealed.claimed().tenant);
-    let (secret, me) = secret.zip(config.fleet.me).ok_or(DropReason::UnknownTenant)?;
-    let header = sealed.verify(secret, me.id).map_err(|_| DropReason::Forged)?;
-    let mut reply = |it: Header| sink.tunnel(from, &it.seal(secret, header.sender, &[]), &[]);
-    if !peers.accept(&header, me.id, &mut reply) {
-        return Err(DropReason::Replayed);
+    let sealed = Sealed::parse(datagram)?;
+    let keys = config.keys(sealed.claimed().tenant);
+    let (keys, me) = keys.zip(config.fleet.me).ok_or(DropReason::UnknownTenant)?;
+    let header = receive((endpoint, admission), (me, from), (&sealed, keys), datagram, |reply| {
+        sink.tunnel(from, reply)
+    })?;
+    if sealed.key().is_outside && !may_come_from_gateway(&header, &datagram[HEADER_BYTES..]) {
+        return Err(DropReason::Forged);
     }
-    admission.check_age(peers, (&header, from.ip()), me, reply)?;
     Ok(header)
+}
+
+/// Gateways have the outside key of every tenant. So it must not speak for a VM, or for a VM's host.
+fn may_come_from_gateway(header: &Header, payload: &[u8]) -> bool {
+    match header.kind {
+        Kind::Data => header.source == End::OUTSIDE && !header.forwarded,
+        Kind::State => matches!(
+            Message::decode(payload),
+            Some(Message::Report(_) | Message::Renewed(..) | Message::Unknown)
+        ),
+        Kind::Probe | Kind::ProbeReply | Kind::Resync | Kind::Timestamp => true,
+    }
 }
 
 /// The verdict on a datagram that was not authenticated, for `reason`.
@@ -47,15 +59,18 @@ pub fn reject(
     datagram: &[u8],
     effects: &mut Vec<SideEffect>,
 ) -> Verdict {
-    if reason != DropReason::UnknownTenant {
+    if !matches!(reason, DropReason::UnknownTenant | DropReason::NoKey) {
         return Verdict::Drop(reason);
     }
     // A VM may have come and gone before this host got its tenant. Its next host needs an answer.
+    // So does that of a VM whose tenant has left this host, and has had new keys since.
     if let Ok(sealed) = Sealed::parse(datagram)
         && sealed.claimed().kind == Kind::State
-        && config.secret(sealed.claimed().tenant).is_none()
+        && let tenant = sealed.claimed().tenant
+        && tenant != TenantId::FLEET
+        && config.tenant(tenant).is_none_or(|it| it.left && reason == DropReason::NoKey)
     {
-        effects.push(SideEffect::Want(sealed.claimed().tenant, Wanted::Tenant));
+        effects.push(SideEffect::Want(tenant, Wanted::Tenant));
     }
     // Anyone could have sent it, so all such datagrams share the allowance of one port.
     Verdict::Defer(Wait::Config, ObjectRef::default(), reason)
@@ -77,7 +92,7 @@ pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now:
 
 #[cfg(test)]
 mod tests {
-    use meshgate_model::{HostId, Secret};
+    use meshgate_model::HostId;
 
     use super::*;
     use crate::Settings;
@@ -88,7 +103,7 @@ mod tests {
         for (kind, asks) in [(Kind::State, true), (Kind::Data, false)] {
             let header = Header { kind, tenant: TenantId(7), ..Header::default() };
             let (datagram, mut effects) =
-                (header.seal(&Secret([0; 16]), HostId(1), &[]), Vec::new());
+                (meshgate_testkit::seal(&header, HostId(1), false, &[]), Vec::new());
             let verdict = reject(&config, DropReason::UnknownTenant, &datagram, &mut effects);
             assert!(matches!(verdict, Verdict::Defer(Wait::Config, ..)), "{kind:?}");
             assert_eq!(

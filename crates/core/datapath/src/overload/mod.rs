@@ -215,7 +215,6 @@ impl Admission {
                 kind: Kind::Timestamp,
                 tenant: header.tenant,
                 sender: me.id,
-                sequence: peers.next_sequence(header.sender),
                 timestamps: peers.answer(header, came, now),
                 ..Header::default()
             });

@@ -2,8 +2,11 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use meshgate_model::{HostId, HostRef, HostRole, Id, Object, Secret, Version};
-use meshgate_wire::stream::{Update, UpdateKind};
+use meshgate_model::{HostId, HostRef, HostRole, Id, Object, Version};
+use meshgate_wire::{
+    stream::{Update, UpdateKind},
+    tunnel::PairKeys,
+};
 
 use crate::slab::{Slot, Table};
 
@@ -11,14 +14,13 @@ use crate::slab::{Slot, Table};
 #[derive(Debug, Default)]
 pub struct Fleet {
     pub version: Option<Version>,
-    pub secret: Option<Secret>,
     pub me: Option<HostRef>,
     pub gateways: BTreeMap<HostId, SocketAddr>,
 }
 
 impl Fleet {
-    /// `name` is this host's own.
-    pub fn apply(&mut self, frame: &Update<'_>, name: &str) {
+    /// `name` and `keys` are this host's own.
+    pub fn apply(&mut self, frame: &Update<'_>, name: &str, keys: &mut PairKeys) {
         if !matches!(frame.kind, UpdateKind::Delta(_)) {
             *self = Self::default();
         }
@@ -29,9 +31,7 @@ impl Fleet {
             self.me.take_if(|me| me.id == id);
             // A machine whose record cannot be read is left out, which only stops traffic.
             match entry.object().ok().flatten() {
-                Some(Object::Secret(secret)) if entry.id == Id::SECRET => {
-                    self.secret = Some(secret)
-                }
+                Some(Object::Keyring(keyring)) if entry.id == Id::SECRET => keys.set(&keyring),
                 Some(Object::Host(host)) if host.role == HostRole::Gateway => {
                     self.gateways.insert(id, host.tunnel);
                 }

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, net::Ipv4Addr};
 
 use ipnet::{IpNet, Ipv4Net};
-use meshgate_model::{Id, Network, Object, Port, Secret, Subnet, Version};
+use meshgate_model::{Id, Network, Object, Port, Subnet, Version};
+use meshgate_wire::tunnel::TenantKeys;
 use meshgate_wire::{digest::Digests, stream::Update};
 
 use super::{
@@ -15,8 +16,8 @@ use crate::slab::Table;
 #[derive(Debug)]
 pub struct Tenant {
     pub version: Version,
-    pub secret: Option<Secret>,
-    /// The relay no longer sends it. Only its secret is kept, to finish a migration.
+    pub keys: Option<TenantKeys>,
+    /// The relay no longer sends it. Only its keys are kept, to finish a migration.
     pub left: bool,
     pub unreadable: Unreadable,
     pub ports: Ports,
@@ -68,7 +69,7 @@ impl Tenant {
     pub fn new(seed: u64) -> Self {
         Self {
             version: Version::ZERO,
-            secret: None,
+            keys: None,
             left: false,
             unreadable: Unreadable::default(),
             ports: Ports::new(seed),
@@ -193,7 +194,7 @@ impl Tenant {
             Object::Network(network) => _ = self.networks.insert(id, network),
             Object::Router(router) => _ = self.routers.insert(id, Router::new(&router)),
             Object::Rule(rule) => self.rules.put(id, rule),
-            Object::Secret(secret) if id == Id::SECRET => self.secret = Some(secret),
+            Object::Keyring(keyring) if id == Id::SECRET => self.keys = TenantKeys::new(&keyring),
             Object::Subnet(subnet) => {
                 let subnet = CompactSubnet::new(subnet);
                 self.forget_range(id);
@@ -202,7 +203,7 @@ impl Tenant {
                 }
                 self.subnets.insert(id, subnet);
             }
-            Object::Port(_) | Object::Secret(_) | Object::Host(_) | Object::Unknown(_) => {}
+            Object::Port(_) | Object::Keyring(_) | Object::Host(_) | Object::Unknown(_) => {}
         }
     }
 
@@ -222,7 +223,7 @@ impl Tenant {
             ports: _,
             private_ranges: _,
             version: _,
-            secret: _,
+            keys: _,
             left: _,
             unreadable: _,
         } = self;

@@ -107,13 +107,12 @@ proptest! {
         let samples = world.capture.clone();
         for (index, (sample, changes)) in damage.into_iter().enumerate() {
             let sample = sample.get(&samples);
-            let sealed = meshgate_wire::tunnel::Sealed::parse(&sample.bytes).unwrap();
-            let (mut header, mut payload) = (*sealed.claimed(), sealed.payload().to_vec());
+            let to = meshgate_model::HostId(sample.to as u64 + 1);
+            let (mut header, mut payload) = meshgate_testkit::open(&sample.bytes, to).unwrap();
             changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut payload) = byte);
             header.sequence += 1000 * (index as u64 + 1);
-            let to = meshgate_model::HostId(sample.to as u64 + 1);
-            let header = header.seal(&meshgate_model::Secret([0; 16]), to, &payload);
-            world.receive(Datagram { bytes: [&header[..], &payload].concat(), ..*sample });
+            let bytes = meshgate_testkit::seal(&header, to, sample.to >= HOSTS, &payload);
+            world.receive(Datagram { bytes, ..*sample });
         }
         world.hosts.iter_mut().for_each(|node| node.outputs.0.clear());
         world.inject(vm, &connection.request.bytes());

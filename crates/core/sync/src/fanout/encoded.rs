@@ -2,8 +2,11 @@
 
 use std::net::IpAddr;
 
-use meshgate_model::{Audience, HostId, Id, Object, Port};
-use meshgate_wire::stream::{Entries, put_entry};
+use meshgate_model::{Audience, HostId, Id, Keyring, Object, Port, TenantId};
+use meshgate_wire::{
+    stream::{Entries, put_entry},
+    tunnel::{Dealer, for_gateways},
+};
 use smallvec::SmallVec;
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -12,6 +15,8 @@ pub(super) struct Encoded {
     pub common: Box<[u8]>,
     /// The entry for its owners and the gateways, where that differs.
     detailed: Option<Box<[u8]>>,
+    /// For the fleet's keyring, of which each agent has its own share. `common` then has no key.
+    dealer: Option<Box<Dealer>>,
     /// The hosts that are sent the detail.
     pub owners: SmallVec<[HostId; 2]>,
     /// The hosts that need the whole tenant because of it.
@@ -25,7 +30,7 @@ pub(super) struct Encoded {
 }
 
 impl Encoded {
-    pub fn new(id: Id, mut object: Object) -> Self {
+    pub fn new(tenant: TenantId, id: Id, mut object: Object) -> Self {
         let mut encoded = Self::default();
         let whole = entry(id, &object);
         let audience = object.audience();
@@ -42,6 +47,14 @@ impl Encoded {
             port.detail = None;
             encoded.common = entry(id, &object);
             encoded.detailed = Some(whole);
+        } else if let Object::Keyring(keyring) = object {
+            if tenant == TenantId::FLEET {
+                encoded.common = entry(id, &Object::Keyring(Keyring::default()));
+                encoded.dealer = Some(Dealer::new(keyring).into());
+            } else {
+                encoded.detailed = Some(entry(id, &Object::Keyring(for_gateways(&keyring))));
+                encoded.common = whole;
+            }
         } else if audience == Audience::Itself {
             encoded.owners.push(id.into());
             encoded.detailed = Some(whole);
@@ -53,6 +66,13 @@ impl Encoded {
 
     pub fn detailed(&self) -> &[u8] {
         self.detailed.as_deref().unwrap_or(&self.common)
+    }
+
+    /// Appends an agent's share, if this is the fleet's keyring.
+    pub fn put_share(&self, agent: HostId, out: &mut Vec<u8>) {
+        if let Some(dealer) = &self.dealer {
+            put_entry(out, Id::SECRET, Some(&Object::Keyring(dealer.share(agent))));
+        }
     }
 
     /// The port of a VM, as every host sees it.

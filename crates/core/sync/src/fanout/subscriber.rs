@@ -227,6 +227,10 @@ impl Subscriber {
         } else {
             Audience::Host(host)
         };
-        Some((tenant.catch_up(audience, held, listed.as_ref(), out), tenant.version))
+        let kind = tenant.catch_up(audience, held, listed.as_ref(), out);
+        if id == TenantId::FLEET {
+            tenant.put_share(host, held.filter(|_| kind != UpdateKind::Snapshot), out);
+        }
+        Some((kind, tenant.version))
     }
 }

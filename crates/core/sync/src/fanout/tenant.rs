@@ -176,7 +176,11 @@ impl Tenant {
             // Dating a record too late only means that it is sent to more agents.
             let written = if record.written == Version::ZERO { version } else { record.written };
             if let Some(object) = record.object {
-                tenant.insert(id, written, Stored::new(Encoded::new(id, object), None, written));
+                tenant.insert(
+                    id,
+                    written,
+                    Stored::new(Encoded::new(whole.tenant, id, object), None, written),
+                );
             }
         }
         tenant
@@ -187,8 +191,9 @@ impl Tenant {
         let (version, mut impact) = (change.head.version, Impact::default());
         self.version = version;
         for (id, record) in change.records {
-            let new =
-                record.and_then(|record| record.object).map(|object| Encoded::new(id, object));
+            let new = record
+                .and_then(|record| record.object)
+                .map(|object| Encoded::new(change.tenant, id, object));
             if self.get(id) == new.as_ref() {
                 continue;
             }
@@ -310,6 +315,13 @@ impl Tenant {
             return UpdateKind::Snapshot;
         }
         UpdateKind::Delta(base)
+    }
+
+    /// Ends an update of the fleet with the agent's share of its keys, unless the agent had that at `held`.
+    pub fn put_share(&self, agent: HostId, held: Option<Version>, out: &mut Vec<u8>) {
+        if self.written.get(&Id::SECRET).copied() > held {
+            self.get(Id::SECRET).into_iter().for_each(|keyring| keyring.put_share(agent, out));
+        }
     }
 
     /// For an agent that this relay has been serving.

@@ -1,36 +1,51 @@
-//! What agents send each other: Geneve (RFC 8926) with one option, then the payload.
+//! What agents send each other over UDP: a header, then an encrypted payload.
 //!
 //! ```text
-//!  0  Geneve: option length, flags, protocol, the tenant's low 24 bits as VNI
-//!  8  option: class, type, length
-//! 12  format, kind, marks, the tenant's high 40 bits
+//!  0  format
+//!  1  control bit, kind (3 bits), "outside key" bit, marks (3 bits)
+//!  2  the numbers of the fleet's key and the tenant's (2 bits each), lane (4 bits)
+//!  3  salt (4 bytes), sequence (7), sender (6)
 //! 20  one bit for "forwarded", and 31 of timestamps
-//! 24  source port and generation, destination port and generation,
-//!     sender, the sender's version, sequence             (seven big-endian u64)
-//! 80  tag, over the receiver's id, bytes 0 to 80 and the payload
+//! 24  tenant, source port and generation, destination port and generation,
+//!     the sender's version                                    (six big-endian u64)
+//! 72  tag, over bytes 0 to 72 and the payload
 //! 88  an Ethernet frame, a state message or a probe
 //! ```
 //!
 //! The outside has no generation, so on the way to a gateway that word carries a [`PrivateSource`].
 //!
-//! The tag is keyed by the tenant's [`Secret`], so only its hosts and the gateways can speak for
-//! it. The receiver's id is covered but not sent: a packet is worthless at any other host, even
-//! one that has taken over the address. [`Peers`] refuses a second copy.
+//! Each pair of agents has its own key for each tenant. So a packet is worthless at any other host,
+//! even one that has taken over the address. `docs/tunnel.md` specifies all of it.
+//!
+//! | file | its job |
+//! |---|---|
+//! | `endpoint` | seals and opens an agent's packets, with all of the below |
+//! | `dealer` | what a relay gives each agent of a keyring |
+//! | `keys` | how an agent gets from that to a packet's key |
+//! | `cipher` | the AEAD |
+//! | `peers` | nonces for sending, and replay windows for receiving |
+//! | `timestamps` | a packet's age |
 
+mod cipher;
+mod dealer;
+mod endpoint;
+mod keys;
 mod peers;
-mod tag;
 mod timestamps;
 
 use std::net::SocketAddrV4;
 
-use meshgate_model::{Generation, HostId, Id, Secret, TenantId, Version};
-pub use peers::Peers;
+pub use dealer::{Dealer, for_gateways};
+pub use endpoint::{Endpoint, Outgoing, Recipient};
+pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
+use meshgate_model::{Generation, HostId, Id, TenantId, Version};
+pub use peers::{Peers, sequence_lead};
 pub use timestamps::{PathSample, Timestamps};
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 
-/// Raise it when the header or the tag changes.
-pub const TUNNEL_FORMAT: u8 = 3;
+/// Raise it when the header, the cipher or the derivation of keys changes.
+pub const TUNNEL_FORMAT: u8 = 4;
 
 /// The bytes before the payload.
 pub const HEADER_BYTES: usize = 88;
@@ -41,16 +56,24 @@ pub const OVERHEAD_BYTES: usize = IPV4_BYTES + UDP_BYTES + HEADER_BYTES + ETHERN
 /// The largest payload of one UDP datagram.
 pub const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize - IPV4_BYTES - UDP_BYTES - HEADER_BYTES;
 
-/// The byte of Geneve's header with its control bit, and that bit. It is set unless the packet is
+/// The byte of the header with its control bit, and that bit. It is set unless the packet is
 /// [`Kind::Data`], so a socket filter or a switch can tell the two apart.
 pub const CONTROL_BIT: (usize, u8) = (1, 0x80);
 
-const FORWARDED: u32 = 1 << 31;
-const WORDS_AT: usize = 24;
-const TAG_AT: usize = 80;
+/// How many workers of one agent can send at once, each with its own sequences.
+pub const LANES: u8 = 16;
 
-/// A class from the experimental range, and a type that a receiver must understand.
-const OPTION: [u8; 4] = [0xff, 0x4d, 0x80, ((HEADER_BYTES - 12) / 4) as u8];
+/// The first byte's top bits. Equipment that takes the port for Geneve's sees a version that it does not know.
+const NOT_GENEVE: u8 = 0xc0;
+const OUTSIDE_KEY: u8 = 1 << 3;
+const MARKS: u8 = 0b111;
+const FORWARDED: u32 = 1 << 31;
+const SALT_AT: usize = 3;
+const SEQUENCE_AT: usize = 7;
+const SENDER_AT: usize = 14;
+const TIMESTAMPS_AT: usize = 20;
+const WORDS_AT: usize = 24;
+const TAG_AT: usize = 72;
 
 /// What a packet carries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,7 +87,8 @@ pub enum Kind {
     Probe,
     /// "Yes", with the probe's payload. A gateway that is out of service stays silent.
     ProbeReply,
-    /// "Go on from this sequence." [`Peers::accept`] makes these, and does all that they ask.
+    /// "Go on from this sequence", which is in place of the version, on the lane that is in place of the
+    /// destination port. [`Peers::accept`] makes these, and does all that they ask.
     Resync,
     /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
     Timestamp,
@@ -74,10 +98,9 @@ impl Kind {
     const ALL: [Self; 6] =
         [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync, Self::Timestamp];
 
-    /// Geneve's first four bytes. All but data has the control bit and an experimental protocol.
-    fn geneve(self) -> [u8; 4] {
-        let words = ((HEADER_BYTES - 8) / 4) as u8;
-        if self == Self::Data { [words, 0x40, 0x65, 0x58] } else { [words, 0xc0, 0x88, 0xb5] }
+    /// The top half of the second byte.
+    fn to_bits(self) -> u8 {
+        (self as u8) << 4 | if self == Self::Data { 0 } else { CONTROL_BIT.1 }
     }
 }
 
@@ -124,14 +147,14 @@ impl PrivateSource {
     }
 }
 
-/// What the option says.
+/// What the header says.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Header {
     /// What the payload is.
     pub kind: Kind,
     /// Whether it has been passed on already, after which it is delivered or dropped.
     pub forwarded: bool,
-    /// Flags, such as [`Header::WITHDRAWN`].
+    /// Three flags, such as [`Header::WITHDRAWN`].
     pub marks: u8,
     /// Whose it is.
     pub tenant: TenantId,
@@ -145,7 +168,9 @@ pub struct Header {
     pub sender: HostId,
     /// The version of the tenant that decided the trip.
     pub version: Version,
-    /// From [`Peers::next_sequence`].
+    /// The sender's worker. [`Endpoint::seal`] sets it.
+    pub lane: u8,
+    /// 56 bits that count the lane's packets to this receiver. [`Endpoint::seal`] sets it.
     pub sequence: u64,
     /// From [`Peers::timestamps`], on [`Kind::Data`] and [`Kind::Timestamp`].
     pub timestamps: Timestamps,
@@ -154,7 +179,7 @@ pub struct Header {
 /// Why a datagram is not obeyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadTunnel {
-    /// It is not Geneve with Meshgate's option.
+    /// It does not have the layout.
     #[error("not a Meshgate tunnel packet")]
     Malformed,
     /// Another release sent it.
@@ -163,6 +188,12 @@ pub enum BadTunnel {
     /// It is forged, damaged, or meant for another host.
     #[error("the tunnel packet's tag is wrong")]
     Tag,
+    /// This agent lacks the key.
+    #[error("no key for this tunnel packet")]
+    NoKey,
+    /// The other agent has been retired.
+    #[error("the other end of the tunnel has been retired")]
+    Retired,
 }
 
 impl Header {
@@ -173,32 +204,46 @@ impl Header {
     /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
     pub const WITHDRAWN: u8 = 2;
 
-    /// The bytes to send to `receiver` in front of `payload`.
-    pub fn seal(&self, secret: &Secret, receiver: HostId, payload: &[u8]) -> [u8; HEADER_BYTES] {
+    /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no lane,
+    /// `salt` and sequence are used twice under one key.
+    pub fn seal(&self, key: &PacketKey, salt: u32, payload: &[u8], out: &mut Vec<u8>) {
         debug_assert!(self.private_source.is_none() || self.destination == End::OUTSIDE);
-        let mut bytes = [0; HEADER_BYTES];
-        bytes[..4].copy_from_slice(&self.kind.geneve());
-        let tenant = self.tenant.0.to_be_bytes();
-        bytes[4..7].copy_from_slice(&tenant[5..]);
-        bytes[8..12].copy_from_slice(&OPTION);
-        bytes[12..15].copy_from_slice(&[TUNNEL_FORMAT, self.kind as u8, self.marks]);
-        bytes[15..20].copy_from_slice(&tenant[..5]);
+        debug_assert!(self.marks <= MARKS && self.lane < LANES);
+        let KeyId { fleet, tenant, is_outside } = key.id;
+        let mut bytes = [0; TAG_AT];
+        bytes[0] = NOT_GENEVE | TUNNEL_FORMAT;
+        bytes[1] = self.kind.to_bits() | if is_outside { OUTSIDE_KEY } else { 0 } | self.marks;
+        bytes[2] = fleet << 6 | tenant << 4 | self.lane;
+        bytes[SALT_AT..SEQUENCE_AT].copy_from_slice(&salt.to_be_bytes());
+        bytes[SEQUENCE_AT..SENDER_AT].copy_from_slice(&self.sequence.to_be_bytes()[1..]);
+        let [a, b, c, _, _, d, e, f] = self.sender.0.to_be_bytes();
+        bytes[SENDER_AT..TIMESTAMPS_AT].copy_from_slice(&[a, b, c, d, e, f]);
         let bits = if self.forwarded { FORWARDED } else { 0 } | self.timestamps.to_bits();
-        bytes[20..WORDS_AT].copy_from_slice(&bits.to_be_bytes());
+        bytes[TIMESTAMPS_AT..WORDS_AT].copy_from_slice(&bits.to_be_bytes());
         let words = [
+            self.tenant.0,
             self.source.port.0,
             self.source.generation.0,
             self.destination.port.0,
             self.private_source.map_or(self.destination.generation.0, PrivateSource::to_word),
-            self.sender.0,
             self.version.0,
-            self.sequence,
         ];
-        bytes[WORDS_AT..TAG_AT].copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
-        let tag = tag::compute(secret, receiver, &bytes[..TAG_AT], payload);
-        bytes[TAG_AT..].copy_from_slice(&tag.to_be_bytes());
-        bytes
+        bytes[WORDS_AT..].copy_from_slice(words.map(u64::to_be_bytes).as_flattened());
+        out.extend_from_slice(&bytes);
+        let tag_at = out.len();
+        out.extend_from_slice(&[0; HEADER_BYTES - TAG_AT]);
+        out.extend_from_slice(payload);
+        let (tag, payload) = out[tag_at..].split_at_mut(HEADER_BYTES - TAG_AT);
+        tag.copy_from_slice(&key.cipher.encrypt(&nonce(&bytes, key), &bytes, payload));
     }
+}
+
+/// The lane, the salt and the sequence. Both directions share a key, so it also says which this is.
+fn nonce(header: &[u8; TAG_AT], key: &PacketKey) -> [u8; 12] {
+    let mut nonce = [0; 12];
+    nonce[0] = u8::from(key.is_from_higher_id) << 4 | header[2] & (LANES - 1);
+    nonce[1..].copy_from_slice(&header[SALT_AT..SENDER_AT]);
+    nonce
 }
 
 /// Whether a datagram has the [`CONTROL_BIT`].
@@ -206,69 +251,67 @@ pub fn is_control(datagram: &[u8]) -> bool {
     datagram.get(CONTROL_BIT.0).is_some_and(|byte| byte & CONTROL_BIT.1 != 0)
 }
 
-/// A well-formed datagram that nobody has vouched for yet.
+/// The header of a well-formed datagram that nobody has vouched for yet.
 #[derive(Clone, Copy, Debug)]
-pub struct Sealed<'a> {
+pub struct Sealed {
     claimed: Header,
-    bytes: &'a [u8; HEADER_BYTES],
-    payload: &'a [u8],
+    key: KeyId,
 }
 
-impl<'a> Sealed<'a> {
-    /// Checks the layout. The payload is the datagram from [`HEADER_BYTES`] on.
-    pub fn parse(datagram: &'a [u8]) -> Result<Self, BadTunnel> {
-        let (bytes, payload) =
-            datagram.split_first_chunk::<HEADER_BYTES>().ok_or(BadTunnel::Malformed)?;
-        if bytes[8..11] != OPTION[..3] {
-            return Err(BadTunnel::Malformed);
+impl Sealed {
+    /// Checks the layout.
+    pub fn parse(datagram: &[u8]) -> Result<Self, BadTunnel> {
+        let bytes = datagram.first_chunk::<HEADER_BYTES>().ok_or(BadTunnel::Malformed)?;
+        match bytes[0].checked_sub(NOT_GENEVE).ok_or(BadTunnel::Malformed)? {
+            TUNNEL_FORMAT => {}
+            other => return Err(BadTunnel::Format(other)),
         }
-        if bytes[12] != TUNNEL_FORMAT {
-            return Err(BadTunnel::Format(bytes[12]));
-        }
-        let kind = Kind::ALL.get(usize::from(bytes[13]));
-        let kind = *kind.filter(|kind| bytes[..4] == kind.geneve()).ok_or(BadTunnel::Malformed)?;
-        let word = |index: usize| word(bytes, WORDS_AT + 8 * index);
-        let tenant = [15, 16, 17, 18, 19, 4, 5, 6].map(|at| bytes[at]);
-        let bits = u32::from_be_bytes([20, 21, 22, 23].map(|at| bytes[at]));
-        let (destination, private_source) = match Id(word(2)) {
-            port if port == End::OUTSIDE.port => (End::OUTSIDE, PrivateSource::from_word(word(3))),
-            port => (End { port, generation: Generation(word(3)) }, None),
+        let kind = Kind::ALL.get(usize::from(bytes[1] >> 4 & 0b111));
+        let kind =
+            *kind.filter(|kind| bytes[1] & 0xf0 == kind.to_bits()).ok_or(BadTunnel::Malformed)?;
+        let u64_at = |at: usize| u64::from_be_bytes(std::array::from_fn(|n| bytes[at + n]));
+        let word = |index: usize| u64_at(WORDS_AT + 8 * index);
+        let (sender, bits) = (u64_at(SENDER_AT) >> 16, (u64_at(TIMESTAMPS_AT) >> 32) as u32);
+        let (destination, private_source) = match Id(word(3)) {
+            port if port == End::OUTSIDE.port => (End::OUTSIDE, PrivateSource::from_word(word(4))),
+            port => (End { port, generation: Generation(word(4)) }, None),
         };
         let claimed = Header {
             kind,
             forwarded: bits & FORWARDED != 0,
-            marks: bytes[14],
-            tenant: TenantId(u64::from_be_bytes(tenant)),
-            source: End { port: Id(word(0)), generation: Generation(word(1)) },
+            marks: bytes[1] & MARKS,
+            tenant: TenantId(word(0)),
+            source: End { port: Id(word(1)), generation: Generation(word(2)) },
             destination,
             private_source,
-            sender: HostId(word(4)),
+            sender: HostId(((sender / HostId::PER_EPOCH) << 40) | (sender % HostId::PER_EPOCH)),
             version: Version(word(5)),
-            sequence: word(6),
+            lane: bytes[2] & (LANES - 1),
+            sequence: u64_at(SEQUENCE_AT) >> 8,
             timestamps: Timestamps::from_bits(bits),
         };
-        Ok(Self { claimed, bytes, payload })
+        let is_outside = bytes[1] & OUTSIDE_KEY != 0;
+        let key = KeyId { fleet: bytes[2] >> 6, tenant: bytes[2] >> 4 & 0b11, is_outside };
+        Ok(Self { claimed, key })
     }
 
-    /// What it says of itself. Good for finding the secret, and for no decision.
+    /// What it says of itself. Good for finding the key, and for no decision.
     pub fn claimed(&self) -> &Header {
         &self.claimed
     }
 
-    /// What follows the header.
-    pub fn payload(&self) -> &'a [u8] {
-        self.payload
+    /// The key that it names.
+    pub fn key(&self) -> KeyId {
+        self.key
     }
 
-    /// The header, if a holder of `secret` sealed these very bytes for `receiver`.
-    /// Pass it to [`Peers::accept`] before acting on it.
-    pub fn verify(&self, secret: &Secret, receiver: HostId) -> Result<Header, BadTunnel> {
-        let expected = tag::compute(secret, receiver, &self.bytes[..TAG_AT], self.payload);
-        // One machine word, so the comparison takes the same time wherever they differ.
-        if expected == word(self.bytes, TAG_AT) { Ok(self.claimed) } else { Err(BadTunnel::Tag) }
+    /// The header, if a holder of `key` sealed this very `datagram`, which is the one that was parsed.
+    /// Its payload, from [`HEADER_BYTES`] on, is then in the clear. Otherwise that is spoilt.
+    /// Pass the header to [`Peers::accept`] before acting on it.
+    pub fn open(&self, key: &PacketKey, datagram: &mut [u8]) -> Result<Header, BadTunnel> {
+        let (header, rest) = datagram.split_first_chunk_mut().ok_or(BadTunnel::Malformed)?;
+        let (tag, payload) = rest.split_first_chunk_mut().ok_or(BadTunnel::Malformed)?;
+        let is_authentic = key.cipher.decrypt(&nonce(header, key), header, payload, tag);
+        if is_authentic { Ok(self.claimed) } else { Err(BadTunnel::Tag) }
     }
-}
-
-fn word(bytes: &[u8; HEADER_BYTES], at: usize) -> u64 {
-    u64::from_be_bytes(bytes.as_chunks().0[at / 8])
 }

@@ -2,24 +2,33 @@
 //!
 //! Control packets have priority, and overtake any number of data packets. So the two have separate
 //! windows. They share one sequence, which lets a gateway tell the data that a query has overtaken.
+//!
+//! A sequence is also the end of a packet's nonce. Within one life of a process it never goes back,
+//! unless the salt changes. Each life has a random salt, so nothing depends on a disk or a clock.
 
 use std::{fmt, ops::DerefMut, time::Duration};
 
-use meshgate_model::HostId;
+use meshgate_model::{HostId, Id, Version};
 use zerocopy::{
     FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned,
     little_endian::{U32, U64},
 };
 
-use super::{Header, Kind, PathSample, Timestamps, timestamps::PeerClock};
+use super::{End, Header, Kind, LANES, PathSample, Timestamps, timestamps::PeerClock};
 
 /// How far a packet may be overtaken and still be accepted.
 const WINDOW_PACKETS: u64 = u64::BITS as u64;
 
+/// How many of a sequence's top bits are not sent.
+const SPARE_BITS: u32 = 8;
+
+/// A floor is counted in steps of this many nanoseconds, so that sequences wrap after 36 years.
+const FLOOR_STEP_NS: u64 = 16;
+
 /// How many slots a peer may sit in. If others hold them all, it takes the first.
 const PROBES: usize = 8;
 
-/// A peer has one for data, and a second, which is only a window, once it has sent a control packet.
+/// Each lane of a peer has one for data, and a second, which is only a window, once it has sent a control packet.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(C)]
 struct Slot {
@@ -39,6 +48,9 @@ struct Slot {
 pub struct Peers {
     memory: Memory,
     floor: u64,
+    /// That of the worker whose table this is. A peer's sequence and clock are in its slot for this lane.
+    lane: u8,
+    salt: u32,
 }
 
 enum Memory {
@@ -55,12 +67,26 @@ impl Peers {
     /// A new peer's sequences start above `floor`. The wall clock in nanoseconds is nearly always
     /// beyond what this host sent while it had other memory, and saves a [`Kind::Resync`].
     pub fn new(memory: impl DerefMut<Target = [u8]> + Send + 'static, floor: u64) -> Self {
-        Self { memory: Memory::Owned(Box::new(memory)), floor }
+        Self::on(Memory::Owned(Box::new(memory)), floor)
     }
 
     /// The same, in memory that is never given back. It is quicker to reach.
     pub fn mapped(memory: &'static mut [u8], floor: u64) -> Self {
-        Self { memory: Memory::Mapped(memory), floor }
+        Self::on(Memory::Mapped(memory), floor)
+    }
+
+    fn on(memory: Memory, floor: u64) -> Self {
+        Self { memory, floor: floor / FLOOR_STEP_NS, lane: 0, salt: 0 }
+    }
+
+    /// For one of several workers, each with a table of its own.
+    #[must_use]
+    pub fn on_lane(self, lane: u8) -> Self {
+        Self { lane: lane % LANES, ..self }
+    }
+
+    pub(super) fn with_salt(self, salt: u32) -> Self {
+        Self { salt, ..self }
     }
 
     /// A table for about `peers` hosts that ends with the process.
@@ -68,34 +94,44 @@ impl Peers {
         Self::new(vec![0; peers.max(1) * Self::SLOT_BYTES], floor)
     }
 
-    /// The sequence for the next packet to `receiver`.
-    pub fn next_sequence(&mut self, receiver: HostId) -> u64 {
-        let Some(slot) = self.slot(receiver, false) else { return 0 };
-        slot.sent.set(slot.sent.get().wrapping_add(1));
-        slot.sent.get()
+    /// The lane, the salt and the sequence for the next packet to `receiver`.
+    pub(super) fn next_nonce(&mut self, receiver: HostId) -> (u8, u32, u64) {
+        let sequence = match self.own_slot(receiver) {
+            Some(slot) => &mut slot.sent,
+            None => return (self.lane, self.next_salt(), 0),
+        };
+        *sequence = (sequence.get().wrapping_add(1) & u64::MAX >> SPARE_BITS).into();
+        let sequence = sequence.get();
+        (self.lane, self.salt, sequence)
+    }
+
+    fn next_salt(&mut self) -> u32 {
+        self.salt = self.salt.wrapping_add(1);
+        self.salt
     }
 
     /// The timestamps for a packet that leaves for `receiver` now.
     pub fn timestamps(&mut self, receiver: HostId, now: Duration) -> Timestamps {
-        self.slot(receiver, false).map(|slot| slot.clock.stamp(now)).unwrap_or_default()
+        self.own_slot(receiver).map(|slot| slot.clock.stamp(now)).unwrap_or_default()
     }
 
     /// Those for a [`Kind::Timestamp`] that answers the packet which reached this machine at `came`.
     pub fn answer(&mut self, header: &Header, came: Duration, now: Duration) -> Timestamps {
-        let slot = self.slot(header.sender, false);
+        let slot = self.own_slot(header.sender);
         slot.map(|slot| slot.clock.answer(header.timestamps, came, now)).unwrap_or_default()
     }
 
     /// Reads the timestamps of a packet that has been accepted, and that reached this machine at `came`.
     pub fn measure(&mut self, header: &Header, came: Duration) -> PathSample {
-        let Some(slot) = self.slot(header.sender, false) else { return PathSample::default() };
-        let is_newest = header.kind != Kind::Data || header.sequence == slot.highest.get();
+        let is_newest = header.kind != Kind::Data
+            || self.window(header, false).is_some_and(|it| header.sequence == it.highest.get());
+        let Some(slot) = self.own_slot(header.sender) else { return PathSample::default() };
         slot.clock.measure(header.timestamps, is_newest, came)
     }
 
     /// Whether the data packet before one that has been accepted is missing.
     pub fn follows_gap(&mut self, header: &Header) -> bool {
-        self.slot(header.sender, false).is_some_and(|slot| {
+        self.window(header, false).is_some_and(|slot| {
             let seen = slot.seen.get();
             header.sequence == slot.highest.get() && seen > 1 && seen & 2 == 0
         })
@@ -106,26 +142,23 @@ impl Peers {
     /// One from before the window may mean that its sender lost its memory and has a slow clock.
     /// So `reply` gets a [`Kind::Resync`] to seal and send back, and the next packet passes.
     pub fn accept(&mut self, header: &Header, me: HostId, reply: impl FnOnce(Header)) -> bool {
-        let Header { kind, tenant, sender, sequence, .. } = *header;
-        let is_control = !matches!(kind, Kind::Data | Kind::Resync);
+        let Header { kind, tenant, lane, sequence, .. } = *header;
+        let is_control = kind != Kind::Data;
         // A control packet that has overtaken nothing must not look like a lost data packet.
         if is_control
-            && let Some(data) = self.slot(sender, false)
-            && lead(sequence, data.highest.get()) == 1
+            && let Some(data) = self.window(header, false)
+            && sequence_lead(sequence, data.highest.get()) == 1
         {
             data.highest.set(sequence);
             data.seen.set(data.seen.get() << 1 | 1);
         }
-        let Some(slot) = self.slot(sender, is_control) else { return false };
         if kind == Kind::Resync {
-            // It can only move a sequence forwards, so a replayed one does no harm.
-            if lead(sequence, slot.sent.get()) > 0 {
-                slot.sent.set(sequence);
-            }
+            self.resync(header);
             return true;
         }
+        let Some(slot) = self.window(header, is_control) else { return false };
         let (highest, seen) = (slot.highest.get(), slot.seen.get());
-        let lead = if seen == 0 { i64::MAX } else { lead(sequence, highest) };
+        let lead = if seen == 0 { i64::MAX } else { sequence_lead(sequence, highest) };
         let bit = (lead.unsigned_abs() < WINDOW_PACKETS).then(|| 1 << lead.unsigned_abs());
         if lead > 0 {
             slot.highest.set(sequence);
@@ -138,15 +171,34 @@ impl Peers {
                 kind: Kind::Resync,
                 tenant,
                 sender: me,
-                sequence: highest,
+                destination: End { port: Id(lane.into()), ..End::default() },
+                version: Version(highest),
                 ..Header::default()
             });
         }
         lead > 0
     }
 
+    /// It can only move a sequence forwards, so a replayed one does no harm.
+    fn resync(&mut self, &Header { sender, destination, version: Version(next), .. }: &Header) {
+        if destination.port == Id(self.lane.into())
+            && let Some(slot) = self.own_slot(sender)
+            && sequence_lead(next, slot.sent.get()) > 0
+        {
+            slot.sent.set(next);
+        }
+    }
+
+    fn own_slot(&mut self, host: HostId) -> Option<&mut Slot> {
+        self.slot(host, self.lane, false)
+    }
+
+    fn window(&mut self, header: &Header, is_control: bool) -> Option<&mut Slot> {
+        self.slot(header.sender, header.lane, is_control)
+    }
+
     /// `None` only if the memory is too small for one slot.
-    fn slot(&mut self, host: HostId, is_control: bool) -> Option<&mut Slot> {
+    fn slot(&mut self, host: HostId, lane: u8, is_control: bool) -> Option<&mut Slot> {
         let bytes: &mut [u8] = match &mut self.memory {
             Memory::Mapped(bytes) => bytes,
             Memory::Owned(bytes) => bytes,
@@ -154,17 +206,22 @@ impl Peers {
         let (slots, _) = <[Slot]>::mut_from_prefix(bytes).ok()?;
         // Each store epoch numbers its hosts from the start again, so shift those apart.
         let home = (host.0 as usize).wrapping_add((host.0 >> 40) as usize * 4099);
+        let home = home.wrapping_add(usize::from(lane) * 1021);
         let home = home.wrapping_add(if is_control { slots.len() / 2 } else { 0 });
         let home = home.checked_rem(slots.len())?;
-        // Hosts with the same key are 8 million enrolments or 256 restores of the store apart.
-        let key =
-            (host.0 as u32) << 9 | u32::from((host.0 >> 40) as u8) << 1 | u32::from(is_control);
+        // Hosts with the same key are 500,000 enrolments or 256 restores of the store apart.
+        let key = (host.0 as u32) << 13 | u32::from((host.0 >> 40) as u8) << 5;
+        let key = key | u32::from(lane) << 1 | u32::from(is_control);
         let mut nearby = (home..slots.len()).chain(0..home).take(PROBES);
         let index = nearby.find(|&at| [key, 0].contains(&slots[at].key.get())).unwrap_or(home);
         let slot = &mut slots[index];
         if slot.key.get() != key {
-            // The evicted peer's sequence must not go back when it returns.
-            self.floor = self.floor.max(slot.sent.get());
+            if slot.key.get() != 0 {
+                // The evicted peer's sequence should not go back when it returns. It can, since any
+                // peer can have its own sequence moved on, and through that the floor.
+                self.floor = self.floor.max(slot.sent.get());
+                self.salt = self.salt.wrapping_add(1);
+            }
             *slot = Slot { key: key.into(), sent: self.floor.into(), ..Slot::default() };
         }
         Some(slot)
@@ -172,8 +229,8 @@ impl Peers {
 }
 
 /// How far `a` is ahead of `b`. Sequences wrap (RFC 1982), so none is too high to get past.
-fn lead(a: u64, b: u64) -> i64 {
-    a.wrapping_sub(b) as i64
+pub fn sequence_lead(a: u64, b: u64) -> i64 {
+    (a.wrapping_sub(b) << SPARE_BITS).cast_signed() >> SPARE_BITS
 }
 
 impl fmt::Debug for Peers {
@@ -194,15 +251,15 @@ mod tests {
 
     #[test]
     fn a_sender_that_starts_too_low_loses_one_packet() {
-        for earlier in [1 << 40, u64::MAX / 2] {
+        for earlier in [1 << 40, (1 << 55) - 1] {
             let (mut sender, mut receiver) = (Peers::in_memory(4, 0), Peers::in_memory(4, 0));
             let (old, mut replies) = (from(HostId(1), earlier), Vec::new());
             assert!(receiver.accept(&old, ME, drop));
-            let first = from(HostId(1), sender.next_sequence(ME));
+            let first = from(HostId(1), sender.next_nonce(ME).2);
             assert!(!receiver.accept(&first, ME, |resync| replies.push(resync)));
             for _ in 0..2 {
                 sender.accept(&replies[0], HostId(1), drop);
-                assert!(receiver.accept(&from(HostId(1), sender.next_sequence(ME)), ME, drop));
+                assert!(receiver.accept(&from(HostId(1), sender.next_nonce(ME).2), ME, drop));
             }
             assert!(!receiver.accept(&old, ME, drop) && !receiver.accept(&first, ME, drop));
         }
@@ -220,16 +277,41 @@ mod tests {
     #[test]
     fn a_sequence_does_not_go_back_when_its_peer_was_evicted() {
         let mut peers = Peers::in_memory(1, 10);
-        let first = peers.next_sequence(HostId(1));
-        peers.next_sequence(HostId(2));
-        peers.next_sequence(HostId(3));
-        assert!(peers.next_sequence(HostId(1)) > first);
+        let first = peers.next_nonce(HostId(1)).2;
+        peers.next_nonce(HostId(2)).2;
+        peers.next_nonce(HostId(3)).2;
+        assert!(peers.next_nonce(HostId(1)).2 > first);
+    }
+
+    #[test]
+    fn a_peer_that_moves_its_own_sequence_cannot_make_anothers_nonce_repeat() {
+        let (mut peers, mut used) = (Peers::in_memory(1, 0), std::collections::BTreeSet::new());
+        for step in 1..100 {
+            assert!(used.insert(peers.next_nonce(HostId(3))));
+            let version = Version((step << 54 | (1 << 54) - 1) & u64::MAX >> SPARE_BITS);
+            peers.accept(&Header { kind: Kind::Resync, version, ..from(HostId(1), 0) }, ME, drop);
+            (4..9).for_each(|other| _ = peers.next_nonce(HostId(other)));
+        }
+    }
+
+    #[test]
+    fn each_lane_has_its_own_window_and_is_resynced_alone() {
+        let (mut receiver, mut replies) = (Peers::in_memory(4, 0), Vec::new());
+        let on = |lane, sequence| Header { lane, ..from(HostId(1), sequence) };
+        assert!(receiver.accept(&on(1, 1_000), ME, drop) && receiver.accept(&on(0, 1), ME, drop));
+        assert!(!receiver.accept(&on(1, 1), ME, |resync| replies.push(resync)));
+        let next = [0, 1].map(|lane| {
+            let mut sender = Peers::in_memory(4, 0).on_lane(lane);
+            sender.accept(&replies[0], HostId(1), drop);
+            sender.next_nonce(ME)
+        });
+        assert_eq!(next, [(0, 0, 1), (1, 0, 1_001)]);
     }
 
     #[test]
     fn a_control_packet_may_overtake_any_number_of_data_packets() {
         let (mut sender, mut receiver) = (Peers::in_memory(4, 0), Peers::in_memory(4, 0));
-        let mut next = |kind| Header { kind, ..from(HostId(1), sender.next_sequence(ME)) };
+        let mut next = |kind| Header { kind, ..from(HostId(1), sender.next_nonce(ME).2) };
         let data: Vec<_> = (0..200).map(|_| next(Kind::Data)).collect();
         let probe = next(Kind::Probe);
         assert!(receiver.accept(&probe, ME, drop) && !receiver.accept(&probe, ME, drop));

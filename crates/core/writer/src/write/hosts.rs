@@ -1,6 +1,6 @@
 //! The registry of hosts and gateways, which is the tenant `TenantId::FLEET`.
 
-use meshgate_model::{Host, Id, Object};
+use meshgate_model::{Host, HostId, Id, Object, Version};
 use meshgate_neutron::{Edit, Error, Response, state::Key};
 use serde_json::json;
 
@@ -18,6 +18,10 @@ pub(super) fn enrol(edit: &mut Edit<'_>, hosts: &[Host]) -> Result<Response, Err
             Some((_, known)) => return Err(differs(known)),
             None => {
                 let id = edit.take_id();
+                if Version(id.0).number() >= HostId::PER_EPOCH {
+                    let message = "The fleet has run out of ids. A restore starts them afresh.";
+                    return Err(Error::conflict("OutOfHostIds", message));
+                }
                 edit.put(id, Object::Host(host.clone()));
                 id.0
             }

@@ -69,6 +69,7 @@ impl Attacker {
         let read = capture.read_on(path, |datagram| {
             if datagram.is_whole
                 && !datagram.bytes.is_empty()
+                && !datagram.is_clear()
                 && datagram.unix_s + AGE / SECOND > now_s
             {
                 latest = Some((datagram.to, datagram.bytes.to_vec()));

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meshgate_model::{HostRole, Id, Object, TenantId, Version};
+use meshgate_model::{HostRole, Id, Key, KeyMaterial, Keyring, Object, TenantId, Version};
 use meshgate_wire::stream::UpdateKind;
 
 use super::{Verdict, require};
@@ -164,7 +164,11 @@ impl Order {
     ) -> bool {
         let me = Fleet::tunnel(agent);
         let is_whole = match stored {
-            Object::Secret(_) => true,
+            Object::Keyring(keyring)
+                if tenant == TenantId::FLEET || self.fleet.is_gateway(agent) =>
+            {
+                return matches!(held, Some(Object::Keyring(part)) if is_part(part, keyring, tenant));
+            }
             Object::Host(host) => host.role == HostRole::Gateway || host.tunnel == me,
             Object::Port(port) if self.fleet.is_gateway(agent) => port.is_public(),
             Object::Port(port) => {
@@ -182,4 +186,20 @@ impl Order {
         };
         held == is_whole.then_some(stored)
     }
+}
+
+/// Whether an agent has all of a keyring that it needs, and none of its secrets.
+fn is_part(part: &Keyring, whole: &Keyring, tenant: TenantId) -> bool {
+    let is_part = |(part, whole): (&Key, &Key)| {
+        let is_derived = match part.material {
+            KeyMaterial::Share { .. } => tenant == TenantId::FLEET,
+            KeyMaterial::Outside(it) => {
+                tenant != TenantId::FLEET && whole.material != KeyMaterial::Whole(it)
+            }
+            KeyMaterial::Whole(_) => false,
+        };
+        is_derived && (part.number, &part.retired) == (whole.number, &whole.retired)
+    };
+    (part.sending, part.keys.len()) == (whole.sending, whole.keys.len())
+        && part.keys.iter().zip(&whole.keys).all(is_part)
 }

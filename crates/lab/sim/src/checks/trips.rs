@@ -1,14 +1,13 @@
 //! A packet arrives at most once. It crosses at most two tunnels on a trip, and never returns to
 //! where that began. A call to a public address turns round at a gateway, which is a second trip.
 
-use meshgate_wire::{packet::ETHERNET_BYTES, tunnel::HEADER_BYTES};
+use meshgate_wire::packet::ETHERNET_BYTES;
 
 use super::{Verdict, require};
 use crate::{Coverage, scenario::Fleet, workload::Packet};
 
-/// Where a tunnel packet says what it carries, and the value for a tenant's frame.
-const KIND_AT: usize = 13;
-const DATA: u8 = 0;
+/// The bit of a tunnel packet that is set unless it carries a tenant's frame.
+const CONTROL: (usize, u8) = (1, 0x80);
 
 #[derive(Clone, Copy, Default)]
 struct Hops {
@@ -26,12 +25,11 @@ impl Trips {
     pub fn tunnelled(
         &mut self,
         (from, to): (usize, usize),
-        datagram: &[u8],
+        (datagram, clear): (&[u8], &[u8]),
         fleet: Fleet,
         coverage: &mut Coverage,
     ) -> Verdict {
-        let inner =
-            datagram.get(HEADER_BYTES + ETHERNET_BYTES..).filter(|_| datagram[KIND_AT] == DATA);
+        let inner = clear.get(ETHERNET_BYTES..).filter(|_| datagram[CONTROL.0] & CONTROL.1 == 0);
         let Some(packet) = inner.and_then(|inner| Packet::parse(inner).ok()?) else {
             return Ok(());
         };

@@ -104,7 +104,8 @@ pub enum Message {
     /// With the device that it is on. An empty frame only makes the agent notice that device.
     FromVm(ObjectRef, Vec<u8>, Option<meshgate_datapath::Device>),
     FromOutside(Vec<u8>),
-    Tunnel(Vec<u8>),
+    /// A datagram, and its payload in the clear for the checks and the trace.
+    Tunnel(Vec<u8>, Box<[u8]>),
 }
 
 /// What users and the checks see of a process.

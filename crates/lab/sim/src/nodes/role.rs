@@ -13,6 +13,7 @@ pub use meshgate_testkit::Agent as Role;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, Ipv4},
     stream::{FromAgent, Update, Want},
+    tunnel::Outgoing,
 };
 use rand::Rng;
 
@@ -89,7 +90,7 @@ pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
                 host.from_vm(port, &mut frame, arrival, out);
             }
         }
-        (role, Node::Agent(from), Message::Tunnel(mut bytes)) => {
+        (role, Node::Agent(from), Message::Tunnel(mut bytes, _)) => {
             role.receive(Fleet::tunnel(from), &mut bytes, arrival, out);
         }
         (Role::Gateway(gateway), _, Message::FromOutside(packet)) => {
@@ -120,8 +121,9 @@ impl Sink for Outputs<'_> {
         self.io.show(Observation::Delivered(Some(port), packet.to_vec(), device));
     }
 
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.io.send(Node::Agent(Fleet::agent_at(to)), Message::Tunnel([header, payload].concat()));
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        let message = Message::Tunnel(packet.datagram.to_vec(), packet.clear.into());
+        self.io.send(Node::Agent(Fleet::agent_at(to)), message);
     }
 
     fn want(&mut self, want: Want) {
@@ -139,8 +141,8 @@ impl Sink for Outputs<'_> {
 }
 
 impl GatewaySink for Outputs<'_> {
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        Sink::tunnel(self, to, header, payload);
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        Sink::tunnel(self, to, packet);
     }
 
     fn outside(&mut self, packet: Ipv4<&[u8]>) {

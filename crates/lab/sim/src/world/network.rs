@@ -27,7 +27,7 @@ pub struct Envelope {
 
 impl Envelope {
     pub fn is_datagram(&self) -> bool {
-        matches!(self.message, Message::Tunnel(_) | Message::RelayProbe(_) | Message::RelayCall(_))
+        matches!(self.message, Message::Tunnel(..) | Message::RelayProbe(_) | Message::RelayCall(_))
     }
 }
 
@@ -71,12 +71,12 @@ impl Network {
         }
         let at = at + self.straggle(message, io);
         let queued = self.faults.iter().filter_map(|fault| match (fault, message) {
-            (Fault::FullLinks(millis), Message::Tunnel(_)) => Some(*millis),
+            (Fault::FullLinks(millis), Message::Tunnel(..)) => Some(*millis),
             _ => None,
         });
         let at = at + Duration::from_millis(queued.max().unwrap_or(0));
         let percent = self.faults.iter().filter_map(|fault| match (fault, message) {
-            (Fault::Lose(percent), Message::Tunnel(_)) => Some(*percent),
+            (Fault::Lose(percent), Message::Tunnel(..)) => Some(*percent),
             _ => None,
         });
         let percent = percent.max().unwrap_or(0);
@@ -91,7 +91,7 @@ impl Network {
 
     fn straggle(&self, message: &Message, io: &mut Io) -> Duration {
         let longest = self.faults.iter().find_map(|fault| match (fault, message) {
-            (Fault::Straggle(ms), Message::Tunnel(_)) => Some(*ms),
+            (Fault::Straggle(ms), Message::Tunnel(..)) => Some(*ms),
             _ => None,
         });
         let longest = longest.filter(|_| io.random.random_ratio(1, 5));

@@ -55,12 +55,12 @@ fn describe_message(message: &Message) -> Option<String> {
             )
         }
         Message::FromOutside(packet) => describe_packet(packet),
-        Message::Tunnel(datagram) => {
+        Message::Tunnel(datagram, clear) => {
             let sealed = Sealed::parse(datagram).ok()?;
             let header = sealed.claimed();
             let inner = match header.kind {
-                Kind::Data => describe_packet(sealed.payload().get(ETHERNET_BYTES..)?),
-                Kind::State => meshgate_datapath::describe_state_message(sealed.payload()),
+                Kind::Data => describe_packet(clear.get(ETHERNET_BYTES..)?),
+                Kind::State => meshgate_datapath::describe_state_message(clear),
                 kind => format!("{kind:?}"),
             };
             format!("{}/{} {inner}", header.tenant, header.destination.port.0)

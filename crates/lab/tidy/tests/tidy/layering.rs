@@ -9,6 +9,7 @@ const FLOORS: [&str; 4] = ["core", "services", "cli", "lab"];
 
 /// The libraries that a core may use. Add one only if it does no I/O and reads no clock unasked.
 const PURE_LIBRARIES: &[&str] = &[
+    "aegis",
     "crc32c",
     "foldhash",
     "form_urlencoded",
@@ -18,10 +19,13 @@ const PURE_LIBRARIES: &[&str] = &[
     "ipnet",
     "jiff",
     "percent-encoding",
+    "polyval",
     "proc-macro2",
     "quote",
+    "ring",
     "serde",
     "serde_json",
+    "sha2",
     "siphasher",
     "smallvec",
     "syn",

@@ -3,7 +3,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use meshgate_model::{HostRole, Id, Object, Secret, TenantId, Trust, Version};
+use meshgate_model::{HostRole, Id, Keyring, Object, Secret, TenantId, Trust, Version};
 use meshgate_wire::stream::put_entry;
 
 use super::*;
@@ -167,7 +167,7 @@ fn rewriting_one_object_keeps_the_log_and_its_copy_small() {
     let root = tempfile::tempdir().unwrap();
     let mut agent = Agent::host(root.path());
     let mut entry = Vec::new();
-    put_entry(&mut entry, Id(1), Some(&Object::Secret(Secret([7; 16]))));
+    put_entry(&mut entry, Id(1), Some(&Object::Keyring(Keyring::new(Secret([7; 16]), 0))));
     let entry = entry.repeat(400);
     for _ in 0..1000 {
         agent.log_next(&entry);

@@ -1,4 +1,7 @@
 //! A sample of the tunnel packets sent, as a pcap file of raw IP.
+//!
+//! Each is recorded twice: as it was sent, and then in the clear behind a Geneve header (RFC 8926), which
+//! packet analysers can read.
 
 use std::{
     fs::{File, OpenOptions},
@@ -14,7 +17,7 @@ use anyhow::Context;
 use meshgate_wire::{
     packet::{ETHERNET_BYTES, IPV4_BYTES, Ipv4Header, UDP_BYTES, protocol},
     pcap,
-    tunnel::{Kind, Sealed},
+    tunnel::{HEADER_BYTES, Kind, Outgoing, Sealed},
 };
 
 /// The longest inner headers, and 64 bytes after them.
@@ -44,13 +47,18 @@ impl TunnelCapture {
     }
 
     /// Every agent samples by the inner packet, so a packet is seen on all of its hops or none.
-    pub fn offer(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        let Some(&[.., high, low]) = payload.first_chunk::<{ ETHERNET_BYTES + 6 }>() else {
+    pub fn offer(&mut self, to: SocketAddr, Outgoing { datagram, clear }: Outgoing<'_>) {
+        let Some(&[.., high, low]) = clear.first_chunk::<{ ETHERNET_BYTES + 6 }>() else {
             return;
         };
-        let is_data = || Sealed::parse(header).is_ok_and(|h| h.claimed().kind == Kind::Data);
-        if u16::from_be_bytes([high, low]) % self.sample == 0 && is_data() {
-            self.record(to, header, payload);
+        if u16::from_be_bytes([high, low]) % self.sample == 0
+            && let Ok(sealed) = Sealed::parse(datagram)
+            && sealed.claimed().kind == Kind::Data
+        {
+            let (header, encrypted) = datagram.split_at(HEADER_BYTES);
+            self.record(to, header, encrypted);
+            let [.., a, b, c] = sealed.claimed().tenant.0.to_be_bytes();
+            self.record(to, &[0, 0, 0x65, 0x58, a, b, c, 0], clear);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The sockets for other agents.
 //!
 //! Probes and state messages have a socket of their own, so that they queue behind no tenant's
-//! packets. The kernel sorts them by Geneve's control bit.
+//! packets. The kernel sorts them by the header's control bit.
 
 use std::{
     net::{SocketAddr, UdpSocket},
@@ -10,7 +10,7 @@ use std::{
 
 use meshgate_wire::{
     admin::Counters,
-    tunnel::{CONTROL_BIT, is_control},
+    tunnel::{CONTROL_BIT, Outgoing, is_control},
 };
 use mio::Registry;
 
@@ -40,17 +40,17 @@ impl Tunnel {
         if source == Source::ControlSocket { &self.control } else { &self.data }.handle()
     }
 
-    pub fn send(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
+    pub fn send(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
         if self.loss.drop_next() {
             return;
         }
         self.sent += 1;
-        self.sent_bytes += (header.len() + payload.len()) as u64;
+        self.sent_bytes += packet.datagram.len() as u64;
         if let Some(capture) = &mut self.capture {
-            capture.offer(to, header, payload);
+            capture.offer(to, packet);
         }
-        let socket = if is_control(header) { &mut self.control } else { &mut self.data };
-        socket.send(to, &[header, payload]);
+        let socket = if is_control(packet.datagram) { &mut self.control } else { &mut self.data };
+        socket.send(to, &[packet.datagram]);
     }
 
     pub fn flush(&mut self) {

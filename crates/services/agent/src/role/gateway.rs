@@ -14,7 +14,7 @@ use meshgate_wire::{
     digest::Digests,
     packet::Ipv4,
     stream::{FromAgent, Update, Want},
-    tunnel::Sealed,
+    tunnel::{Outgoing, Sealed},
 };
 use mio::Registry;
 
@@ -301,8 +301,8 @@ impl Inspect for GatewayShell {
 }
 
 impl GatewaySink for Outputs<'_> {
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.uplink.tunnel.send(to, header, payload);
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        self.uplink.tunnel.send(to, packet);
     }
 
     fn outside(&mut self, packet: Ipv4<&[u8]>) {

@@ -10,7 +10,7 @@ use meshgate_wire::{
     admin::{Capture, Counters, Trace, TraceQuery},
     digest::Digests,
     stream::{Devices, FromAgent, Update, Want},
-    tunnel::Sealed,
+    tunnel::{Outgoing, Sealed},
     vm::{TAG_BYTES, VmDatagram},
 };
 use mio::Registry;
@@ -245,8 +245,8 @@ impl Sink for Outputs<'_> {
         *not_attached += u64::from(!sent);
     }
 
-    fn tunnel(&mut self, to: SocketAddr, header: &[u8], payload: &[u8]) {
-        self.uplink.tunnel.send(to, header, payload);
+    fn tunnel(&mut self, to: SocketAddr, packet: Outgoing<'_>) {
+        self.uplink.tunnel.send(to, packet);
     }
 
     fn want(&mut self, want: Want) {

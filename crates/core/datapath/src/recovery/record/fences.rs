@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use meshgate_model::{Epoch, Generation, HostId, Id, ObjectRef, TenantId};
-use meshgate_wire::tunnel::Header;
+use meshgate_wire::tunnel::{Header, sequence_lead};
 
 use crate::PersistentMemory;
 
@@ -31,7 +31,7 @@ impl Fence {
     /// Whether the asker sent this packet before its query. Sequence numbers wrap, and they go on rising
     /// across a host's reboot.
     pub fn has_overtaken(self, header: &Header) -> bool {
-        self.sequence.wrapping_sub(header.sequence).cast_signed() > 0
+        sequence_lead(self.sequence, header.sequence) > 0
     }
 }
 

@@ -7,14 +7,14 @@ use meshgate_datapath::{
     gateway::{Gateway, GatewaySettings},
 };
 use meshgate_model::{HostId, HostRef, Id, Object, ObjectRef, TenantId, Version};
-use meshgate_testkit::{GatewayFiles, HostFiles, Outputs};
+use meshgate_testkit::{GatewayFiles, HostFiles, Outputs, open};
 use meshgate_wire::{
     admin::Counters,
     stream::{Update, UpdateKind, put_entry},
-    tunnel::{Kind, Peers, Sealed},
+    tunnel::{Dealer, Header, Kind, Peers, for_gateways},
 };
 
-use super::Cloud;
+use super::{Cloud, HOSTS};
 
 pub fn host_ref(index: usize) -> HostRef {
     let tunnel = SocketAddr::from(([127, 0, 0, 1 + index as u8], 6000 + index as u16));
@@ -32,14 +32,27 @@ pub struct Log {
 
 impl Log {
     /// Appends what the agent lacks, and returns where that starts.
-    fn catch_up(&mut self, cloud: &Cloud, view: impl Fn(&Object) -> Option<Object>) -> usize {
+    fn catch_up(
+        &mut self,
+        cloud: &Cloud,
+        agent: usize,
+        view: impl Fn(&Object) -> Option<Object>,
+    ) -> usize {
         let start = self.frames.len();
         for (&tenant, (version, objects)) in &cloud.tenants {
             let held = self.held.get(&tenant);
             if held.is_some_and(|held| held.0 == *version) {
                 continue;
             }
-            let new: Objects = objects.iter().filter_map(|(&id, o)| Some((id, view(o)?))).collect();
+            let mut new: Objects =
+                objects.iter().filter_map(|(&id, o)| Some((id, view(o)?))).collect();
+            if let Some(Object::Keyring(keyring)) = new.get_mut(&Id::SECRET) {
+                if tenant == TenantId::FLEET {
+                    *keyring = Dealer::new(keyring.clone()).share(host_ref(agent).id);
+                } else if agent >= HOSTS {
+                    *keyring = for_gateways(keyring);
+                }
+            }
             let old = self.held.insert(tenant, (*version, new.clone()));
             let old = old.filter(|old| old.0.epoch() == version.epoch());
             let kind = old.as_ref().map_or(UpdateKind::Snapshot, |old| UpdateKind::Delta(old.0));
@@ -195,7 +208,7 @@ impl Node {
             return;
         }
         let me = host_ref(self.index).id;
-        let start = self.log.catch_up(cloud, |object| {
+        let start = self.log.catch_up(cloud, self.index, |object| {
             let mut object = object.clone();
             if let Object::Port(port) = &mut object
                 && port.own_hosts().all(|host| host != me)
@@ -267,12 +280,13 @@ impl GatewayNode {
     }
 
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8], now: impl Into<Arrival>) {
-        let is_query = Sealed::parse(bytes).is_ok_and(|it| {
-            it.claimed().kind == Kind::State
-                && describe_state_message(it.payload()).starts_with("Query")
-        });
-        if !(self.is_dead || self.ignores_queries && is_query) {
-            self.gateway.from_tunnel(from, bytes, now, &mut self.outputs);
+        let is_query = |(header, payload): (Header, Vec<u8>)| {
+            header.kind == Kind::State && describe_state_message(&payload).starts_with("Query")
+        };
+        let is_ignored =
+            self.ignores_queries && open(bytes, host_ref(self.index).id).is_some_and(is_query);
+        if !(self.is_dead || is_ignored) {
+            self.gateway.from_tunnel(from, &mut bytes.to_vec(), now, &mut self.outputs);
         }
     }
 
@@ -284,9 +298,9 @@ impl GatewayNode {
         if self.is_cut {
             return;
         }
-        let start = self.log.catch_up(cloud, |object| match object {
+        let start = self.log.catch_up(cloud, self.index, |object| match object {
             Object::Port(port) => port.is_public().then(|| object.clone()),
-            _ => matches!(object, Object::Secret(_) | Object::Host(_)).then(|| object.clone()),
+            _ => matches!(object, Object::Keyring(_) | Object::Host(_)).then(|| object.clone()),
         });
         self.log.from(start).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
     }

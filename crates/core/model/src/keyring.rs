@@ -1,0 +1,76 @@
+//! The secrets from which agents derive their tunnel keys. `docs/tunnel.md` explains the scheme.
+
+use std::fmt;
+
+use meshgate_schema::{Schema, Unknown};
+
+use crate::HostId;
+
+/// 128 bits that never appear in a log.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Schema)]
+pub struct Secret(pub [u8; 16]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
+/// A tenant's or the fleet's keys: one, or two while they rotate.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct Keyring {
+    /// Oldest first. A packet is accepted under any of them.
+    #[schema(1)]
+    pub keys: Vec<Key>,
+    /// The number of the one that packets are sent under.
+    #[schema(2)]
+    pub sending: u32,
+    /// When the newest was made, in seconds since 1970. Only API servers read it.
+    #[schema(3)]
+    pub made_at: u64,
+    /// What a newer release added.
+    #[schema(unknown)]
+    pub unknown: Unknown,
+}
+
+/// One key of a [`Keyring`].
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Key {
+    /// It counts the rotations.
+    #[schema(1)]
+    pub number: u32,
+    /// The secret, or as much of it as this holder may know.
+    #[schema(2)]
+    pub material: KeyMaterial,
+    /// In the fleet's keyring, the retired agents that may have a share of it. Nobody speaks with those.
+    #[schema(3)]
+    pub retired: Vec<HostId>,
+}
+
+/// What a holder knows of a [`Key`].
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub enum KeyMaterial {
+    /// All of it. A tenant's is known to its hosts, and the fleet's to no agent.
+    #[schema(1)]
+    Whole(Secret),
+    /// What a gateway knows of a tenant's. It is good only for packets to and from a gateway.
+    #[schema(2)]
+    Outside(Secret),
+    /// What an agent knows of the fleet's. It gives the secret of each pair that this agent is in.
+    #[schema(3)]
+    Share {
+        /// Those of a polynomial, the highest first.
+        #[schema(1)]
+        coefficients: Vec<Secret>,
+    },
+}
+
+impl Keyring {
+    /// With its first key.
+    pub fn new(secret: Secret, made_at: u64) -> Self {
+        let key = Key { number: 0, material: KeyMaterial::Whole(secret), retired: Vec::new() };
+        Self { keys: vec![key], made_at, ..Self::default() }
+    }
+}
