@@ -190,7 +190,7 @@ fn subscribe(hosts: impl Iterator<Item = (usize, SocketAddr)>) -> ! {
     let authority = authority();
     let (mut poll, dir) = (Poll::new().unwrap(), tempfile::tempdir().unwrap());
     let credentials = Vec::from_iter(hosts.map(|(n, relay)| {
-        authority.issue_agent(&format!("host-{n}")).unwrap().save(dir.path()).unwrap();
+        authority.issue_agent(&format!("host-{n}"), 0).unwrap().save(dir.path()).unwrap();
         (Credentials::load(dir.path()).unwrap(), relay)
     }));
     let first =

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use meshgate_client::Request;
 use meshgate_pki::{Authority, Secret};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Connection;
 use crate::local_cluster::SECRET_FILE;
@@ -62,11 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         Secret::load(&secret.context("give --secret, the file with the cluster's secret")?)?;
     let (fleet, store) = (Authority::fleet(&secret)?, Authority::store(&secret)?);
     let credentials = match args.role {
-        Role::Host | Role::Gateway => {
-            let credentials = fleet.issue_agent(name)?;
-            register(&args).await?;
-            credentials
-        }
+        Role::Host | Role::Gateway => fleet.issue_agent(name, register(&args).await?)?,
         Role::Store => store.issue_control(name, address)?,
         Role::Relay => {
             store.issue_store_reader(name)?.save(out.join("store-credentials"))?;
@@ -82,11 +78,13 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn register(args: &Args) -> Result<()> {
+/// Returns how often the name has been retired.
+async fn register(args: &Args) -> Result<u32> {
     let tunnel = args.tunnel.context("a host or gateway needs --tunnel IP:PORT")?;
     let body = json!({"hosts": [{"name": args.name, "tunnel": tunnel, "role": args.role}]});
     let registered =
         args.connection.client()?.call(Request::post("/meshgate/v1/hosts", &body)).await;
-    registered.with_context(|| format!("cannot register {}", args.name))?;
-    Ok(())
+    let reply: Value =
+        registered.with_context(|| format!("cannot register {}", args.name))?.json()?;
+    Ok(serde_json::from_value(reply["hosts"][0]["retirements"].clone())?)
 }

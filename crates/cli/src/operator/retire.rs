@@ -9,6 +9,9 @@ const EXAMPLES: &str = "\
 Evacuate a host first. Make sure that a gateway is stopped, or cut off from the outside:
 public addresses no longer wait for it before they get new owners.
 
+Its credentials and keys are then worthless, even if its name is enrolled again.
+For a stolen host, do not wait to evacuate it: add --force.
+
 Example:
   meshgate retire gateway-2";
 
@@ -30,6 +33,6 @@ pub async fn run(Args { name, force, connection }: Args) -> Result<()> {
         .call(Request::delete(format!("/meshgate/v1/hosts/{name}?force={force}")))
         .await;
     removed.with_context(|| format!("cannot retire {name}"))?;
-    println!("Retired {name}. Relays no longer serve it.");
+    println!("Retired {name}. Relays no longer serve it, and agents no longer speak with it.");
     Ok(())
 }

@@ -3,7 +3,7 @@
 //! Each test starts its own cluster inside a network namespace, so nothing touches the machine's.
 //!
 //! ```text
-//! guest --TAP-- host ==Geneve== gateway --TUN-- [fleet's kernel, a router] --veth-- internet
+//! guest --TAP-- host ==tunnel== gateway --TUN-- [fleet's kernel, a router] --veth-- internet
 //! ```
 
 #![cfg(test)]
@@ -27,6 +27,7 @@ mod spoofing;
 mod tcp;
 mod tenant;
 mod traffic;
+mod tunnels;
 
 use std::{
     thread::sleep,

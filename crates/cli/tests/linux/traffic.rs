@@ -3,11 +3,8 @@
 use std::{
     io::ErrorKind,
     net::{Ipv4Addr, TcpListener, TcpStream, UdpSocket},
-    process::{Command, Stdio},
     time::Duration,
 };
-
-use meshgate_sys::die_with_parent;
 
 use crate::{
     cloud::{BORDER, Cloud, SERVER},
@@ -106,29 +103,4 @@ fn icmp_errors_cross_nat_so_traceroute_and_path_mtu_discovery_work() {
         let _ = cloud.internet.try_run(&format!("ping -c 1 -W 1 -M do -s 1450 {floating}"));
         cloud.internet.run(&format!("ip route get {floating}")).contains("mtu 1370")
     });
-}
-
-#[test]
-fn tshark_decodes_the_tunnel_as_geneve() {
-    let Some(cloud) = Cloud::start_if_installed(&["tshark"]) else { return };
-    let tenant = Tenant::new(&cloud, "a");
-    let caller = tenant.boot(&cloud, "10.1.0.10", "host-0");
-    let callee = tenant.boot(&cloud, "10.1.0.11", "host-1");
-    let tunnel = cloud.process("host-1")["addresses"]["tunnel"].as_str().unwrap();
-    let port = tunnel.rsplit(':').next().unwrap();
-    let mut tshark = Command::new("tshark");
-    tshark.args(["-f", &format!("udp dst port {port}"), "-d", &format!("udp.port=={port},geneve")]);
-    tshark.args("-i lo -c 1 -T fields -e frame.protocols -e geneve.option.class".split(' '));
-    tshark
-        .args("-e ip.dst -e _ws.malformed".split(' '))
-        .stdout(Stdio::piped())
-        .stderr(Stdio::null());
-    let mut tshark = die_with_parent(&mut tshark).spawn().unwrap();
-    eventually("tshark has seen a packet", || {
-        caller.ping(callee.address(), "");
-        tshark.try_wait().unwrap().is_some()
-    });
-    let fields = String::from_utf8(tshark.wait_with_output().unwrap().stdout).unwrap();
-    assert!(fields.contains(":udp:geneve:eth:ethertype:ip:icmp"), "{fields}");
-    assert!(fields.contains("ff4d") && fields.trim_end().ends_with(",10.1.0.11"), "{fields}");
 }

@@ -26,6 +26,8 @@ pub enum Object {
     Keyring(Keyring),
     #[schema(7)]
     Host(Host),
+    #[schema(8)]
+    RetiredName(RetiredName),
     /// A kind from a newer release, which this one may pass on and otherwise ignore.
     #[schema(unknown)]
     Unknown(Unknown),
@@ -49,6 +51,7 @@ impl Object {
     pub fn audience(&self) -> Audience {
         let gateways_too = match self {
             Self::Host(host) if host.role == HostRole::Host => return Audience::Itself,
+            Self::RetiredName(_) => return Audience::Itself,
             Self::Port(port) => port.is_public(),
             Self::Subnet(subnet) => subnet.public_pools.is_some(),
             Self::Keyring(_) => true,
@@ -218,6 +221,21 @@ pub struct Host {
     /// What a newer release added.
     #[schema(unknown)]
     #[serde(skip)]
+    pub unknown: Unknown,
+}
+
+/// A name that has been retired. It takes the id of the agent that last had it, so only relays read it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+pub struct RetiredName {
+    /// As in [`Host::name`].
+    #[schema(1)]
+    pub name: String,
+    /// How often. A certificate says how often its name had been retired when it was issued, and relays
+    /// refuse one that says less.
+    #[schema(2)]
+    pub times: u32,
+    /// What a newer release added.
+    #[schema(unknown)]
     pub unknown: Unknown,
 }
 

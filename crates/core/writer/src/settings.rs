@@ -22,6 +22,8 @@ pub struct Settings {
     pub hold_down: Duration,
     /// How long an `Idempotency-Key` is remembered. Time without a store majority does not count.
     pub saved_reply_time: Duration,
+    /// How old a tunnel key may get before its rotation begins.
+    pub key_lifetime: Duration,
     /// The limits of a tenant that has none of its own.
     pub quotas: Quotas,
     /// The largest IP packet that the network between hosts carries.
@@ -41,6 +43,7 @@ impl Default for Settings {
             // A Linux server retransmits for 15.4 minutes before it gives up on a silent peer.
             hold_down: Duration::from_secs(20 * 60),
             saved_reply_time: Duration::from_secs(300),
+            key_lifetime: Duration::from_secs(24 * 3600),
             quotas: Quotas::default(),
             underlay_mtu: 1500,
             ranges: RangeSizes::default(),

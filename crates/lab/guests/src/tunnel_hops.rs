@@ -1,4 +1,4 @@
-//! The check for loops, from the samples that agents keep of the tunnel packets that they send.
+//! The checks for loops and for encryption, from the samples that agents keep of the tunnel packets that they send.
 
 use std::{io, net::SocketAddr, path::Path};
 
@@ -27,38 +27,50 @@ struct TunnelHop {
 
 /// Sampled tunnel packets, from one machine or from many.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TunnelHops(Vec<TunnelHop>);
+pub struct TunnelHops {
+    hops: Vec<TunnelHop>,
+    /// Those that an eavesdropper could read.
+    pub unencrypted: Findings,
+}
 
 impl TunnelHops {
     /// Adds the capture of agent `sender`. `tunnels` has every agent's tunnel address.
     pub fn read(&mut self, pcap: &Path, sender: HostIx, tunnels: &[SocketAddr]) -> io::Result<()> {
-        let mut agents = HashMap::default();
+        let (mut agents, mut as_sent) = (HashMap::default(), Vec::new());
         Capture::default().read_on(pcap, |datagram @ Datagram { to, bytes, .. }| {
-            let Some(mark) = mark_in(bytes).filter(|_| datagram.is_clear()) else { return };
+            if !datagram.is_clear() {
+                return bytes.clone_into(&mut as_sent);
+            }
+            if is_readable(&as_sent, bytes) {
+                self.unencrypted.add(|| format!("agent {sender} sent {to} a packet in the clear"));
+            }
+            as_sent.clear();
+            let Some(mark) = mark_in(bytes) else { return };
             let find = || tunnels.iter().position(|&tunnel| tunnel == to).map(|at| at as HostIx);
             let to = *agents.entry(to).or_insert_with(find);
-            self.0.push(TunnelHop { mark: mark.identity(), from: sender, to });
+            self.hops.push(TunnelHop { mark: mark.identity(), from: sender, to });
         })
     }
 
     /// Adds another machine's.
     pub fn merge(&mut self, other: Self) {
-        self.0.extend(other.0);
+        self.hops.extend(other.hops);
+        self.unencrypted.merge(other.unencrypted);
     }
 
     /// How many tunnel packets were sampled. With none, finding no loop proves nothing.
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.hops.len()
     }
 
     /// Whether none were.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.hops.is_empty()
     }
 
     /// The marks that crossed more than two tunnels, or a host twice.
     pub fn loops(&self, plan: &Plan) -> Findings {
-        let (mut tunnel_hops, mut findings) = (self.0.clone(), Findings::default());
+        let (mut tunnel_hops, mut findings) = (self.hops.clone(), Findings::default());
         tunnel_hops.sort_unstable();
         for trip in tunnel_hops.chunk_by(|a, b| a.mark == b.mark).filter(|trip| is_loop(trip, plan))
         {
@@ -102,9 +114,22 @@ fn is_looping_trip(trip: &[TunnelHop]) -> bool {
     }
 }
 
+/// The IP packet behind a Geneve header.
+fn inner_packet(geneve: &[u8]) -> Option<&[u8]> {
+    geneve.get(8 + usize::from(geneve.first()? & 0x3f) * 4 + 14..)
+}
+
+/// Whether any 16 bytes of a packet's clear copy went onto the wire, or that copy was all there was.
+fn is_readable(as_sent: &[u8], clear: &[u8]) -> bool {
+    // A run of zeros could also be part of the tunnel's own header.
+    let is_telling = |block: &&[u8]| block.iter().filter(|&&byte| byte != 0).count() >= 8;
+    let mut blocks = inner_packet(clear).unwrap_or_default().chunks_exact(16).filter(is_telling);
+    as_sent.is_empty() || blocks.any(|block| as_sent.windows(16).any(|sent| sent == block))
+}
+
 /// The mark of the frame in a tunnel packet.
 fn mark_in(geneve: &[u8]) -> Option<Mark> {
-    let inner = geneve.get(8 + usize::from(geneve.first()? & 0x3f) * 4 + 14..)?;
+    let inner = inner_packet(geneve)?;
     // An ICMP error quotes another frame's mark.
     Mark::find(inner).filter(|_| !crate::packet::is_icmp_error(inner))
 }
@@ -131,6 +156,15 @@ mod tests {
         }
         assert_eq!(all.len(), hops.len());
         all.loops(&plan("", &[])).count
+    }
+
+    #[test]
+    fn a_packet_is_readable_unless_something_else_was_sent_for_it() {
+        let clear = [&[0; 8 + 14][..], &sample_packet()].concat();
+        let scrambled = Vec::from_iter(clear.iter().map(|byte| !byte));
+        let behind_header = [&[0xc4; 88][..], &clear].concat();
+        let readable = [&scrambled[..], &behind_header, &[]].map(|sent| is_readable(sent, &clear));
+        assert_eq!(readable, [false, true, true]);
     }
 
     #[test]

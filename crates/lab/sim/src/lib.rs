@@ -22,7 +22,7 @@ mod scenario;
 mod workload;
 mod world;
 
-use std::panic::catch_unwind;
+use std::panic::{UnwindSafe, catch_unwind};
 
 pub use checks::{Harm, Violation};
 pub use coverage::Coverage;
@@ -44,6 +44,17 @@ pub fn run(seed: u64, trace: bool) -> Result<Summary, Violation> {
 
 /// The same, but leaves out some of the complications that the seed may have drawn.
 pub fn run_without(without: &[Complication], seed: u64, trace: bool) -> Result<Summary, Violation> {
-    catch_unwind(|| world::World::new(seed, without, trace)?.run())
-        .unwrap_or_else(|_| Err(Violation::new("panic", "see the message above")))
+    play(|| world::World::new(seed, without, false, trace)?.run())
+}
+
+/// Runs one seed on machines that have no battery for their clocks, and whose every fault of a disk takes
+/// their sequences and replay windows too. Packets are then lost and may be duplicated, but no nonce may repeat.
+pub fn run_with_lost_clocks(seed: u64) -> Result<Summary, Violation> {
+    play(|| world::World::new(seed, &[], true, false)?.run())
+}
+
+fn play(
+    run: impl FnOnce() -> Result<Summary, Violation> + UnwindSafe,
+) -> Result<Summary, Violation> {
+    catch_unwind(run).unwrap_or_else(|_| Err(Violation::new("panic", "see the message above")))
 }

@@ -40,6 +40,7 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
         "fault: stragglers",
         "fault: full links",
         "fault: backlog",
+        "packet under a rotated key",
     ] {
         assert!(coverage.get(case) >= 10, "too few runs reach `{case}`:\n{coverage}");
     }
@@ -53,6 +54,15 @@ fn focused_seeds_give_no_wrong_answer() {
         let violation = meshgate_sim::run(seed, false).err();
         let violation = violation.filter(|it| it.harm() != Harm::LostConnection);
         assert!(violation.is_none(), "{violation:?}: see `make explore ARGS='--trace {seed}'`");
+    }
+}
+
+#[test]
+fn no_nonce_repeats_when_clocks_and_sequences_are_lost() {
+    for seed in 0..40 {
+        let violation = meshgate_sim::run_with_lost_clocks(seed).err();
+        let violation = violation.filter(|it| matches!(it.check, "nonce" | "panic"));
+        assert_eq!(violation, None, "seed {seed}");
     }
 }
 

@@ -49,7 +49,7 @@ impl Site {
         let [.., high, low] = std::process::id().to_be_bytes();
         let address = format!("127.{high}.{low}.{}", COUNT.fetch_add(1, Ordering::Relaxed));
         let dir = tempfile::tempdir().unwrap();
-        let issued = Authority::fleet(&Secret::new("test")).unwrap().issue_agent("one").unwrap();
+        let issued = Authority::fleet(&Secret::new("test")).unwrap().issue_agent("one", 0).unwrap();
         issued.save(dir.path().join("keys")).unwrap();
         Self { dir, address }
     }

@@ -134,6 +134,9 @@ pub struct Limits {
     /// How long an Idempotency-Key is remembered, not counting outages of the store
     #[arg(long, value_name = "S", default_value_t = Settings::default().saved_reply_time.as_secs() as u32)]
     pub idempotency_s: u32,
+    /// How old a tunnel key may get before it is rotated
+    #[arg(long, value_name = "S", default_value_t = Settings::default().key_lifetime.as_secs() as u32)]
+    pub key_lifetime_s: u32,
 }
 
 impl Limits {
@@ -146,6 +149,7 @@ impl Limits {
             max_queued_writes: self.max_queued_writes,
             hold_down: Duration::from_millis(self.hold_down_ms.into()),
             saved_reply_time: Duration::from_secs(self.idempotency_s.into()),
+            key_lifetime: Duration::from_secs(self.key_lifetime_s.into()),
             quotas: self.default_quotas.unwrap_or_default(),
             underlay_mtu: self.underlay_mtu,
             ranges: RangeSizes {

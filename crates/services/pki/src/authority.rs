@@ -16,6 +16,7 @@ use rcgen::{
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 
+use crate::identity::RETIREMENTS_PREFIX;
 use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, Peer, STORE_READER, STORE_WRITER};
 
 /// What comes before the 32-byte seed in an Ed25519 private key (RFC 8410, section 7).
@@ -109,9 +110,12 @@ impl Authority {
         &self.pem
     }
 
-    /// Credentials for the agent of a host or gateway. They are no good for a server.
-    pub fn issue_agent(&self, name: &str) -> Result<Issued, Error> {
+    /// Credentials for the agent of a host or gateway. They are no good for a server, nor once the name
+    /// has had more `retirements` than the API counted when it was enrolled.
+    pub fn issue_agent(&self, name: &str, retirements: u32) -> Result<Issued, Error> {
         let mut params = named(name);
+        let count = format!("{RETIREMENTS_PREFIX}{retirements}").try_into();
+        params.subject_alt_names.push(SanType::URI(count.map_err(|e| unsignable(name, e))?));
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         self.issue(&Peer::Agent(name.to_owned()), params)
     }

@@ -15,6 +15,7 @@ pub const STORE_READER: &str = "reader";
 const AGENT_PREFIX: &str = "spiffe://meshgate/agent/";
 const CONTROL_PREFIX: &str = "spiffe://meshgate/control/";
 const READER_PREFIX: &str = "spiffe://meshgate/reader/";
+pub(crate) const RETIREMENTS_PREFIX: &str = "meshgate:retirements/";
 
 /// The holder of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -55,6 +56,13 @@ impl Peer {
 pub fn peer(chain: &[CertificateDer<'_>]) -> Option<Peer> {
     let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
     leaf.valid_uri_names().find_map(Peer::from_uri)
+}
+
+/// How often an agent's name had been retired when the leaf of this verified chain was issued.
+pub fn retirements(chain: &[CertificateDer<'_>]) -> u32 {
+    let leaf = chain.first().and_then(|leaf| webpki::EndEntityCert::try_from(leaf).ok());
+    let count = |uri: &str| uri.strip_prefix(RETIREMENTS_PREFIX)?.parse().ok();
+    leaf.and_then(|leaf| leaf.valid_uri_names().find_map(count)).unwrap_or(0)
 }
 
 /// Whether the leaf's subject, which is only a common name, is [`STORE_WRITER`].

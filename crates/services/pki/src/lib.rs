@@ -17,4 +17,6 @@ mod identity;
 pub use authority::{Authority, Issued, Secret};
 pub use credentials::{CA_FILE, CERT_FILE, Credentials, KEY_FILE, client_config_trusting};
 pub use error::Error;
-pub use identity::{CONTROL_NAME, Peer, STORE_READER, STORE_WRITER, control_name, peer};
+pub use identity::{
+    CONTROL_NAME, Peer, STORE_READER, STORE_WRITER, control_name, peer, retirements,
+};

@@ -43,7 +43,7 @@ fn handshake(client: &Credentials, server: &Credentials) -> Result<Option<Peer>,
 #[test]
 fn machines_that_share_a_secret_trust_each_other() {
     assert_eq!(fleet("one").pem(), fleet("one\n").pem());
-    let agent = reload(fleet("one").issue_agent("host-7").unwrap());
+    let agent = reload(fleet("one").issue_agent("host-7", 0).unwrap());
     let relay = reload(fleet("one").issue_control("relay-0", &["10.0.0.1".into()]).unwrap());
     assert_eq!(handshake(&agent, &relay), Ok(Some(Peer::Agent("host-7".into()))));
     assert_eq!(handshake(&relay, &relay), Ok(Some(Peer::Control("relay-0".into()))));
@@ -75,13 +75,13 @@ fn the_key_exchange_is_post_quantum_unless_the_client_has_only_ring() {
 
 #[test]
 fn an_agent_cannot_pose_as_a_relay() {
-    let agent = reload(fleet("one").issue_agent("control.meshgate.internal").unwrap());
+    let agent = reload(fleet("one").issue_agent("control.meshgate.internal", 0).unwrap());
     assert!(handshake(&agent, &agent).is_err());
 }
 
 #[test]
 fn other_authorities_are_refused() {
-    let agent = reload(fleet("one").issue_agent("host-7").unwrap());
+    let agent = reload(fleet("one").issue_agent("host-7", 0).unwrap());
     for other in [fleet("two"), Authority::store(&Secret::new("one")).unwrap()] {
         assert!(handshake(&agent, &reload(other.issue_control("x", &[]).unwrap())).is_err());
     }

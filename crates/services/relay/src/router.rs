@@ -83,6 +83,7 @@ impl MessageRouter {
             FromAgent::OnEveryDisk(revision) => fanout.on_every_disk(stream, revision),
             FromAgent::Devices(devices) => fanout.set_devices(stream, devices, now),
             FromAgent::Want(want) => fanout.want(stream, want, now),
+            FromAgent::Ranges(ask) if !fanout.serves(stream, ask.port.tenant) => {}
             FromAgent::Ranges(ask) => {
                 // In turn, so that a repeated request gets past a frozen API server.
                 self.asks = self.asks.wrapping_add(1);

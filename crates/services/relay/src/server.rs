@@ -257,7 +257,8 @@ impl Server {
                 Message::Api(message) => self.router.on_api(&self.fanout, id, message, now),
                 Message::Agent(FromAgent::Hello { resume, .. }) => {
                     self.metrics.joins.inc();
-                    self.fanout.open(id, stream.name().to_owned(), resume, now);
+                    let retirements = meshgate_pki::retirements(stream.channel.peer_certificates());
+                    self.fanout.open(id, (stream.name().to_owned(), retirements), resume, now);
                 }
                 Message::Agent(FromAgent::Relays { addresses }) => {
                     self.probes.peers.learn(&addresses, now);

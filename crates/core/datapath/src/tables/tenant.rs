@@ -203,7 +203,11 @@ impl Tenant {
                 }
                 self.subnets.insert(id, subnet);
             }
-            Object::Port(_) | Object::Keyring(_) | Object::Host(_) | Object::Unknown(_) => {}
+            Object::Port(_)
+            | Object::Keyring(_)
+            | Object::Host(_)
+            | Object::RetiredName(_)
+            | Object::Unknown(_) => {}
         }
     }
 

@@ -112,10 +112,9 @@ impl Run {
 
     fn check_for_loops(&self) {
         let mut trips = BTreeMap::<_, Vec<_>>::new();
-        let is_data = |datagram: &&Datagram| datagram.bytes[13] == 0;
+        let is_data = |datagram: &&Datagram| datagram.is_data();
         for datagram in self.world.capture.iter().filter(is_data) {
-            if let Ok(mark) = <[u8; 8]>::try_from(Packet::parse([&datagram.bytes[88 + 14..]]).data)
-            {
+            if let Ok(mark) = <[u8; 8]>::try_from(Packet::parse([&datagram.open().1[14..]]).data) {
                 trips.entry(mark).or_default().push((datagram.from, datagram.to));
             }
         }
@@ -145,9 +144,9 @@ fn explore(loses_disks: bool) {
         (0..6).for_each(|index| run.connect(run.vms[index % 2]));
         let old_disks: Vec<_> = run.world.hosts.iter().map(Node::copy_disk).collect();
         let mut random = SmallRng::seed_from_u64(!seed);
-        run.world.network = Box::new(move |datagram| match datagram.bytes[13] {
-            0 => (1, false),
-            _ => ([0, 1, 1, 2][random.random_range(0..4)], random.random()),
+        run.world.network = Box::new(move |datagram| match datagram.is_data() {
+            true => (1, false),
+            false => ([0, 1, 1, 2][random.random_range(0..4)], random.random()),
         });
         (0..80).for_each(|_| run.step(loses_disks.then_some(&old_disks)));
 

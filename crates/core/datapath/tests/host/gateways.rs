@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use meshgate_datapath::gateway::{UplinkState, Withdrawal};
 use meshgate_model::Revision;
-use meshgate_wire::tunnel::{Header, Sealed};
+use meshgate_wire::tunnel::{self, Header, Sealed};
 
 use crate::world::*;
 
@@ -38,7 +38,11 @@ fn talk(world: &mut World, connection: &Connection, inbound: usize, millis: u64)
 }
 
 fn probes(world: &World) -> usize {
-    world.capture.iter().filter(|datagram| datagram.from < HOSTS && datagram.bytes[13] == 2).count()
+    world
+        .capture
+        .iter()
+        .filter(|datagram| datagram.from < HOSTS && datagram.kind() == tunnel::Kind::Probe)
+        .count()
 }
 
 #[test]

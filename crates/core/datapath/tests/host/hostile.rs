@@ -108,7 +108,7 @@ proptest! {
         for (index, (sample, changes)) in damage.into_iter().enumerate() {
             let sample = sample.get(&samples);
             let to = meshgate_model::HostId(sample.to as u64 + 1);
-            let (mut header, mut payload) = meshgate_testkit::open(&sample.bytes, to).unwrap();
+            let (mut header, mut payload) = sample.open();
             changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut payload) = byte);
             header.sequence += 1000 * (index as u64 + 1);
             let bytes = meshgate_testkit::seal(&header, to, sample.to >= HOSTS, &payload);

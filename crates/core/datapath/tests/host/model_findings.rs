@@ -100,7 +100,7 @@ fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdat
     world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
 
     let request = world.packet(vm, SERVER, Kind::Udp);
-    let is_late = |it: &Datagram| it.from == 1 && it.to >= HOSTS && !is_control(&it.bytes);
+    let is_late = |it: &Datagram| it.from == 1 && it.to >= HOSTS && it.is_data();
     world.network = Box::new(move |it| (usize::from(!is_late(it)), false));
     world.edit(|cloud| cloud.bind(vm, 1));
     world.send_rarp(vm);

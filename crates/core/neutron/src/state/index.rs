@@ -88,6 +88,7 @@ pub(super) fn keys(resource: &Resource) -> Keys {
     keys.extend(resource.common().filter(|c| !c.name.is_empty()).map(|c| Key::named(&c.name)));
     match resource {
         Resource::Bare(Object::Host(host)) => keys.push(Key::named(&host.name)),
+        Resource::Bare(Object::RetiredName(it)) => keys.push(Key::named(&it.name)),
         Resource::Network(network) if network.external => keys.push(Key::External),
         Resource::Subnet(subnet) => {
             let model::Subnet { network, cidr, .. } = subnet.object;

@@ -20,10 +20,21 @@ const LINGER: Duration = Duration::from_secs(10);
 /// How long an agent may be connected before its host is enrolled.
 const ENROLMENT_GRACE: Duration = Duration::from_secs(10);
 
+const RETIRED: &str =
+    "was retired; to bring it back, run `meshgate enrol` and give it the new credentials";
+
 impl Fanout {
-    /// An agent said hello. `name` is from its certificate.
-    pub fn open(&mut self, stream: StreamId, name: String, resume: Resume, now: Now) {
-        self.subscribers.insert(stream, Subscriber::new(name, resume, now));
+    /// An agent said hello. Its certificate gives its `name`, and how many `retirements` that had had.
+    pub fn open(
+        &mut self,
+        stream: StreamId,
+        (name, retirements): (String, u32),
+        resume: Resume,
+        now: Now,
+    ) {
+        let mut subscriber = Subscriber::new(name, resume, now);
+        subscriber.retirements = retirements;
+        self.subscribers.insert(stream, subscriber);
         self.wheel.insert(stream);
         self.waiting.insert(stream);
         self.admit(stream, now);
@@ -72,6 +83,9 @@ impl Fanout {
 
     pub(super) fn admit(&mut self, stream: StreamId, now: Now) {
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
+        if self.catalog.has_revoked(&subscriber.name, subscriber.retirements) {
+            return self.refuse(stream, RETIRED);
+        }
         let Some((host, role)) = self.catalog.enrolled(&subscriber.name) else {
             if self.fresh_at > Some(subscriber.opened + ENROLMENT_GRACE) {
                 self.refuse(stream, "is not enrolled; run `meshgate enrol` for it");
@@ -101,6 +115,11 @@ impl Fanout {
             self.gateways.insert(stream);
         }
         self.subscribe(stream, backlog, now);
+    }
+
+    /// Whether an agent is served this tenant. Nothing that it asks about another is passed on.
+    pub fn serves(&self, stream: StreamId, tenant: TenantId) -> bool {
+        self.subscribers.get(&stream).is_some_and(|it| it.following.contains(&tenant))
     }
 
     /// Works out from scratch what an agent should hold.
@@ -187,10 +206,7 @@ impl Fanout {
             .map(|(id, _)| *id)
             .collect();
         for stream in streams {
-            self.refuse(
-                stream,
-                "was removed from the fleet; run `meshgate enrol` to bring it back",
-            );
+            self.refuse(stream, RETIRED);
         }
     }
 

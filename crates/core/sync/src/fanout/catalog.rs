@@ -13,6 +13,8 @@ pub(super) struct Catalog {
     pub tenants: BTreeMap<TenantId, Tenant>,
     roster: BTreeMap<String, (HostId, HostRole)>,
     names: BTreeMap<HostId, String>,
+    /// How often each name has been retired.
+    retirements: BTreeMap<String, u32>,
     /// The tenants that have a port on each host.
     placements: BTreeSet<(HostId, TenantId)>,
 }
@@ -55,13 +57,22 @@ impl Catalog {
             }
         }
         for (id, record) in &change.records {
-            if let Some(Object::Host(host)) =
-                record.as_ref().and_then(|record| record.object.as_ref())
-            {
-                self.names.insert((*id).into(), host.name.clone());
-                self.roster.insert(host.name.clone(), ((*id).into(), host.role));
+            match record.as_ref().and_then(|record| record.object.as_ref()) {
+                Some(Object::Host(host)) => {
+                    self.names.insert((*id).into(), host.name.clone());
+                    self.roster.insert(host.name.clone(), ((*id).into(), host.role));
+                }
+                Some(Object::RetiredName(it)) => {
+                    self.retirements.insert(it.name.clone(), it.times);
+                }
+                _ => {}
             }
         }
+    }
+
+    /// Whether a certificate's name has been retired since it was issued.
+    pub fn has_revoked(&self, name: &str, retirements: u32) -> bool {
+        self.retirements.get(name).is_some_and(|&times| times > retirements)
     }
 
     pub fn enrolled(&self, name: &str) -> Option<(HostId, HostRole)> {

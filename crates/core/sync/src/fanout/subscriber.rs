@@ -63,6 +63,8 @@ impl Reboot {
 #[derive(Debug, Default)]
 pub(super) struct Subscriber {
     pub name: String,
+    /// How often that name had been retired when its certificate was issued.
+    pub retirements: u32,
     pub opened: Now,
     /// It is sent nothing until the relay holds this, so that its versions never go back.
     pub floor: Revision,

@@ -273,7 +273,25 @@ fn an_agent_that_joins_is_served_before_a_busy_relays_queues_are_empty() {
     let FromAgent::Hello { resume, .. } = rig.agents[&20].follower.hello(rig.now) else {
         unreachable!()
     };
-    rig.fanout.open(StreamId(999), "20".into(), resume, rig.now);
+    rig.fanout.open(StreamId(999), ("20".into(), 0), resume, rig.now);
     let mut sends = std::iter::from_fn(|| rig.fanout.poll_send(true, rig.now, &mut Vec::new()));
     assert!(sends.position(|to| to == Transmit::To(StreamId(999))).is_some_and(|place| place < 2));
+}
+
+#[test]
+fn a_certificate_from_before_a_retirement_is_refused_after_the_name_is_enrolled_again() {
+    let mut rig = large_tenant();
+    let host = rig.store[&TenantId::FLEET][&Id(3)].clone();
+    let retired = RetiredName { name: "3".into(), times: 1, ..RetiredName::default() };
+    rig.write(TenantId::FLEET, 3, Some(Object::RetiredName(retired)));
+    rig.write(TenantId::FLEET, 1_003, Some(host));
+    rig.restart_relay();
+    for (retirements, is_served) in [(0, false), (1, true)] {
+        rig.agents.insert(3, rig::Agent::default());
+        rig.agents.entry(3).and_modify(|agent| agent.retirements = retirements);
+        rig.connect(3);
+        rig.pass(200);
+        let agent = &rig.agents[&3];
+        assert_eq!((agent.refused, agent.objects.is_empty()), (!is_served, !is_served));
+    }
 }

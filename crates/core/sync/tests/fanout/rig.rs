@@ -25,6 +25,8 @@ pub struct Agent {
     pub received_bytes: usize,
     pub longest_batch: usize,
     pub refused: bool,
+    /// What its certificate says.
+    pub retirements: u32,
     /// It applies batches but does not say so.
     pub mute: bool,
     pub has_slow_disk: bool,
@@ -147,7 +149,12 @@ impl Rig {
         let FromAgent::Hello { resume, .. } = agent.follower.hello(Duration::ZERO) else {
             unreachable!()
         };
-        self.fanout.open(StreamId(self.streams), n.to_string(), resume, self.now);
+        self.fanout.open(
+            StreamId(self.streams),
+            (n.to_string(), agent.retirements),
+            resume,
+            self.now,
+        );
         self.pump();
     }
 

@@ -278,8 +278,8 @@ mod tests {
     fn a_sequence_does_not_go_back_when_its_peer_was_evicted() {
         let mut peers = Peers::in_memory(1, 10);
         let first = peers.next_nonce(HostId(1)).2;
-        peers.next_nonce(HostId(2)).2;
-        peers.next_nonce(HostId(3)).2;
+        peers.next_nonce(HostId(2));
+        peers.next_nonce(HostId(3));
         assert!(peers.next_nonce(HostId(1)).2 > first);
     }
 
@@ -288,7 +288,7 @@ mod tests {
         let (mut peers, mut used) = (Peers::in_memory(1, 0), std::collections::BTreeSet::new());
         for step in 1..100 {
             assert!(used.insert(peers.next_nonce(HostId(3))));
-            let version = Version((step << 54 | (1 << 54) - 1) & u64::MAX >> SPARE_BITS);
+            let version = Version((((step + 1) << 54) - 1) & (u64::MAX >> SPARE_BITS));
             peers.accept(&Header { kind: Kind::Resync, version, ..from(HostId(1), 0) }, ME, drop);
             (4..9).for_each(|other| _ = peers.next_nonce(HostId(other)));
         }

@@ -4,6 +4,7 @@ mod devices;
 mod expiry;
 mod reclaims;
 mod relays;
+mod rotations;
 mod turns;
 mod watermark;
 
@@ -18,7 +19,12 @@ use meshgate_wire::stream::Progress;
 pub use relays::RelayState;
 
 use self::{
-    expiry::Expiry, reclaims::Reclaims, relays::Relays, turns::Turns, watermark::WatermarkTracker,
+    expiry::Expiry,
+    reclaims::Reclaims,
+    relays::Relays,
+    rotations::{Confirmed, Rotations},
+    turns::Turns,
+    watermark::WatermarkTracker,
 };
 use crate::{
     Settings, View, Work, Write,
@@ -37,7 +43,7 @@ const MAX_SWEPT_KEYS: usize = 20_000;
 ///
 /// Feed it the store and the relays, call [`tick`](Self::tick) every few tens of milliseconds,
 /// and about once a second commit what [`upkeep`](Self::upkeep) gives, and submit the
-/// [`reclaims`](Self::reclaims).
+/// [`reclaims`](Self::reclaims) and the [`rotations`](Self::rotations).
 #[derive(Debug)]
 pub struct StoreCache {
     view: View,
@@ -49,6 +55,7 @@ pub struct StoreCache {
     confirmed: Watermark,
     confirmed_at: Duration,
     reclaims: Reclaims,
+    rotations: Rotations,
     expiry: Expiry,
     turns: Turns,
     space: SpaceTracker,
@@ -67,6 +74,7 @@ impl StoreCache {
             confirmed: Watermark::default(),
             confirmed_at: Duration::ZERO,
             reclaims: Reclaims::new(settings.server),
+            rotations: Rotations::new(settings),
             expiry: Expiry::new(settings.saved_reply_time),
             turns: Turns::default(),
             space: SpaceTracker::default(),
@@ -96,6 +104,7 @@ impl StoreCache {
         };
         self.gateways.clear();
         self.expiry.clear();
+        self.rotations.clear();
         self.turns = Turns::default();
         for change in &snapshot.tenants {
             self.change(change, now)?;
@@ -132,6 +141,7 @@ impl StoreCache {
         let tenant = view.tenants.entry(id).or_insert_with(|| Arc::new(Tenant::new(id)));
         Arc::make_mut(tenant).apply(change)?;
         self.reclaims.on_change(tenant);
+        self.rotations.on_change(change, tenant, view.revision);
         match (tenant.has_external_networks(), view.external_tenants.contains(&id)) {
             (true, false) => drop(view.external_tenants.insert(id)),
             (false, true) => drop(view.external_tenants.remove(&id)),
@@ -242,6 +252,17 @@ impl StoreCache {
     pub fn reclaims(&mut self) -> Vec<Write> {
         let write = |tenant| Write { work: Work::Reclaim(tenant), key: None, limited: false };
         self.reclaims.next_round(&self.view).into_iter().map(write).collect()
+    }
+
+    /// Writes that rotate the tunnel keys. Nobody needs their answers.
+    pub fn rotations(&mut self, unix_seconds: u64) -> Vec<Write> {
+        let (view, now) = (&self.view, self.last_tick);
+        let Some(reached) = self.relays.reached(view, now) else { return Vec::new() };
+        let is_everyone = self.rotations.is_under_way() && self.relays.serve_all(view, now);
+        let agents = Confirmed { applied: reached.applied, is_everyone };
+        let write =
+            |(tenant, from)| Write { work: Work::Rotate(tenant, from), key: None, limited: false };
+        self.rotations.next_round(agents, unix_seconds).into_iter().map(write).collect()
     }
 
     /// Deletes old saved replies, and records the hold-downs that have ended, so that a restart does not

@@ -6,7 +6,7 @@ use imbl::OrdMap;
 use meshgate_model::{Change, Head, Id, TenantId, Transaction};
 use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, state::Port};
 
-use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, rates::Usage};
+use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, keys, rates::Usage};
 use crate::{
     RequestContext,
     global::{Claim, GlobalKey, SavedReply},
@@ -149,6 +149,10 @@ impl<'a> Batch<'a> {
             }),
             Work::Reclaim(_) => draft.attempt(context, addresses, |edit| {
                 ranges::reclaim(edit, FULL_RECORDS / 4);
+                Ok(Response::empty(204))
+            }),
+            Work::Rotate(_, from) => draft.attempt(context, addresses, |edit| {
+                keys::rotate(edit, *from);
                 Ok(Response::empty(204))
             }),
             Work::Enrol(all) => draft.attempt(context, addresses, |edit| hosts::enrol(edit, all)),

@@ -1,9 +1,10 @@
 //! The registry of hosts and gateways, which is the tenant `TenantId::FLEET`.
 
-use meshgate_model::{Host, HostId, Id, Object, Version};
+use meshgate_model::{Host, HostId, Id, Object, RetiredName, Version};
 use meshgate_neutron::{Edit, Error, Response, state::Key};
 use serde_json::json;
 
+use super::keys;
 use crate::{View, view::host_named};
 
 const MAX_NAME_BYTES: usize = 253;
@@ -26,10 +27,20 @@ pub(super) fn enrol(edit: &mut Edit<'_>, hosts: &[Host]) -> Result<Response, Err
                 id.0
             }
         };
-        enrolled
-            .push(json!({"id": id, "name": host.name, "tunnel": host.tunnel, "role": host.role}));
+        let Host { name, tunnel, role, .. } = host;
+        let retirements = retired(edit, name).map_or(0, |(_, it)| it.times);
+        enrolled.push(json!({
+            "id": id, "name": name, "tunnel": tunnel, "role": role, "retirements": retirements,
+        }));
     }
     Ok(Response::json(200, &json!({"hosts": enrolled})))
+}
+
+fn retired(fleet: &Edit<'_>, name: &str) -> Option<(Id, RetiredName)> {
+    fleet.find(Key::named(name)).find_map(|(id, object)| match object {
+        Object::RetiredName(it) if it.name == name => Some((id, it.clone())),
+        _ => None,
+    })
 }
 
 fn check(Host { name, tunnel, .. }: &Host) -> Result<(), Error> {
@@ -62,6 +73,11 @@ pub(super) fn remove(
         let message = format!("{name} still has {ports} ports. Evacuate it, or add ?force=true.");
         return Err(Error::conflict("HostInUse", message));
     }
-    edit.remove(Id(id.0));
+    let (earlier, mut record) =
+        retired(edit, name).map(|(id, it)| (Some(id), it)).unwrap_or_default();
+    earlier.into_iter().for_each(|earlier| edit.remove(earlier));
+    (record.name, record.times) = (name.to_owned(), record.times.saturating_add(1));
+    edit.put(Id(id.0), Object::RetiredName(record));
+    keys::shut_out(edit, id);
     Ok(Response::empty(204))
 }

@@ -6,6 +6,7 @@ mod cost;
 mod group_commit;
 mod hosts;
 mod jobs;
+mod keys;
 mod queue;
 mod rates;
 mod saved_replies;
@@ -16,6 +17,8 @@ use std::time::Duration;
 pub(crate) use cost::{bytes_of_change, bytes_of_globals};
 pub use group_commit::GroupCommit;
 pub use jobs::Scope;
+pub use keys::KeyStage;
+pub(crate) use keys::keyring_of;
 use meshgate_model::{Host, HostId, RangeRequest, Revision, TenantId, Version};
 use meshgate_neutron::{Error, Request, Response};
 pub use queue::{Step, WriteQueue};
@@ -34,9 +37,11 @@ pub enum Work {
     Ranges(HostId, RangeRequest),
     /// Frees the NAT ranges whose rest is over, and releases the addresses that this empties.
     Reclaim(TenantId),
+    /// Takes the next step in the rotation of a tenant's or the fleet's keys, if they are at this stage.
+    Rotate(TenantId, KeyStage),
     /// Adds hosts and gateways to the fleet. Those that are there already stay as they are.
     Enrol(Vec<Host>),
-    /// Takes a host or gateway out of the fleet.
+    /// Takes a host or gateway out of the fleet, and has the others refuse it.
     Remove {
         /// Which.
         name: String,
@@ -51,7 +56,7 @@ impl Work {
         match self {
             Self::Request(request) => request.target().tenant,
             Self::Ranges(_, ask) => ask.port.tenant,
-            Self::Reclaim(tenant) => *tenant,
+            Self::Reclaim(tenant) | Self::Rotate(tenant, _) => *tenant,
             Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
         }
     }

@@ -10,5 +10,6 @@ mod outcomes;
 mod ports;
 mod ranges;
 mod rig;
+mod rotations;
 mod scheduler;
 mod store;

@@ -24,6 +24,8 @@ pub struct Rig {
     pub store: Store,
     pub servers: Vec<Server>,
     pub now: Duration,
+    /// Every server's wall clock.
+    pub unix_seconds: u64,
     /// The external network.
     pub public: String,
     answers: Vec<Option<Answer>>,
@@ -62,8 +64,15 @@ impl Rig {
 
     pub fn with_hold_down(pool: &str, hold_down: Duration) -> Self {
         let (store, servers, answers) = (Store::default(), Vec::new(), Vec::new());
-        let mut rig =
-            Self { store, servers, answers, hold_down, now: Duration::ZERO, public: String::new() };
+        let mut rig = Self {
+            store,
+            servers,
+            answers,
+            hold_down,
+            now: Duration::ZERO,
+            unix_seconds: 0,
+            public: String::new(),
+        };
         rig.servers = (0..3).map(|index| rig.boot(index)).collect();
         let agents = AGENTS.iter().zip(1..).map(|(name, port)| Host {
             name: name.to_string(),
@@ -107,8 +116,13 @@ impl Rig {
     /// Collects a server's answers, and what it asks of the store.
     pub fn poll(&mut self, server: usize) -> Vec<(TenantId, Step)> {
         let Server { cache, settings, queues, random } = &mut self.servers[server];
-        let context =
-            RequestContext { view: cache.view(), settings, random, unix_seconds: 0, base_url: "" };
+        let context = RequestContext {
+            view: cache.view(),
+            settings,
+            random,
+            unix_seconds: self.unix_seconds,
+            base_url: "",
+        };
         let mut steps = Vec::new();
         for (&tenant, queue) in queues {
             steps.extend(std::iter::from_fn(|| queue.poll(context)).map(|step| (tenant, step)));

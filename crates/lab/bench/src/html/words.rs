@@ -96,6 +96,7 @@ pub(super) fn violation(kind: &str) -> &'static str {
         "duplicated" => "a frame was delivered twice",
         "leaked" => "a frame reached another tenant's VM",
         "logs_contradicted" => "probes met the old config after every host had logged the new one",
+        "unencrypted" => "a tunnel packet could be read on the wire",
         "looped" => "a packet crossed too many tunnels, or one host twice",
         "lost_writes" => "an acknowledged write was gone or different at the end",
         "mistranslated" => "NAT changed or shared a connection's public address and port",

@@ -33,6 +33,7 @@ pub(super) async fn start(site: &Site) -> Result<Cluster> {
         agent_faults: !site.plan.faults.is_empty(),
         control_cuts: cuts.any(|fault| matches!(fault.victims, Victims::Control(_))),
         hold_down_ms: Some(site.plan.spec.fleet.hold_down_ms),
+        key_lifetime_s: Some(site.plan.spec.fleet.key_lifetime_s),
         api_flags: vec![
             // As an operator would for tenants of this size.
             "--default-quotas=public_address=-1".to_owned(),

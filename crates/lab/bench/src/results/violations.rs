@@ -38,6 +38,7 @@ pub(super) fn collect(
     note(name_of(Violation::OutOfOrder), sum.stats.out_of_order(plan, 2 * sum.clock_error));
     note(name_of(Violation::OutOfOrder), sum.applies.out_of_order.clone());
     note(name_of(Violation::AppliedLate), sum.applies.late.clone());
+    note("unencrypted".into(), sum.tunnel_hops.unencrypted.clone());
     note("never_active".into(), never_active(plan, &coordinator.journal));
     note("logs_contradicted".into(), effects.logs_contradicted());
     note("lost_writes".into(), history.lost_writes.clone());

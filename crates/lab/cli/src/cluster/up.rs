@@ -56,6 +56,9 @@ pub struct UpArgs {
     /// Shorten the 20 minutes for which a released public address rests between tenants
     #[arg(long, value_name = "MS")]
     hold_down_ms: Option<u32>,
+    /// Shorten the day after which a tunnel key is rotated
+    #[arg(long, value_name = "S")]
+    key_lifetime_s: Option<u32>,
 }
 
 pub async fn up(args: UpArgs) -> Result<()> {
@@ -79,6 +82,7 @@ pub async fn up(args: UpArgs) -> Result<()> {
         apply_logs: args.apply_logs,
         capture_sample: args.capture_sample,
         hold_down_ms: args.hold_down_ms,
+        key_lifetime_s: args.key_lifetime_s,
         ..Options::new(layout, &dir, Secret::load_or_create(&dir.join(SECRET_FILE))?)?
     };
     tokio::select! {

@@ -14,7 +14,7 @@ use super::{Cluster, Inner, Member};
 use crate::faults::Network;
 use crate::process::{Group, blocking, in_parallel};
 use crate::scheduling::Scheduler;
-use crate::setup::{Folders, records, write_credentials};
+use crate::setup::{Folders, records, renew_credentials, write_credentials};
 use crate::{Launch, Options, Role, User};
 
 const POLL: Duration = Duration::from_millis(25);
@@ -36,7 +36,9 @@ impl Cluster {
             cluster.bring_up(roles).await?;
         }
         let agents: Vec<_> = cluster.agents().map(|member| member.place).collect();
-        records::register(cluster.admin(), &agents, options.start_timeout).await?;
+        for agent in records::register(cluster.admin(), &agents, options.start_timeout).await? {
+            renew_credentials(options, &cluster.0.folders, agent)?;
+        }
         if options.machine == 0 {
             let created = records::ensure_public_network(cluster.admin()).await;
             created.context("cannot create the public network")?;

@@ -8,8 +8,8 @@ use anyhow::Result;
 use meshgate_pki::Authority;
 
 use super::{Folders, Options, users};
-use crate::Role;
 use crate::process::in_parallel;
+use crate::{ProcessId, Role};
 
 /// Writes every credentials folder that this machine needs.
 pub(crate) fn write_credentials(options: &Options, folders: &Folders) -> Result<()> {
@@ -40,8 +40,18 @@ pub(crate) fn write_credentials(options: &Options, folders: &Folders) -> Result<
                 store.issue_control(&name, &reached_at)?.save(folders.store_credentials(id))?;
                 fleet.issue_control(&name, &reached_at)?
             }
-            Role::Gateway | Role::Host => fleet.issue_agent(&name)?,
+            Role::Gateway | Role::Host => fleet.issue_agent(&name, 0)?,
         };
         Ok(issued.save(folders.credentials(id))?)
     })
+}
+
+/// For an agent whose name was retired in an earlier run, and which has now been enrolled again.
+pub(crate) fn renew_credentials(
+    options: &Options,
+    folders: &Folders,
+    (id, retirements): (ProcessId, u32),
+) -> Result<()> {
+    let issued = Authority::fleet(&options.secret)?.issue_agent(&id.to_string(), retirements)?;
+    Ok(issued.save(folders.credentials(id))?)
 }

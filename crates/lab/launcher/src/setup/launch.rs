@@ -162,6 +162,7 @@ impl Launch {
         self.path("--users", folders.users_file());
         self.path("--audit-log", folders.home(place.id).join("audit.log"));
         self.switch("--no-tls", !options.tls);
+        self.command.extend(options.key_lifetime_s.map(|s| format!("--key-lifetime-s={s}")));
         self.command.extend(options.api_flags.iter().cloned());
     }
 

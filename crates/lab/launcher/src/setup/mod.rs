@@ -6,7 +6,7 @@ mod options;
 pub(crate) mod records;
 mod users;
 
-pub(crate) use credentials::write_credentials;
+pub(crate) use credentials::{renew_credentials, write_credentials};
 pub(crate) use launch::Folders;
 pub use launch::Launch;
 pub use options::{Binaries, Options};

@@ -78,6 +78,8 @@ pub struct Options {
     pub api_flags: Vec<String>,
     /// How long a public address rests between tenants, if not for the default time.
     pub hold_down_ms: Option<u32>,
+    /// How old a tunnel key may get, if not the API servers' default.
+    pub key_lifetime_s: Option<u32>,
     /// How the processes should share this machine's cores.
     pub scheduling: Scheduling,
     /// What the cores are divided by, unless all are shared.
@@ -105,6 +107,7 @@ impl Options {
             control_cuts: false,
             api_flags: Vec::new(),
             hold_down_ms: None,
+            key_lifetime_s: None,
             scheduling: Scheduling::Shared,
             load: Load::default(),
         })

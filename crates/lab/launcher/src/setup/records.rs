@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use meshgate_client::{Client, Request};
 use serde_json::{Value, json};
 
-use crate::Place;
+use crate::{Place, ProcessId};
 
 /// The name of the external network.
 pub const PUBLIC_NETWORK: &str = "public";
@@ -15,20 +15,26 @@ pub const PUBLIC_POOL: &str = "198.18.0.0/15";
 
 const HOSTS_PER_REQUEST: usize = 500;
 
-/// Makes agents known to the control plane. Doing it again changes nothing.
+/// Makes agents known to the control plane. Doing it again changes nothing. Returns those whose
+/// names have been retired before, and how often.
 pub(crate) async fn register(
     admin: &Client,
     agents: &[Place],
     start_timeout: Duration,
-) -> Result<()> {
+) -> Result<Vec<(ProcessId, u32)>> {
+    let mut retired = Vec::new();
     for agents in agents.chunks(HOSTS_PER_REQUEST) {
         let host = |place: &Place| json!({"name": place.id.to_string(), "tunnel": place.address, "role": place.id.role});
         let hosts: Vec<_> = agents.iter().map(host).collect();
         let request = Request::post("/meshgate/v1/hosts", &json!({"hosts": hosts}));
         let outcome = admin.settle(0, &request, start_timeout).await;
-        outcome.into_result().context("cannot register the hosts")?;
+        let reply: Value = outcome.into_result().context("cannot register the hosts")?.json()?;
+        for (index, place) in agents.iter().enumerate() {
+            let times = reply["hosts"][index]["retirements"].as_u64().filter(|&times| times > 0);
+            retired.extend(times.map(|times| (place.id, times as u32)));
+        }
     }
-    Ok(())
+    Ok(retired)
 }
 
 /// Creates the public network and its subnet, unless an earlier run did.

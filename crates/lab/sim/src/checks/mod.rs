@@ -10,11 +10,13 @@
 //! | 4: never looped or duplicated | `trips` |
 //! | 3 and 5: it works again when healed, and through an outage | `audit` |
 //! | a port is `ACTIVE` when its VM can talk | `status` |
+//! | no tunnel packet has the key and the nonce of another | `nonces` |
 
 pub mod audit;
 pub mod connections;
 pub mod deadline;
 pub mod isolation;
+pub mod nonces;
 pub mod order;
 mod policy;
 pub mod status;

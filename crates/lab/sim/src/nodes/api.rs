@@ -54,7 +54,10 @@ impl Api {
     pub fn start(fleet: Fleet, io: &mut Io) -> Self {
         io.send(Node::Store, Message::Watch);
         (0..fleet.relays).for_each(|relay| io.send(Node::Relay(relay), Message::Relink));
-        let settings = settings(io.random.random());
+        let mut settings = settings(io.random.random());
+        if fleet.rotates_keys {
+            settings.key_lifetime = Duration::ZERO;
+        }
         Self {
             random: super::seeded_random(io.random.random()),
             cache: StoreCache::new(&settings),
@@ -166,6 +169,7 @@ impl Process for Api {
             self.next_upkeep = now + UPKEEP_PERIOD;
             self.cache.upkeep().into_iter().for_each(|upkeep| announce(upkeep, io));
             self.cache.reclaims().into_iter().for_each(|write| self.submit(write, None, io));
+            self.cache.rotations(0).into_iter().for_each(|write| self.submit(write, None, io));
             io.show(Observation::Active(active_ports(self.cache.view())));
         }
         let view = self.cache.view();

@@ -107,6 +107,10 @@ impl Disk {
         }
     }
 
+    pub fn lose_peers(&mut self) {
+        self.peers.lock().fill(0);
+    }
+
     /// Replay windows stay, or the underlay's own duplicates would count against the agent.
     pub fn lose_guards(&mut self) {
         (self.log_guard, self.gateway) = (None, None);

@@ -44,7 +44,7 @@ impl Relay {
         match message {
             FromAgent::Hello { resume, .. } => {
                 self.streams.insert(stream, Node::Agent(agent));
-                self.fanout.open(stream, Fleet::name(agent), resume, io.now);
+                self.fanout.open(stream, (Fleet::name(agent), 0), resume, io.now);
             }
             FromAgent::Relays { addresses } => self.peers.learn(&addresses, io.now),
             FromAgent::Applied => self.fanout.applied(stream),

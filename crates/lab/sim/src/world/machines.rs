@@ -115,6 +115,9 @@ impl Machines {
         if damage.loses_guard() {
             disk.borrow_mut().lose_guards();
         }
+        if self.fleet.loses_clocks {
+            disk.borrow_mut().lose_peers();
+        }
     }
 
     pub fn receive(&mut self, envelope: Envelope, io: &mut Io) {

@@ -13,6 +13,7 @@ use crate::{
         connections::{Connections, Relation},
         deadline,
         isolation::Isolation,
+        nonces::Nonces,
         order::Order,
         status::{self, ActivePorts},
         trips::Trips,
@@ -29,6 +30,7 @@ pub struct Checks {
     isolation: Isolation,
     connections: Connections,
     pub trips: Trips,
+    pub nonces: Nonces,
     pub audit: Audit,
     /// The store's, now and once the storm has ended.
     pub revision: Revision,
@@ -51,6 +53,7 @@ impl Checks {
             isolation: Isolation::default(),
             connections: Connections::default(),
             trips: Trips::default(),
+            nonces: Nonces::default(),
             audit: Audit::default(),
             revision: Revision::ZERO,
             settled: Revision::ZERO,

@@ -53,6 +53,7 @@ pub struct Fleet {
     pub gateways: u32,
     pub store_replicas: u32,
     pub hold_down_ms: u32,
+    pub key_lifetime_s: u32,
 }
 
 impl Default for Fleet {
@@ -63,6 +64,7 @@ impl Default for Fleet {
             gateways: 16,
             store_replicas: 3,
             hold_down_ms: 1000,
+            key_lifetime_s: 24 * 3600,
         }
     }
 }

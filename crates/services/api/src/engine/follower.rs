@@ -147,7 +147,9 @@ impl Follower {
                 self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
             }
         }
-        self.cache.reclaims().into_iter().for_each(|write| self.engine.write_unattended(write));
+        let (reclaims, rotations) =
+            (self.cache.reclaims(), self.cache.rotations(super::unix_seconds()));
+        reclaims.into_iter().chain(rotations).for_each(|write| self.engine.write_unattended(write));
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
         let backlog = self.engine.queues.schedule(|scheduler| scheduler.backlog());

@@ -14,7 +14,7 @@ pub use cloud::{Cloud, GROUP, ROUTER, ip, net};
 use meshgate_datapath::{Arrival, DropReason};
 use meshgate_model::ObjectRef;
 pub use meshgate_testkit::{Kind, Output, Packet, Party};
-use meshgate_wire::stream::Want;
+use meshgate_wire::{stream::Want, tunnel};
 pub use node::{Disk, Node};
 use node::{GatewayNode, host_ref};
 pub use traffic::{Connection, SERVER, TCP, UDP};
@@ -27,6 +27,21 @@ pub struct Datagram {
     pub from: usize,
     pub to: usize,
     pub bytes: Vec<u8>,
+}
+
+impl Datagram {
+    pub fn kind(&self) -> tunnel::Kind {
+        tunnel::Sealed::parse(&self.bytes).unwrap().claimed().kind
+    }
+
+    pub fn is_data(&self) -> bool {
+        self.kind() == tunnel::Kind::Data
+    }
+
+    /// Its header, and its payload in the clear.
+    pub fn open(&self) -> (tunnel::Header, Vec<u8>) {
+        meshgate_testkit::open(&self.bytes, host_ref(self.to).id).unwrap()
+    }
 }
 
 /// How many copies of a datagram arrive, and whether they overtake the others.

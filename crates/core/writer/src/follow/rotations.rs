@@ -1,0 +1,119 @@
+//! Finds the keyrings whose rotation should begin or go on. `write/keys.rs` has the steps.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use meshgate_model::{Change, Id, Revision, TenantId};
+use meshgate_neutron::Tenant;
+
+use crate::{
+    Settings,
+    write::{KeyStage, keyring_of},
+};
+
+/// A server looks at each tenant once in this many rounds, which last about a second each. Servers mostly
+/// look at different times, so the first leaves nothing for the others to race for.
+const ROUNDS: u64 = 4;
+
+/// Tenants that were made together come due together. So many begin in one round at most.
+const MAX_BEGUN: usize = 16;
+
+/// The least and the most rounds between two steps. The least outlasts any packet that was sent under the
+/// old key. The most lets the step reach the agents' disks, from which they may have to reboot.
+const REST_ROUNDS: (u64, u64) = (4, 30);
+
+/// For how many rounds a step waits for an agent that is enrolled but not connected. One that is gone for
+/// longer can reach no other agent until it has reached a relay. Otherwise one dead host would stop all rotation.
+const PATIENCE_ROUNDS: u64 = 3_600;
+
+/// What the relays say of the agents.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Confirmed {
+    /// Every connected agent has applied this.
+    pub applied: Revision,
+    /// Every enrolled agent is connected.
+    pub is_everyone: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Rotations {
+    lifetime: Duration,
+    keyrings: BTreeMap<TenantId, State>,
+    round: u64,
+}
+
+#[derive(Debug)]
+struct State {
+    stage: KeyStage,
+    made_at: u64,
+    has_retired: bool,
+    /// A revision with the keyring at this stage, and for how many rounds this server has known that. Only
+    /// rounds with a working store and relay count, so no outage uses up the patience.
+    revision: Revision,
+    rounds: u64,
+    /// Those of them since an agent was last absent or behind. Until then it sent under the old key.
+    rested: u64,
+}
+
+impl Rotations {
+    pub fn new(settings: &Settings) -> Self {
+        let round = settings.server % ROUNDS;
+        Self { lifetime: settings.key_lifetime, keyrings: BTreeMap::new(), round }
+    }
+
+    pub fn clear(&mut self) {
+        self.keyrings.clear();
+    }
+
+    pub fn on_change(&mut self, change: &Change, tenant: &Tenant, revision: Revision) {
+        if change.records.iter().any(|(id, _)| *id == Id::SECRET)
+            && let Some(keyring) = keyring_of(tenant)
+        {
+            let has_retired = keyring.keys.iter().any(|key| !key.retired.is_empty());
+            let (stage, made_at) = (KeyStage::of(keyring), keyring.made_at);
+            let state = State { stage, made_at, has_retired, revision, rounds: 0, rested: 0 };
+            self.keyrings.insert(change.tenant, state);
+        }
+    }
+
+    /// Whether some keyring has two keys.
+    pub fn is_under_way(&self) -> bool {
+        self.keyrings.values().any(|state| state.stage.is_rotating())
+    }
+
+    /// The keyrings that are ready for the step after their stage.
+    pub fn next_round(
+        &mut self,
+        agents: Confirmed,
+        unix_seconds: u64,
+    ) -> Vec<(TenantId, KeyStage)> {
+        self.round = (self.round + 1) % ROUNDS;
+        let lifetime = self.lifetime.as_secs();
+        let rest = (lifetime / 4).clamp(REST_ROUNDS.0, REST_ROUNDS.1);
+        let (mut steps, mut begun) = (Vec::new(), 0);
+        // A retired agent knows its tenants' keys, and a gateway part of everyone's. So whenever the fleet's
+        // key is replaced, all the older ones follow.
+        let fleet = self.keyrings.get(&TenantId::FLEET).filter(|it| !it.stage.is_first());
+        let outdated_before =
+            fleet.map(|it| it.made_at).filter(|&at| at <= unix_seconds).unwrap_or(0);
+        for (&tenant, state) in &mut self.keyrings {
+            let is_applied = agents.applied >= state.revision;
+            state.rounds += u64::from(is_applied);
+            state.rested = if is_applied && agents.is_everyone { state.rested + 1 } else { 0 };
+            if tenant.0 % ROUNDS != self.round {
+                continue;
+            }
+            let is_ready = if state.stage.is_rotating() {
+                state.rested > rest || is_applied && state.rounds > PATIENCE_ROUNDS
+            } else {
+                // A key that seems to be from the future was made by a wrong clock, and would last too long.
+                let is_due = state.has_retired
+                    || state.made_at < outdated_before
+                    || unix_seconds.abs_diff(state.made_at) >= lifetime;
+                begun += usize::from(is_due);
+                is_due && begun <= MAX_BEGUN
+            };
+            steps.extend(is_ready.then_some((tenant, state.stage)));
+        }
+        steps
+    }
+}

@@ -1,0 +1,59 @@
+//! The three steps of a key's rotation: install the next, send under it, and remove the old.
+//!
+//! Each step waits until agents have confirmed the one before (`follow/rotations.rs`). So no agent is
+//! sent a packet under a key that it does not have yet, or no longer has.
+
+use meshgate_model::{HostId, Id, Key, KeyMaterial, Keyring, Object, Secret};
+use meshgate_neutron::{Edit, Tenant};
+
+/// How far a keyring has got. It is never at the same stage twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KeyStage {
+    oldest: u32,
+    sending: u32,
+    newest: u32,
+}
+
+impl KeyStage {
+    pub(crate) fn of(keyring: &Keyring) -> Self {
+        let number = |key: Option<&Key>| key.map_or(0, |key| key.number);
+        let (oldest, newest) = (number(keyring.keys.first()), number(keyring.keys.last()));
+        Self { oldest, sending: keyring.sending, newest }
+    }
+
+    pub(crate) fn is_first(self) -> bool {
+        self.newest == 0
+    }
+
+    pub(crate) fn is_rotating(self) -> bool {
+        self.oldest != self.newest
+    }
+}
+
+pub(crate) fn keyring_of(tenant: &Tenant) -> Option<&Keyring> {
+    if let Object::Keyring(keyring) = tenant.get(Id::SECRET)? { Some(keyring) } else { None }
+}
+
+/// Takes the step after `from`, unless another server has.
+pub(super) fn rotate(edit: &mut Edit<'_>, from: KeyStage) {
+    let Some(mut keyring) = keyring_of(edit).filter(|it| KeyStage::of(it) == from).cloned() else {
+        return;
+    };
+    if !from.is_rotating() {
+        let material = KeyMaterial::Whole(Secret(edit.cloud.random()));
+        keyring.keys.push(Key { number: from.newest.wrapping_add(1), material, retired: vec![] });
+        keyring.made_at = edit.cloud.now();
+    } else if from.sending != from.newest {
+        keyring.sending = from.newest;
+    } else {
+        keyring.keys.retain(|key| key.number == from.newest);
+    }
+    edit.put(Id::SECRET, Object::Keyring(keyring));
+}
+
+/// Has every agent refuse this one, for as long as any key lasts that it may have a share of.
+pub(super) fn shut_out(fleet: &mut Edit<'_>, agent: HostId) {
+    let Some(mut keyring) = keyring_of(fleet).cloned() else { return };
+    keyring.keys.iter_mut().for_each(|key| key.retired.push(agent));
+    fleet.put(Id::SECRET, Object::Keyring(keyring));
+}
