@@ -67,6 +67,10 @@ waits for a relay before it can use NAT. So a relay now confirms a host as soon 
 device, which takes up to 250 ms and not the second of a heartbeat. If the store is down the wait for UDP is 191 s. Guests that boot
 and prepared live migrations do not wait.
 
+At first those rules doubled the lost connections, to 62 in 100,000 ordinary seeds. An unplaced stay had opened TCP on the spare
+range at once, and so left many small tables that a later walk could not order. It now holds the SYN until the relay has
+spoken, unless it has heard none lately. That mended 60 of those seeds.
+
 ## Wrong guesses
 
 - **"Or else the gateways stop it."** We took the gateways for a second line that always holds. They can be as stale as
