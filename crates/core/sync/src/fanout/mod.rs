@@ -113,7 +113,7 @@ impl Fanout {
             if listed_at < asked_at {
                 self.enqueue(stream, Priority::Prompt);
             }
-            // One more, because a host ignores a confirmation that comes right after another.
+            // One more, because the host counts from the guest's first frame if that comes first.
             if asked_at < listed_at + MERGE_PERIOD {
                 self.awaiting_confirmation.insert(stream, listed_at);
             }

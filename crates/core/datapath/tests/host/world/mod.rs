@@ -67,6 +67,7 @@ pub struct World {
     pub waited: Duration,
     in_flight: VecDeque<Datagram>,
     last_port: u16,
+    has_new_device: bool,
 }
 
 impl World {
@@ -101,6 +102,7 @@ impl World {
             waited: Duration::ZERO,
             in_flight: VecDeque::new(),
             last_port: 1023,
+            has_new_device: false,
         };
         world.publish();
         // A relay's first words count only after a moment.
@@ -139,7 +141,11 @@ impl World {
 
     pub fn wait(&mut self, millis: u64) {
         let end = self.now + Duration::from_millis(millis);
-        // A relay speaks every second. In a long wait, only its first and last words can matter.
+        if millis > 0 && std::mem::take(&mut self.has_new_device) {
+            self.run_until(self.now + Duration::from_millis(1));
+            self.heartbeat();
+        }
+        // A relay speaks at once after a new device, and otherwise every second. In a long wait, only its first and last words can matter.
         let seconds = self.now.as_secs() + 1..=end.as_secs();
         for second in BTreeSet::from_iter(seconds.clone().take(2).chain(seconds.rev().take(2))) {
             self.run_until(Duration::from_secs(second));

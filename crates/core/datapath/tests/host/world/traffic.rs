@@ -71,14 +71,13 @@ impl World {
         let device =
             meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused, was_served: false };
         node.host.as_mut().unwrap().plug(vm, device, self.now, &mut node.outputs);
+        self.has_new_device = true;
         self.settle();
     }
 
     /// The same for a guest's first device, and a relay has confirmed the config since.
     pub fn plug_ahead(&mut self, vm: ObjectRef, id: u32) {
         self.plug(vm, id, true);
-        self.wait(100);
-        self.publish();
         self.wait(100);
     }
 
