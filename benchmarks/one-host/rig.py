@@ -106,7 +106,7 @@ class Tenant:
         self.rig, self.project, self.networks = rig, project, []
         gateway = {"external_gateway_info": {"network_id": rig.manifest["public_network"]}}
         router = self.create("router", gateway if outside else {})
-        interfaces = []
+        self.router, interfaces = router["id"], []
         for number in (1, 2):
             network = self.create("network", {})["id"]
             cidr = f"10.{number}.0.0/16"
@@ -153,11 +153,15 @@ def tag_of(port):
     return uuid.UUID(port["id"]).bytes
 
 
-def udp(source, destination, source_port, destination_port, data):
+def ip_header(source, destination, protocol, payload):
     addresses = socket.inet_aton(source) + socket.inet_aton(destination)
-    header = struct.pack("!BBHIBBH", 0x45, 0, 28 + data, 0x4000, 64, 17, 0) + addresses
+    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + payload, 0x4000, 64, protocol, 0) + addresses
     checksum = 0xFFFF - sum(struct.unpack("!10H", header)) % 0xFFFF
-    header = header[:10] + struct.pack("!H", checksum) + addresses
+    return header[:10] + struct.pack("!H", checksum) + addresses
+
+
+def udp(source, destination, source_port, destination_port, data):
+    header = ip_header(source, destination, socket.IPPROTO_UDP, 8 + data)
     return header + struct.pack("!4H", source_port, destination_port, 8 + data, 0) + bytes(data)
 
 
