@@ -52,12 +52,20 @@ enum Event {
 
 /// `load` gives the offered load in each second, in percent of the capacity.
 fn run(seconds: u64, load: impl Fn(u64) -> u64) -> Vec<Second> {
+    run_with_stalls(seconds, load, 0)
+}
+
+/// Every 5 s the link gets a backlog, as if it had stood still for `stall_ms`.
+fn run_with_stalls(seconds: u64, load: impl Fn(u64) -> u64, stall_ms: u64) -> Vec<Second> {
     let mut agents: Vec<_> = (0..AGENTS as u64).map(Congestion::new).collect();
     let (mut random, packet) = (SplitMix::new(1), datagram(1, 0));
     let (mut events, mut queued) = (BTreeMap::<u64, Vec<(usize, Event)>>::new(), 0u64);
     let mut results = vec![Second::default(); seconds as usize];
     for ms in 0..seconds * 1_000 {
         queued = queued.saturating_sub(CAPACITY);
+        if ms % 5_000 == 1_000 {
+            queued += stall_ms * CAPACITY;
+        }
         let mut due = events.remove(&ms).unwrap_or_default();
         for _ in 0..(load(ms / 1_000) * CAPACITY / PACKETS + random.next_u64() % 100) / 100 {
             // A few hosts are far busier than the rest.
@@ -111,6 +119,14 @@ fn a_full_link_stays_short_and_busy_and_recovers() {
 #[test]
 fn a_link_that_is_nearly_full_sheds_nothing() {
     assert!(run(20, |_| 95).iter().all(|it| it.shed == 0));
+}
+
+#[test]
+fn a_queue_that_drains_after_a_stall_costs_no_first_try() {
+    for (percent, stall_ms) in [(30, 900), (50, 500), (70, 300)] {
+        let seconds = run_with_stalls(20, |_| percent, stall_ms);
+        assert!(seconds.iter().all(|it| it.shed == 0), "{percent}%, {stall_ms} ms: {seconds:?}");
+    }
 }
 
 /// The share of new connections that is shed on each of four paths, in percent, over 5 s.

@@ -6,6 +6,9 @@
 //!
 //! There are two levels, with different targets. So nothing of the higher priority is shed for long
 //! while shedding the lower is enough.
+//!
+//! A machine that has stalled leaves a queue too, but that one drains by itself. So the higher priority
+//! is shed only while the queue is not draining and guests time out anyway, or once it has stood for long.
 
 use std::time::Duration;
 
@@ -23,6 +26,19 @@ const TARGETS: [f32; 2] = [0.04, 0.09];
 /// Nothing is shed until every round trip has been above this, for this many intervals in a row.
 const ONSET: f32 = 0.1;
 const ONSET_INTERVALS: u8 = 4;
+
+/// After this long above [`ONSET`], a queue is standing. Half a second's stall of a link that is 70% full
+/// leaves one for less than a second.
+const STANDING: f32 = 1.5;
+
+/// TCP's shortest timeout. With a longer round trip, shedding costs no connection its first try.
+const GUEST_TIMEOUT: f32 = 0.2;
+
+/// A queue is draining while its delay is under this share of its peak.
+const DRAINING_SHARE: f32 = 0.95;
+
+/// Until a queue is standing, its delay counts for only this long after it was measured.
+const FRESH: Duration = Duration::from_millis(200);
 
 /// The least round trip of each interval counts, so that a stray late packet does not.
 const INTERVAL: Duration = Duration::from_millis(50);
@@ -65,6 +81,9 @@ pub struct Controller {
     delay: f32,
     /// It sheds once this is [`ONSET_INTERVALS`].
     late_intervals: u8,
+    /// Since the first of those: the longest [`delay`](Self::delay), and for how long that has been late.
+    peak: f32,
+    late_for: f32,
     /// By priority.
     integrals: [f32; 2],
 }
@@ -87,6 +106,13 @@ impl Controller {
     fn end_interval(&mut self, round_trip: f32, now: Duration) {
         let lasted = now.saturating_sub(self.began).min(MAX_INTERVAL).as_secs_f32();
         let delay = self.least.min(round_trip);
+        if self.late_intervals == 0 {
+            (self.peak, self.late_for) = (0.0, 0.0);
+        }
+        if Self::is_late(delay) {
+            self.late_for += lasted;
+            self.peak = self.peak.max(delay);
+        }
         if self.late_intervals < ONSET_INTERVALS {
             self.late_intervals = if Self::is_late(delay) { self.late_intervals + 1 } else { 0 };
         } else {
@@ -110,9 +136,18 @@ impl Controller {
         RECOVERY[priority as usize] * now.saturating_sub(self.began + SILENCE).as_secs_f32()
     }
 
+    /// Whether the queue may yet go away by itself.
+    fn may_drain(&self, now: Duration) -> bool {
+        let delay = self.delay.min(self.least);
+        let is_holding = delay > GUEST_TIMEOUT.max(self.peak * DRAINING_SHARE);
+        self.late_for < STANDING && !(is_holding && now < self.began + FRESH)
+    }
+
     /// Zero while nothing is to be shed. The low priority's is never below the other.
     pub fn level(&self, priority: Priority, now: Duration) -> f32 {
-        if self.late_intervals < ONSET_INTERVALS {
+        if self.late_intervals < ONSET_INTERVALS
+            || matches!(priority, Priority::High) && self.may_drain(now)
+        {
             return 0.0;
         }
         let (integral, target) = (self.integrals[priority as usize], TARGETS[priority as usize]);
