@@ -146,7 +146,7 @@ pub(super) struct Health {
     current_at: Option<Duration>,
     /// The last gateway that was found better, why, and until when that counts.
     better: Option<(HostId, Withdrawal, Duration)>,
-    /// When each host may next be told. Empty until the first withdrawal.
+    /// When each host may next be told. Empty until the first notice.
     notices: Vec<Duration>,
 }
 
@@ -211,7 +211,7 @@ impl Health {
         self.better.filter(|&(.., until)| now < until).map(|(_, why, _)| why)
     }
 
-    /// Whether it is `host`'s turn to be told of a withdrawal. If so, the turn is used up.
+    /// Whether it is `host`'s turn for a notice. If so, the turn is used up.
     pub fn take_notice_turn(&mut self, host: HostId, now: Duration) -> bool {
         self.notices.resize(NOTICE_SLOTS, Duration::ZERO);
         let due = &mut self.notices[host.0 as usize % NOTICE_SLOTS];

@@ -355,9 +355,7 @@ impl Gateway {
                     // Hosts send only to a gateway that they hear. A flood may crowd out the echoes.
                     self.peering.silence.of_hosts = 0;
                     self.update_marks(now);
-                    if self.marks != 0 && self.health.take_notice_turn(header.sender, now) {
-                        self.send_withdrawal(sender, sink);
-                    }
+                    self.notify(sender, now, sink);
                     self.data(Outbound { header, from }, payload, now, sink)
                 }
                 Kind::Probe if self.withdrawal(now).is_some() => {

@@ -123,6 +123,20 @@ impl Gateway {
         Ok(())
     }
 
+    /// Tells a host that has sent a packet, now and then, if it should send fewer or none.
+    #[inline]
+    pub(super) fn notify(&mut self, host: HostRef, now: Duration, sink: &mut impl GatewaySink) {
+        let (is_withdrawn, lag) = (self.marks != 0, self.admission.lag());
+        if !is_withdrawn && lag.is_none() || !self.health.take_notice_turn(host.id, now) {
+            return;
+        }
+        let Some(lag) = lag.filter(|_| !is_withdrawn) else {
+            return self.send_withdrawal(host, sink);
+        };
+        let header = Header { kind: Kind::ProbeReply, marks: Header::STARVED, ..Header::default() };
+        let _ = self.send_sealed(host, header, &lag.to_bytes(), sink);
+    }
+
     /// Tells a host to use another gateway.
     pub(super) fn send_withdrawal(&mut self, host: HostRef, sink: &mut impl GatewaySink) {
         let header =

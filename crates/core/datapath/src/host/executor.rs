@@ -27,7 +27,7 @@ use crate::{
     conntrack::{FlowTable, Holding, NatKind, PortIndex},
     effects::{Effect, HostParts, Nonces},
     migration::{self, Cursor, Message, Pull},
-    overload::Offer,
+    overload::{Lag, Offer},
     pipeline::Fragments,
     ports::{Event, LocalPort, LocalPorts},
     time::Time,
@@ -195,8 +195,8 @@ impl Executor {
                 }
                 let local = index.and_then(|index| self.ports.get(index));
                 // What even an overdue frame shows about its guest must not be lost.
-                match self.output.admission.check_wait() {
-                    Err(reason) if frame.ipv4.is_some() => reason.into(),
+                match frame.packet().map(|packet| self.output.admission.check_early(port, packet)) {
+                    Some(Err(reason)) => reason.into(),
                     _ => egress::decide(
                         &self.view(),
                         port,
@@ -284,6 +284,12 @@ impl Executor {
         };
         tunnel::learn(&header, &mut self.config, &mut self.gateways, self.now);
         match header.kind {
+            Kind::ProbeReply if header.marks & Header::STARVED != 0 => {
+                if let Some(lag) = Lag::from_bytes(&datagram[HEADER_BYTES..]) {
+                    self.output.admission.hear_gateway(header.sender, lag);
+                }
+                Verdict::Local(None)
+            }
             Kind::ProbeReply | Kind::Resync | Kind::Timestamp => Verdict::Local(None),
             Kind::Probe
                 if header.tenant == TenantId::FLEET && header.marks & Header::PEERING != 0 =>
@@ -392,6 +398,9 @@ impl Executor {
         let offer = Offer { port: update.port, packet: *packet, is_new: update.is_new() };
         if offer.is_new {
             admission.check_new(offer, matches!(target, Target::Vm(_)))?;
+            if matches!(target, Target::Gateway(..)) {
+                admission.check_gateway(|| self.gateways.peek(self.now), offer)?;
+            }
         }
         let receiver = || match *target {
             Target::Host(to, _) => Some(to),

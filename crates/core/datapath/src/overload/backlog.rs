@@ -2,7 +2,7 @@
 //!
 //! As in CoDel, a long wait proves nothing until it has lasted: an agent that was off its core for a
 //! moment catches up by itself. Once it has lasted, a new connection is taken on only if its packet
-//! has hardly waited. That keeps the queue short for the established ones. It also spares a tenant
+//! has waited less. That keeps the queue short for the established ones. It also spares a tenant
 //! whose own queue is short.
 
 use std::time::Duration;
@@ -15,8 +15,9 @@ const INTERVAL: Duration = Duration::from_millis(100);
 const LONG_WAIT: Duration = Duration::from_millis(60);
 
 /// In overload, a new connection may have waited this long. An interval is then bad if a quarter of
-/// its packets have waited longer.
-const SHORT_WAIT: Duration = Duration::from_millis(10);
+/// its packets have waited longer. An agent that shares its core waits 20 or 30 ms whatever it sheds,
+/// so with a shorter time it would never stop.
+const SHORT_WAIT: Duration = Duration::from_millis(40);
 
 /// The score from which the agent is overloaded, and the most that it can be.
 const OVERLOADED: u8 = 3;
@@ -95,7 +96,13 @@ mod tests {
     fn a_lasting_backlog_sheds_until_half_a_second_after_its_end() {
         let shed = shed(|at| match at {
             ..2_000 => 80,
-            _ => 20 * u64::from(at % 10 == 0),
+            _ => {
+                if at % 10 == 0 {
+                    50
+                } else {
+                    30
+                }
+            }
         });
         assert_eq!(shed.first(), Some(&300));
         assert!(shed.last().is_some_and(|last| (2_000..2_500).contains(last)), "{:?}", shed.last());

@@ -91,15 +91,20 @@ impl Congestion {
         self.own_link().into_iter().chain(self.paths.values()).any(|it| it.is_shedding(now))
     }
 
+    pub fn first_tries_shed(&self) -> u64 {
+        self.shedding.first_tries_shed
+    }
+
     /// Draws whether a packet for this underlay address is dropped.
     pub fn sheds(&mut self, to: IpAddr, offer: Offer, now: Duration) -> bool {
         let controllers = self.own_link().into_iter().chain(self.paths.get(&to));
         let pressure = controllers.filter(|it| it.is_shedding(now)).fold(None, |most, it| {
-            let Pressure { low_level, high_level, delay } = most.unwrap_or_default();
+            let Pressure { low_level, high_level, delay, .. } = most.unwrap_or_default();
             Some(Pressure {
                 low_level: it.level(Priority::Low, now).max(low_level),
                 high_level: it.level(Priority::High, now).max(high_level),
                 delay: it.delay().max(delay),
+                spares_quiet_ports: false,
             })
         });
         pressure.is_some_and(|pressure| self.shedding.sheds(pressure, offer, now))

@@ -25,19 +25,23 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::HostRef;
+use meshgate_model::{HostId, HostRef, ObjectRef};
 use meshgate_wire::{
     admin::Counters,
+    packet::Ipv4,
     tunnel::{End, Header, Kind, Peers, is_control},
 };
 
 pub use self::fair_queue::{FairQueue, Queued};
-pub(crate) use self::shedding::Offer;
-use self::{backlog::Backlog, congestion::Congestion, starvation::Starvation};
+use self::{backlog::Backlog, congestion::Congestion, shedding::Shedding, starvation::Starvation};
+pub(crate) use self::{shedding::Offer, starvation::Lag};
 use crate::DropReason;
 
 /// A tenant's packet that has waited longer than this for the agent is dropped.
 pub const MAX_WAIT: Duration = Duration::from_millis(100);
+
+/// How long a host sheds for a gateway after that has last said it was starved.
+const NOTICE_LIFE: Duration = Duration::from_secs(1);
 
 /// When a packet is given to the datapath. A plain time converts to one that has not waited.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,9 +72,14 @@ pub struct Authenticated {
 pub(crate) struct Admission {
     /// Of the packet in hand. One that was held on purpose, as for a move, has not waited.
     arrival: Arrival,
+    /// It has passed [`check_early`](Self::check_early) as a new connection, and is not tried twice.
+    is_drawn: bool,
     backlog: Backlog,
-    /// `None` while it reads its packets in time.
-    starvation: Option<Box<Starvation>>,
+    starvation: Starvation,
+    /// The last gateway that said it was starved, how much, and until when that counts.
+    starved_gateway: Option<(HostId, Lag, Duration)>,
+    /// Draws which new connections are shed for either. `None` until it is first needed.
+    shedding: Option<Box<Shedding>>,
     /// `None` until some path has been slow.
     congestion: Option<Box<Congestion>>,
     seed: u64,
@@ -80,8 +89,11 @@ impl Admission {
     pub fn new(seed: u64) -> Self {
         Self {
             arrival: Arrival::default(),
+            is_drawn: false,
             backlog: Backlog::default(),
-            starvation: None,
+            starvation: Starvation::default(),
+            starved_gateway: None,
+            shedding: None,
             congestion: None,
             seed,
         }
@@ -130,22 +142,34 @@ impl Admission {
     /// The oldest packet that has just been read from a queue that all tenants share had waited this long.
     #[inline]
     pub fn note_lag(&mut self, Arrival { now, waited }: Arrival) {
-        if self.starvation.is_some() || Starvation::is_late(waited) {
-            let starvation = self
-                .starvation
-                .get_or_insert_with(|| Starvation::new(self.seed ^ now.as_nanos() as u64).into());
-            starvation.note(waited, now);
-            self.starvation.take_if(|starvation| starvation.is_idle(now));
+        self.starvation.note(waited, now);
+        if let Some(shedding) = &mut self.shedding {
+            shedding.expire(now);
         }
+    }
+
+    /// `None` unless this agent is starved of CPU.
+    #[inline]
+    pub fn lag(&self) -> Option<Lag> {
+        self.starvation.lag(self.now())
+    }
+
+    /// A gateway has said that it is starved.
+    pub fn hear_gateway(&mut self, gateway: HostId, lag: Lag) {
+        self.starved_gateway = Some((gateway, lag, self.now() + NOTICE_LIFE));
     }
 
     pub fn report(&self, counters: &mut Counters, now: Duration) {
         let help = "1 while this agent has fallen behind, and sheds new connections";
-        let is_starved = self.starvation.as_ref().is_some_and(|it| it.is_shedding(now));
+        let is_starved = self.starvation.lag(now).is_some_and(Lag::sheds_first_tries);
         counters.gauge("overloaded", help, (is_starved || self.backlog.is_overloaded(now)).into());
         let is_congested = self.congestion.as_ref().is_some_and(|it| it.is_shedding(now));
         let help = "1 while a path through the underlay is full, and packets for it are shed";
         counters.gauge("congested", help, is_congested.into());
+        let shed = self.shedding.as_ref().map_or(0, |it| it.first_tries_shed)
+            + self.congestion.as_ref().map_or(0, |it| it.first_tries_shed());
+        let help = "Connections whose first packet was shed, for a full path or a starved agent";
+        counters.counter("first_tries_shed", help, shed);
     }
 
     /// For every packet of a tenant's.
@@ -154,13 +178,53 @@ impl Admission {
         if self.arrival.waited > MAX_WAIT { Err(DropReason::Overdue) } else { Ok(()) }
     }
 
+    /// For a VM's packet, before the pipeline. A guest tries six times, so in a surge most packets are
+    /// shed, and deciding each of those first would leave no time for the rest.
+    #[inline]
+    pub fn check_early(&mut self, port: ObjectRef, packet: Ipv4<&[u8]>) -> Result<(), DropReason> {
+        self.check_wait()?;
+        self.is_drawn = false;
+        if self.lag().is_some() && self.shedding().is_plainly_new(port, packet) {
+            self.check_new(Offer { port, packet, is_new: true }, false)?;
+            self.is_drawn = true;
+        }
+        Ok(())
+    }
+
     /// For a packet that would open a connection. It `is_forwarded` if it has passed its sender's agent.
     #[inline]
     pub fn check_new(&mut self, offer: Offer, is_forwarded: bool) -> Result<(), DropReason> {
-        let now = self.arrival.now;
-        let is_shed = self.starvation.as_mut().is_some_and(|it| it.sheds(offer, is_forwarded, now))
-            || self.backlog.sheds(self.arrival);
+        if std::mem::take(&mut self.is_drawn) && !is_forwarded {
+            return Ok(());
+        }
+        if self.backlog.sheds(self.arrival) {
+            return Err(DropReason::Overloaded);
+        }
+        let lag = self.lag().map(|lag| if is_forwarded { lag.for_forwarded() } else { lag });
+        self.draw(lag, offer)
+    }
+
+    /// For a packet that would open a connection through a gateway. That one spends as much on a packet
+    /// that it sheds as on one that it forwards, and cannot tell a new datagram flow from an old one.
+    #[inline]
+    pub fn check_gateway(
+        &mut self,
+        gateway: impl FnOnce() -> Option<HostRef>,
+        offer: Offer,
+    ) -> Result<(), DropReason> {
+        let Some((starved, lag, until)) = self.starved_gateway else { return Ok(()) };
+        let applies = self.now() < until && gateway().is_some_and(|it| it.id == starved);
+        self.draw(applies.then_some(lag), offer)
+    }
+
+    fn draw(&mut self, lag: Option<Lag>, offer: Offer) -> Result<(), DropReason> {
+        let now = self.now();
+        let is_shed = lag.is_some_and(|lag| self.shedding().sheds(lag.pressure(), offer, now));
         if is_shed { Err(DropReason::Overloaded) } else { Ok(()) }
+    }
+
+    fn shedding(&mut self) -> &mut Shedding {
+        self.shedding.get_or_insert_with(|| Shedding::new(!self.seed).into())
     }
 
     /// For a packet that is about to be tunnelled. `ends` gives this agent and the receiver.

@@ -17,7 +17,7 @@ pub struct Recent {
     period: Duration,
     period_end: Duration,
     /// For this period and the one before.
-    numbers: [HashMap<u32, u32, FixedState>; 2],
+    numbers: [HashMap<u64, u32, FixedState>; 2],
     hasher: FixedState,
 }
 
@@ -38,13 +38,23 @@ impl Recent {
     }
 
     pub fn get(&self, key: impl Hash) -> Option<u32> {
-        let hash = self.hasher.hash_one(key) as u32;
+        let hash = self.hasher.hash_one(key);
         self.numbers.iter().find_map(|numbers| numbers.get(&hash).copied())
+    }
+
+    /// Only if it was set in this period.
+    pub fn get_in_period(&self, key: impl Hash) -> Option<u32> {
+        self.numbers[0].get(&self.hasher.hash_one(key)).copied()
     }
 
     pub fn set(&mut self, key: impl Hash, number: u32) {
         if self.numbers[0].len() < MAX_KEYS {
-            self.numbers[0].insert(self.hasher.hash_one(key) as u32, number);
+            self.numbers[0].insert(self.hasher.hash_one(key), number);
         }
+    }
+
+    pub fn remove(&mut self, key: impl Hash) {
+        let hash = self.hasher.hash_one(key);
+        self.numbers.iter_mut().for_each(|numbers| _ = numbers.remove(&hash));
     }
 }

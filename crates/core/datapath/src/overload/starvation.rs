@@ -2,71 +2,127 @@
 //!
 //! The fair queue cannot help then, because the packets wait before it, and all tenants' alike. An agent
 //! that shares its core also catches up each time that it runs, so only its longest waits show the
-//! trouble. Those are held at a target in the same way as a path's round trip.
+//! trouble. As in RED, the share that is shed follows from a moving average of those. An integral
+//! would hold them at one target, but agents on one core would drift apart, and be slow to stop.
 
 use std::time::Duration;
 
-use super::{
-    controller::{Controller, Priority},
-    shedding::{Offer, Pressure, Shedding},
-};
+use super::{MAX_WAIT, shedding::Pressure};
 
-/// The controller's delays are for round trips. Scaled by the first, shedding begins at waits of 67 ms.
-/// Scaled by the second, it holds them at 16 or 36, so that few reach the 100 at which any packet is dropped.
-const SCALE: f32 = 1.5;
-const SHEDDING_SCALE: f32 = 2.5;
-
-/// The longest wait in each interval counts.
+/// The longest wait in each interval counts, up to a little more than any packet may wait.
 const INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SAMPLE: Duration = Duration::from_millis(120);
+
+/// Nothing is shed until it has been above this, for this many intervals in a row.
+const ONSET: Duration = Duration::from_millis(85);
+const ONSET_INTERVALS: u8 = 4;
+
+/// The average's time constant. After a silence as long, all is forgotten.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// The time constant while packets wait for so long that they are lost, established connections' too.
+const MEMORY_WHILE_LOSING: Duration = Duration::from_millis(600);
+
+/// The latest interval has this weight beside the average, which damps the swings of a queue.
+const LATEST_WEIGHT: f32 = 0.1;
+
+/// The waits from which further tries are shed, and from which first tries are. All are in milliseconds.
+const RETRIES_FROM: f32 = 25.0;
+const FIRST_TRIES_FROM: f32 = 40.0;
+
+/// The share that passes falls by a factor of e with each further wait of this length.
+const RETRIES_STEP: f32 = 3.5;
+const FIRST_TRIES_STEP: f32 = 12.5;
 
 /// A connection that another agent has already spent time on is shed only this much later.
-const FORWARDED_LEVELS: f32 = 1.5;
+const FORWARDED_ALLOWANCE: f32 = 20.0;
 
+/// The average begins here, where about half of the first tries pass.
+const FIRST_AVERAGE: f32 = 48.0;
+
+/// How long packets wait for an agent that is starved, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub struct Lag(f32);
+
+impl Lag {
+    /// As a gateway tells it to a host.
+    pub fn to_bytes(self) -> [u8; 1] {
+        [self.0.round() as u8]
+    }
+
+    /// A later release may add bytes.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        bytes.first().map(|&millis| Self(millis.into()))
+    }
+
+    pub fn for_forwarded(self) -> Self {
+        Self(self.0 - FORWARDED_ALLOWANCE)
+    }
+
+    pub fn sheds_first_tries(self) -> bool {
+        self.0 > FIRST_TRIES_FROM
+    }
+
+    pub fn pressure(self) -> Pressure {
+        Pressure {
+            low_level: ((self.0 - RETRIES_FROM) / RETRIES_STEP).max(0.0),
+            high_level: ((self.0 - FIRST_TRIES_FROM) / FIRST_TRIES_STEP).max(0.0),
+            delay: 0.0,
+            spares_quiet_ports: true,
+        }
+    }
+}
+
+#[derive(Default)]
 pub struct Starvation {
-    interval_end: Duration,
+    /// When the present interval began, and its longest wait so far.
+    began: Duration,
     longest: Duration,
-    controller: Controller,
-    shedding: Shedding,
+    /// It sheds once this is [`ONSET_INTERVALS`].
+    late_intervals: u8,
+    average: f32,
+    latest: f32,
 }
 
 impl Starvation {
-    pub fn is_late(waited: Duration) -> bool {
-        Controller::is_late(waited.as_secs_f32() * SCALE)
-    }
-
-    pub fn new(seed: u64) -> Self {
-        Self {
-            interval_end: Duration::ZERO,
-            longest: Duration::ZERO,
-            controller: Controller::default(),
-            shedding: Shedding::new(seed),
-        }
-    }
-
+    #[inline]
     pub fn note(&mut self, waited: Duration, now: Duration) {
-        self.longest = self.longest.max(waited);
-        if now >= self.interval_end {
-            let scale = if self.is_shedding(now) { SHEDDING_SCALE } else { SCALE };
-            self.controller.note(self.longest.as_secs_f32() * scale, now);
-            (self.interval_end, self.longest) = (now + INTERVAL, Duration::ZERO);
+        if self.late_intervals > 0 || self.longest.max(waited) > ONSET {
+            self.count(waited.min(MAX_SAMPLE), now);
         }
     }
 
-    /// Whether it remembers nothing that matters.
-    pub fn is_idle(&self, now: Duration) -> bool {
-        !Self::is_late(self.longest) && self.controller.is_calm(now)
+    #[cold]
+    fn count(&mut self, waited: Duration, now: Duration) {
+        let lasted = now.saturating_sub(self.began);
+        if lasted >= MEMORY {
+            *self = Self { began: now, ..Self::default() };
+        }
+        self.longest = self.longest.max(waited);
+        if !(INTERVAL..MEMORY).contains(&lasted) {
+            return;
+        }
+        let longest = std::mem::take(&mut self.longest);
+        (self.began, self.latest) = (now, longest.as_secs_f32() * 1e3);
+        if self.late_intervals < ONSET_INTERVALS {
+            self.late_intervals = if longest > ONSET { self.late_intervals + 1 } else { 0 };
+            self.average = FIRST_AVERAGE;
+        } else {
+            let memory = if longest > MAX_WAIT { MEMORY_WHILE_LOSING } else { MEMORY };
+            self.average += (self.latest - self.average) * lasted.div_duration_f32(memory).min(1.0);
+            if self.average < RETRIES_FROM / 2.0 {
+                self.late_intervals = 0;
+            }
+        }
     }
 
-    pub fn is_shedding(&self, now: Duration) -> bool {
-        self.controller.is_shedding(now)
-    }
-
-    /// Draws whether a packet that would open a connection is dropped.
-    pub fn sheds(&mut self, offer: Offer, is_forwarded: bool, now: Duration) -> bool {
-        let allowance = if is_forwarded { FORWARDED_LEVELS } else { 0.0 };
-        let [low_level, high_level] =
-            [Priority::Low, Priority::High].map(|it| self.controller.level(it, now) - allowance);
-        low_level > 0.0
-            && self.shedding.sheds(Pressure { low_level, high_level, delay: 0.0 }, offer, now)
+    /// `None` while nothing is to be shed.
+    #[inline]
+    pub fn lag(&self, now: Duration) -> Option<Lag> {
+        if self.late_intervals < ONSET_INTERVALS || now >= self.began + MEMORY {
+            return None;
+        }
+        let lag = self.average + LATEST_WEIGHT * (self.latest - self.average);
+        (lag > RETRIES_FROM).then_some(Lag(lag))
     }
 }

@@ -163,3 +163,22 @@ fn an_agent_that_is_starved_of_cpu_sheds_even_new_connections_that_have_not_wait
         assert_eq!(run(0, 3), 0);
     }
 }
+
+#[test]
+fn hosts_shed_for_a_starved_gateway_only_what_would_cross_it() {
+    let (mut world, inside) = two_vms();
+    let outbound = world.connect(inside.client, SERVER, TCP).unwrap();
+    let mut run = |lag_ms| {
+        for _ in 0..100 {
+            world.wait(50);
+            let oldest = Arrival { now: world.now, waited: lag_ms * MS };
+            world.gateways.iter_mut().for_each(|node| node.gateway.note_lag(oldest));
+            assert!(world.works(&outbound));
+        }
+        // A gateway cannot tell that a datagram is a flow's first.
+        ["203.0.113.9:53", "10.0.1.6:80"]
+            .map(|to| (0..20).filter(|_| world.connect(inside.client, to, UDP).is_none()).count())
+    };
+    assert!(matches!(run(95), [16..=20, 0]));
+    assert_eq!(run(0), [0, 0]);
+}

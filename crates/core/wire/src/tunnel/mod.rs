@@ -204,6 +204,10 @@ impl Header {
     /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
     pub const WITHDRAWN: u8 = 2;
 
+    /// A mark on a reply that nobody asked for: the gateway is starved of CPU, so send it fewer new
+    /// connections. The payload says how long its packets wait.
+    pub const STARVED: u8 = 4;
+
     /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no lane,
     /// `salt` and sequence are used twice under one key.
     pub fn seal(&self, key: &PacketKey, salt: u32, payload: &[u8], out: &mut Vec<u8>) {
