@@ -99,12 +99,11 @@ impl Congestion {
     pub fn sheds(&mut self, to: IpAddr, offer: Offer, now: Duration) -> bool {
         let controllers = self.own_link().into_iter().chain(self.paths.get(&to));
         let pressure = controllers.filter(|it| it.is_shedding(now)).fold(None, |most, it| {
-            let Pressure { low_level, high_level, delay, .. } = most.unwrap_or_default();
+            let Pressure { low_level, high_level, delay } = most.unwrap_or_default();
             Some(Pressure {
                 low_level: it.level(Priority::Low, now).max(low_level),
                 high_level: it.level(Priority::High, now).max(high_level),
                 delay: it.delay().max(delay),
-                spares_quiet_ports: false,
             })
         });
         pressure.is_some_and(|pressure| self.shedding.sheds(pressure, offer, now))

@@ -42,11 +42,6 @@ impl Recent {
         self.numbers.iter().find_map(|numbers| numbers.get(&hash).copied())
     }
 
-    /// Only if it was set in this period.
-    pub fn get_in_period(&self, key: impl Hash) -> Option<u32> {
-        self.numbers[0].get(&self.hasher.hash_one(key)).copied()
-    }
-
     pub fn set(&mut self, key: impl Hash, number: u32) {
         if self.numbers[0].len() < MAX_KEYS {
             self.numbers[0].insert(self.hasher.hash_one(key), number);

@@ -27,9 +27,6 @@ const BULK_COUNTERS: usize = 1_024;
 /// How long a connection that has been shed is known again, at least.
 const RETRY_MEMORY: Duration = Duration::from_secs(4);
 
-/// A port is quiet until it has opened this many connections in a second, times the share that passes.
-const QUIET_CONNECTIONS: f32 = 40.0;
-
 /// Segments are compared with earlier ones from this round trip on, in seconds, and for this long.
 /// No TCP sends one again sooner than 200 ms.
 const COPIES_FROM_DELAY: f32 = 0.15;
@@ -47,7 +44,6 @@ pub struct Pressure {
     pub high_level: f32,
     /// The round trip, in seconds.
     pub delay: f32,
-    pub spares_quiet_ports: bool,
 }
 
 /// A packet that is about to be tunnelled.
@@ -65,8 +61,6 @@ pub struct Shedding {
     refused: Recent,
     /// The millisecond in which each TCP segment was sent.
     sent: Recent,
-    /// The connections that each port has opened while it was quiet.
-    opened: Recent,
     /// The bytes that flows have sent in this period, by a hash of their tuples.
     flow_bytes: Vec<u32>,
     flow_hasher: FixedState,
@@ -80,7 +74,6 @@ impl Shedding {
         Self {
             refused: Recent::new(RETRY_MEMORY, seed),
             sent: Recent::new(COPY_MEMORY, seed),
-            opened: Recent::new(Duration::from_secs(1), seed),
             flow_bytes: Vec::new(),
             flow_hasher: FixedState::default(),
             period_end: Duration::ZERO,
@@ -92,7 +85,6 @@ impl Shedding {
     pub fn expire(&mut self, now: Duration) {
         self.refused.expire(now);
         self.sent.expire(now);
-        self.opened.expire(now);
     }
 
     /// Whether a packet can be told to open a connection without a look at the flow table: it is a SYN,
@@ -106,7 +98,7 @@ impl Shedding {
 
     /// Draws whether a packet is dropped.
     pub fn sheds(&mut self, pressure: Pressure, offer: Offer, now: Duration) -> bool {
-        let (Pressure { low_level, high_level, delay, .. }, Offer { port, packet, is_new }) =
+        let (Pressure { low_level, high_level, delay }, Offer { port, packet, is_new }) =
             (pressure, offer);
         self.expire(now);
         let (flow, now_ms) = ((port, packet.tuple()), now.as_millis() as u32);
@@ -126,8 +118,7 @@ impl Shedding {
         let share = if is_retry {
             (-low_level).exp()
         } else if is_new {
-            let share = (-high_level).exp();
-            if pressure.spares_quiet_ports && self.is_quiet(port, share) { 1.0 } else { share }
+            (-high_level).exp()
         } else if self.count_bytes(offer, now) > BULK_BYTES {
             (-low_level).exp()
         } else if high_level >= MAX_LEVEL {
@@ -147,16 +138,6 @@ impl Shedding {
             self.sent.set(segment, now_ms);
         }
         is_shed
-    }
-
-    /// Counts a connection, if its port has opened few. So the busiest VMs lose theirs first.
-    fn is_quiet(&mut self, port: ObjectRef, share: f32) -> bool {
-        let opened = self.opened.get_in_period(port).unwrap_or(0) + 1;
-        let is_quiet = opened as f32 <= QUIET_CONNECTIONS * share;
-        if is_quiet {
-            self.opened.set(port, opened);
-        }
-        is_quiet
     }
 
     /// Returns what the packet's flow has sent in this period.

@@ -68,7 +68,6 @@ impl Lag {
             low_level: ((self.0 - RETRIES_FROM) / RETRIES_STEP).max(0.0),
             high_level: ((self.0 - FIRST_TRIES_FROM) / FIRST_TRIES_STEP).max(0.0),
             delay: 0.0,
-            spares_quiet_ports: true,
         }
     }
 }
