@@ -6,6 +6,7 @@ use std::{
     collections::BTreeMap,
     env,
     hash::{BuildHasher, RandomState},
+    net::IpAddr,
     sync::{
         LazyLock, Mutex,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -69,6 +70,18 @@ static IS_LOADED: AtomicBool = AtomicBool::new(false);
 
 pub fn ignores(name: &str) -> bool {
     IS_LOADED.load(Relaxed) && strikes(name)
+}
+
+/// Each floating IP that a gateway has had, and whether that came after its first packet.
+static CLAIMS: Mutex<BTreeMap<(IpAddr, ObjectRef), bool>> = Mutex::new(BTreeMap::new());
+
+pub fn claim(address: IpAddr, owner: ObjectRef) {
+    CLAIMS.lock().unwrap().entry((address, owner)).or_insert(IS_LOADED.load(Relaxed));
+}
+
+pub fn ignores_claim(address: IpAddr, owner: ObjectRef) -> bool {
+    IS_LOADED.store(true, Relaxed);
+    CLAIMS.lock().unwrap().get(&(address, owner)) == Some(&true) && strikes("one-ignores-floating-ips")
 }
 
 pub fn start_agent() {
