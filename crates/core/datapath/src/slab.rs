@@ -12,6 +12,8 @@ use hashbrown::HashTable;
 /// A row's place in a [`Slab`]. It stays the same while the row lives.
 pub type Slot = u32;
 
+const FEW_ROWS: usize = 16;
+
 /// Rows side by side. A freed place is used again before the slab grows.
 #[derive(Debug)]
 pub struct Slab<T> {
@@ -28,6 +30,15 @@ impl<T> Default for Slab<T> {
 impl<T> Slab<T> {
     pub fn len(&self) -> usize {
         self.rows.len() - self.free.len()
+    }
+
+    /// All the rows, if it is quicker to read them than to ask an index, which is two more cache misses.
+    fn few(&self) -> Option<&[T]> {
+        (self.rows.len() <= FEW_ROWS && self.free.is_empty()).then_some(&self.rows)
+    }
+
+    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+        cache.fetch(self.rows.as_slice());
     }
 
     pub fn reserve(&mut self, rows: usize) {
@@ -154,7 +165,14 @@ impl<K, V> Default for Table<K, V> {
 }
 
 impl<K: Hash + Eq, V> Table<K, V> {
+    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+        self.rows.prefetch(cache);
+    }
+
     pub fn slot_of(&self, key: &K) -> Option<Slot> {
+        if let Some(rows) = self.rows.few() {
+            return rows.iter().position(|(held, _)| held == key).map(|slot| slot as Slot);
+        }
         self.by_key.find(key, |slot| self.rows[slot].0 == *key)
     }
 

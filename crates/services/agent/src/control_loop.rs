@@ -69,9 +69,11 @@ impl ControlLoop {
     /// Does one bounded step for one operator, so that config never waits behind many.
     pub fn serve_admin(&mut self, workers: &mut impl Workers) {
         self.admin.step(&mut self.relay, workers);
-        if has_spilled_tables() && self.unspill_at <= Instant::now() {
+        if self.unspill_at <= Instant::now() {
             self.unspill_at = Instant::now() + UNSPILL_PAUSE;
-            workers.inspect(|_, _| unspill_tables());
+            if has_spilled_tables() {
+                workers.inspect(|_, _| unspill_tables());
+            }
         }
     }
 }

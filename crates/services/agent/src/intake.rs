@@ -27,6 +27,9 @@ const RING_BATCH: usize = 16;
 const DIRECT_TIME: Duration = Duration::from_micros(500);
 const PACKETS_PER_CLOCK: usize = 32;
 
+/// Later packets of a turn find most of what they need in the caches.
+const COLD_PACKETS: usize = 8;
+
 /// How long a turn serves the queue for. Config, probes and other tenants' packets wait meanwhile.
 const SERVICE_TIME: Duration = Duration::from_micros(250);
 
@@ -35,6 +38,7 @@ const FLUSH_TIME: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Intake {
+    pub x: u32,
     inbox: Inbox,
     reader: DeviceReader,
     /// Space for one datagram from a ring.
@@ -107,13 +111,18 @@ impl Intake {
         mem::take(&mut self.count)
     }
 
+    pub fn prefetch(&self) {
+        self.inbox.prefetch();
+        meshgate_sys::prefetch(self.datagram.as_slice(), 256);
+    }
+
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty()
     }
 
     fn read_batch<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
         let now = now();
-        let Self { inbox, reader, datagram, stall, queue, count, began, is_long, oldest } = self;
+        let Self { inbox, reader, datagram, stall, queue, count, began, is_long, oldest, x } = self;
         let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited| {
             if *count == 0 {
                 (*began, *is_long) = (now, false);
@@ -121,6 +130,9 @@ impl Intake {
                 *is_long = clock::now() > *began + DIRECT_TIME;
             }
             *count += 1;
+            if *x & 4 != 0 && *count <= COLD_PACKETS {
+                worker.role.prefetch_for(&origin, bytes);
+            }
             let arrival = Arrival { now, waited };
             if !matches!(origin, Origin::Device(_)) && oldest.is_none_or(|it| it.waited < waited) {
                 *oldest = Some(arrival);

@@ -15,6 +15,9 @@ use crate::{
     worker::Worker,
 };
 
+pub fn x() -> u32 {
+    std::env::var("X").map_or(0, |x| x.parse().unwrap_or(0))
+}
 const MAX_EVENTS: usize = 64;
 
 /// How many packets a turn reads from the tunnel, the rings, or all devices together. That takes about
@@ -79,11 +82,30 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
         let mut events = Events::with_capacity(MAX_EVENTS);
         // Since when no device can have been read, less the time for which none had anything.
         let mut unread_since = now();
+        let x = x();
+        self.intake.x = x;
+        if x & 64 != 0 {
+            eprintln!("sizes {} {:p} {:p}", size_of::<Self>(), &self, &x);
+        }
+        let mut alarm = crate::alarm::Alarm::new(self.poll.registry())?;
         loop {
             unread_since = self.turn(unread_since)?;
             let idle_at = now();
             let timeout = self.prepare_to_sleep(idle_at);
-            match self.poll.poll(&mut events, timeout) {
+            let left = if x & 8 != 0 { alarm.take_over(timeout, idle_at) } else { timeout };
+            let polled = self.poll.poll(&mut events, left);
+            if timeout != Some(Duration::ZERO) {
+                if x & 1 != 0 {
+                    meshgate_sys::prefetch(&self, usize::MAX);
+                    crate::cache::prefetch_stack();
+                }
+                if x & 2 != 0 {
+                    self.intake.prefetch();
+                    self.worker.role.prefetch();
+                    self.worker.uplink.tunnel.prefetch();
+                }
+            }
+            match polled {
                 // The process has been stopped, for all of that time as far as it can tell.
                 Err(error) if error.kind() == ErrorKind::Interrupted => {
                     _ = self.poll.poll(&mut events, Some(Duration::ZERO));
@@ -165,7 +187,7 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
             Source::ControlSocket => self.ready.control_socket = true,
             Source::Tunnel => self.ready.tunnel = true,
             Source::RingSocket => self.ready.ring_socket = true,
-            Source::RingDoorbell => {}
+            Source::RingDoorbell | Source::Alarm => {}
             source if self.ready.edge.contains(&source) => {}
             source => self.ready.edge.push(source),
         }

@@ -104,6 +104,12 @@ impl AgentEnd {
         self.rings.pop_with_time(Way::ToAgent, datagram)
     }
 
+    /// Asks for the memory that a datagram in each direction will use.
+    pub fn prefetch(&self) {
+        self.rings.prefetch(Way::ToAgent);
+        self.rings.prefetch(Way::ToGuests);
+    }
+
     /// Asks for the doorbell, and returns whether the agent may sleep until it rings.
     pub fn arm(&self) -> bool {
         if self.rings.is_empty(Way::ToAgent) && self.rings.wants_doorbell().load(SeqCst) == 0 {

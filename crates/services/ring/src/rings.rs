@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_sys::MappedWords;
+use meshgate_sys::{MappedWords, prefetch};
 
 use crate::memory::{self, WORD_BYTES};
 
@@ -29,6 +29,7 @@ const BLOCK_WORDS: usize = 128;
 const HEADER_WORDS: usize = 8;
 const WANTS_DOORBELL: usize = 2;
 const MAX_DATAGRAM_BYTES: usize = u16::MAX as usize;
+const SHORT_BYTES: usize = 256;
 pub const WORDS: usize = HEADER_WORDS + 2 * RING_WORDS as usize;
 
 #[derive(Clone, Copy)]
@@ -102,6 +103,13 @@ impl Rings {
         let next = if is_sound { tail.wrapping_add(words) } else { head };
         self.0[way as usize].fetch_xor(u64::from(tail ^ next), SeqCst);
         is_sound.then(|| Duration::from_micros(first >> u16::BITS))
+    }
+
+    /// Asks for the cursors, and for where a short datagram goes if the ring was empty.
+    pub fn prefetch(&self, way: Way) {
+        let first = HEADER_WORDS + way as usize * BLOCK_WORDS;
+        prefetch(&self.0[..HEADER_WORDS], usize::MAX);
+        prefetch(&self.0[first..], SHORT_BYTES);
     }
 
     pub fn is_empty(&self, way: Way) -> bool {

@@ -10,7 +10,10 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use meshgate_model::{HostId, HostRef};
 
-use crate::time::{Millis, Time};
+use crate::{
+    Prefetch,
+    time::{Millis, Time},
+};
 
 /// With no proof of its gateway for this long, a host switches to one that it has later proof of.
 const SILENCE: Millis = Millis(100);
@@ -120,6 +123,10 @@ impl Gateways {
             *self = Self { list, release_at: self.release_at, ..Self::new(self.seed) };
             self.current = self.home();
         }
+    }
+
+    pub fn prefetch(&self, cache: &impl Prefetch) {
+        self.list.get(self.current).inspect(|current| cache.fetch(*current));
     }
 
     /// Each host has a first choice of its own, which spreads the load.

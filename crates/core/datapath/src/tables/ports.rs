@@ -148,6 +148,11 @@ impl Ports {
         self.slot_of(id).map(|slot| self.at(slot))
     }
 
+    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+        self.rows.prefetch(cache);
+        self.classes.prefetch(cache);
+    }
+
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = PortEntry<'_>> {
         self.by_id.slots().map(|slot| self.at(slot))

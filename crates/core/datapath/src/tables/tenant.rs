@@ -144,6 +144,13 @@ impl Tenant {
         digests
     }
 
+    /// Names those of its tables that a packet reads.
+    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+        self.networks.prefetch(cache);
+        self.routers.prefetch(cache);
+        self.ports.prefetch(cache);
+    }
+
     /// A network's MTU, or `None` if it does not exist or is down.
     pub fn mtu(&self, network: Id) -> Option<u16> {
         self.networks.get(&network).filter(|network| network.up).map(|network| network.mtu)

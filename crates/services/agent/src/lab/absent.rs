@@ -33,6 +33,10 @@ impl VmSocket {
         match *self {}
     }
 
+    pub fn prefetch(&self) {
+        match *self {}
+    }
+
     pub fn flush(&mut self) {
         match *self {}
     }

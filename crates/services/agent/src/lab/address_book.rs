@@ -2,7 +2,6 @@
 //! across a restart of the agent, as a real VM's device does.
 
 use std::{
-    collections::BTreeMap,
     fmt::{Display, Write as _},
     fs::{self, File},
     io::{self, Write},
@@ -12,6 +11,10 @@ use std::{
 };
 
 use anyhow::Context;
+use litemap::LiteMap;
+use meshgate_datapath::Prefetch;
+
+use crate::cache::Cache;
 
 /// When it is full, the older half is forgotten, until those peers next speak.
 const MAX_ENTRIES: usize = 16_384;
@@ -19,7 +22,7 @@ const MAX_ENTRIES: usize = 16_384;
 /// A map that is also a file of `key address` lines, in which the last line for a key counts.
 pub struct AddressBook<K> {
     /// Each with the line that it came from.
-    entries: BTreeMap<K, (SocketAddr, usize)>,
+    entries: LiteMap<K, (SocketAddr, usize)>,
     path: PathBuf,
     file: File,
     lines: usize,
@@ -32,8 +35,10 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
             let (key, address) = line.strip_suffix('\n')?.split_once(' ')?;
             Some((key.parse().ok()?, (address.parse().ok()?, number)))
         };
-        let mut entries = BTreeMap::new();
-        entries.extend(text.split_inclusive('\n').enumerate().filter_map(entry));
+        let mut entries = LiteMap::new();
+        for (key, value) in text.split_inclusive('\n').enumerate().filter_map(entry) {
+            entries.insert(key, value);
+        }
         // Without room for a new file, it goes on with the old one.
         let file = rewrite(&path, &mut entries)
             .or_else(|_| File::options().append(true).create(true).open(&path))
@@ -43,6 +48,10 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
 
     pub fn get(&self, key: K) -> Option<SocketAddr> {
         self.entries.get(&key).map(|&(address, _)| address)
+    }
+
+    pub fn prefetch(&self) {
+        Cache.fetch(self.entries.as_slice());
     }
 
     pub fn keys(&self) -> impl Iterator<Item = K> + '_ {
@@ -79,9 +88,9 @@ impl<K: Copy + Ord + Display + FromStr> AddressBook<K> {
 /// Keeps the newest entries, renumbers them, and gives the file to append to.
 fn rewrite<K: Copy + Ord + Display>(
     path: &Path,
-    entries: &mut BTreeMap<K, (SocketAddr, usize)>,
+    entries: &mut LiteMap<K, (SocketAddr, usize)>,
 ) -> io::Result<File> {
-    let mut by_age: Vec<_> = std::mem::take(entries).into_iter().collect();
+    let mut by_age: Vec<_> = std::mem::take(entries).into_tuple_vec();
     by_age.sort_by_key(|&(_, (_, line))| line);
     let newest = &by_age[by_age.len().saturating_sub(MAX_ENTRIES / 2)..];
     let mut text = String::new();

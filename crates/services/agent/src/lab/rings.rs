@@ -117,6 +117,10 @@ impl Rings {
         Some(peer.end.send(&joined))
     }
 
+    pub fn prefetch(&self) {
+        self.peers.iter().for_each(|peer| peer.end.prefetch());
+    }
+
     pub fn flush(&mut self) {
         self.peers.iter_mut().for_each(|peer| peer.end.flush());
     }

@@ -92,6 +92,11 @@ impl VmSocket {
         self.attached.get(tag).map(|to| self.socket.send(to, &[tag.as_bytes(), frame])).is_some()
     }
 
+    pub fn prefetch(&self) {
+        self.socket.rings.iter().for_each(Rings::prefetch);
+        self.attached.prefetch();
+    }
+
     pub fn flush(&mut self) {
         self.socket.flush();
     }

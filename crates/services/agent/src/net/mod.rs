@@ -43,6 +43,8 @@ pub enum Source {
     RingSocket,
     /// The doorbell of a ring.
     RingDoorbell,
+    /// The packet loop's timer.
+    Alarm,
     /// The netlink socket that reports changes to devices.
     Links,
     /// A TAP or the TUN, by its number here.
@@ -58,6 +60,7 @@ impl From<Source> for Token {
         Self(match source {
             Source::OtherThread => 8,
             Source::ControlSocket => 9,
+            Source::Alarm => 10,
             Source::Relay => 0,
             Source::OtherRelays => 15,
             Source::Tunnel => 1,
@@ -84,6 +87,7 @@ impl From<Token> for Source {
             7 => Self::RingDoorbell,
             8 => Self::OtherThread,
             9 => Self::ControlSocket,
+            10 => Self::Alarm,
             _ => Self::Admin(token / KINDS),
         }
     }

@@ -70,6 +70,11 @@ impl Socket {
         }
     }
 
+    pub fn prefetch(&self) {
+        meshgate_sys::prefetch(&*self.socket, usize::MAX);
+        self.outbox.prefetch();
+    }
+
     pub fn flush(&mut self) {
         self.losses.send_failed += self.outbox.flush(&self.socket) as u64;
     }

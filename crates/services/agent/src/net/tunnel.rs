@@ -53,6 +53,10 @@ impl Tunnel {
         socket.send(to, &[packet.datagram]);
     }
 
+    pub fn prefetch(&self) {
+        self.data.prefetch();
+    }
+
     pub fn flush(&mut self) {
         self.control.flush();
         self.data.flush();

@@ -17,7 +17,9 @@ use mio::Registry;
 
 use super::{Edge, Inspect, Origin, Role, Uplink, vms::Vms};
 use crate::{
-    Args, clock,
+    Args,
+    cache::Cache,
+    clock,
     folders::Folders,
     lab::{Rings, VmSocket},
     net::{Losses, Source, Taps},
@@ -115,6 +117,17 @@ impl Role for HostShell {
     ) -> Option<Authenticated> {
         let mut out = Outputs { vms: &mut self.vms, uplink, now: arrival.now };
         self.host.authenticate(from, datagram, arrival, &mut out)
+    }
+
+    fn prefetch(&self) {
+        self.vms.socket.iter().for_each(VmSocket::prefetch);
+        self.host.prefetch(&Cache);
+    }
+
+    fn prefetch_for(&self, origin: &Origin, bytes: &[u8]) {
+        if let Some(port) = self.owner(origin, bytes) {
+            self.host.prefetch_port(port, &Cache);
+        }
     }
 
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink) {

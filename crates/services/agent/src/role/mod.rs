@@ -85,6 +85,12 @@ pub trait Role: Inspect {
         uplink: &mut Uplink,
     ) -> Option<Authenticated>;
 
+    /// Asks for the memory that any packet will need. The agent has just woken, with cold caches.
+    fn prefetch(&self) {}
+
+    /// The same for what this packet will need.
+    fn prefetch_for(&self, _origin: &Origin, _bytes: &[u8]) {}
+
     /// Takes one packet.
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink);
 

@@ -8,8 +8,8 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use super::{Control, address::RawAddress};
-use crate::check;
+use super::{Control, SHORT_BYTES, address::RawAddress};
+use crate::{check, prefetch};
 
 /// The most messages in one call.
 const BATCH_MESSAGES: usize = 16;
@@ -74,6 +74,13 @@ impl Inbox {
     ) -> bool {
         let received = self.try_receive(socket, |Received { from, bytes, .. }| each(from, bytes));
         received.unwrap_or_else(|error| Self::may_have_more(&error))
+    }
+
+    /// Asks for the memory that one short datagram will use.
+    pub fn prefetch(&self) {
+        prefetch(&self.batch.headers[..2], usize::MAX);
+        prefetch(&self.batch.slots[..2], usize::MAX);
+        prefetch(&self.batch.bytes, SHORT_BYTES);
     }
 
     /// Whether a UDP socket should be read again after this error. It may be a past send's, which is

@@ -17,6 +17,9 @@ use socket2::{Domain, Socket, Type};
 
 use crate::options::{set_buffers, set_option, set_value};
 
+/// Most datagrams that come alone are no longer than this.
+const SHORT_BYTES: usize = 320;
+
 /// A socket that does not block, and queues about `buffer_bytes` each way if the system allows.
 pub fn bind(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;

@@ -9,8 +9,8 @@ use std::{
 
 use smallvec::SmallVec;
 
-use super::{Control, Plain, address::RawAddress};
-use crate::check;
+use super::{Control, Plain, SHORT_BYTES, address::RawAddress};
+use crate::{check, prefetch_addresses};
 
 /// The kernel's limits on a run: the datagrams, and the bytes of them all.
 const MAX_RUN_DATAGRAMS: usize = 64;
@@ -58,6 +58,12 @@ impl Outbox {
             Some(run) if run.takes(to, length) => run.bytes.end = end,
             _ => self.runs.push(Run { to, bytes: start..end, segment_bytes: length }),
         }
+    }
+
+    /// Asks for the memory that one short datagram will use.
+    pub fn prefetch(&self) {
+        let start = self.bytes.as_ptr().addr();
+        prefetch_addresses(start..start + self.bytes.capacity().min(SHORT_BYTES));
     }
 
     /// Whether nothing waits.

@@ -1,0 +1,31 @@
+//! Where the memory is that a packet will read.
+//!
+//! After a sleep most of it has left the caches, and a packet's lookups would wait for one line after
+//! another. A shell that knows the addresses can have the processor fetch them all at once. Nothing
+//! depends on these lists being complete.
+
+use meshgate_model::ObjectRef;
+
+use super::Host;
+use crate::Prefetch;
+
+impl Host {
+    /// Names what every packet reads.
+    pub fn prefetch(&self, cache: &impl Prefetch) {
+        let executor = &self.executor;
+        cache.fetch(executor.config.tenants.as_slice());
+        executor.ports.prefetch(cache);
+        executor.flows.prefetch(cache);
+        executor.gateways.prefetch(cache);
+    }
+
+    /// Names what a packet from or to this local port reads first.
+    pub fn prefetch_port(&self, port: ObjectRef, cache: &impl Prefetch) {
+        let (local, tenant) =
+            (self.executor.ports.find(port), self.executor.config.tenant(port.tenant));
+        let Some((local, tenant)) = local.zip(tenant) else { return };
+        cache.fetch(local);
+        cache.fetch(tenant);
+        tenant.prefetch(cache);
+    }
+}

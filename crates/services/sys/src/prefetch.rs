@@ -1,0 +1,60 @@
+//! Asks the processor for memory that is about to be used.
+//!
+//! A process that has slept finds little of its memory in the caches, and its code then waits for one
+//! line after another, at 100 to 200 ns each. Asked for together, a hundred lines come in about 1 µs.
+
+use std::{ops::Range, ptr};
+
+const LINE_BYTES: usize = 64;
+
+/// Starts to fetch a value, or the first `most_bytes` of it, and does not wait.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T, most_bytes: usize) {
+    let start = ptr::from_ref(value).addr();
+    prefetch_addresses(start..start + size_of_val(value).min(most_bytes));
+}
+
+/// The same for any addresses. It is only a hint, so they need not be mapped.
+#[inline]
+pub fn prefetch_addresses(addresses: Range<usize>) {
+    for line in (addresses.start & !(LINE_BYTES - 1)..addresses.end).step_by(LINE_BYTES) {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: a prefetch reads nothing that a program can see, and never faults.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch::<_MM_HINT_T0>(ptr::without_provenance(line));
+        }
+        #[cfg(target_arch = "aarch64")]
+        // SAFETY: as above.
+        unsafe {
+            std::arch::asm!("prfm pldl1keep, [{}]", in(reg) line, options(nostack, readonly, preserves_flags));
+        }
+    }
+}
+
+#[allow(missing_docs, clippy::undocumented_unsafe_blocks)]
+pub fn collapse(start: usize, len: usize) -> i32 {
+    unsafe {
+        libc::madvise(start as _, len, 14);
+        libc::madvise(start as _, len, 25)
+    }
+}
+#[allow(missing_docs, clippy::undocumented_unsafe_blocks)]
+pub fn huge_heap() {
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TOP_PAD, 4 << 20);
+        let at = libc::sbrk(0) as usize;
+        libc::sbrk((at.next_multiple_of(2 << 20) - at) as _);
+        let start = libc::sbrk(0) as usize;
+        loop {
+            let p = libc::malloc(1000) as usize;
+            if p >= start {
+                break;
+            }
+        }
+        libc::madvise(start as _, 2 << 20, 14);
+        libc::madvise(start as _, 2 << 20, 25);
+    }
+}
