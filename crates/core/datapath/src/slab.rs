@@ -9,10 +9,13 @@ use std::{
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 
+use crate::Prefetch;
+
 /// A row's place in a [`Slab`]. It stays the same while the row lives.
 pub type Slot = u32;
 
-const FEW_ROWS: usize = 16;
+/// So many rows are read more quickly than an index is asked.
+const FEW_ROWS: usize = 32;
 
 /// Rows side by side. A freed place is used again before the slab grows.
 #[derive(Debug)]
@@ -32,12 +35,26 @@ impl<T> Slab<T> {
         self.rows.len() - self.free.len()
     }
 
-    /// All the rows, if it is quicker to read them than to ask an index, which is two more cache misses.
-    fn few(&self) -> Option<&[T]> {
+    /// All the rows, if they are few. An index would be two more cache misses.
+    pub fn few(&self) -> Option<&[T]> {
         (self.rows.len() <= FEW_ROWS && self.free.is_empty()).then_some(&self.rows)
     }
 
-    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+    /// The row that `matches`, and that `index` has under `key`. Every row must be in that index.
+    #[inline]
+    pub fn find(
+        &self,
+        index: &Index,
+        key: impl Hash,
+        mut matches: impl FnMut(Slot) -> bool,
+    ) -> Option<Slot> {
+        match self.few() {
+            Some(rows) => (0..rows.len() as Slot).find(|&slot| matches(slot)),
+            None => index.find(key, matches),
+        }
+    }
+
+    pub fn prefetch(&self, cache: &impl Prefetch) {
         cache.fetch(self.rows.as_slice());
     }
 
@@ -165,15 +182,12 @@ impl<K, V> Default for Table<K, V> {
 }
 
 impl<K: Hash + Eq, V> Table<K, V> {
-    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+    pub fn prefetch(&self, cache: &impl Prefetch) {
         self.rows.prefetch(cache);
     }
 
     pub fn slot_of(&self, key: &K) -> Option<Slot> {
-        if let Some(rows) = self.rows.few() {
-            return rows.iter().position(|(held, _)| held == key).map(|slot| slot as Slot);
-        }
-        self.by_key.find(key, |slot| self.rows[slot].0 == *key)
+        self.rows.find(&self.by_key, key, |slot| self.rows[slot].0 == *key)
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {

@@ -33,8 +33,9 @@ impl Alarm {
     pub fn take_over(&mut self, timeout: Option<Duration>, now: Duration) -> Option<Duration> {
         let timeout = timeout?;
         let due = now + timeout;
-        let is_set = due.abs_diff(self.rings_at) <= SLACK && self.rings_at > now;
-        if is_set || timeout >= FAR && self.set(due).is_some() { None } else { Some(timeout) }
+        let is_taken =
+            timeout >= FAR && (due.abs_diff(self.rings_at) <= SLACK || self.set(due).is_some());
+        (!is_taken).then_some(timeout)
     }
 
     fn set(&mut self, due: Duration) -> Option<()> {
@@ -42,5 +43,31 @@ impl Alarm {
         timerfd_settime(&self.timer, TimerfdTimerFlags::ABSTIME, &once).ok()?;
         self.rings_at = due;
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mio::{Events, Poll};
+
+    use super::*;
+    use crate::clock::now;
+
+    #[test]
+    fn it_rings_for_each_far_deadline_and_leaves_near_ones_to_epoll() {
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+        let mut alarm = Alarm::new(poll.registry()).unwrap();
+        for _ in 0..2 {
+            let start = now();
+            assert_eq!(alarm.take_over(Some(1_000 * FAR), start), None);
+            assert_eq!(alarm.take_over(Some(FAR), start), None);
+            for near in [Duration::ZERO, FAR / 2] {
+                assert_eq!(alarm.take_over(Some(near), start), Some(near));
+            }
+            let just_before = start + FAR - SLACK / 2;
+            assert_eq!(alarm.take_over(Some(Duration::ZERO), just_before), Some(Duration::ZERO));
+            poll.poll(&mut events, Some(100 * FAR)).unwrap();
+            assert!(!events.is_empty() && now() >= start + FAR);
+        }
     }
 }

@@ -7,12 +7,13 @@
 use std::{mem, net::UdpSocket, time::Duration};
 
 use meshgate_datapath::{
-    Arrival,
+    Arrival, Prefetch,
     overload::{FairQueue, MAX_WAIT, Queued},
 };
 use meshgate_sys::udp::{Inbox, Received};
 
 use crate::{
+    cache::Cache,
     clock::{self, now},
     net::{DeviceReader, Source},
     role::{Edge, Origin, Role},
@@ -38,7 +39,6 @@ const FLUSH_TIME: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Intake {
-    pub x: u32,
     inbox: Inbox,
     reader: DeviceReader,
     /// Space for one datagram from a ring.
@@ -113,7 +113,7 @@ impl Intake {
 
     pub fn prefetch(&self) {
         self.inbox.prefetch();
-        meshgate_sys::prefetch(self.datagram.as_slice(), 256);
+        Cache.fetch(self.datagram.as_slice());
     }
 
     pub fn has_queue(&self) -> bool {
@@ -122,7 +122,7 @@ impl Intake {
 
     fn read_batch<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
         let now = now();
-        let Self { inbox, reader, datagram, stall, queue, count, began, is_long, oldest, x } = self;
+        let Self { inbox, reader, datagram, stall, queue, count, began, is_long, oldest } = self;
         let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited| {
             if *count == 0 {
                 (*began, *is_long) = (now, false);
@@ -130,7 +130,7 @@ impl Intake {
                 *is_long = clock::now() > *began + DIRECT_TIME;
             }
             *count += 1;
-            if *x & 4 != 0 && *count <= COLD_PACKETS {
+            if *count <= COLD_PACKETS {
                 worker.role.prefetch_for(&origin, bytes);
             }
             let arrival = Arrival { now, waited };

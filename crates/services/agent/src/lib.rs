@@ -44,13 +44,6 @@ use crate::{
 
 /// Runs an agent. It returns only if it cannot start or cannot go on.
 pub fn run(args: Args) -> anyhow::Result<Infallible> {
-    let x = packet_loop::x();
-    if x & 16 != 0 {
-        meshgate_sys::collapse(0x200000, 4 << 20);
-    }
-    if x & 32 != 0 {
-        meshgate_sys::huge_heap();
-    }
     args.check()?;
     logging::start(&args);
     start(&args).inspect_err(|_| logging::flush())

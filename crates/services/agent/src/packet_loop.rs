@@ -7,6 +7,8 @@ use mio::{Events, Poll, Token};
 
 use crate::{
     Args,
+    alarm::Alarm,
+    cache,
     clock::now,
     intake::Intake,
     lab::{Moderation, TimeSlice},
@@ -15,9 +17,6 @@ use crate::{
     worker::Worker,
 };
 
-pub fn x() -> u32 {
-    std::env::var("X").map_or(0, |x| x.parse().unwrap_or(0))
-}
 const MAX_EVENTS: usize = 64;
 
 /// How many packets a turn reads from the tunnel, the rings, or all devices together. That takes about
@@ -82,28 +81,14 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
         let mut events = Events::with_capacity(MAX_EVENTS);
         // Since when no device can have been read, less the time for which none had anything.
         let mut unread_since = now();
-        let x = x();
-        self.intake.x = x;
-        if x & 64 != 0 {
-            eprintln!("sizes {} {:p} {:p}", size_of::<Self>(), &self, &x);
-        }
-        let mut alarm = crate::alarm::Alarm::new(self.poll.registry())?;
+        let mut alarm = Alarm::new(self.poll.registry()).context("cannot make a timer")?;
         loop {
             unread_since = self.turn(unread_since)?;
             let idle_at = now();
             let timeout = self.prepare_to_sleep(idle_at);
-            let left = if x & 8 != 0 { alarm.take_over(timeout, idle_at) } else { timeout };
-            let polled = self.poll.poll(&mut events, left);
+            let polled = self.poll.poll(&mut events, alarm.take_over(timeout, idle_at));
             if timeout != Some(Duration::ZERO) {
-                if x & 1 != 0 {
-                    meshgate_sys::prefetch(&self, usize::MAX);
-                    crate::cache::prefetch_stack();
-                }
-                if x & 2 != 0 {
-                    self.intake.prefetch();
-                    self.worker.role.prefetch();
-                    self.worker.uplink.tunnel.prefetch();
-                }
+                self.warm_caches();
             }
             match polled {
                 // The process has been stopped, for all of that time as far as it can tell.
@@ -119,6 +104,15 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
             }
             events.iter().for_each(|event| self.mark_ready(event.token()));
         }
+    }
+
+    /// Has the processor fetch what any packet needs, all at once. See journal/cold-packets.md.
+    fn warm_caches(&self) {
+        meshgate_sys::prefetch(self, usize::MAX);
+        cache::prefetch_stack();
+        self.intake.prefetch();
+        self.worker.role.prefetch();
+        self.worker.uplink.tunnel.prefetch();
     }
 
     /// Applies config, and then reads a bounded number of packets from each source, so that none starves
@@ -161,9 +155,7 @@ impl<R: Role, C: ControlSide> PacketLoop<R, C> {
         let Ready { ref edge, rings, control_socket, tunnel, .. } = self.ready;
         let has_work =
             tunnel || control_socket || rings || !edge.is_empty() || self.intake.has_queue();
-        if self.slice.is_over(has_work, now) {
-            std::thread::yield_now();
-        }
+        self.slice.yield_if_over(has_work, now);
         if has_work {
             return Some(Duration::ZERO);
         }

@@ -47,6 +47,11 @@ impl GuestEnd {
         self.rings.push_at(Way::ToAgent, datagram, now)
     }
 
+    /// Asks for the memory that a datagram in each direction will use.
+    pub fn prefetch(&self) {
+        self.rings.prefetch();
+    }
+
     /// Wakes the agent if it sleeps.
     pub fn flush(&self) {
         if self.rings.wants_doorbell().swap(0, SeqCst) != 0 {
@@ -106,8 +111,7 @@ impl AgentEnd {
 
     /// Asks for the memory that a datagram in each direction will use.
     pub fn prefetch(&self) {
-        self.rings.prefetch(Way::ToAgent);
-        self.rings.prefetch(Way::ToGuests);
+        self.rings.prefetch();
     }
 
     /// Asks for the doorbell, and returns whether the agent may sleep until it rings.

@@ -105,11 +105,10 @@ impl Rings {
         is_sound.then(|| Duration::from_micros(first >> u16::BITS))
     }
 
-    /// Asks for the cursors, and for where a short datagram goes if the ring was empty.
-    pub fn prefetch(&self, way: Way) {
-        let first = HEADER_WORDS + way as usize * BLOCK_WORDS;
-        prefetch(&self.0[..HEADER_WORDS], usize::MAX);
-        prefetch(&self.0[first..], SHORT_BYTES);
+    /// Asks for the cursors, and for where a short datagram goes in each ring if that was empty.
+    pub fn prefetch(&self) {
+        prefetch(&self.0[..], HEADER_WORDS * WORD_BYTES + SHORT_BYTES);
+        prefetch(&self.0[HEADER_WORDS + BLOCK_WORDS..], SHORT_BYTES);
     }
 
     pub fn is_empty(&self, way: Way) -> bool {

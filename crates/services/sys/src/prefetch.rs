@@ -31,30 +31,3 @@ pub fn prefetch_addresses(addresses: Range<usize>) {
         }
     }
 }
-
-#[allow(missing_docs, clippy::undocumented_unsafe_blocks)]
-pub fn collapse(start: usize, len: usize) -> i32 {
-    unsafe {
-        libc::madvise(start as _, len, 14);
-        libc::madvise(start as _, len, 25)
-    }
-}
-#[allow(missing_docs, clippy::undocumented_unsafe_blocks)]
-pub fn huge_heap() {
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 32 << 20);
-        libc::mallopt(libc::M_TOP_PAD, 4 << 20);
-        let at = libc::sbrk(0) as usize;
-        libc::sbrk((at.next_multiple_of(2 << 20) - at) as _);
-        let start = libc::sbrk(0) as usize;
-        loop {
-            let p = libc::malloc(1000) as usize;
-            if p >= start {
-                break;
-            }
-        }
-        libc::madvise(start as _, 2 << 20, 14);
-        libc::madvise(start as _, 2 << 20, 25);
-    }
-}

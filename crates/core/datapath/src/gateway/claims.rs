@@ -1,15 +1,12 @@
 //! Which VM each public address and port leads to.
 
-use std::{
-    collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr},
-};
+use std::net::{IpAddr, Ipv4Addr};
 
-use meshgate_model::{Id, ObjectRef, PortDetail, RangeState, TenantId};
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+use meshgate_model::{ObjectRef, PortDetail, RangeState, TenantId};
 use meshgate_wire::packet::{Tuple, protocol};
-
-const FIRST_OWNER: ObjectRef = ObjectRef { tenant: TenantId(0), id: Id(0) };
-const LAST_OWNER: ObjectRef = ObjectRef { tenant: TenantId(u64::MAX), id: Id(u64::MAX) };
+use smallvec::SmallVec;
 
 /// How a VM comes to have some of a public address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,42 +83,55 @@ impl Claim {
 /// The owner is part of the key, so a frame that passes a claim from one port to another works
 /// whichever of the two it names first.
 #[derive(Default)]
-pub(super) struct Claims(BTreeSet<(Claim, ObjectRef)>);
+pub(super) struct Claims {
+    /// Each list is sorted, and none is empty.
+    by_address: HashMap<IpAddr, SmallVec<[(Claim, ObjectRef); 1]>, FixedState>,
+    len: usize,
+}
 
 impl Claims {
     pub fn insert(&mut self, claim: Claim, owner: ObjectRef) {
-        self.0.insert((claim, owner));
+        let list = self.by_address.entry(claim.address).or_default();
+        if let Err(place) = list.binary_search(&(claim, owner)) {
+            list.insert(place, (claim, owner));
+            self.len += 1;
+        }
     }
 
     pub fn remove(&mut self, claim: Claim, owner: ObjectRef) {
-        self.0.remove(&(claim, owner));
+        let Some(list) = self.by_address.get_mut(&claim.address) else { return };
+        if let Ok(place) = list.binary_search(&(claim, owner)) {
+            list.remove(place);
+            self.len -= 1;
+        }
+        if list.is_empty() {
+            self.by_address.remove(&claim.address);
+        }
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.len
     }
 
-    /// The address and tenant of each claim.
+    /// The address and tenant of each claim. The addresses come in no order.
     pub fn users(&self) -> impl Iterator<Item = (IpAddr, TenantId)> {
-        self.0.iter().map(|(claim, owner)| (claim.address, owner.tenant))
+        self.by_address.values().flatten().map(|(claim, owner)| (claim.address, owner.tenant))
     }
 
+    /// In no order.
     pub fn floating_ips(&self) -> impl Iterator<Item = (IpAddr, ObjectRef)> {
-        let floating = self.0.iter().filter(|(claim, _)| claim.kind == ClaimKind::Floating);
+        let all = self.by_address.values().flatten();
+        let floating = all.filter(|(claim, _)| claim.kind == ClaimKind::Floating);
         floating.map(|&(claim, owner)| (claim.address, owner))
     }
 
     /// The claim that covers `end`, and whose it is.
     pub fn owner(&self, end: Endpoint) -> Option<(Claim, ObjectRef)> {
+        let list = self.on(end.address.into());
         let below = |kind| {
-            let probe = Claim {
-                address: end.address.into(),
-                kind,
-                first: end.port,
-                last: u16::MAX,
-                is_spare: true,
-            };
-            self.0.range(..=(probe, LAST_OWNER)).next_back().copied()
+            let after =
+                list.partition_point(|(claim, _)| (claim.kind, claim.first) <= (kind, end.port));
+            list[..after].last().copied()
         };
         // An address usually has one kind of claim, and then the first search finds it.
         [ClaimKind::Range, ClaimKind::Forward(end.protocol), ClaimKind::Floating]
@@ -129,27 +139,18 @@ impl Claims {
             .find_map(|kind| below(kind).filter(|(claim, _)| claim.covers(end)))
     }
 
-    /// How many claims on its address come before this one, and how many there are. It reads them
-    /// all, and the API allows an address 1,024 forwards.
+    /// How many claims on its address come before this one, and how many there are.
     pub fn rank(&self, claim: Claim, owner: ObjectRef) -> (usize, usize) {
-        let probe = Claim { kind: ClaimKind::Floating, first: 0, last: 0, ..claim };
-        let all = self.0.range((probe, FIRST_OWNER)..);
-        all.take_while(|(other, _)| other.address == claim.address)
-            .fold((0, 0), |(rank, total), other| {
-                (rank + usize::from(*other < (claim, owner)), total + 1)
-            })
+        let list = self.on(claim.address);
+        (list.partition_point(|other| *other < (claim, owner)), list.len())
     }
 
     /// One of the claims on an address: the floating IP, if it is one.
     pub fn first_on(&self, address: Ipv4Addr) -> Option<(Claim, ObjectRef)> {
-        let probe = Claim {
-            address: address.into(),
-            kind: ClaimKind::Floating,
-            first: 0,
-            last: 0,
-            is_spare: false,
-        };
-        let &found = self.0.range((probe, FIRST_OWNER)..).next()?;
-        (found.0.address == address).then_some(found)
+        self.on(address.into()).first().copied()
+    }
+
+    fn on(&self, address: IpAddr) -> &[(Claim, ObjectRef)] {
+        self.by_address.get(&address).map_or(&[], SmallVec::as_slice)
     }
 }

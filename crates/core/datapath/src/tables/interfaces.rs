@@ -1,11 +1,17 @@
 //! Router interfaces: where routers meet subnets. These rows are also each router's connected routes.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::{
+    hash::Hash,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr},
+};
 
 use meshgate_model::{Id, Mac};
 
 use super::prefixes::{Address, Lengths};
-use crate::slab::{Index, Slab, Slot};
+use crate::{
+    Prefetch,
+    slab::{Index, Slab, Slot},
+};
 
 /// One address of a router's port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +67,10 @@ impl Interfaces {
                 .add(interface.with_address(ip)),
         }
         self.lengths.insert(interface.length);
+    }
+
+    pub fn prefetch(&self, cache: &impl Prefetch) {
+        self.v4.rows.prefetch(cache);
     }
 
     /// Removes every address of a port.
@@ -172,8 +182,19 @@ impl<A: Address> Rows<A> {
         slots.iter().map(|&slot| &self.rows[slot]).take_while(move |row| row.network == network)
     }
 
+    /// The rows that may have this key.
+    fn candidates<'a>(
+        &'a self,
+        index: &'a Index,
+        key: impl Hash,
+    ) -> impl Iterator<Item = &'a Interface<A>> {
+        let few = self.rows.few();
+        let indexed = few.is_none().then(|| index.candidates(key)).into_iter().flatten();
+        few.unwrap_or_default().iter().chain(indexed.map(|slot| &self.rows[slot]))
+    }
+
     fn with_mac(&self, network: Id, mac: Mac) -> Option<&Interface<A>> {
-        let rows = self.by_mac.candidates(mac_key(network, mac)).map(|slot| &self.rows[slot]);
+        let rows = self.candidates(&self.by_mac, mac_key(network, mac));
         rows.filter(|row| (row.network, row.mac) == (network, mac)).min_by_key(|row| row.address)
     }
 
@@ -183,7 +204,7 @@ impl<A: Address> Rows<A> {
 
     fn connected(&self, router: Id, address: A, length: u8) -> Option<&Interface<A>> {
         let route = (router, address.network(length), length);
-        let rows = self.by_route.candidates(route).map(|slot| &self.rows[slot]);
+        let rows = self.candidates(&self.by_route, route);
         rows.filter(|row| row.route() == route).min_by_key(|row| (!row.up, row.address))
     }
 }

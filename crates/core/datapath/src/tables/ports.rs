@@ -17,6 +17,7 @@ use super::{
     v4,
 };
 use crate::{
+    Prefetch,
     slab::{Index, Slab, Slot, Table},
     time::{Millis, Time},
 };
@@ -148,7 +149,7 @@ impl Ports {
         self.slot_of(id).map(|slot| self.at(slot))
     }
 
-    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+    pub fn prefetch(&self, cache: &impl Prefetch) {
         self.rows.prefetch(cache);
         self.classes.prefetch(cache);
     }
@@ -359,7 +360,9 @@ impl Ports {
     }
 
     fn slot_of(&self, id: Id) -> Option<Slot> {
-        self.by_id.find(id.0 as u32, |slot| self.at(slot).id() == id)
+        self.rows.find(&self.by_id, id.0 as u32, |slot| {
+            self.rows[slot].id_low == id.0 as u32 && self.at(slot).id() == id
+        })
     }
 
     fn is_on(&self, slot: Slot, network: Id) -> bool {

@@ -16,7 +16,10 @@ use meshgate_model::{Direction, Id, Remote, Rule};
 use meshgate_wire::packet::protocol;
 use smallvec::SmallVec;
 
-use crate::slab::{Slot, Table};
+use crate::{
+    Prefetch,
+    slab::{Slot, Table},
+};
 
 /// What a connection asks for: a protocol with a port, or with an ICMP type and code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +67,10 @@ struct Group {
 }
 
 impl Rules {
+    pub fn prefetch(&self, cache: &impl Prefetch) {
+        self.groups.prefetch(cache);
+    }
+
     pub fn put(&mut self, id: Id, rule: Rule) {
         self.remove(id);
         let key = (rule.group, rule.direction);

@@ -11,7 +11,7 @@ use super::{
     Hosts, Interface, Unreadable, interfaces::Interfaces, ports::Ports, prefixes::Prefixes,
     router::Router, rules::Rules, v4,
 };
-use crate::slab::Table;
+use crate::{Prefetch, slab::Table};
 
 #[derive(Debug)]
 pub struct Tenant {
@@ -145,9 +145,11 @@ impl Tenant {
     }
 
     /// Names those of its tables that a packet reads.
-    pub fn prefetch(&self, cache: &impl crate::Prefetch) {
+    pub fn prefetch(&self, cache: &impl Prefetch) {
         self.networks.prefetch(cache);
         self.routers.prefetch(cache);
+        self.interfaces.prefetch(cache);
+        self.rules.prefetch(cache);
         self.ports.prefetch(cache);
     }
 

@@ -1,5 +1,6 @@
 //! One machine's guests: a thread for each shard.
 
+mod busyness;
 mod rings;
 mod transport;
 mod udp;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use self::{
+    busyness::Busyness,
     rings::Rings,
     transport::Transport,
     udp::{Agents, Socket},
@@ -128,7 +130,7 @@ impl Generator {
                 mailbox: Arc::new(Mailbox::new().map_err(failed)?),
                 measured: Span::new(world.warm_at, world.end_at),
                 post: post.clone(),
-                last_frame: 0,
+                busyness: Busyness::default(),
             };
             ports.iter().for_each(|&(vm, port)| worker.shard.plug(vm, port));
             generator.mailboxes.push(worker.mailbox.clone());

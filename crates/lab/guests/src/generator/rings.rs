@@ -77,6 +77,9 @@ impl Rings {
         let was_behind = !self.unread.is_empty();
         if !was_behind {
             self.board.take(|slot| self.unread.push_back(slot));
+            // Each was last written on another core. Asked for together, they come as fast as one.
+            let slots = self.unread.iter().filter_map(|&slot| self.slots.get(slot));
+            slots.flat_map(|slot| &slot.link).for_each(|(end, _)| end.prefetch());
         }
         for _ in 0..BATCH_DATAGRAMS {
             let Some(slot) = self.unread.pop_front() else { return was_behind };
@@ -95,6 +98,12 @@ impl Rings {
         });
         self.unread.rotate_left(1.min(self.unread.len()));
         true
+    }
+
+    /// Asks for the memory that a datagram for this agent will use.
+    pub fn prefetch(&self, agent: HostIx) {
+        let link = self.slot_of.get(&agent).and_then(|&slot| self.slots[slot].link.as_ref());
+        link.inspect(|(end, _)| end.prefetch());
     }
 
     /// Returns `false` if that agent has no ring.

@@ -17,6 +17,7 @@ impl Transport {
     }
 
     pub fn send(&mut self, datagrams: &mut Datagrams) {
+        datagrams.agents().for_each(|agent| self.rings.prefetch(agent));
         datagrams.drain(|agent, bytes| {
             if !self.rings.send(agent, bytes) {
                 self.socket.send(agent, bytes);

@@ -14,7 +14,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 
-use super::{Post, Progress, transport::Transport};
+use super::{Post, Progress, busyness::Busyness, transport::Transport};
 use crate::{
     Notice, Stats,
     call::{MILLISECOND, SECOND, Span, Time},
@@ -80,8 +80,7 @@ pub(super) struct ShardThread {
     pub post: Post,
     /// When the thread's CPU time counts.
     pub measured: Span,
-    /// When a datagram last came.
-    pub last_frame: Time,
+    pub busyness: Busyness,
 }
 
 impl ShardThread {
@@ -153,10 +152,7 @@ impl ShardThread {
             }
             let due = self.shard.next_due();
             if is_drained && due > now {
-                // While frames keep coming, the next tick collects them. To be woken by each would
-                // cost the agents one interrupt per frame, and that CPU time would be charged to
-                // them.
-                let is_busy = (now - TICK..=now).contains(&self.last_frame);
+                let is_busy = self.busyness.expects_frames(now, TICK);
                 let until = if is_busy { now } else { due };
                 self.sleep((until.div_euclid(TICK) + 1) * TICK - since(origin), !is_busy);
             }
@@ -166,7 +162,7 @@ impl ShardThread {
 
     fn receive(&mut self, now: Time) -> bool {
         self.transport.receive(|agent, bytes| {
-            self.last_frame = now;
+            self.busyness.count_frame(now);
             self.shard.receive(agent, bytes, now);
         })
     }

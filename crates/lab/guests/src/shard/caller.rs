@@ -109,7 +109,11 @@ impl Shard {
         connection.due = due;
         if due < connection.armed {
             connection.armed = due;
-            self.timers.set(due, Timer::Connection(slot));
+            if due == self.now + TRANSMISSIONS[1] {
+                self.timers.set_first_timeout(due, slot);
+            } else {
+                self.timers.set(due, Timer::Connection(slot));
+            }
         }
     }
 

@@ -59,6 +59,11 @@ impl Datagrams {
         });
     }
 
+    /// Whom each is for.
+    pub fn agents(&self) -> impl Iterator<Item = HostIx> {
+        self.list.iter().map(|&(agent, _)| agent)
+    }
+
     pub fn drain(&mut self, mut each: impl FnMut(HostIx, &[u8])) {
         self.list.drain(..).for_each(|(agent, run)| each(agent, &self.bytes[run]));
         self.bytes.clear();

@@ -214,6 +214,7 @@ impl Shard {
                 Timer::Upkeep => self.upkeep(),
             }
         }
+        self.timers.skip_first_timeouts(|due, slot| self.connections[slot].armed != due);
         self.send_transfers();
         self.oracle.judge_ready();
     }

@@ -137,9 +137,7 @@ impl TimeSlice {
         Self
     }
 
-    pub fn is_over(&mut self, _: bool, _: Duration) -> bool {
-        false
-    }
+    pub fn yield_if_over(&mut self, _: bool, _: Duration) {}
 }
 
 /// Loses nothing.
