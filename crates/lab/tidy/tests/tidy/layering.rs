@@ -17,6 +17,7 @@ const PURE_LIBRARIES: &[&str] = &[
     "hex",
     "imbl",
     "ipnet",
+    "litemap",
     "jiff",
     "percent-encoding",
     "polyval",
