@@ -1,8 +1,8 @@
 # Mutants
 
 A check that has never failed may be unable to. `make mutants` copies the tree, breaks one rule by
-search and replace (`tests/mutants/mutants.toml`), and runs the [simulator](simulator.md) on the 300
-seeds of `make test`. If those pass, it runs that crate's tests. Nothing of it is in a shipped binary.
+search and replace (`tests/mutants/mutants.toml`), and runs that crate's tests. If those pass, it runs the
+[simulator](simulator.md) on the seeds of `make test`. Nothing of it is in a shipped binary.
 
 Of 47 mutants the simulator caught 32, and other tests 15. The table joins three runs, from
 2a99174 to 6d79c14. Seeds move with every commit.
@@ -78,6 +78,29 @@ Those, and the 50 older ones that are simulated, were put in one by one around 9
 - `unplaced-table-trusted` and `bug-erased-move` need the 1,500 focused seeds of `make test`, so the script now runs as many.
 - `gateway-trusts-host` and `stay-with-stale` were caught by the simulator in the table above, and now only by tests.
   We did not look for the commit that changed that.
+
+## Tests before the simulator
+
+The script used to run the simulator first, as in the tables above. Its 1,800 seeds take over a minute of CPU for a mutant
+that they miss, and nobody ran the whole list. Now the crate's tests go first, and each check stops at its first failure.
+On four busy cores a mutant that a test catches takes 2 to 5 s in `sync` or `writer`, and 4 to 30 s in the datapath. The cost is that
+the table no longer shows what the simulator alone would catch; `--simulator-first` does. `--minutes` runs the list in
+pieces, and `--fit` says in a second whether every mutant still applies.
+
+The first run in that order reached 101 of the 135 mutants, among them all those for the rules by stays.
+
+| code as of | mutants | caught by a test | by the simulator | survived |
+|---|---|---|---|---|
+| d9a0f00 | 41, in `sync`, `writer` and `model` | 37 | 4 | 0 |
+| baae469 | 6, in the services | 6 | 0 | 0 |
+| cec85d5, without the tunnel's encryption | 54, in the datapath | 49 | 4 | 1 |
+
+**`bug-stale-arrival` survived.** It makes a host trust the first device under a binding without a relay's word. No test
+of the datapath noticed, and it is marked as too rare for the simulator. The two survivors of the section above are now caught.
+
+All 54 planted bugs were caught at baae469, once a hook that no longer compiled was mended. The machine's load average
+was up to 340, and many runs also missed limits on first tries and time that their bug does not touch. So for the
+bugs whose only symptom is such a limit, this pass proves less than the earlier ones.
 
 ## What it showed
 
