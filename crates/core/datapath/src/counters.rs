@@ -35,6 +35,7 @@ counters! {
     GuestsReappeared = "guests_reappeared": "Times that a guest turned up on another device without a move that this host knew of",
     FlowsDisputed = "flows_disputed": "Lost flows that were dropped because the gateways' reports disagreed",
     FlowsRecovered = "flows_recovered": "Lost flows that a gateway's record gave back",
+    PeersRefuted = "peers_refuted": "Times that another agent had said of a port what the store never did",
     Held = "held": "Packets that waited for config, a move or a first fragment",
     Inbound = "inbound": "Packets sent on from the outside to a host",
     Outbound = "outbound": "Packets sent on from a host to the outside",

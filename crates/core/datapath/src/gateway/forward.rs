@@ -66,7 +66,12 @@ impl Gateway {
         self.track(&origin.header, claim?, packet, now)?;
         let host = HostRef { id: sender, tunnel: origin.from };
         self.config.follow_move(port, source.generation);
-        self.config.learn(port, Binding { host, generation: source.generation }, version);
+        self.config.learn(
+            port,
+            Binding { host, generation: source.generation },
+            version,
+            millis(now),
+        );
 
         let Some(share) = self.identifications_for(port, packet) else {
             return self.send_on(packet, now, sink);

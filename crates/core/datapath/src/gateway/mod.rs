@@ -108,6 +108,7 @@ const COUNTERS: &[Counter] = &[
     Counter::Hairpinned,
     Counter::ProbesAnswered,
     Counter::Held,
+    Counter::PeersRefuted,
 ];
 
 /// The most fragmented datagrams that it remembers.
@@ -181,7 +182,11 @@ impl Gateway {
     /// Lends it [`FENCE_BYTES`] of memory that outlives the process, and is all zeroes at first.
     #[must_use]
     pub fn with_fences(mut self, words: PersistentMemory) -> Self {
-        self.record.keep_fences_in(SavedFences(Some(words)));
+        let saved = SavedFences(Some(words));
+        for (port, _) in saved.load() {
+            self.config.provisional.note(port, Time::ZERO);
+        }
+        self.record.keep_fences_in(saved);
         self
     }
 
@@ -281,6 +286,11 @@ impl Gateway {
     /// The lowest address of the public pools.
     pub fn any_public_address(&self) -> Option<Ipv4Addr> {
         self.config.pools.first()
+    }
+
+    /// What it has counted since the start.
+    pub fn stats(&self) -> &Stats {
+        &self.stats
     }
 
     /// Its id, while it is enrolled.

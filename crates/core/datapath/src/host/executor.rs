@@ -364,11 +364,14 @@ impl Executor {
     }
 
     fn answer_pull(&mut self, port: ObjectRef, pull: Pull, version: Version, sink: &mut dyn Sink) {
-        if pull.freeze.is_some() {
+        if pull.freeze.is_some() && self.ports.has_room_for_unknown(port.tenant) {
             // Config that has yet to come may bind the port here, so even an unknown port is frozen.
             self.ports.find_or_add((port, version), &self.flows, self.nonces.draw());
         }
         if let Some(index) = self.ports.index_of(port) {
+            if pull.freeze.is_some() {
+                self.config.provisional.note(port, self.now);
+            }
             self.port_event(index, Event::Pull(pull), sink);
         } else if pull.freeze.is_none() {
             let holding =

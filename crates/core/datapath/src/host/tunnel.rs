@@ -83,7 +83,7 @@ pub fn learn(header: &Header, config: &mut Config, gateways: &mut Gateways, now:
         Kind::ProbeReply if is_withdrawn => gateways.withdrawn(header.sender, now),
         Kind::ProbeReply => gateways.replied(header.sender, now),
         Kind::Data if header.forwarded || header.tenant == TenantId::FLEET => {}
-        Kind::Data if header.source != End::OUTSIDE => config.learn_location(header),
+        Kind::Data if header.source != End::OUTSIDE => config.learn_location(header, now),
         Kind::Data if is_withdrawn => gateways.withdrawn(header.sender, now),
         Kind::Data => gateways.heard(header.sender, now),
         Kind::State | Kind::Probe | Kind::Resync | Kind::Timestamp => {}

@@ -280,7 +280,7 @@ proptest! {
                     model.objects.extend(object.map(|object| (id, *object)));
                 }
                 Edit::Place(id) => {
-                    tenant.ports.place(id, hosts.intern(binding().host), binding().generation);
+                    tenant.ports.learn(id, hosts.intern(binding().host), binding().generation);
                     if let Some(Object::Port(port)) = model.objects.get_mut(&id) {
                         port.binding = Some(binding());
                     }

@@ -115,6 +115,8 @@ pub struct Ports {
     /// Only ports that may use an address that is not theirs. The rest are found by address.
     pairs: Pairs,
     pending: BTreeMap<Id, PendingMove>,
+    /// Where ports would be placed, but for what a packet has said ahead of the config.
+    configured: BTreeMap<Id, (Slot, Generation)>,
 }
 
 /// A prepared move that is not known to have happened.
@@ -138,6 +140,7 @@ impl Ports {
             by_ipv6_address: BTreeSet::new(),
             pairs: Pairs::default(),
             pending: BTreeMap::new(),
+            configured: BTreeMap::new(),
         }
     }
 
@@ -216,6 +219,10 @@ impl Ports {
     pub fn put(&mut self, id: Id, port: &Port, hosts: &mut Hosts) {
         let mut placement = port.binding.map(|b| (hosts.intern(b.host), b.generation));
         if let Some(slot) = self.slot_of(id) {
+            if let Some(known) = self.configured.get_mut(&id) {
+                let newest = placement.map(|given| if known.1 > given.1 { *known } else { given });
+                *known = newest.unwrap_or((UNBOUND, Generation::NONE));
+            }
             // A packet may have shown a newer placement than this entry.
             let known = (self.rows[slot].host, self.at(slot).generation());
             placement = placement.map(|given| if known.1 > given.1 { known } else { given });
@@ -283,6 +290,9 @@ impl Ports {
             self.pending.get(&id).filter(|to| to.generation == generation)
         {
             self.pending.remove(&id);
+            if let Some(known) = self.configured.get_mut(&id).filter(|it| it.1 < generation) {
+                *known = (host, generation);
+            }
             if self.get(id).is_some_and(|known| known.generation() < generation) {
                 self.place(id, host, generation);
             }
@@ -290,7 +300,37 @@ impl Ports {
     }
 
     /// Takes a placement from a packet, ahead of the config that will say the same.
-    pub fn place(&mut self, id: Id, host: Slot, generation: Generation) {
+    pub fn learn(&mut self, id: Id, host: Slot, generation: Generation) {
+        let Some(known) = self.get(id).map(|it| (it.row.host, it.generation())) else { return };
+        self.configured.entry(id).or_insert(known);
+        self.place(id, host, generation);
+    }
+
+    /// Goes back to what the config says, and returns whether that is anything else.
+    pub fn unlearn(&mut self, id: Id) -> bool {
+        let learned = self.get(id).map(|it| (it.row.host, it.generation()));
+        if let Some((_, generation)) = learned.filter(|_| self.configured.contains_key(&id)) {
+            self.follow_move(id, generation);
+        }
+        let configured = self.configured.remove(&id).filter(|&it| Some(it) != learned);
+        let Some(((host, generation), slot)) = configured.zip(self.slot_of(id)) else {
+            return false;
+        };
+        if host == UNBOUND {
+            self.index_pairs(slot, false);
+        }
+        self.place(id, host, generation);
+        true
+    }
+
+    /// The highest generation of a port's bindings, or zero if there is no such port. `None` if it is unbound.
+    pub fn newest_generation(&self, id: Id) -> Option<Generation> {
+        let Some(port) = self.get(id) else { return Some(Generation::NONE) };
+        let pending = self.pending.get(&id).map_or(Generation::NONE, |to| to.generation);
+        port.is_bound().then(|| port.generation().max(pending))
+    }
+
+    fn place(&mut self, id: Id, host: Slot, generation: Generation) {
         let Some(slot) = self.slot_of(id) else { return };
         let class = Class { generation_high: high(generation.0), ..self.at(slot).class.clone() };
         let class = self.intern(class);

@@ -16,6 +16,7 @@ mod recovery;
 mod restarts;
 mod reuse;
 mod stale;
+mod stolen;
 mod switchover;
 mod tcp;
 mod udp;

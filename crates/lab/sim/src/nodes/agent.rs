@@ -144,10 +144,20 @@ impl Agent {
         match &mut self.role {
             Role::Gateway(gateway) => {
                 gateway.heard_relay(stale, out.io.now);
+                if batch.current {
+                    gateway.confirm_config(stale, out.io.now);
+                }
                 gateway.set_rested_epoch(batch.rested_epoch);
             }
             Role::Host(host) if batch.current => host.heard_relay(stale, out.io.now),
             Role::Host(_) => {}
+        }
+        let stats = match &self.role {
+            Role::Host(host) => host.stats(),
+            Role::Gateway(gateway) => gateway.stats(),
+        };
+        if stats.get(meshgate_datapath::Counter::PeersRefuted) > 0 {
+            out.io.show(Observation::Rejected("what an honest peer said".into()));
         }
         if batch.confirm {
             out.tell_relay(FromAgent::Applied);

@@ -150,6 +150,10 @@ impl Role for GatewayShell {
 
     fn heard_relay(&mut self, freshness: Freshness, now: Duration) {
         self.gateway.heard_relay(freshness.staleness, now);
+        if freshness.is_current {
+            let waited = now.saturating_sub(freshness.received_at);
+            self.gateway.confirm_config(freshness.staleness + waited, now);
+        }
         self.gateway.set_rested_epoch(freshness.rested_epoch);
         self.save_note();
         self.log_withdrawal(now);

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Bound};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use meshgate_model::{Epoch, Generation, Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Epoch, Generation, HostId, Id, ObjectRef, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
 use self::{
@@ -174,6 +174,18 @@ impl NatRecord {
             let binding = (header.version.epoch(), header.source.generation);
             binding < fence.binding || binding == fence.binding && fence.has_overtaken(header)
         })
+    }
+
+    /// The host that last asked about the port, and the binding that it spoke for.
+    pub fn last_asker(&self, port: ObjectRef) -> Option<(HostId, (Epoch, Generation))> {
+        self.ports.get(&port)?.fence.map(|fence| (fence.asker, fence.binding))
+    }
+
+    /// For one that a binding has set which never existed.
+    pub fn remove_fence(&mut self, port: ObjectRef) {
+        if let Some(fence) = self.ports.get_mut(&port).and_then(|record| record.fence.take()) {
+            self.saved.save(port, Fence { binding: Default::default(), ..fence });
+        }
     }
 
     /// Whether a later binding than this has asked about the port.

@@ -15,8 +15,8 @@ use meshgate_datapath::{Arrival, DropReason};
 use meshgate_model::ObjectRef;
 pub use meshgate_testkit::{Kind, Output, Packet, Party};
 use meshgate_wire::{stream::Want, tunnel};
-pub use node::{Disk, Node};
-use node::{GatewayNode, host_ref};
+use node::GatewayNode;
+pub use node::{Disk, Node, host_ref};
 pub use traffic::{Connection, SERVER, TCP, UDP};
 
 pub const HOSTS: usize = 4;

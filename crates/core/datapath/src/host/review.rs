@@ -1,0 +1,35 @@
+//! Holds what peers have said of a port against the config: see [`crate::provisional`].
+
+use meshgate_model::{Generation, ObjectRef};
+
+use super::executor::Executor;
+use crate::{Counter, Sink, ports::Event};
+
+/// Undoes what the config does not bear out, for the ports that are due.
+pub fn review(executor: &mut Executor, sink: &mut dyn Sink) {
+    for port in executor.config.provisional.take_due() {
+        let tenant = executor.config.tenants.get_mut(&port.tenant);
+        if tenant.is_some_and(|tenant| tenant.ports.unlearn(port.id)) {
+            executor.output.stats.count(Counter::PeersRefuted);
+        }
+        review_freeze(executor, port, sink);
+    }
+}
+
+fn review_freeze(executor: &mut Executor, port: ObjectRef, sink: &mut dyn Sink) {
+    let Some(local) = executor.ports.find(port) else { return };
+    let tenant = executor.config.tenant(port.tenant).filter(|tenant| !tenant.left);
+    let Some((newest, version)) =
+        tenant.and_then(|it| Some((it.ports.newest_generation(port.id)?, it.version)))
+    else {
+        // Nothing shows which bindings an unbound port has had, until it is bound again.
+        return executor.config.provisional.note(port, executor.now);
+    };
+    // A restore has erased those of an earlier epoch, and the port's life cycle allows for that.
+    let is_made_up = |it: Generation| it > newest && it.epoch() >= version.epoch();
+    let own = local.ownership();
+    if is_made_up(own.fence()) || is_made_up(own.forgotten().newest()) || own.known_at() > version {
+        executor.output.stats.count(Counter::PeersRefuted);
+        executor.port_event(local.index(), Event::Refuted(newest, version), sink);
+    }
+}
