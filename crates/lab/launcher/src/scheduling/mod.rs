@@ -5,6 +5,7 @@
 //! wait would be most of what a benchmark measures. See journal/scheduling.md.
 
 mod cores;
+mod idle;
 mod placement;
 mod priority;
 mod split;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use cores::{Cores, confine, confine_thread};
+use idle::IdlePolling;
 use priority::{CROWD, Priorities};
 pub use split::Load;
 use split::{Demand, Split};
@@ -59,6 +61,7 @@ pub(crate) struct Scheduler {
     priorities: Priorities,
     /// `None` if all are shared.
     cores: Option<Mutex<Cores>>,
+    _idle_polling: Option<IdlePolling>,
 }
 
 impl Scheduler {
@@ -69,11 +72,15 @@ impl Scheduler {
             Scheduling::Shared => None,
             Scheduling::Split | Scheduling::RealTime => Split::of_this_machine(&demand),
         };
-        let cores = split.map(|split| {
-            let is_real_time = options.scheduling == Scheduling::RealTime && may_use_real_time();
-            Mutex::new(Cores::new(split, &demand, is_real_time))
-        });
-        Self { priorities: Priorities::of(options), cores }
+        let is_real_time = options.scheduling == Scheduling::RealTime && may_use_real_time();
+        // Several virtual machines may share a hypervisor, where polling would take from the others.
+        let is_alone = options.layout.machines().len() == 1;
+        let _idle_polling = split
+            .as_ref()
+            .filter(|_| is_real_time && is_alone && options.load.connections_per_s > 0.0)
+            .and_then(|split| IdlePolling::start(split.hosts().len() + split.others().len()));
+        let cores = split.map(|split| Mutex::new(Cores::new(split, &demand, is_real_time)));
+        Self { priorities: Priorities::of(options), cores, _idle_polling }
     }
 
     pub fn scheduling(&self) -> Scheduling {
