@@ -38,6 +38,10 @@ use crate::{
 /// After this much config has been decoded and freed, it is worth giving pages back to the kernel.
 const TRIM_AFTER_BYTES: usize = 256 << 10;
 
+/// A smaller batch only reuses the memory of the one before, and does not count towards that. Otherwise
+/// all the hosts of a large tenant would stop to trim at the same change.
+const LARGE_BATCH_BYTES: usize = 16 << 10;
+
 /// Between two looks at every tenant for config that cannot be read.
 const UNREADABLE_PAUSE: Duration = Duration::from_secs(2);
 
@@ -314,7 +318,9 @@ impl State {
         let (updates, (_, trust)) = (&batch.updates, self.in_use());
         workers.apply(Config { updates, trust, freshness: Some(self.freshness(batch)) });
         self.apply_log.write(records.into_iter());
-        self.untrimmed_bytes += size_of_updates(updates);
+        if bytes >= LARGE_BATCH_BYTES {
+            self.untrimmed_bytes += bytes;
+        }
         Ok(())
     }
 
