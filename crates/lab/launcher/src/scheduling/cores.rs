@@ -7,7 +7,7 @@ use rustix::thread::{CpuSet, Pid, sched_setaffinity};
 
 use super::Usage;
 use super::placement::Placement;
-use super::split::{Demand, Sides, Split};
+use super::split::{Demand, FAN_OUT_CORES, Sides, Split};
 use crate::measure::procfs;
 use crate::{ProcessId, Role};
 
@@ -72,7 +72,11 @@ impl Cores {
         let Some(used) = used else { return };
         let is_new_split = self.split.follow(used);
         let moved = match &mut self.placement {
-            Some(placement) => placement.rebalance(self.split.hosts().len(), hosts),
+            Some(placement) => {
+                let at_peak = |host: &Usage| Usage { cores: host.cores + FAN_OUT_CORES, ..*host };
+                let hosts: Vec<_> = hosts.iter().map(at_peak).collect();
+                placement.rebalance(self.split.hosts().len(), &hosts)
+            }
             None if is_new_split => hosts.to_vec(),
             None => Vec::new(),
         };

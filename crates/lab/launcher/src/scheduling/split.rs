@@ -8,9 +8,13 @@ use crate::{Layout, Role};
 
 // Roughly what `workloads/corvale.toml` costs, in cores. Only the ratios matter.
 const HOST_CORES: f64 = 0.0009;
-/// A store member, an API server or a relay, and what each host of the fleet adds to that.
+/// What each host takes on top of that while an edit goes to all of them. It comes seldom, but it is
+/// when changes are slow, and a core with many quiet hosts then has the most to do.
+pub(super) const FAN_OUT_CORES: f64 = 0.0015;
+/// A store member, an API server or a relay, and what each host of the fleet adds to that, also during
+/// such an edit.
 const CONTROL_CORES: f64 = 0.08;
-const CONTROL_CORES_PER_HOST: f64 = 0.00005;
+const CONTROL_CORES_PER_HOST: f64 = 0.00009;
 
 // The same for each connection, in seconds.
 const HOST_TIME: f64 = 165e-6;
@@ -59,7 +63,10 @@ impl Demand {
                 Role::Gateway => load.connections_per_s / shape.gateways as f64 * GATEWAY_TIME,
                 Role::Host => {
                     let connections_per_s = share(id.index) * per_share;
-                    hosts.push((id.index, HOST_CORES + connections_per_s * HOST_TIME));
+                    hosts.push((
+                        id.index,
+                        HOST_CORES + FAN_OUT_CORES + connections_per_s * HOST_TIME,
+                    ));
                     connections_per_s * (GUEST_TIME + network_time)
                 }
             };
@@ -195,9 +202,9 @@ mod tests {
     }
 
     #[test]
-    fn the_hosts_get_more_cores_for_more_traffic() {
+    fn the_hosts_get_about_two_cores_in_three_at_any_rate() {
         let hosts = |rate| split(32, 1, 0, rate).unwrap().hosts().len();
-        assert!(hosts(2e4) < hosts(15e4) && hosts(2e4) >= 16 && hosts(15e4) <= 22);
+        assert!([2e4, 5e4, 15e4].map(hosts).iter().all(|cores| (19..=22).contains(cores)));
     }
 
     #[test]
