@@ -77,7 +77,7 @@ impl MessageRouter {
     ) {
         match message {
             FromAgent::Hello { .. } | FromAgent::Relays { .. } | FromAgent::Unknown => {}
-            FromAgent::Applied => fanout.applied(stream, now),
+            FromAgent::Applied => fanout.applied(stream),
             FromAgent::Synced(revision) => fanout.synced(stream, revision),
             FromAgent::Warnings(warnings) => fanout.set_warnings(stream, warnings),
             FromAgent::OnEveryDisk(revision) => fanout.on_every_disk(stream, revision),

@@ -96,7 +96,7 @@ impl Fanout {
         else {
             return;
         };
-        let (mut wanting, mut others) = (Vec::new(), Vec::new());
+        let mut served = Vec::new();
         for stream in &followers.hosts {
             let Some(subscriber) = self.subscribers.get_mut(stream) else { continue };
             subscriber.mark_dirty(id, backlog);
@@ -109,13 +109,12 @@ impl Fanout {
                 Wanted::Tenant | Wanted::Unknown => false,
             });
             if subscriber.wants.len() < wants {
-                wanting.push(*stream);
+                served.push((*stream, Priority::Own));
             } else if prompt {
-                others.push(*stream);
+                served.push((*stream, Priority::Prompt));
             }
         }
-        wanting.into_iter().for_each(|stream| self.enqueue(stream, Priority::Own));
-        others.into_iter().for_each(|stream| self.prompt(stream, now));
+        served.into_iter().for_each(|(stream, priority)| self.enqueue(stream, priority));
     }
 
     /// Charges the tenant and the relay for telling many hosts at once, if they can afford it.
@@ -151,7 +150,7 @@ impl Fanout {
         }
         if !owed.is_empty() && self.may_fan_out(id, impact.common_bytes, owed.len(), backlog.since)
         {
-            owed.into_iter().for_each(|stream| self.prompt(stream, backlog.since));
+            owed.into_iter().for_each(|stream| self.enqueue(stream, Priority::Prompt));
         }
     }
 

@@ -12,7 +12,6 @@ mod catalog;
 mod devices;
 mod dispatch;
 mod encoded;
-mod pace;
 mod peers;
 mod progress;
 mod queues;
@@ -20,7 +19,6 @@ mod readiness;
 mod starvation;
 mod subscriber;
 mod tenant;
-mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,7 +33,6 @@ use self::{
     queues::{Priority, PriorityQueues, Wheel},
     readiness::{Misleading, Waits},
     subscriber::Subscriber,
-    window::Window,
 };
 use crate::timing::{GATEWAY_HEARTBEAT, HEARTBEAT, MERGE_PERIOD, Now, is_stale, whole_ms};
 
@@ -79,7 +76,6 @@ pub struct Fanout {
     refused: Vec<(StreamId, String)>,
     queues: PriorityQueues,
     wheel: Wheel,
-    window: Window,
     placement_budget: TokenBucket,
     policy_budget: TokenBucket,
     misleading: Misleading,
@@ -135,11 +131,9 @@ impl Fanout {
     }
 
     /// The agent applied the oldest batch that asked for confirmation.
-    pub fn applied(&mut self, stream: StreamId, now: Now) {
+    pub fn applied(&mut self, stream: StreamId) {
         if let Some(subscriber) = self.subscribers.get_mut(&stream) {
-            if let Some(sent) = subscriber.confirm(now) {
-                self.window.confirmed(stream, sent, now);
-            }
+            subscriber.confirm();
             let applied = subscriber.oldest_backlog().map_or(self.catalog.revision, |it| it.after);
             if self.waits.advance(stream, applied) {
                 self.news.get_or_insert_default();
@@ -197,8 +191,7 @@ impl Fanout {
 
     /// When [`tick`](Self::tick) is next due.
     pub fn deadline(&self) -> Now {
-        let reopens = self.window.next_expiry().filter(|_| self.queues.has(Priority::Prompt));
-        reopens.into_iter().fold(self.wheel.next_turn, Now::min)
+        self.wheel.next_turn
     }
 
     /// Gives agents their turns in the periodic round.
@@ -219,10 +212,7 @@ impl Fanout {
                 || (confirmed && subscriber.identity.is_some())
                 || quiet
                 || stale != subscriber.told_stale;
-            if subscriber.priority == Some(Priority::Prompt) {
-                // The window may keep that queue waiting, but not beyond an agent's turn.
-                self.queues.push(Priority::Turn, stream);
-            } else if due {
+            if due {
                 self.enqueue(stream, Priority::Turn);
             }
         }
@@ -237,14 +227,6 @@ impl Fanout {
         }
     }
 
-    /// Serves an agent with a change that none of its traffic waits for, if its pace allows.
-    fn prompt(&mut self, stream: StreamId, now: Now) {
-        let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
-        if subscriber.priority.is_some() || subscriber.pace.take(now) {
-            self.enqueue(stream, Priority::Prompt);
-        }
-    }
-
     /// Appends the most urgent message to `out`. Agents that just connected are left waiting
     /// unless `joins` is set, which lets the shell ration their large batches.
     pub fn poll_send(&mut self, joins: bool, now: Now, out: &mut Vec<u8>) -> Option<Transmit> {
@@ -253,27 +235,18 @@ impl Fanout {
             return Some(Transmit::Last(stream));
         }
         let stale_ms = self.stale_ms(now);
-        let has_room = self.window.is_open(now);
-        let is_open = |queue| match queue {
-            Priority::Own | Priority::Turn => true,
-            Priority::Join => joins,
-            Priority::Prompt => has_room,
-        };
         loop {
-            let (priority, stream) = self.queues.pop(is_open)?;
+            let (priority, stream) = self.queues.pop(|it| joins || it != Priority::Join)?;
             // A subscriber that moved to a better queue left its old place behind.
             let Some(subscriber) = self
                 .subscribers
                 .get_mut(&stream)
-                .filter(|subscriber| subscriber.priority.is_some_and(|it| priority.serves(it)))
+                .filter(|subscriber| subscriber.priority == Some(priority))
             else {
                 continue;
             };
             subscriber.priority = None;
             if subscriber.can_take_more() {
-                if priority == Priority::Prompt && subscriber.has_backlog() {
-                    self.window.sent(stream, now);
-                }
                 subscriber.last_sent = now;
                 subscriber.write_batch(
                     &self.catalog,

@@ -20,13 +20,6 @@ pub(super) enum Priority {
     Turn,
 }
 
-impl Priority {
-    /// Whether a place in this queue is good for an agent whose best queue is `best`.
-    pub fn serves(self, best: Self) -> bool {
-        self == best || (self, best) == (Self::Turn, Self::Prompt)
-    }
-}
-
 /// Every agent must have a change within 3 s. So however many urgent sends wait, one send in this
 /// many goes to the periodic round.
 const TURN_EVERY: u64 = 3;
@@ -40,10 +33,6 @@ pub(super) struct PriorityQueues {
 impl PriorityQueues {
     pub fn push(&mut self, priority: Priority, stream: StreamId) {
         self.queues[priority as usize].push_back(stream);
-    }
-
-    pub fn has(&self, priority: Priority) -> bool {
-        !self.queues[priority as usize].is_empty()
     }
 
     /// The next in line, from the best queue that is `open`.

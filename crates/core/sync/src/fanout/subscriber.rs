@@ -11,7 +11,7 @@ use meshgate_wire::stream::{
     put_message,
 };
 
-use super::{catalog::Catalog, pace::Pace, queues::Priority, tenant::Audience};
+use super::{catalog::Catalog, queues::Priority, tenant::Audience};
 use crate::timing::{LEADER_WAIT, Now, is_stale};
 
 /// An agent that leaves a change unconfirmed for this long stops holding up `ACTIVE`.
@@ -36,14 +36,6 @@ pub(super) struct Backlog {
     /// It has all that it needs up to this.
     pub after: Revision,
     pub since: Now,
-}
-
-/// A batch that its agent has yet to confirm.
-#[derive(Clone, Copy, Debug)]
-struct Unconfirmed {
-    backlog: Backlog,
-    bytes: usize,
-    sent: Now,
 }
 
 /// The start of an agent that does not know which versions it held before, as after a reboot. Once
@@ -97,13 +89,13 @@ pub(super) struct Subscriber {
     /// Its stream has not taken the last batch yet.
     pub blocked: bool,
     pub last_sent: Now,
-    pub pace: Pace,
     pub told_stale: bool,
     /// Its devices, once it has listed them on this stream.
     pub devices: Option<Devices>,
     dirty: BTreeSet<TenantId>,
     unsent: Option<Backlog>,
-    unconfirmed: VecDeque<Unconfirmed>,
+    /// Each with the length of its batch.
+    unconfirmed: VecDeque<(Backlog, usize)>,
     /// The objects that its hello listed, until that tenant's first update.
     listed: BTreeMap<TenantId, IdSet>,
     caught_up_once: bool,
@@ -143,20 +135,16 @@ impl Subscriber {
     pub fn can_take_more(&self) -> bool {
         !self.blocked
             && self.unconfirmed.len() < MAX_UNCONFIRMED_BATCHES
-            && self.unconfirmed.iter().map(|batch| batch.bytes).sum::<usize>()
+            && self.unconfirmed.iter().map(|(_, bytes)| bytes).sum::<usize>()
                 < MAX_UNCONFIRMED_BYTES
     }
 
-    /// Returns when the batch was sent.
-    pub fn confirm(&mut self, now: Now) -> Option<Now> {
-        let batch = self.unconfirmed.pop_front()?;
-        self.caught_up_once = true;
-        self.pace.confirmed(now.saturating_sub(batch.sent));
-        Some(batch.sent)
+    pub fn confirm(&mut self) {
+        self.caught_up_once |= self.unconfirmed.pop_front().is_some();
     }
 
     pub fn oldest_backlog(&self) -> Option<Backlog> {
-        self.unconfirmed.front().map(|batch| batch.backlog).or(self.unsent)
+        self.unconfirmed.front().map(|(backlog, _)| *backlog).or(self.unsent)
     }
 
     /// Whether it has caught up and keeps up.
@@ -202,8 +190,7 @@ impl Subscriber {
             self.identity.is_none() || revision >= self.floor,
             "it would take the agent back"
         );
-        let (bytes, sent) = (scratch.len(), self.last_sent);
-        self.unconfirmed.extend(backlog.map(|backlog| Unconfirmed { backlog, bytes, sent }));
+        self.unconfirmed.extend(backlog.map(|backlog| (backlog, scratch.len())));
         let is_whole = self.identity.is_some() && self.unsent.is_none();
         self.reboot.take_if(|reboot| is_whole && reboot.is_confirmed(fresh_at));
         self.told_stale = is_stale(stale_ms);

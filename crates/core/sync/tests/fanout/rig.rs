@@ -200,7 +200,7 @@ impl Rig {
                         self.fanout.synced(stream, batch.revision);
                     }
                     if batch.confirm && !agent.mute {
-                        self.fanout.applied(stream, self.now);
+                        self.fanout.applied(stream);
                     }
                 }
                 _ => agent.refused = true,

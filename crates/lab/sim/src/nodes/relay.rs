@@ -47,8 +47,8 @@ impl Relay {
                 self.fanout.open(stream, (Fleet::name(agent), 0), resume, io.now);
             }
             FromAgent::Relays { addresses } => self.peers.learn(&addresses, io.now),
+            FromAgent::Applied => self.fanout.applied(stream),
             FromAgent::Devices(devices) => self.fanout.set_devices(stream, devices, io.now),
-            FromAgent::Applied => self.fanout.applied(stream, io.now),
             FromAgent::Warnings(warnings) => self.fanout.set_warnings(stream, warnings),
             FromAgent::Synced(revision) => self.fanout.synced(stream, revision),
             FromAgent::OnEveryDisk(revision) => self.fanout.on_every_disk(stream, revision),
