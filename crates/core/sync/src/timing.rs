@@ -49,10 +49,11 @@ const FREEZE_TARGET: Duration = ms(800);
 
 /// An agent that has rebooted waits this long for the store's leader to confirm its relay. After
 /// that it is sent what the relay has, as unconfirmed.
-pub const LEADER_WAIT: Duration = ms(1000);
+pub const LEADER_WAIT: Duration = ms(750);
 
-/// It uses the log that it found on its disk if no relay has served it after this long.
-pub const RELAY_WAIT: Duration = ms(1500);
+/// It uses the log that it found on its disk if no relay has served it after this long. A guest's boot
+/// takes another 450 ms to prove, and all must be over well within 2 s.
+pub const RELAY_WAIT: Duration = ms(1250);
 
 /// What is left for the handshake and the catching up, even after a second round of probes.
 const SLACK: Duration = ms(900);

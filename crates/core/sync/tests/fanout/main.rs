@@ -210,7 +210,7 @@ fn an_agent_that_remembers_nothing_waits_for_the_leaders_word() {
 }
 
 #[test]
-fn without_a_leader_it_is_served_after_a_second_and_confirmed_when_there_is_one() {
+fn without_a_leader_it_is_served_after_a_wait_and_confirmed_when_there_is_one() {
     for n in [GATEWAY, 3] {
         let mut rig = large_tenant();
         rig.disconnect(n);
@@ -218,7 +218,7 @@ fn without_a_leader_it_is_served_after_a_second_and_confirmed_when_there_is_one(
         rig.has_no_leader = true;
         rig.pass(20);
         rig.connect(n);
-        rig.pass(900);
+        rig.pass(650);
         assert_eq!(rig.agents[&n].follower.trust(), Trust::Empty);
         rig.pass(400);
         assert_eq!(rig.agents[&n].objects, expected(&rig.store, n));

@@ -1,6 +1,6 @@
 //! Whether a guest can have come to its device with connections, before the agent attached to it.
 //!
-//! After a reboot the agent may need 1.5 s to learn of its ports, and guests boot meanwhile. So it
+//! After a reboot the agent may need 1.25 s to learn of its ports, and guests boot meanwhile. So it
 //! listens for QEMU's RARP on every device from its start. A guest on a device that had carried nothing
 //! by then, and has had no RARP since, has booted there.
 //!
