@@ -1,6 +1,8 @@
 //! What an active port learns from the gateways, from the store and by waiting: rules 5 and 6 of
 //! [`crate::migration`].
 
+use std::collections::BTreeMap;
+
 use meshgate_model::{HostId, HostRef, Port};
 
 use super::{
@@ -70,6 +72,7 @@ impl Recovery {
         if !cx.stay().knowledge.ranges.are_known {
             self.find_range(may_turn_to_spare, cx);
         }
+        self.replace_used_spare(cx);
         has_new_flows
     }
 
@@ -127,23 +130,38 @@ impl Recovery {
         let (reports, stay, now) = (queries.take_reports(), cx.stay(), cx.host.now);
         // A flow that has had a packet since may be that of a later stay, which this host has yet to hear of.
         let was_latest_at = stay.began.max(cx.host.config_current_at);
+        let mut contradicted = BTreeMap::new();
         for report in &reports {
             let flow = report.flow(cx.index);
             if !cx.host.flows.contradicts(&flow, now) {
                 _ = resume(&flow, cx);
             } else if stay.guest != Guest::Seen || report.last_seen() > was_latest_at {
-                queries.ask_again(report.by, now + LAST_RETRY);
+                contradicted.entry(report.by).or_insert(LAST_RETRY);
             } else if let Some(&tunnel) = cx.host.gateways.get(&report.by) {
                 let gateway = HostRef { id: report.by, tunnel };
                 cx.emit(Effect::Send(gateway, Message::Forget(report.translation.key)));
-                queries.ask_again(report.by, now + FIRST_RETRY);
+                contradicted.insert(report.by, FIRST_RETRY);
             }
+        }
+        for (gateway, wait) in contradicted {
+            queries.ask_again(gateway, now + wait);
         }
         cx.emit(Effect::WakeAt(queries.due(now)));
         if queries.is_answered() || now >= Self::whole_at(&stay) {
             cx.update_stay(settle);
         }
         !reports.is_empty()
+    }
+
+    /// A stay that has been lost may have turned to the spare before the store could replace it. A guest
+    /// that has booted since needs no spare, but the next loss of state would. So it completes that turn.
+    fn replace_used_spare(&self, cx: &mut Context) {
+        let used = self.queries.as_ref().map(|queries| queries.used_spare);
+        if let Some(spare) = cx.spare_range().filter(|&spare| Some(spare) == used)
+            && cx.stay().knowledge.ranges == Ranges::ALL
+        {
+            cx.update_stay(|stay| stay.knowledge.ranges.spare = spare);
+        }
     }
 
     /// Turns to the spare range, if no earlier stay can have a connection on it.

@@ -38,6 +38,8 @@ pub struct Queries {
     reported: Vec<Reported>,
     /// A flow that was not reported, or could not be kept, may be alive until then.
     incomplete_until: Time,
+    /// The newest spare range that any gateway has seen in use.
+    pub used_spare: Id,
     /// `None` until the agreed flows have been taken.
     disputed: Option<DisputedTuples>,
 }
@@ -80,6 +82,7 @@ impl Queries {
             gateways: BTreeMap::new(),
             reported: Vec::new(),
             incomplete_until: Time::ZERO,
+            used_spare: Id::default(),
             disputed: None,
         }
     }
@@ -136,6 +139,7 @@ impl Queries {
             query_at: if report.pause { now } else { now + FIRST_RETRY },
             retry: Millis::ZERO,
         };
+        self.used_spare = self.used_spare.max(report.used_spare);
         let fits = self.reported.len() < MAX_REPORTED;
         let incomplete_for = if fits { report.incomplete_for } else { DATAGRAM_IDLE };
         self.incomplete_until = self.incomplete_until.max(now.saturating_add(incomplete_for));

@@ -40,7 +40,7 @@ const MAX_FLOWS: usize = 2 << 20;
 const MAX_FLOWS_PER_PORT: usize = 65_536;
 
 /// Keeps a report, with its headers, within a 1,500-byte underlay.
-const FLOWS_PER_PAGE: usize = 21;
+const FLOWS_PER_PAGE: usize = 20;
 const PAGES_PER_QUERY: usize = 21;
 
 /// Every port is swept once in this time, a few at each step, while flows are being recorded.
@@ -306,6 +306,7 @@ impl NatRecord {
                 incomplete_for: unrecorded_until.max(record.incomplete_until).since(now),
                 unused_spare: spare.filter(|&spare| spare > record.used_spare),
                 gateways,
+                used_spare: record.used_spare,
             });
         }
         pages
@@ -411,6 +412,7 @@ mod tests {
             pause: true,
             incomplete_for: Millis(max),
             unused_spare: Some(Id(max)),
+            used_spare: Id(max),
             gateways: max,
         };
         assert!(Message::Report(report).encode().len() <= Message::MAX_BYTES);
