@@ -185,3 +185,18 @@ def caller_restarts_after_move(lab):
             lab.expect("the caller opens new connections too", fresh, 0.5)
     guest.activate(new)
     guest.unbind(old)
+
+
+@scenario(30)
+def move_to_wiped_host(lab):
+    """The new host has lost its disk and memory, and reaches a relay only after the move."""
+    tenant, (old, new, third) = lab.tenant("a"), lab.hosts
+    guest, peer = tenant.boot(old), tenant.boot(third)
+    probes = lab.established(*_connections(lab, guest, peer))
+    with lab.cut(new, "relay"):
+        lab.reboot(new, disk="empty")
+        time.sleep(3)
+        guest.bind(new)
+        guest.resume_on(new)
+        time.sleep(1)
+    lab.expect("a move to a host that has lost its state keeps every connection", probes, 3)

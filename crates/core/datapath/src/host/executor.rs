@@ -382,7 +382,7 @@ impl Executor {
                     &self.config,
                     pull.asker,
                     port,
-                    &Message::Chunk(chunk),
+                    &Message::Chunk(chunk.into()),
                     sink,
                 );
             }
@@ -450,6 +450,7 @@ impl Executor {
             flows: &mut self.flows,
             nonces: &mut self.nonces,
             now: self.now,
+            awake_since: self.awake_since,
         };
         let mut is_removed = false;
         for effect in local.handle(event, host) {

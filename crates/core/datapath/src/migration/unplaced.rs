@@ -4,10 +4,11 @@
 //! any of the tables down to its own generation. So its flows are held until the walk has seen those.
 
 use foldhash::fast::FixedState;
-use hashbrown::HashSet;
+use hashbrown::HashMap;
 use meshgate_model::{Generation, HostId};
-use meshgate_wire::packet::{FlowKey, protocol};
+use meshgate_wire::packet::protocol;
 
+use super::clocks::Meeting;
 use crate::conntrack::{DisputedTuples, Flow, Knowledge, Ranges, Stay};
 
 /// The unplaced tables that the walk has met and has yet to pass.
@@ -15,12 +16,19 @@ use crate::conntrack::{DisputedTuples, Flow, Knowledge, Ranges, Stay};
 pub struct Unplaced {
     /// The earliest binding that any of them may belong to.
     generation: Generation,
-    flows: Vec<Flow>,
-    /// The tuples of those flows, by the host that they came from.
-    tuples: HashSet<(HostId, FlowKey), FixedState>,
+    tables: Vec<Table>,
     /// What they knew, and the placed tables that the walk has taken since.
     knowledge: Knowledge,
-    has_gap: bool,
+    /// Those that have only the flows that they opened after a loss.
+    gaps: Vec<Meeting>,
+}
+
+/// One stay's flows, and what shows where they belong among the others.
+#[derive(Debug)]
+pub struct Table {
+    pub host: HostId,
+    pub meeting: Meeting,
+    pub flows: Vec<Flow>,
 }
 
 /// Flows that may go into the new stay's table, and what it knows once they all have.
@@ -30,30 +38,39 @@ impl Unplaced {
     pub fn new(stay: Stay) -> Self {
         Self {
             generation: stay.generation,
-            flows: Vec::new(),
-            tuples: HashSet::default(),
+            tables: Vec::new(),
             knowledge: Knowledge::default(),
-            has_gap: false,
+            gaps: Vec::new(),
         }
     }
 
-    /// One host's tables come in order, so a flow of its earlier table is no rival to a held one.
-    pub fn supersedes(&self, host: HostId, flow: &Flow) -> bool {
-        [flow.original, flow.reply].iter().any(|&tuple| self.tuples.contains(&(host, tuple)))
+    /// Where the order of the next table and a held one is known, the earlier is no rival to the later.
+    pub fn drop_superseded(&mut self, next: &mut Table) {
+        for held in &mut self.tables {
+            if held.follows(next) {
+                next.give_way_to(held);
+            } else if next.meeting.follows(held.meeting) {
+                held.give_way_to(next);
+            }
+        }
     }
 
-    pub fn hold(&mut self, host: HostId, stay: Stay, flows: Vec<Flow>) {
-        self.tuples.extend(flows.iter().flat_map(|it| [(host, it.original), (host, it.reply)]));
+    pub fn hold(&mut self, stay: Stay, table: Table) {
         self.generation = self.generation.min(stay.generation);
         self.knowledge = self.knowledge.with(stay.knowledge);
-        self.flows.extend(flows);
         // An unplaced stay has not walked, so it is complete only because it has lost a table.
-        self.has_gap |= stay.is_complete;
+        self.gaps.extend(stay.is_complete.then_some(table.meeting));
+        self.tables.push(table);
     }
 
-    /// Whether one of them has only the flows that it opened after a loss.
     pub fn has_gap(&self) -> bool {
-        self.has_gap
+        !self.gaps.is_empty()
+    }
+
+    /// Whether what the next table or a held one has lost may be later than the other.
+    pub fn may_be_outdated_with(&self, next: &Table, has_gap: bool) -> bool {
+        self.gaps.iter().any(|&gap| !next.meeting.follows(gap))
+            || has_gap && self.tables.iter().any(|held| !held.follows(next))
     }
 
     /// Whether every table that may be later has been seen, once the walk has come to this binding.
@@ -63,7 +80,10 @@ impl Unplaced {
 
     /// The order of the tables does not matter where they agree. Where they do not, nobody picks.
     pub fn release(self, disputed: &mut DisputedTuples) -> Release {
-        (disputed.sort_out(self.flows), self.knowledge)
+        (
+            disputed.sort_out(self.tables.into_iter().flat_map(|it| it.flows).collect()),
+            self.knowledge,
+        )
     }
 
     /// Takes a placed table. If that has every live flow of a kind, it would contradict any outdated one,
@@ -73,19 +93,42 @@ impl Unplaced {
         (mut flows, placed): Release,
         disputed: &mut DisputedTuples,
     ) -> Release {
-        disputed.sort_out([&flows[..], &self.flows].concat());
+        let held = self.tables.iter().flat_map(|it| &it.flows);
+        disputed.sort_out(flows.iter().chain(held).copied().collect());
         let has_all_tcp = placed.ranges == Ranges::ALL;
         let is_covered = |flow: &mut Flow| match flow.protocol() {
             protocol::TCP => has_all_tcp,
             _ => placed.is_whole(),
         };
-        flows.extend(self.flows.extract_if(.., is_covered));
+        for held in &mut self.tables {
+            flows.extend(held.flows.extract_if(.., is_covered));
+        }
         self.knowledge = self.knowledge.with(placed);
         // An unplaced stay may have turned to a later spare range, and the store rested the others.
         let ranges = if has_all_tcp { self.knowledge.ranges } else { Ranges::default() };
         // It may also have left the gateways' record unsettled.
         let datagrams = if placed.is_whole() { self.knowledge.datagrams } else { placed.datagrams };
         (flows, Knowledge { datagrams, ranges })
+    }
+}
+
+impl Table {
+    /// For one that the walk has met before the `next`. One host's tables come in order.
+    fn follows(&self, next: &Self) -> bool {
+        self.host == next.host || self.meeting.follows(next.meeting)
+    }
+
+    /// Drops the flows that a later table contradicts. Where both have a flow, its later state counts.
+    fn give_way_to(&mut self, later: &Self) {
+        let tuples = later.flows.iter().flat_map(|it| [(it.original, it), (it.reply, it)]);
+        let later: HashMap<_, _, FixedState> = tuples.collect();
+        self.flows.retain_mut(|flow| {
+            let Some(&rival) = later.get(&flow.original).or(later.get(&flow.reply)) else {
+                return true;
+            };
+            let earlier = std::mem::replace(flow, *rival);
+            (earlier.original, earlier.reply) == (rival.original, rival.reply)
+        });
     }
 }
 
@@ -112,7 +155,10 @@ mod tests {
         ] {
             let (mut unplaced, mut disputed) =
                 (Unplaced::new(Stay::default()), DisputedTuples::default());
-            unplaced.hold(HostId(1), Stay::default(), held.into());
+            unplaced.hold(
+                Stay::default(),
+                Table { host: HostId(1), meeting: Meeting::UNKNOWN, flows: held.into() },
+            );
             let (mut flows, _) = unplaced.compare((vec![placed], knowledge), &mut disputed);
             flows.retain(|flow| !disputed.involves(flow));
             assert_eq!((flows, !disputed.is_empty()), (released, has_dispute), "{knowledge:?}");

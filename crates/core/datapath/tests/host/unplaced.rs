@@ -28,3 +28,55 @@ fn a_table_that_may_belong_to_a_prepared_move_is_kept_for_it() {
     hear_relay(&mut world, 0);
     assert!(world.works(&connection));
 }
+
+/// Host 0 and the gateways miss both moves. The guest uses the same socket after each boot.
+#[test]
+fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.boot(vm, 1);
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    let [dead, live] = [(1, 1), (0, 2)].map(|(host, device)| {
+        world.edit(|cloud| cloud.bind(vm, host));
+        world.boot(vm, device);
+        world.wait(1_000);
+        world.send(vm, &request).unwrap().1.from
+    });
+    assert_ne!(live, dead);
+
+    world.network = Box::new(|_| (1, false));
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.cut(0, false);
+    world.wait(2_000);
+    assert_eq!(world.send(vm, &request).map(|(_, seen)| seen.from), Some(live));
+}
+
+/// A binding from before the reboot may have served the guest there, unknown to the old host.
+#[test]
+fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
+    for is_made_after in [true, false] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let connection = world.connect(vm, SERVER, TCP).unwrap();
+        let reboot = |world: &mut World| {
+            world.hosts[1].reboot_on(Disk::Blank, world.now);
+            world.wait(1_000);
+        };
+        world.cut(1, true);
+        reboot(&mut world);
+        hear_relay(&mut world, 0);
+        world.edit(|cloud| cloud.bind(vm, 1));
+        if !is_made_after {
+            reboot(&mut world);
+        }
+        world.cut(1, false);
+        world.hosts[1].confirm_config();
+        world.send_rarp(vm);
+        world.wait(10);
+        hear_relay(&mut world, 1);
+        assert_eq!(world.works(&connection), is_made_after);
+    }
+}
