@@ -60,6 +60,9 @@ pub struct Stay {
     /// A later frame has shown that the guest was still on the device then.
     #[schema(17)]
     pub is_meeting_timed: bool,
+    /// [`Stay::has_flows_since`] of the earlier tables that it has taken.
+    #[schema(18)]
+    pub earlier_flows_since: Option<Time>,
 }
 
 /// Whether a stay has met its guest.
@@ -107,6 +110,13 @@ impl Stay {
         !self.is_unplaced || self.has_kept_device || self.device.is_none()
     }
 
+    /// The table has every translation that has been used since this time, so the others are timing out.
+    /// Until the guest has come, it may be keeping them alive on its old host.
+    pub fn has_flows_since(&self) -> Option<Time> {
+        let own = (self.guest == Guest::Seen).then_some(self.began);
+        own.into_iter().chain(self.earlier_flows_since).min()
+    }
+
     /// Notes the first later binding that is given its table.
     pub fn hand_over_to(&mut self, generation: Generation) {
         self.handed_to.get_or_insert(generation);
@@ -117,7 +127,7 @@ impl Stay {
     pub fn without_table(self, now: Time) -> Self {
         let ranges = Ranges { are_known: false, ..self.knowledge.ranges };
         let knowledge = Knowledge { datagrams: Datagrams::Unknown, ranges };
-        Self { began: now, is_complete: true, knowledge, ..self }
+        Self { began: now, is_complete: true, knowledge, earlier_flows_since: None, ..self }
     }
 }
 

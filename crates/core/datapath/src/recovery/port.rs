@@ -42,7 +42,7 @@ impl Recovery {
 
     /// When the table will be whole by waiting alone.
     pub fn whole_at(stay: &Stay) -> Time {
-        stay.began + WHOLE_AFTER
+        stay.has_flows_since().unwrap_or(stay.began) + WHOLE_AFTER
     }
 
     /// The gateways that have yet to report, and whether a report has a gap.
@@ -96,7 +96,7 @@ impl Recovery {
 
     fn recover_datagrams(&mut self, cx: &mut Context) -> bool {
         let (timeout, now) = (Self::whole_at(&cx.stay()), cx.host.now);
-        let has_outwaited = now >= timeout && cx.stay().guest == Guest::Seen;
+        let has_outwaited = now >= timeout && cx.stay().has_flows_since().is_some();
         let (mut is_whole, mut has_new_flows) = (has_outwaited, false);
         let may_believe = cx.stay().believes_gateways();
         if let Some(queries) = self.queries.as_mut().filter(|it| may_believe && it.is_complete(now))
@@ -147,7 +147,7 @@ impl Recovery {
             queries.ask_again(gateway, now + wait);
         }
         cx.emit(Effect::WakeAt(queries.due(now)));
-        if queries.is_answered() || now >= Self::whole_at(&stay) {
+        if queries.is_answered() || now >= stay.began + WHOLE_AFTER {
             cx.update_stay(settle);
         }
         !reports.is_empty()
