@@ -54,7 +54,7 @@ pub struct Stay {
     /// It is unplaced only because this host has lost its records. The guest has kept its device.
     #[schema(15)]
     pub has_kept_device: bool,
-    /// When it saw its guest first. A paused agent may see one that has already left.
+    /// The machine's uptime when it first saw its guest. A paused agent may see one that has already left.
     #[schema(16)]
     pub met_at: Time,
     /// A later frame has shown that the guest was still on the device then.

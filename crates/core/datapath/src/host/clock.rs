@@ -55,6 +55,11 @@ impl Clock {
         self.origin.1
     }
 
+    /// The caller's time at that instant.
+    pub fn uptime_on_waking(&self) -> Time {
+        Time::ZERO + self.origin.0.into()
+    }
+
     /// When to wake for something that is `due`, or for the pulse.
     pub fn deadline(&self, flows: &FlowTable, due: Time) -> Option<Duration> {
         let (due, (start, time)) = (due.min(self.pulse(flows)), self.origin);

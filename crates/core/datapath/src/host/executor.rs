@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Counter, DropReason, Sink,
-    conntrack::{FlowTable, Holding, NatKind, PortIndex},
+    conntrack::{FlowTable, Holding, NatKind, PortIndex, Uptime},
     effects::{Effect, HostParts, Nonces},
     migration::{self, Cursor, Message, Pull},
     overload::{Lag, Offer},
@@ -47,6 +47,8 @@ pub struct Executor {
     pub now: Time,
     /// Since when the clock has run without a restart or a pause.
     pub awake_since: Time,
+    /// As it was at that time.
+    pub uptime: Uptime,
     fragments: Fragments,
     /// No port needs to be reconciled before this.
     ports_due: Time,
@@ -73,6 +75,7 @@ impl Executor {
             nonces: Nonces::new(seed),
             now,
             awake_since: now,
+            uptime: Uptime::default(),
             fragments: Fragments::default(),
             ports_due: now,
             side_effects: Vec::new(),
@@ -451,6 +454,10 @@ impl Executor {
             nonces: &mut self.nonces,
             now: self.now,
             awake_since: self.awake_since,
+            uptime: Uptime {
+                now: self.uptime.now + self.now.since(self.awake_since),
+                ..self.uptime
+            },
         };
         let mut is_removed = false;
         for effect in local.handle(event, host) {

@@ -1,6 +1,6 @@
 //! What the walk can tell about the order of events on different hosts.
 //!
-//! Hosts share no clock. But an answer has its sender's time, and was made between the pull and its
+//! Hosts share no clock. But an answer has its sender's uptime, and was made between the pull and its
 //! arrival. That bounds any instant that it names. Where two bounds overlap, the order stays unknown.
 
 use crate::{
@@ -11,37 +11,33 @@ use crate::{
 /// Two machines' clocks run at rates that differ by less than one part in this many.
 const DRIFT: u64 = 1_000;
 
-/// Another host's clock, as one of its answers shows it.
+/// Another machine's [`Uptime`](crate::conntrack::Uptime), as one of its answers shows it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RemoteClock {
     /// By this host's clock, no later than the pull and no earlier than the answer.
     pub asked_at: Time,
     pub answered_at: Time,
-    /// By the other's: the time of the answer, and since when that clock has run without a stop.
-    pub time: Time,
-    pub awake_since: Time,
+    /// The other's uptime in the answer.
+    pub uptime: Time,
 }
 
 impl RemoteClock {
-    /// By this host's clock, that instant was no earlier than this. A stop may have lasted any time.
-    pub fn earliest(self, instant: Time) -> Time {
-        let age = self.time.since(instant);
-        if instant < self.awake_since {
-            return Time::ZERO;
-        }
+    /// By this host's clock, the other had that uptime no earlier than this.
+    pub fn earliest(self, uptime: Time) -> Time {
+        let age = self.uptime.since(uptime);
         self.asked_at.saturating_sub(age).saturating_sub(margin(age))
     }
 
     /// And no later than this.
-    pub fn latest(self, instant: Time) -> Time {
-        let age = self.time.since(instant.max(self.awake_since));
+    pub fn latest(self, uptime: Time) -> Time {
+        let age = self.uptime.since(uptime);
         self.answered_at.saturating_sub(age).saturating_add(margin(age))
     }
 }
 
 /// For drift, and for times that were rounded to the millisecond.
 fn margin(age: Millis) -> Millis {
-    age / DRIFT + Millis(2)
+    age / DRIFT + Millis(3)
 }
 
 /// When a stay met its guest, by this host's clock. One copy of a guest runs at a time, so that orders stays.
@@ -80,12 +76,8 @@ mod tests {
     #[test]
     fn one_stay_follows_another_only_beyond_all_doubt() {
         // The round trip took 100 ms, and the other clock is 50 s ahead.
-        let clock = RemoteClock {
-            asked_at: Time(10_000),
-            answered_at: Time(10_100),
-            time: Time(60_000),
-            awake_since: Time(52_000),
-        };
+        let clock =
+            RemoteClock { asked_at: Time(10_000), answered_at: Time(10_100), uptime: Time(60_000) };
         let met = |at| Stay {
             guest: Guest::Seen,
             met_at: Time(at),
@@ -97,8 +89,6 @@ mod tests {
             (met(56_000), met(55_800), true),
             (met(56_000), met(55_900), false),
             (met(55_800), met(56_000), false),
-            (met(53_000), met(40_000), true),
-            (met(51_000), met(40_000), false),
             (Stay { is_meeting_timed: false, ..met(56_000) }, met(53_000), false),
             (met(56_000), Stay { guest: Guest::Awaited, ..met(53_000) }, false),
             (unplaced, met(53_000), false),

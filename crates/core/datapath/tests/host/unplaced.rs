@@ -75,8 +75,7 @@ fn a_move_to_a_wiped_host_keeps_tcp_if_it_was_made_after_that_host_started() {
         world.cut(1, false);
         world.hosts[1].confirm_config();
         world.send_rarp(vm);
-        world.wait(10);
-        hear_relay(&mut world, 1);
+        world.wait(2_000);
         assert_eq!(world.works(&connection), is_made_after);
     }
 }
