@@ -14,6 +14,7 @@ pub const SMALL: &[&str] = &[
 /// Searched by `make model`.
 pub const LARGE: &[&str] = &[
     "--writes 2 --moves 2",
+    "--writes 2 --moves 2 --clocks",
     "--writes 1 --moves 2 --faults 1",
     "--writes 2 --moves 1 --faults 1",
     "--writes 1 --moves 1 --faults 2 --mishaps 1 --connections 1",
@@ -28,6 +29,8 @@ pub const HUGE: &[&str] = &[
     "--writes 6 --moves 3 --faults 3 --mishaps 2 --connections 4",
     "--protocol tcp --writes 4 --moves 4 --faults 2 --mishaps 1 --connections 4",
     "--protocol tcp --writes 6 --moves 3 --faults 3 --mishaps 2 --connections 4",
+    "--writes 4 --moves 4 --faults 2 --mishaps 1 --connections 4 --clocks",
+    "--protocol tcp --writes 4 --moves 4 --faults 2 --mishaps 1 --connections 4 --clocks",
 ];
 
 impl Setup {

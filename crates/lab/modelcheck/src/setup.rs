@@ -119,6 +119,9 @@ pub struct Setup {
     /// Restarts of an agent, lost answers, and datagrams that are late, lost or sent after the guest has left
     #[arg(long, default_value_t = 0)]
     pub mishaps: u8,
+    /// Clocks show the order of stays wherever they can. Without this they never do
+    #[arg(long)]
+    pub clocks: bool,
     /// Take this rule or assumption away
     #[arg(long)]
     pub without: Option<Rule>,

@@ -79,7 +79,7 @@ impl Host {
             self.attachment.boot_under = here.filter(|&it| it >= self.own.fence());
         }
         if let Some(stay) = self.meet_guest(Guest::Seen, cx) {
-            stay.epoch = cx.config.epoch;
+            (stay.epoch, stay.is_meeting_timed) = (cx.config.epoch, cx.setup.clocks);
         }
     }
 
@@ -135,7 +135,11 @@ impl Host {
         }
         let stay = self.own.stay.as_mut()?;
         let has_arrived = stay.guest != Guest::Seen && guest == Guest::Seen;
-        stay.is_old &= !(has_arrived && cx.setup.has(Rule::WaitFromArrival));
+        stay.is_old &=
+            !has_arrived || stay.has_earlier_wait || !cx.setup.has(Rule::WaitFromArrival);
+        if has_arrived {
+            (stay.met_at, stay.is_meeting_timed) = (cx.time, false);
+        }
         (stay.device, stay.guest) = (device, guest);
         Some(stay)
     }

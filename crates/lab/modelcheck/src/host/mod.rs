@@ -24,6 +24,8 @@ use crate::{
 pub struct Context<'a> {
     pub me: HostId,
     pub config: Config,
+    /// How often the guest has moved. It stands for the time, where the search has clocks.
+    pub time: u8,
     pub setup: &'a Setup,
 }
 

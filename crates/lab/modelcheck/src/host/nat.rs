@@ -13,7 +13,7 @@ use crate::{
 impl Stay {
     /// Whether it has waited out every flow from before it.
     pub fn has_outwaited(&self, cx: &Context) -> bool {
-        let has_guest = self.guest == Guest::Seen || !cx.setup.has(Rule::WaitFromArrival);
+        let has_guest = self.is_waiting() || !cx.setup.has(Rule::WaitFromArrival);
         self.is_old && has_guest && !self.knowledge.is_whole()
     }
 

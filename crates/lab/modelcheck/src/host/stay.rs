@@ -31,6 +31,10 @@ pub struct Stay {
     pub epoch: Epoch,
     /// It began over 191 s ago.
     pub is_old: bool,
+    /// It has taken the table of a stay that had met the guest, and goes on with that one's wait.
+    pub has_earlier_wait: bool,
+    pub met_at: u8,
+    pub is_meeting_timed: bool,
     pub device: Option<DeviceId>,
     pub guest: Guest,
     pub has_served: bool,
@@ -225,7 +229,22 @@ impl Stay {
         self.table.import(flows);
     }
 
+    /// Whether the flows that it lacks are timing out.
+    pub fn is_waiting(&self) -> bool {
+        self.guest == Guest::Seen || self.has_earlier_wait
+    }
+
+    /// Whether it is sure to be later than all of the other, after `migration/clocks.rs`.
+    pub fn follows(&self, other: &Self) -> bool {
+        let is_final = !self.is_unplaced || self.knowledge.ranges == Ranges::ALL;
+        self.is_meeting_timed
+            && is_final
+            && other.guest == Guest::Seen
+            && self.met_at > other.met_at
+    }
+
     pub fn lose_table(&mut self) {
+        self.has_earlier_wait = false;
         (self.table, self.later, self.is_old) = (Flows::NONE, Flows::NONE, false);
         (self.knowledge.datagrams, self.knowledge.ranges.are_known) = (Datagrams::Unknown, false);
     }

@@ -31,16 +31,40 @@ pub struct Source {
 }
 
 /// The unplaced tables that the walk has met and has yet to pass.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Held {
     /// The earliest binding that any of them may belong to.
     generation: Generation,
-    flows: Flows,
-    /// Every flow that has been held, by the host that it came from.
-    by_host: [Flows; HOSTS as usize],
+    /// One that is complete has only the flows that it opened after a loss.
+    tables: Vec<(HostId, Stay)>,
     knowledge: Knowledge,
-    /// One of them has only the flows that it opened after a loss.
-    has_gap: bool,
+}
+
+impl Held {
+    fn flows(&self) -> Flows {
+        self.tables.iter().fold(Flows::NONE, |all, (_, stay)| all | stay.table)
+    }
+
+    fn has_gap(&self) -> bool {
+        self.tables.iter().any(|(_, stay)| stay.is_complete)
+    }
+
+    /// Drops the flows that a later table contradicts. Returns whether what one of the tables has lost may
+    /// be later than another.
+    fn order(&mut self, (host, next): (HostId, &mut Stay), has_gap: bool) -> bool {
+        let mut may_be_outdated = false;
+        for (from, held) in &mut self.tables {
+            // One host's tables come in order.
+            let (is_later, is_earlier) = (*from == host || held.follows(next), next.follows(held));
+            may_be_outdated |= held.is_complete && !is_earlier || has_gap && !is_later;
+            if is_later {
+                next.table = next.table.filter(|flow| held.table.rival_of(flow).is_none());
+            } else if is_earlier {
+                held.table = held.table.filter(|flow| next.table.rival_of(flow).is_none());
+            }
+        }
+        may_be_outdated
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,9 +101,9 @@ impl Walk {
                 continue;
             }
             if let Some(held) = self.held.take_if(|it| binding.generation <= it.generation) {
-                self.dispute(held.flows);
-                self.accept(held.flows, held.knowledge, own);
-                self.is_past_gap |= held.has_gap;
+                self.dispute(held.flows());
+                self.accept(held.flows(), held.knowledge, own);
+                self.is_past_gap |= held.has_gap();
             }
             match self.account_for(binding, bindings.get(at + 1), own, cx) {
                 Err(Stop::NoAnswer) if !cx.setup.has(Rule::SilentHost) => {}
@@ -88,7 +112,7 @@ impl Walk {
             }
             self.reached = Some(binding.generation);
         }
-        self.is_past_gap |= self.held.is_some_and(|held| held.has_gap);
+        self.is_past_gap |= self.held.as_ref().is_some_and(Held::has_gap);
         // The guest has run nowhere else.
         let ranges = if bindings.len() == 1 { Ranges::ALL } else { Ranges::default() };
         self.take_placed(Flows::NONE, Knowledge { datagrams: Datagrams::All, ranges }, own, cx);
@@ -134,28 +158,39 @@ impl Walk {
     /// Takes a table that the walk has come to at this generation.
     fn take(
         &mut self,
-        (host, earlier): (HostId, Stay),
+        (host, mut earlier): (HostId, Stay),
         generation: Generation,
         own: &mut Ownership,
         cx: &Context,
     ) -> Result<(), Stop> {
-        let (Stay { table: mut flows, knowledge, .. }, host) = (earlier, usize::from(host));
-        if let Some(held) = self.held {
-            self.is_past_gap |= held.has_gap && !earlier.is_blank();
-            // One host's tables come in order, so a flow of its earlier table is no rival to a held one.
-            flows = flows.filter(|flow| !held.by_host[host].involves(flow));
-        }
         let is_placed = earlier.generation >= generation || !cx.setup.has(Rule::UnplacedIsHeld);
-        if earlier.epoch < cx.config.epoch && cx.setup.has(Rule::Restore) {
-            self.is_past_gap |= !earlier.is_blank();
-        } else if is_placed {
-            self.take_placed(flows, knowledge, own, cx);
-        } else if !earlier.is_blank() {
+        let is_restored = earlier.epoch < cx.config.epoch && cx.setup.has(Rule::Restore);
+        if is_restored {
+            if earlier.is_blank() {
+                return Ok(());
+            }
+            earlier.lose_table();
+            earlier.is_complete = true;
+        }
+        let (is_blank, has_gap) = (earlier.is_blank(), earlier.is_complete && !is_placed);
+        if let Some(held) = &mut self.held {
+            self.is_past_gap |= held.order((host, &mut earlier), has_gap) && !is_blank;
+        }
+        if is_placed {
+            self.take_placed(earlier.table, earlier.knowledge, own, cx);
+            let has_every_table =
+                !self.is_past_gap && self.disputed.is_empty() && self.held.is_none();
+            let may_inherit = has_every_table && earlier.is_waiting() && !is_restored;
+            if let Some(stay) =
+                own.stay.as_mut().filter(|it| may_inherit && !it.knowledge.is_whole())
+            {
+                (stay.has_earlier_wait, stay.is_old) = (true, earlier.is_old);
+            }
+        } else if !is_blank {
             let held = self.held.get_or_insert(Held { generation, ..Held::default() });
             held.generation = held.generation.min(earlier.generation);
-            (held.flows, held.knowledge) = (held.flows | flows, held.knowledge.with(knowledge));
-            held.by_host[host] = held.by_host[host] | flows;
-            held.has_gap |= earlier.is_complete;
+            held.knowledge = held.knowledge.with(earlier.knowledge);
+            held.tables.push((host, earlier));
         }
         if earlier.is_complete && is_placed { Err(Stop::End) } else { Ok(()) }
     }
@@ -163,15 +198,18 @@ impl Walk {
     /// A placed table that has every live flow would contradict any outdated one, so the held flows
     /// need then wait no longer.
     fn take_placed(&mut self, flows: Flows, placed: Knowledge, own: &mut Ownership, cx: &Context) {
-        let Some(mut held) = self.held else { return self.accept(flows, placed, own) };
-        self.dispute(flows | held.flows);
+        let Some(mut held) = self.held.take() else { return self.accept(flows, placed, own) };
+        self.dispute(flows | held.flows());
         let has_all_tcp = placed.ranges == Ranges::ALL;
         let is_covered = if cx.setup.is_tcp() { has_all_tcp } else { placed.is_whole() };
-        let released = if is_covered { std::mem::take(&mut held.flows) } else { Flows::NONE };
+        let released = if is_covered { held.flows() } else { Flows::NONE };
+        if is_covered {
+            held.tables.iter_mut().for_each(|(_, stay)| stay.table = Flows::NONE);
+        }
         held.knowledge = held.knowledge.with(placed);
-        self.held = Some(held);
         let ranges = if has_all_tcp { held.knowledge.ranges } else { Ranges::default() };
         let datagrams = if placed.is_whole() { held.knowledge.datagrams } else { placed.datagrams };
+        self.held = Some(held);
         self.accept(flows | released, Knowledge { datagrams, ranges }, own);
     }
 

@@ -229,7 +229,8 @@ impl World {
     }
 
     fn context<'a>(&self, me: HostId, setup: &'a Setup) -> Context<'a> {
-        Context { me, config: self.store.config(self.host(me).version), setup }
+        let time = if setup.clocks { self.spent.moves } else { 0 };
+        Context { me, config: self.store.config(self.host(me).version), time, setup }
     }
 
     fn host(&self, host: HostId) -> &Host {
