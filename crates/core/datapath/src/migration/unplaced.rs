@@ -27,6 +27,8 @@ pub struct Unplaced {
 #[derive(Debug)]
 pub struct Table {
     pub host: HostId,
+    /// The earliest binding that it may belong to.
+    pub generation: Generation,
     pub meeting: Meeting,
     pub flows: Vec<Flow>,
 }
@@ -86,22 +88,25 @@ impl Unplaced {
         )
     }
 
-    /// Takes a placed table. If that has every live flow of a kind, it would contradict any outdated one,
-    /// so the held flows of that kind need wait no longer.
+    /// Takes a placed table. A held one that is later need wait no longer, because the walk has seen all
+    /// that lies between. Nor need the flows of a kind of which it has every live one, because it would
+    /// contradict any that is outdated.
     pub fn compare(
         &mut self,
-        (mut flows, placed): Release,
+        (mut next, placed): (Table, Knowledge),
         disputed: &mut DisputedTuples,
     ) -> Release {
+        let mut flows = std::mem::take(&mut next.flows);
         let held = self.tables.iter().flat_map(|it| &it.flows);
         disputed.sort_out(flows.iter().chain(held).copied().collect());
         let has_all_tcp = placed.ranges == Ranges::ALL;
-        let is_covered = |flow: &mut Flow| match flow.protocol() {
+        let is_covered = |flow: &Flow| match flow.protocol() {
             protocol::TCP => has_all_tcp,
             _ => placed.is_whole(),
         };
         for held in &mut self.tables {
-            flows.extend(held.flows.extract_if(.., is_covered));
+            let is_later = held.generation >= next.generation || held.follows(&next);
+            flows.extend(held.flows.extract_if(.., |flow| is_later || is_covered(flow)));
         }
         self.knowledge = self.knowledge.with(placed);
         // An unplaced stay may have turned to a later spare range, and the store rested the others.
@@ -113,6 +118,11 @@ impl Unplaced {
 }
 
 impl Table {
+    /// What the guest had before the oldest binding that the config lists.
+    pub fn before(generation: Generation) -> Self {
+        Self { host: HostId(u64::MAX), generation, meeting: Meeting::UNKNOWN, flows: Vec::new() }
+    }
+
     /// For one that the walk has met before the `next`. One host's tables come in order.
     fn follows(&self, next: &Self) -> bool {
         self.host == next.host || self.meeting.follows(next.meeting)
@@ -155,11 +165,13 @@ mod tests {
         ] {
             let (mut unplaced, mut disputed) =
                 (Unplaced::new(Stay::default()), DisputedTuples::default());
-            unplaced.hold(
-                Stay::default(),
-                Table { host: HostId(1), meeting: Meeting::UNKNOWN, flows: held.into() },
-            );
-            let (mut flows, _) = unplaced.compare((vec![placed], knowledge), &mut disputed);
+            let table = |host, flows| {
+                let (host, generation) = (HostId(host), Generation(host));
+                Table { host, generation, meeting: Meeting::UNKNOWN, flows }
+            };
+            unplaced.hold(Stay::default(), table(1, held.into()));
+            let placed = (table(2, vec![placed]), knowledge);
+            let (mut flows, _) = unplaced.compare(placed, &mut disputed);
             flows.retain(|flow| !disputed.involves(flow));
             assert_eq!((flows, !disputed.is_empty()), (released, has_dispute), "{knowledge:?}");
         }

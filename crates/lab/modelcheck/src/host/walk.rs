@@ -115,7 +115,9 @@ impl Walk {
         self.is_past_gap |= self.held.as_ref().is_some_and(Held::has_gap);
         // The guest has run nowhere else.
         let ranges = if bindings.len() == 1 { Ranges::ALL } else { Ranges::default() };
-        self.take_placed(Flows::NONE, Knowledge { datagrams: Datagrams::All, ranges }, own, cx);
+        let knowledge = Knowledge { datagrams: Datagrams::All, ranges };
+        let generation = self.reached.unwrap_or(Generation::MAX);
+        self.take_placed((HOSTS, Stay { generation, knowledge, ..Stay::default() }), own, cx);
         Stop::End
     }
 
@@ -177,7 +179,7 @@ impl Walk {
             self.is_past_gap |= held.order((host, &mut earlier), has_gap) && !is_blank;
         }
         if is_placed {
-            self.take_placed(earlier.table, earlier.knowledge, own, cx);
+            self.take_placed((host, earlier), own, cx);
             let has_every_table =
                 !self.is_past_gap && self.disputed.is_empty() && self.held.is_none();
             let may_inherit = has_every_table && earlier.is_waiting() && !is_restored;
@@ -196,15 +198,20 @@ impl Walk {
     }
 
     /// A placed table that has every live flow would contradict any outdated one, so the held flows
-    /// need then wait no longer.
-    fn take_placed(&mut self, flows: Flows, placed: Knowledge, own: &mut Ownership, cx: &Context) {
+    /// need then wait no longer. Nor need those of a table that is later than it.
+    fn take_placed(&mut self, (host, next): (HostId, Stay), own: &mut Ownership, cx: &Context) {
+        let (flows, placed) = (next.table, next.knowledge);
         let Some(mut held) = self.held.take() else { return self.accept(flows, placed, own) };
         self.dispute(flows | held.flows());
         let has_all_tcp = placed.ranges == Ranges::ALL;
         let is_covered = if cx.setup.is_tcp() { has_all_tcp } else { placed.is_whole() };
-        let released = if is_covered { held.flows() } else { Flows::NONE };
-        if is_covered {
-            held.tables.iter_mut().for_each(|(_, stay)| stay.table = Flows::NONE);
+        let mut released = Flows::NONE;
+        for (from, stay) in &mut held.tables {
+            let is_later =
+                stay.generation >= next.generation || *from == host || stay.follows(&next);
+            if is_later || is_covered {
+                released = released | std::mem::take(&mut stay.table);
+            }
         }
         held.knowledge = held.knowledge.with(placed);
         let ranges = if has_all_tcp { held.knowledge.ranges } else { Ranges::default() };
