@@ -111,9 +111,11 @@ impl Stay {
     }
 
     /// The table has every translation that has been used since this time, so the others are timing out.
-    /// Until the guest has come, it may be keeping them alive on its old host.
+    /// Until the guest has spoken here, it may be keeping them alive on another host. Its device proves
+    /// nothing, because that may belong to a migration's paused copy.
     pub fn has_flows_since(&self) -> Option<Time> {
-        let own = (self.guest == Guest::Seen).then_some(self.began);
+        let is_here = self.guest == Guest::Seen && (self.is_meeting_timed || self.device.is_none());
+        let own = is_here.then_some(self.began);
         own.into_iter().chain(self.earlier_flows_since).min()
     }
 

@@ -60,6 +60,19 @@ fn a_stay_does_not_outwait_flows_before_its_guest_has_come() {
     world.client_speaks(&stream);
 }
 
+/// The device is that of a paused copy, and the guest may be running elsewhere.
+#[test]
+fn nor_because_of_a_device_that_has_been_silent() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.connect(vm, SERVER, UDP).unwrap();
+    world.restart(0, Disk::Blank);
+    world.plug(vm, 1, false);
+    world.wait(200_000);
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert!(world.connect(vm, SERVER, UDP).is_none());
+}
+
 #[test]
 fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
     let mut world = World::new();

@@ -79,7 +79,7 @@ impl Host {
             self.attachment.boot_under = here.filter(|&it| it >= self.own.fence());
         }
         if let Some(stay) = self.meet_guest(Guest::Seen, cx) {
-            (stay.epoch, stay.is_meeting_timed) = (cx.config.epoch, cx.setup.clocks);
+            (stay.epoch, stay.is_meeting_timed) = (cx.config.epoch, true);
         }
     }
 
@@ -93,10 +93,13 @@ impl Host {
 
     /// Whether another frame from that device would tell it nothing.
     pub fn has_met(&self, device: DeviceId, cx: &Context) -> bool {
-        let met = (Guest::Seen, Some(device), cx.config.epoch);
+        let met = (true, Some(device), cx.config.epoch);
         self.attachment.device == Some(device)
             && !self.attachment.may_show_boot
-            && self.own.stay.is_some_and(|stay| (stay.guest, stay.device, stay.epoch) == met)
+            && self
+                .own
+                .stay
+                .is_some_and(|stay| (stay.is_meeting_timed, stay.device, stay.epoch) == met)
     }
 
     pub fn may_prove_boot(&self, cx: &Context) -> bool {

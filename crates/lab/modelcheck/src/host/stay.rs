@@ -231,7 +231,7 @@ impl Stay {
 
     /// Whether the flows that it lacks are timing out.
     pub fn is_waiting(&self) -> bool {
-        self.guest == Guest::Seen || self.has_earlier_wait
+        self.guest == Guest::Seen && self.is_meeting_timed || self.has_earlier_wait
     }
 
     /// Whether it is sure to be later than all of the other, after `migration/clocks.rs`.
