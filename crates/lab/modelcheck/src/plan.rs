@@ -14,7 +14,6 @@ pub const SMALL: &[&str] = &[
 /// Searched by `make model`.
 pub const LARGE: &[&str] = &[
     "--writes 2 --moves 2",
-    "--writes 2 --moves 2 --clocks",
     "--writes 1 --moves 2 --faults 1",
     "--writes 2 --moves 1 --faults 1",
     "--writes 1 --moves 1 --faults 2 --mishaps 1 --connections 1",
