@@ -99,7 +99,7 @@ impl Rule {
             Self::RestoredSpare => vec![
                 resume_on(0),
                 write(Rotate, 0, 1),
-                on(0, &[Event::Confirm, send(2)]),
+                on(0, &[Frame, Event::Confirm, send(2)]),
                 write(Restore(0), 0, 2),
             ],
             Self::UnplacedDistrustsReports | Self::KeptDoubt | Self::UnplacedIsKept => {

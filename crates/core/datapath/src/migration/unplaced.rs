@@ -176,4 +176,19 @@ mod tests {
             assert_eq!((flows, !disputed.is_empty()), (released, has_dispute), "{knowledge:?}");
         }
     }
+
+    #[test]
+    fn a_held_table_waits_for_no_placed_one_that_is_earlier() {
+        let table = |host, generation, flows| {
+            let (host, generation) = (HostId(host), Generation(generation));
+            Table { host, generation, meeting: Meeting::UNKNOWN, flows }
+        };
+        let held = [flow(TCP, 1, 51), flow(TCP, 2, 52), flow(TCP, 3, 53)];
+        let mut unplaced = Unplaced::new(Stay::default());
+        for (host, generation, flow) in [(1, 10, held[0]), (2, 30, held[1]), (3, 10, held[2])] {
+            unplaced.hold(Stay::default(), table(host, generation, vec![flow]));
+        }
+        let placed = (table(1, 20, Vec::new()), Knowledge::default());
+        assert_eq!(unplaced.compare(placed, &mut DisputedTuples::default()).0, held[..2]);
+    }
 }

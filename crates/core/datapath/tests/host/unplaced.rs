@@ -29,25 +29,6 @@ fn a_table_that_may_belong_to_a_prepared_move_is_kept_for_it() {
     assert!(world.works(&connection));
 }
 
-/// Each stay opens a connection and ends before a relay has placed it, so no table knows all ranges.
-#[test]
-fn tcp_outlasts_moves_that_are_quicker_than_a_relays_word() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
-    world.wait(2_000);
-    let mut connections = Vec::new();
-    for (host, device) in [(1, 2), (0, 3)] {
-        world.edit(|cloud| cloud.bind(vm, host));
-        world.plug(vm, device, false);
-        connections.push(world.connect(vm, SERVER, TCP).unwrap());
-    }
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.edit(|cloud| cloud.bind(vm, 0));
-    world.wait(2_000);
-    assert!(connections.iter().all(|connection| world.works(connection)));
-}
-
 /// Host 0 and the gateways miss both moves. The guest uses the same socket after each boot.
 #[test]
 fn of_two_boots_that_disagree_about_a_socket_the_later_one_counts() {
