@@ -64,6 +64,9 @@ struct Relay {
     agents: BTreeSet<HostId>,
     /// Agents that count as present once nothing that was ready when they came waits for them.
     arriving: BTreeMap<HostId, Revision>,
+    /// Since its last report, it has been found that nothing need wait for it. To find that out again
+    /// at each of the others' reports would take a look at all its agents, thousands of times a second.
+    is_passed_over: bool,
 }
 
 impl Relay {
@@ -119,7 +122,7 @@ impl Relays {
         let relay = self.relays.entry(index).or_default();
         let was_linked = std::mem::replace(&mut relay.linked, true);
         let mut gone = if was_linked { Vec::new() } else { relay.dismiss_all(view, now) };
-        relay.heard = now;
+        (relay.heard, relay.is_passed_over) = (now, false);
         relay.stale_when_heard = Duration::from_millis(report.stale_ms.into());
         (relay.revision, relay.applied) = (report.revision.max(report.applied), report.applied);
         relay.awaited.clone_from(&report.awaited);
@@ -177,25 +180,36 @@ impl Relays {
     }
 
     /// `None` without a working relay.
-    pub fn reached(&self, view: &View, now: Duration) -> Option<Reached> {
-        let counted = || self.relays.values().filter(|relay| relay.counts(view, now));
-        // A relay that has just frozen still looks well, but its agents may all have left.
-        let is_deserted = |relay: &Relay| {
-            let ahead = || counted().filter(|other| other.revision > relay.revision);
-            let mut agents = relay.agents.iter().chain(relay.arriving.keys());
-            ahead().next().is_some()
-                && agents.all(|agent| ahead().any(|other| other.agents.contains(agent)))
-        };
-        let relays: Vec<_> = counted().filter(|relay| !is_deserted(relay)).collect();
+    pub fn reached(&mut self, view: &View, now: Duration) -> Option<Reached> {
+        self.pass_over_failed(view, now);
+        let relays = || self.relays.values().filter(|relay| !relay.is_passed_over);
         let mut awaited = BTreeMap::new();
-        for (&tenant, &ready) in relays.iter().flat_map(|relay| &relay.awaited) {
+        for (&tenant, &ready) in relays().flat_map(|relay| &relay.awaited) {
             awaited.entry(tenant).and_modify(|it| *it = ready.min(*it)).or_insert(ready);
         }
         Some(Reached {
-            applied: relays.iter().map(|relay| relay.applied).min()?,
-            held: relays.iter().map(|relay| relay.revision).min()?,
+            applied: relays().map(|relay| relay.applied).min()?,
+            held: relays().map(|relay| relay.revision).min()?,
             awaited,
         })
+    }
+
+    fn pass_over_failed(&mut self, view: &View, now: Duration) {
+        for relay in self.relays.values_mut() {
+            relay.is_passed_over = relay.is_passed_over || !relay.counts(view, now);
+        }
+        let counted = || self.relays.iter().filter(|(_, relay)| !relay.is_passed_over);
+        // A relay that has just frozen still looks well, but its agents may all have left.
+        let is_deserted = |relay: &Relay| {
+            let ahead = || counted().filter(|(_, other)| other.revision > relay.revision);
+            let mut agents = relay.agents.iter().chain(relay.arriving.keys());
+            ahead().next().is_some()
+                && agents.all(|agent| ahead().any(|(_, other)| other.agents.contains(agent)))
+        };
+        let deserted = counted().filter(|(_, relay)| is_deserted(relay));
+        for index in deserted.map(|(&index, _)| index).collect::<Vec<_>>() {
+            self.relays.entry(index).and_modify(|relay| relay.is_passed_over = true);
+        }
     }
 
     /// Whether each enrolled agent keeps up with a working relay.
