@@ -85,7 +85,6 @@ impl Follower {
 
     /// The message that opens a stream, for an agent that has been running for `uptime`.
     pub fn hello(&self, uptime: Duration) -> FromAgent {
-        let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
         let (mut objects, mut room) = (Vec::new(), MAX_UP_BYTES / 2);
         for (tenant, ids) in &self.objects {
             if let Some(left) = room.checked_sub(ids.max_encoded_bytes()) {
@@ -93,6 +92,18 @@ impl Follower {
                 room = left;
             }
         }
+        self.hello_listing(objects, uptime)
+    }
+
+    /// The same for a standby stream. Its relay has followed the store since that was opened, and so
+    /// knows what was deleted without a list of the agent's objects, which is most of a hello's cost.
+    /// If it does not after all, it sends a snapshot.
+    pub fn hello_on_standby(&self, uptime: Duration) -> FromAgent {
+        self.hello_listing(Vec::new(), uptime)
+    }
+
+    fn hello_listing(&self, objects: Vec<(TenantId, IdSet)>, uptime: Duration) -> FromAgent {
+        let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
         let unconfirmed_ms = (!self.is_confirmed).then(|| whole_ms(uptime));
         let resume = Resume { revision: self.floor(), held, objects, unconfirmed_ms };
         FromAgent::Hello { formats: Formats::SUPPORTED, resume }

@@ -36,6 +36,21 @@ fn a_relay_that_has_just_started_sends_only_what_changed_and_what_was_deleted() 
 }
 
 #[test]
+fn a_hello_on_a_standby_gets_the_same_from_tombstones_or_else_a_snapshot() {
+    for has_restarted in [false, true] {
+        let mut rig = large_tenant();
+        rig.disconnect(3);
+        rig.agents.entry(3).or_default().has_standby = true;
+        rig.write(TENANT, 7, Some(Object::Port(port(7, 9))));
+        rig.write(TENANT, 8, None);
+        if has_restarted {
+            rig.restart_relay();
+        }
+        assert_eq!(catch_up(&mut rig).1, usize::from(has_restarted));
+    }
+}
+
+#[test]
 fn a_snapshot_is_sent_when_it_is_shorter() {
     let mut rig = large_tenant();
     rig.disconnect(3);

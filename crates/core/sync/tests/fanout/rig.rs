@@ -30,6 +30,7 @@ pub struct Agent {
     /// It applies batches but does not say so.
     pub mute: bool,
     pub has_slow_disk: bool,
+    pub has_standby: bool,
     log: Vec<u8>,
 }
 
@@ -146,7 +147,8 @@ impl Rig {
         self.streams += 1;
         let agent = self.agents.entry(n).or_default();
         agent.stream = Some(StreamId(self.streams));
-        let FromAgent::Hello { resume, .. } = agent.follower.hello(Duration::ZERO) else {
+        let hello = if agent.has_standby { Follower::hello_on_standby } else { Follower::hello };
+        let FromAgent::Hello { resume, .. } = hello(&agent.follower, Duration::ZERO) else {
             unreachable!()
         };
         self.fanout.open(

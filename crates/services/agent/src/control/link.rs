@@ -291,13 +291,13 @@ impl Link {
         self.streams_opened += 1;
         self.devices.on_new_stream();
         let standby = self.standbys.extract_if(.., |(other, _)| *other == index).next();
-        let mut channel = match standby {
-            Some((_, channel)) => channel,
-            None => self.open(index)?,
+        let (mut channel, hello) = match standby {
+            Some((_, channel)) => (channel, follower.hello_on_standby(self.now())),
+            None => (self.open(index)?, follower.hello(self.now())),
         };
         channel.retag(&self.registry, Source::Relay.into())?;
         let relay = self.relays[index];
-        channel.send(&follower.hello(self.now()))?;
+        channel.send(&hello)?;
         self.stream = Some(Stream {
             relay,
             channel,
