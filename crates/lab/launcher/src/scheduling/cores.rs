@@ -70,6 +70,7 @@ impl Cores {
         let used = self.idle.take().and_then(since);
         self.idle = Some(idle);
         let Some(used) = used else { return };
+        let host_cores_before = self.split.hosts().len();
         let is_new_split = self.split.follow(used);
         let moved = match &mut self.placement {
             Some(placement) => {
@@ -80,10 +81,15 @@ impl Cores {
             None if is_new_split => hosts.to_vec(),
             None => Vec::new(),
         };
-        if is_new_split {
-            others.iter().for_each(|&pid| confine(pid, self.split.others()));
+        // A core is vacated first: whatever shares one with busy hosts in real time does not run.
+        let move_others = || others.iter().for_each(|&pid| confine(pid, self.split.others()));
+        if self.split.hosts().len() > host_cores_before {
+            move_others();
         }
         moved.iter().for_each(|it| confine(it.pid, self.of(Role::Host.at(it.host))));
+        if self.split.hosts().len() < host_cores_before {
+            move_others();
+        }
     }
 }
 
