@@ -109,6 +109,10 @@ impl Rings {
         match *self {}
     }
 
+    pub fn peek(&self) -> Option<[u8; 16]> {
+        match *self {}
+    }
+
     pub fn arm(&self) -> bool {
         match *self {}
     }
