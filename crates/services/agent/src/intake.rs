@@ -29,7 +29,7 @@ const DIRECT_TIME: Duration = Duration::from_micros(500);
 const PACKETS_PER_CLOCK: usize = 32;
 
 /// Later packets of a turn find most of what they need in the caches.
-const COLD_PACKETS: usize = 24;
+const COLD_PACKETS: usize = 8;
 
 /// How long a turn serves the queue for. Config, probes and other tenants' packets wait meanwhile.
 const SERVICE_TIME: Duration = Duration::from_micros(250);
@@ -123,7 +123,7 @@ impl Intake {
     fn read_batch<R: Role>(&mut self, source: Source, worker: &mut Worker<R>) -> bool {
         let now = now();
         let Self { inbox, reader, datagram, stall, queue, count, began, is_long, oldest } = self;
-        let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited, next: &[u8]| {
+        let mut take = |worker: &mut Worker<R>, origin, bytes: &mut [u8], waited| {
             if *count == 0 {
                 (*began, *is_long) = (now, false);
             } else if count.is_multiple_of(PACKETS_PER_CLOCK) && !*is_long {
@@ -131,7 +131,7 @@ impl Intake {
             }
             *count += 1;
             if *count <= COLD_PACKETS {
-                worker.role.prefetch_for(&origin, bytes, next);
+                worker.role.prefetch_for(&origin, bytes);
             }
             let arrival = Arrival { now, waited };
             if !matches!(origin, Origin::Device(_)) && oldest.is_none_or(|it| it.waited < waited) {
@@ -144,8 +144,8 @@ impl Intake {
             }
         };
         let mut read_socket = |worker: &mut _, socket: &UdpSocket, origin: fn(_) -> Origin| {
-            let each = |Received { from, bytes, waited, next }: Received| {
-                take(worker, origin(from), bytes, waited, next)
+            let each = |Received { from, bytes, waited }: Received| {
+                take(worker, origin(from), bytes, waited)
             };
             inbox.try_receive(socket, each).unwrap_or_else(|error| Inbox::may_have_more(&error))
         };
@@ -155,17 +155,9 @@ impl Intake {
                 read_socket(worker, &socket, Origin::Tunnel)
             }
             Source::RingDoorbell => (0..RING_BATCH).all(|_| {
-                let Some(rings) = worker.role.rings() else { return false };
-                let Some((from, waited)) = rings.receive(datagram, now) else { return false };
-                let next = rings.peek();
-                take(
-                    worker,
-                    Origin::Guests(from),
-                    datagram,
-                    waited,
-                    next.as_ref().map_or(&[], |it| it),
-                );
-                true
+                let next = worker.role.rings().and_then(|rings| rings.receive(datagram, now));
+                next.map(|(from, waited)| take(worker, Origin::Guests(from), datagram, waited))
+                    .is_some()
             }),
             _ => match worker.role.edge(source, now) {
                 None => false,
@@ -173,7 +165,7 @@ impl Intake {
                 Some(Edge::Device(number, device)) => {
                     let guess = stall.map_or(Duration::ZERO, |(length, _)| length);
                     let read = reader.read(&device, inbox, |bytes, waited| {
-                        take(worker, Origin::Device(number), bytes, waited.unwrap_or(guess), &[]);
+                        take(worker, Origin::Device(number), bytes, waited.unwrap_or(guess));
                     });
                     worker.role.read_losses().malformed += mem::take(&mut reader.malformed);
                     read.unwrap_or_else(|error| {

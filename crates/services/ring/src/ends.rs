@@ -114,11 +114,6 @@ impl AgentEnd {
         self.rings.prefetch();
     }
 
-    /// The start of the next datagram, as a hint. The rest of a shorter one is arbitrary.
-    pub fn peek(&self) -> Option<[u8; 16]> {
-        self.rings.peek(Way::ToAgent)
-    }
-
     /// Asks for the doorbell, and returns whether the agent may sleep until it rings.
     pub fn arm(&self) -> bool {
         if self.rings.is_empty(Way::ToAgent) && self.rings.wants_doorbell().load(SeqCst) == 0 {

@@ -111,18 +111,6 @@ impl Rings {
         prefetch(&self.0[HEADER_WORDS + BLOCK_WORDS..], SHORT_BYTES);
     }
 
-    /// The first two words of the oldest datagram. It also asks for the lines that follow.
-    pub fn peek(&self, way: Way) -> Option<[u8; 16]> {
-        let (head, tail) = self.cursors(way);
-        let word = |offset| self.word(way, tail.wrapping_add(offset));
-        let start = || [1, 2].map(|offset| word(offset).load(Relaxed).to_ne_bytes());
-        let start = (head != tail).then(start)?;
-        (8..head.wrapping_sub(tail).min(64))
-            .step_by(8)
-            .for_each(|it| prefetch(word(it), WORD_BYTES));
-        start.as_flattened().try_into().ok()
-    }
-
     pub fn is_empty(&self, way: Way) -> bool {
         let (head, tail) = self.cursors(way);
         head == tail

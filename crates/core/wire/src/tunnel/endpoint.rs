@@ -72,9 +72,4 @@ impl Endpoint {
         let key = self.keys.receiving((me, sealed.claimed().sender), tenant, sealed.key())?;
         sealed.open(key, datagram)
     }
-
-    /// The memory that most packets use, for a prefetch.
-    pub fn memory(&self) -> impl Iterator<Item = &[u8]> {
-        std::iter::once(&self.datagram[..]).chain(self.keys.shares())
-    }
 }

@@ -127,10 +127,6 @@ impl PairKeys {
         self.key(peer, tenant, id, peer > me)
     }
 
-    pub(super) fn shares(&self) -> impl Iterator<Item = &[u8]> {
-        self.shares.iter().map(|(_, share)| share.as_flattened())
-    }
-
     fn key(
         &mut self,
         peer: HostId,

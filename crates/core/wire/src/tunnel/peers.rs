@@ -189,16 +189,6 @@ impl Peers {
         }
     }
 
-    /// The memory that a data packet from this peer will most likely use, for a prefetch.
-    pub fn memory_of(&self, host: HostId, lane: u8) -> &[u8] {
-        let bytes: &[u8] = match &self.memory {
-            Memory::Mapped(bytes) => bytes,
-            Memory::Owned(bytes) => bytes,
-        };
-        let (slots, _) = bytes.as_chunks::<{ size_of::<Slot>() }>();
-        home(host, lane).checked_rem(slots.len()).map_or(&[], |home| &slots[home])
-    }
-
     fn own_slot(&mut self, host: HostId) -> Option<&mut Slot> {
         self.slot(host, self.lane, false)
     }
@@ -214,7 +204,10 @@ impl Peers {
             Memory::Owned(bytes) => bytes,
         };
         let (slots, _) = <[Slot]>::mut_from_prefix(bytes).ok()?;
-        let home = home(host, lane).wrapping_add(if is_control { slots.len() / 2 } else { 0 });
+        // Each store epoch numbers its hosts from the start again, so shift those apart.
+        let home = (host.0 as usize).wrapping_add((host.0 >> 40) as usize * 4099);
+        let home = home.wrapping_add(usize::from(lane) * 1021);
+        let home = home.wrapping_add(if is_control { slots.len() / 2 } else { 0 });
         let home = home.checked_rem(slots.len())?;
         // Hosts with the same key are 500,000 enrolments or 256 restores of the store apart.
         let key = (host.0 as u32) << 13 | u32::from((host.0 >> 40) as u8) << 5;
@@ -233,13 +226,6 @@ impl Peers {
         }
         Some(slot)
     }
-}
-
-/// Where the search for a peer's slot starts, before it is wrapped into the table.
-fn home(host: HostId, lane: u8) -> usize {
-    // Each store epoch numbers its hosts from the start again, so shift those apart.
-    let home = (host.0 as usize).wrapping_add((host.0 >> 40) as usize * 4099);
-    home.wrapping_add(usize::from(lane) * 1021)
 }
 
 /// How far `a` is ahead of `b`. Sequences wrap (RFC 1982), so none is too high to get past.

@@ -109,10 +109,6 @@ impl Rings {
         match *self {}
     }
 
-    pub fn peek(&self) -> Option<[u8; 16]> {
-        match *self {}
-    }
-
     pub fn arm(&self) -> bool {
         match *self {}
     }

@@ -109,11 +109,6 @@ impl Rings {
         None
     }
 
-    /// The start of the next datagram from the peer that was last read.
-    pub fn peek(&self) -> Option<[u8; 16]> {
-        self.peers.get(self.turn)?.end.peek()
-    }
-
     /// Says whether there was room, or `None` if that address has no ring.
     pub fn send(&mut self, to: SocketAddr, parts: &[&[u8]]) -> Option<bool> {
         let peer = self.peers.iter_mut().find(|peer| peer.end.address() == to)?;

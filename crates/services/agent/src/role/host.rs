@@ -124,14 +124,10 @@ impl Role for HostShell {
         self.host.prefetch(&Cache);
     }
 
-    fn prefetch_for(&self, origin: &Origin, bytes: &[u8], next: &[u8]) {
-        for packet in [bytes, next] {
-            self.owner(origin, packet).inspect(|&port| self.host.prefetch_port(port, &Cache));
-            if let (Origin::Tunnel(_), Ok(sealed)) = (origin, Sealed::parse(packet)) {
-                self.host.prefetch_sender(sealed.claimed(), &Cache);
-            }
+    fn prefetch_for(&self, origin: &Origin, bytes: &[u8]) {
+        if let Some(port) = self.owner(origin, bytes) {
+            self.host.prefetch_port(port, &Cache);
         }
-        self.owner(origin, bytes).inspect(|port| self.host.prefetch_tables(port.tenant, &Cache));
     }
 
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink) {

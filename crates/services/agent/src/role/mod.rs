@@ -88,8 +88,8 @@ pub trait Role: Inspect {
     /// Asks for the memory that any packet will need. The agent has just woken, with cold caches.
     fn prefetch(&self) {}
 
-    /// The same for what this packet will need, and the next from its source if that has been read.
-    fn prefetch_for(&self, _origin: &Origin, _bytes: &[u8], _next: &[u8]) {}
+    /// The same for what this packet will need.
+    fn prefetch_for(&self, _origin: &Origin, _bytes: &[u8]) {}
 
     /// Takes one packet.
     fn receive(&mut self, origin: Origin, bytes: &mut [u8], arrival: Arrival, uplink: &mut Uplink);

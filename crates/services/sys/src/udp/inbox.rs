@@ -52,8 +52,6 @@ pub struct Received<'a> {
     pub bytes: &'a mut [u8],
     /// Its time in the kernel, if the socket has [timestamps](super::enable_timestamps).
     pub waited: Duration,
-    /// The message that follows in the same batch, if any.
-    pub next: &'a [u8],
 }
 
 // SAFETY: its pointers lead only into its own allocation, which moves with it.
@@ -113,15 +111,12 @@ impl Inbox {
         // The kernel's timestamps are from the wall clock. A step of that misjudges only this queue.
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let Batch { headers, slots, bytes } = &mut *self.batch;
-        let buffers = bytes.chunks_mut(SLOT_BYTES).take(self.used).zip(headers.iter());
-        let mut messages =
-            buffers.map(|(buffer, header)| &mut buffer[..header.msg_len as usize]).peekable();
-        for (slot, header) in slots.iter().zip(headers.iter()) {
-            let Some(message) = messages.next() else { break };
-            let (from, next) = (slot.from.into(), messages.peek().map_or(&[][..], |next| next));
+        let buffers = bytes.chunks_mut(SLOT_BYTES).take(self.used);
+        for ((buffer, slot), header) in buffers.zip(slots).zip(headers) {
+            let (from, message) = (slot.from.into(), &mut buffer[..header.msg_len as usize]);
             let (came, segment_bytes) = read_controls(&header.msg_hdr);
             let waited = came.map_or(Duration::ZERO, |came| now.saturating_sub(came));
-            let mut each = |bytes: &mut [u8]| each(Received { from, bytes, waited, next });
+            let mut each = |bytes| each(Received { from, bytes, waited });
             match segment_bytes {
                 Some(bytes) => message.chunks_mut(bytes).for_each(each),
                 None => each(message),
