@@ -24,7 +24,7 @@ pub async fn bench(args: BenchArgs) -> Result<Verdict> {
     let site = Site::new(args)?;
     results::prepare(&site.args.out)?;
     // It is dropped after the cluster, when it is empty.
-    let cgroup = Cgroup::enter();
+    let cgroup = Cgroup::suits(&site).then(Cgroup::enter).flatten();
     let cluster = SetOnce::new();
     let run = async {
         if site.machine == 0 {

@@ -9,11 +9,22 @@ use std::{
     time::Duration,
 };
 
+use crate::site::Site;
+
 const PREFIX: &str = "meshgate-bench-";
+
+/// All machines read their cgroups at the same moment, and one kernel serves the readers under one
+/// lock. A thousand on loopback addresses stopped every core for seconds.
+const MAX_ON_ONE_KERNEL: usize = 16;
 
 pub(crate) struct Cgroup(PathBuf);
 
 impl Cgroup {
+    pub fn suits(site: &Site) -> bool {
+        let machines = site.layout.machines().iter();
+        machines.filter(|machine| machine.address.is_loopback()).count() <= MAX_ON_ONE_KERNEL
+    }
+
     /// `None` if there is no cgroup v2 that this user may divide, or if that would change how the
     /// processes are scheduled.
     pub fn enter() -> Option<Self> {
