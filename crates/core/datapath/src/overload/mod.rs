@@ -258,10 +258,8 @@ impl Admission {
         let Arrival { now, waited } = self.arrival;
         let came = now.saturating_sub(waited);
         let sample = peers.measure(header, came);
-        if header.kind == Kind::Timestamp {
-            return Ok(());
-        }
-        // Packets between two agents on one machine cross no link.
+        // Packets between two agents on one machine cross no link. Timestamps count too, because on a
+        // path so full that all data is too old, nothing else comes back.
         if let Some(round_trip) = sample.round_trip.filter(|_| sample.is_recent)
             && from != me.tunnel.ip()
             && (self.congestion.is_some() || round_trip >= congestion::NOTABLE_DELAY)
@@ -269,6 +267,9 @@ impl Admission {
             let congestion =
                 self.congestion.get_or_insert_with(|| Congestion::new(self.seed).into());
             congestion.note(from, round_trip, peers.follows_gap(header), now);
+        }
+        if header.kind == Kind::Timestamp {
+            return Ok(());
         }
         // A packet also seems too old if one of the two clocks has jumped. And a gateway that
         // carries only a host's inbound packets would never have had one of its timestamps.

@@ -1,6 +1,6 @@
 //! Agents that have fallen behind, and links that are full.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use meshgate_datapath::{Arrival, DropReason};
 
@@ -124,6 +124,26 @@ fn a_full_path_sheds_new_connections_and_a_slow_peer_does_not() {
         assert_eq!((shed("10.0.1.7:80"), shed("10.0.1.6:80") > 15), (0, is_path));
         assert_eq!(world.drops(DropReason::Congested) > 15, is_path);
     }
+}
+
+#[test]
+fn a_path_so_full_that_nothing_is_answered_is_still_shed_for() {
+    let (mut world, inside) = two_vms();
+    let mut link = VecDeque::new();
+    for _ in 0..60 {
+        let send = |world: &mut World| world.inject(inside.client, &inside.request.bytes());
+        let shed = world.drops(DropReason::Congested);
+        let datagram = intercept(&mut world, send);
+        link.push_back((world.drops(DropReason::Congested) == shed).then_some(datagram));
+        world.wait(250);
+        if link.len() > 10
+            && let Some(datagram) = link.pop_front().unwrap()
+        {
+            assert!(!arrives_after(&mut world, datagram, 0));
+        }
+    }
+    assert!(world.connect(inside.client, "10.0.1.6:80", TCP).is_none());
+    assert_eq!(world.count("first_tries_shed"), 1);
 }
 
 #[test]
