@@ -1,7 +1,8 @@
 //! What a write costs as a tenant grows: `cargo run --release -p meshgate-neutron --example write_cost`.
 //!
 //! Each write is a draft of its own, from parsing to the encoded change, while a reader's
-//! copy is alive. That is the worst case: in a server, writes share transactions.
+//! copy is alive. That is the worst case: in a server, writes share transactions. The column
+//! `storm` has 1,000 boots share one, and leaves out the parsing, which other threads do.
 #![allow(clippy::unwrap_used, reason = "a measurement that fails should stop")]
 
 #[path = "../tests/requests/cloud.rs"]
@@ -13,8 +14,12 @@ use meshgate_model::Epoch;
 use meshgate_neutron::{Caller, Cloud, Draft, Request, Role, Tenant, read};
 use serde_json::{Value, json};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const PORTS_PER_NETWORK: usize = 15;
 const SAMPLES: usize = 300;
+const STORM: usize = 1000;
 
 #[derive(Default)]
 struct Api {
@@ -43,6 +48,25 @@ impl Api {
         let reply = self.send("POST", kind, "fields=id", json!({kind: items}));
         let reply: Value = serde_json::from_slice(&reply).unwrap();
         reply[kind].as_array().unwrap().iter().map(|r| r["id"].as_str().unwrap().into()).collect()
+    }
+
+    /// Microseconds for each boot.
+    fn storm(&mut self, networks: &[String]) -> f64 {
+        let parse = |(n, network): (usize, &String)| {
+            let caller = Caller { project: "big".into(), role: Role::Admin };
+            let mut port = vm(network);
+            port["device_id"] = format!("server-{n}").into();
+            let body = json!({"port": port}).to_string();
+            Request::parse(caller, "POST", "/v2.0/ports", "", body.as_bytes(), None).unwrap()
+        };
+        let requests = Vec::from_iter(networks.iter().cycle().take(STORM).enumerate().map(parse));
+        let (start, id) = (Instant::now(), requests[0].target().tenant);
+        let mut draft = Draft::begin(self.cloud.tenant(id).unwrap(), Epoch(0));
+        for request in &requests {
+            assert!(draft.write(request, &self.cloud, &mut self.addresses).is_success());
+        }
+        self.cloud.tenants.insert(id, draft.finish().0);
+        start.elapsed().as_secs_f64() * 1e6 / STORM as f64
     }
 
     /// One router with source NAT over all networks, and every port bound.
@@ -78,7 +102,7 @@ fn time<T, R>(items: impl Iterator<Item = T>, work: impl FnMut(T) -> R) -> (u128
 }
 
 fn main() {
-    println!("  ports  load ms  boot µs  move µs  delete µs  list all ms");
+    println!("  ports  load ms  boot µs  move µs  delete µs  list all ms  storm µs");
     for ports in [400, 4_000, 40_000, 90_000] {
         let mut api = Api::default();
         let start = Instant::now();
@@ -91,6 +115,7 @@ fn main() {
         let (moved, _) = time(paths(), |path| api.send("PUT", &path, "", elsewhere.clone()));
         let (delete, _) = time(paths(), |path| api.send("DELETE", &path, "", Value::Null));
         let list = time(0..1, |_| api.send("GET", "ports", "", Value::Null)).0 / 1000;
-        println!("{ports:7} {load:8} {boot:8} {moved:8} {delete:10} {list:12}");
+        let storm = (0..5).map(|_| api.storm(&networks)).fold(f64::MAX, f64::min);
+        println!("{ports:7} {load:8} {boot:8} {moved:8} {delete:10} {list:12} {storm:9.1}");
     }
 }
