@@ -1,12 +1,14 @@
 //! Many writes to one tenant, which become one stored change.
 
+use std::sync::Arc;
+
 use meshgate_model::{
-    Change, Epoch, Format, Id, Keyring, Object, Record, Secret, TenantId, Version,
+    Change, Epoch, Format, Head, Id, Keyring, Object, Record, Secret, TenantId, Version,
 };
 
 use crate::{
     Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant,
-    state::{Stored, bootstrap},
+    state::{Entry, Stored, bootstrap},
 };
 
 /// Takes a tenant to its next version. Each write sees those before it, and is all or nothing.
@@ -16,18 +18,24 @@ pub struct Draft {
     tenant: Tenant,
     epoch: Epoch,
     touched: Vec<Id>,
+    /// The undo log: what each of `touched` held before. A clone of the tenant would do as well, but
+    /// would make every write copy its path through every map.
+    replaced: Vec<Option<Arc<Entry>>>,
 }
 
 /// A [`Draft`] as it once was.
 pub struct Savepoint {
-    tenant: Tenant,
+    head: Head,
     touched: usize,
+    /// To check the undo log against.
+    #[cfg(debug_assertions)]
+    tenant: Tenant,
 }
 
 impl Draft {
     /// Starts from `tenant`, in the store's present `epoch`.
     pub fn begin(tenant: Tenant, epoch: Epoch) -> Self {
-        Self { before: tenant.clone(), tenant, epoch, touched: Vec::new() }
+        Self { before: tenant.clone(), tenant, epoch, touched: Vec::new(), replaced: Vec::new() }
     }
 
     /// The tenant with the writes so far.
@@ -73,13 +81,29 @@ impl Draft {
 
     /// A point to go back to.
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { tenant: self.tenant.clone(), touched: self.touched.len() }
+        Savepoint {
+            head: self.tenant.head.clone(),
+            touched: self.touched.len(),
+            #[cfg(debug_assertions)]
+            tenant: self.tenant.clone(),
+        }
     }
 
     /// Undoes every write since `savepoint`.
     pub fn roll_back(&mut self, savepoint: Savepoint) {
-        self.tenant = savepoint.tenant;
-        self.touched.truncate(savepoint.touched);
+        let undone = savepoint.touched..;
+        for (id, entry) in self.touched.drain(undone.clone()).zip(self.replaced.drain(undone)).rev()
+        {
+            self.tenant.replace(id, entry);
+        }
+        self.tenant.head = savepoint.head;
+        #[cfg(debug_assertions)]
+        assert!(self.tenant == savepoint.tenant, "an undone write has left a trace");
+    }
+
+    fn set(&mut self, id: Id, resource: Option<Resource>) {
+        self.replaced.push(self.tenant.replace(id, resource.map(Entry::new)));
+        self.touched.push(id);
     }
 
     /// The tenant as it will be once the change is stored, and that change, if there is any.
@@ -157,15 +181,13 @@ impl Edit<'_> {
     pub fn put(&mut self, id: Id, resource: impl Into<Resource>) {
         let resource = resource.into();
         if self.resource(id) != Some(&resource) {
-            self.draft.tenant.set(id, Some(resource));
-            self.draft.touched.push(id);
+            self.draft.set(id, Some(resource));
         }
     }
 
     /// Deletes a resource.
     pub fn remove(&mut self, id: Id) {
-        self.draft.tenant.set(id, None);
-        self.draft.touched.push(id);
+        self.draft.set(id, None);
     }
 
     /// Raises a resource's `revision_number`.

@@ -10,19 +10,19 @@ use super::{
 use crate::{
     Caller, Cloud, Edit, Error, Quotas, Response, Tenant,
     http::{Field, Result},
-    state::{Kind, Quota, QuotaOverrides},
+    state::{Kind, Quota, QuotaOverrides, Totals},
 };
 
 /// Refuses a write that added to something of which the tenant now has too much.
 /// An admin is exempt: it could raise the limit anyway. Public addresses are counted as they are claimed.
-pub fn enforce(caller: &Caller, before: &Tenant, edit: &Edit<'_>) -> Result<()> {
+pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
     if caller.is_admin() {
         return Ok(());
     }
     let grew = |quota| match quota {
-        Quota::Count(kind) => edit.count(kind) > before.count(kind),
+        Quota::Count(kind) => edit.count(kind) > before.counts[kind as usize],
         Quota::PublicAddresses => false,
-        Quota::StoreMib => edit.stored_bytes() > before.stored_bytes(),
+        Quota::StoreMib => edit.stored_bytes() > before.stored_bytes,
     };
     let over = |&(quota, _, limit): &(Quota, &str, i64)| {
         grew(quota) && (0..used(edit.cloud, edit, quota)).contains(&limit)

@@ -27,11 +27,11 @@ impl Request {
         if let Some(project) = self.target().project {
             edit.bootstrap(&project)?;
         }
-        let before = Tenant::clone(edit);
+        let before = edit.totals();
         let response = self.dispatch(edit)?;
         // A deletion can add a little, such as the record of NAT ranges that must rest.
         if !self.is_delete() {
-            quotas::enforce(&self.caller, &before, edit)?;
+            quotas::enforce(&self.caller, before, edit)?;
         }
         Ok(response)
     }
@@ -81,11 +81,11 @@ impl Request {
     ) -> Result<Response> {
         edit.require_format(of.since, of.plural, &self.caller)?;
         let (items, bulk) = self.new_resources(of)?;
-        let before = Tenant::clone(edit);
+        let before = edit.totals();
         let create = |fields| {
             let id = self.create(edit, of, Call { caller: &self.caller, fields, under })?;
             // Now as well as at the end, so that a request far over its quota costs little.
-            quotas::enforce(&self.caller, &before, edit).map(|()| id)
+            quotas::enforce(&self.caller, before, edit).map(|()| id)
         };
         let ids = items.into_iter().map(create).collect::<Result<Vec<_>>>()?;
         let view = View::of(edit, &self.caller);

@@ -39,7 +39,7 @@ pub fn unwritten(project: &str, now: u64) -> Tenant {
     let mut tenant = Tenant::new(TenantId::of_project(project));
     project.clone_into(&mut tenant.head.project);
     for (id, resource) in default_group(IDS, now) {
-        tenant.set(id, Some(resource));
+        tenant.replace(id, Some(super::Entry::new(resource)));
     }
     tenant
 }

@@ -17,4 +17,5 @@ pub use quotas::{ParseQuotasError, Quotas};
 pub use resource::{Kind, Resource, Stored};
 pub use runs::Runs;
 pub use tenant::Tenant;
+pub(crate) use tenant::{Entry, Totals};
 pub use types::*;

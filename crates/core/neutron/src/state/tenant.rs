@@ -18,7 +18,7 @@ use super::{
 /// One tenant at one version.
 ///
 /// Its maps are persistent: a clone is cheap and is unaffected by later edits. So a reader needs
-/// no lock, and undoing a failed request is dropping a clone.
+/// no lock.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tenant {
     id: TenantId,
@@ -34,14 +34,22 @@ pub struct Tenant {
     stored_bytes: usize,
 }
 
+/// How much a tenant holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Totals {
+    pub counts: [u32; Kind::COUNT],
+    pub stored_bytes: usize,
+}
+
+/// A resource with its size.
 #[derive(Debug, PartialEq, Eq)]
-struct Entry {
+pub(crate) struct Entry {
     resource: Resource,
     stored_bytes: usize,
 }
 
 impl Entry {
-    fn new(resource: Resource) -> Arc<Self> {
+    pub fn new(resource: Resource) -> Arc<Self> {
         let stored_bytes = KEY_OVERHEAD_BYTES + encode_stored(&resource.to_record()).len();
         Arc::new(Self { resource, stored_bytes })
     }
@@ -72,7 +80,7 @@ impl Tenant {
             .map(|(id, record)| Ok((*id, record.as_ref().map(Resource::from_record).transpose()?)));
         let decoded = decoded.collect::<Result<Vec<_>, DecodeError>>()?;
         for (id, resource) in decoded {
-            self.set(id, resource);
+            self.replace(id, resource.map(Entry::new));
         }
         self.head = change.head.clone();
         Ok(())
@@ -133,6 +141,11 @@ impl Tenant {
         })
     }
 
+    /// What quotas limit.
+    pub(crate) fn totals(&self) -> Totals {
+        Totals { counts: self.counts, stored_bytes: self.stored_bytes }
+    }
+
     /// How many it holds of a kind.
     pub fn count(&self, kind: Kind) -> u32 {
         self.counts[kind as usize]
@@ -180,9 +193,10 @@ impl Tenant {
     }
 
     /// Replaces what is held under `id`, touching only the index entries that differ.
-    pub(crate) fn set(&mut self, id: Id, new: Option<Resource>) {
-        let new_keys = new.as_ref().map_or_else(Keys::new, index::keys);
-        let old = match new.map(Entry::new) {
+    pub(crate) fn replace(&mut self, id: Id, new: Option<Arc<Entry>>) -> Option<Arc<Entry>> {
+        let keys_of = |entry: &Arc<Entry>| index::keys(&entry.resource);
+        let new_keys = new.as_ref().map_or_else(Keys::new, keys_of);
+        let old = match new {
             Some(new) => {
                 self.stored_bytes += new.stored_bytes;
                 self.resources.insert(id, new)
@@ -190,13 +204,14 @@ impl Tenant {
             None => self.resources.remove(&id),
         };
         self.stored_bytes -= old.as_ref().map_or(0, |old| old.stored_bytes);
-        let old_keys = old.map_or_else(Keys::new, |old| index::keys(&old.resource));
+        let old_keys = old.as_ref().map_or_else(Keys::new, keys_of);
         for &key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
             self.unlist(key, id);
         }
         for &key in new_keys.iter().filter(|key| !old_keys.contains(key)) {
             self.list(key, id);
         }
+        old
     }
 
     fn list(&mut self, key: Key, id: Id) {
