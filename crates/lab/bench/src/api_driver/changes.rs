@@ -156,12 +156,9 @@ impl ChangeRun<'_> {
 
     /// Whether a VM that was to make way for this one is still there.
     fn address_is_taken(&self, vm: VmIx) -> bool {
-        let plan = &self.api_driver.plan;
-        let mut earlier =
-            plan.tenant(self.change.tenant).vms.iter().take_while(|&&other| other < vm);
-        earlier.any(|&other| {
-            plan.vm(other).address == plan.vm(vm).address && self.api_driver.port(other).is_some()
-        })
+        let before = |vm: &VmIx| self.api_driver.predecessors.get(vm).copied();
+        std::iter::successors(before(&vm), before)
+            .any(|other| self.api_driver.port(other).is_some())
     }
 
     /// Nova's calls: prepare a binding, let the VM resume on its new host, activate the binding

@@ -11,7 +11,10 @@ mod tenants;
 mod write_flood;
 mod writer;
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
 
 pub(crate) use changes::ChangeListener;
 use meshgate_client::Client;
@@ -30,6 +33,8 @@ use crate::clock::Clock;
 /// Makes the plan's objects and changes, and remembers what it was answered.
 pub(crate) struct ApiDriver {
     plan: Arc<Plan>,
+    /// For each VM that takes over an address, the VM that had it last.
+    predecessors: HashMap<VmIx, VmIx>,
     servers: Arc<Servers>,
     public_network: String,
     expected: Mutex<ExpectedState>,
@@ -40,7 +45,12 @@ pub(crate) struct ApiDriver {
 
 impl ApiDriver {
     pub fn new(plan: Arc<Plan>, admin: Client, public_network: String) -> Self {
+        let mut holders = HashMap::new();
+        let predecessors = (0..).zip(&plan.vms).filter_map(|(index, vm)| {
+            Some((index, holders.insert((vm.tenant, vm.address), index)?))
+        });
         Self {
+            predecessors: predecessors.collect(),
             plan,
             servers: Servers::watch(admin),
             public_network,
