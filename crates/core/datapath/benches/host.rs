@@ -2,6 +2,7 @@
 //!
 //! "Cold" figures write over 64 MiB before each packet, as thousands of other processes would.
 //! The argument `warm` leaves those out, so that valgrind can count instructions; see journal/flow-key.md.
+//! The argument `storms` times only the applying of new ports; see journal/boot-storm.md.
 
 #![allow(clippy::unwrap_used, missing_docs, reason = "a benchmark")]
 
@@ -377,7 +378,32 @@ fn hostile_tenant(size: u32) {
     println!(" {:>12}", deleted.as_nanos() / u128::from(size));
 }
 
+/// What a host spends on each of 1,000 new ports of a large tenant. So many hosts take turns that
+/// each finds its tables cold.
+fn boot_storms(vms: u32) {
+    let entries = tenant(vms, 30);
+    let mut hosts = Vec::from_iter((0..100).map(|index| start(index, files(), &entries)));
+    let storm = |nth: u32| {
+        let mut entries = Vec::new();
+        for index in (vms + nth * 1000..).take(1000) {
+            let binding = Binding { host: host_ref(index * 1009 % HOSTS), generation: Generation(1) };
+            let port = Object::Port(Port { binding: Some(binding), ..vm_port(index) });
+            put_entry(&mut entries, vm(index).0.id, Some(&port));
+        }
+        let (kind, version) =
+            (UpdateKind::Delta(Version(u64::from(nth) + 1)), Version(u64::from(nth) + 2));
+        let (update, began) =
+            (Update { tenant: TenantId(1), kind, version, entries: &entries }, Instant::now());
+        hosts.iter_mut().for_each(|host| host.apply(&update, NOW, &mut Wire::default()).unwrap());
+        began.elapsed().as_nanos() / 1000 / hosts.len() as u128
+    };
+    println!("ns a new port, in each storm: {:?}", Vec::from_iter((0..20).map(storm)));
+}
+
 fn main() {
+    if std::env::args().any(|argument| argument == "storms") {
+        return boot_storms(40_000);
+    }
     memory(29_000);
     segments();
     println!("ns a packet     warm: first   next  first   cold: first  next  first");
