@@ -15,7 +15,6 @@ use crate::{
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
 const FULL_RECORDS: usize = 2048;
-static BATCH: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| super::scheduler::knob("API_BATCH", 2048));
 const FULL_BYTES: usize = 1 << 20;
 
 /// Room for the saved replies of about 130,000 writes. A member's further ones are refused until some expire.
@@ -79,7 +78,7 @@ impl<'a> Batch<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.draft.touched().len() + self.saved_replies.len() >= *BATCH
+        self.draft.touched().len() + self.saved_replies.len() >= FULL_RECORDS
             || self.bytes >= FULL_BYTES
     }
 

@@ -13,14 +13,13 @@ use super::{Answer, Scope, Work};
 use crate::{Settings, Shares};
 
 /// How much work may be in the store. The unit is one key, or one KiB.
-static WINDOW: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("API_WINDOW", 1024));
-pub fn knob(name: &str, default: usize) -> usize { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+const WINDOW: usize = 1024;
 /// A quiet tenant saves up this much work, about ten small transactions. While that lasts it goes
 /// ahead of the busy ones, and into a wider window, so it seldom waits at all.
 const CREDIT: u64 = 64;
-
+const WIDER_WINDOW: usize = WINDOW + WINDOW / 2;
 /// A transaction fills no more of the window than this, so that one large one never closes it.
-
+const MAX_HELD: usize = WINDOW / 2;
 /// What a transaction costs beside its writes.
 const TRANSACTION_COST: usize = 4;
 /// A tenant may have this many writes waiting however many others have.
@@ -137,7 +136,7 @@ impl Scheduler {
     /// The next tenant whose turn has come. Call it until it gives nothing, after any other call.
     pub fn grant(&mut self) -> Option<TenantId> {
         let &place = self.waiting.first()?;
-        let window = if place.start < self.virtual_time { *WINDOW * 3 / 2 + 64 } else { *WINDOW };
+        let window = if place.start < self.virtual_time { WIDER_WINDOW } else { WINDOW };
         (self.in_flight < window).then(|| {
             self.virtual_time = self.virtual_time.max(place.start);
             self.begin(place, Scope::All);
@@ -166,7 +165,7 @@ impl Scheduler {
 
     fn hold(&mut self, tenant: TenantId, cost: usize, scope: Scope) {
         self.end_turn(tenant);
-        let held = cost.min(*WINDOW / 2);
+        let held = cost.min(MAX_HELD);
         self.tenants.entry(tenant).or_default().turn = Turn::Held(held, scope);
         self.in_flight += held;
     }

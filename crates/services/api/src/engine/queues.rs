@@ -13,7 +13,6 @@ use tokio::{
 
 use super::{Effort, Engine, with_effort};
 
-static TRACE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("API_TRACE").is_ok());
 const TICK: Duration = Duration::from_millis(100);
 /// An idle write queue is kept for this long, or for as long as its rate limits remember anything.
 const LINGER: Duration = Duration::from_secs(1);
@@ -169,7 +168,6 @@ impl Driver {
             tokio::select! {
                 biased;
                 outcome = finish(&mut self.commit) => {
-                    if *TRACE && self.unanswered > 20 { eprintln!("TRACE {:.1} outcome {outcome:?}", self.engine.now().as_secs_f64()*1e3); }
                     self.queue.on_outcome(outcome);
                     self.engine.queues.schedule(|scheduler| scheduler.end_turn(self.tenant));
                 }
@@ -214,11 +212,9 @@ impl Driver {
         };
         self.awaits_turn = scope.is_none();
         let Some(scope) = scope else { return };
-        let began = engine.now();
         while let Some(step) =
             with_effort(self.effort(), || self.queue.poll_within(scope, engine.context(view, "")))
         {
-            if *TRACE && self.unanswered > 20 { eprintln!("TRACE {:.1} decided cost {:?} of {} in {:.1}", began.as_secs_f64()*1e3, self.queue.cost_in_flight(), self.unanswered, (engine.now()-began).as_secs_f64()*1e3); }
             self.start(step);
         }
         if has_asked {
