@@ -386,7 +386,8 @@ fn boot_storms(vms: u32) {
     let storm = |nth: u32| {
         let mut entries = Vec::new();
         for index in (vms + nth * 1000..).take(1000) {
-            let binding = Binding { host: host_ref(index * 1009 % HOSTS), generation: Generation(1) };
+            let binding =
+                Binding { host: host_ref(index * 1009 % HOSTS), generation: Generation(1) };
             let port = Object::Port(Port { binding: Some(binding), ..vm_port(index) });
             put_entry(&mut entries, vm(index).0.id, Some(&port));
         }

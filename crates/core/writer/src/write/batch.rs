@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
-const FULL_RECORDS: usize = 2048;
+const FULL_RECORDS: usize = 1024;
 const FULL_BYTES: usize = 1 << 20;
 
 /// Room for the saved replies of about 130,000 writes. A member's further ones are refused until some expire.
@@ -148,7 +148,7 @@ impl<'a> Batch<'a> {
                 Ok(Response::empty(204))
             }),
             Work::Reclaim(_) => draft.attempt(context, addresses, |edit| {
-                ranges::reclaim(edit, FULL_RECORDS / 4);
+                ranges::reclaim(edit, FULL_RECORDS / 2);
                 Ok(Response::empty(204))
             }),
             Work::Rotate(_, from) => draft.attempt(context, addresses, |edit| {

@@ -11,6 +11,7 @@ mod queue;
 mod rates;
 mod saved_replies;
 mod scheduler;
+mod window;
 
 use std::time::Duration;
 

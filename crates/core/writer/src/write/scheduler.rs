@@ -2,24 +2,23 @@
 //!
 //! etcd serves transactions in the order of their arrival, so whatever is sent to it delays all that
 //! follows. A server therefore keeps only a window of work in the store, and the rest waits here,
-//! where the order can be chosen: by start-time fair queueing, with moves ahead of everything.
+//! where the order can be chosen: by fair queueing, with moves ahead of everything.
 //! A write that would only wait behind its own tenant's backlog is refused at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use meshgate_model::TenantId;
 
-use super::{Answer, Scope, Work};
+use super::{Answer, Scope, Work, window::Window};
 use crate::{Settings, Shares};
 
-/// How much work may be in the store. The unit is one key, or one KiB.
-const WINDOW: usize = 1024;
 /// A quiet tenant saves up this much work, about ten small transactions. While that lasts it goes
 /// ahead of the busy ones, and into a wider window, so it seldom waits at all.
 const CREDIT: u64 = 64;
-const WIDER_WINDOW: usize = WINDOW + WINDOW / 2;
-/// A transaction fills no more of the window than this, so that one large one never closes it.
-const MAX_HELD: usize = WINDOW / 2;
+const WIDER_BY: usize = 768;
 /// What a transaction costs beside its writes.
 const TRANSACTION_COST: usize = 4;
 /// A tenant may have this many writes waiting however many others have.
@@ -32,8 +31,9 @@ pub struct Scheduler {
     backlog: Shares<TenantId>,
     tenants: BTreeMap<TenantId, Account>,
     waiting: BTreeSet<Place>,
-    /// The start of the latest turn.
+    /// The latest start of any turn that has been granted.
     virtual_time: u64,
+    window: Window,
     in_flight: usize,
 }
 
@@ -42,6 +42,8 @@ struct Account {
     /// The virtual time at which its last transaction ended.
     finish: u64,
     turn: Turn,
+    /// The cost of that transaction, and of those that were in flight when it was sent.
+    last_sent: (usize, usize),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,9 +58,11 @@ enum Turn {
 /// A place in the line, in the order of service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
-    /// The virtual time at which its turn starts.
-    start: u64,
+    /// The virtual time at which its turn would end, with the writes that it has waiting. By this
+    /// order a small transaction goes first, even among tenants that have all just begun to write.
+    end: u64,
     tenant: TenantId,
+    start: u64,
 }
 
 /// The server has too many writes waiting, and this tenant has its share of them.
@@ -82,6 +86,7 @@ impl Scheduler {
             tenants: BTreeMap::new(),
             waiting: BTreeSet::new(),
             virtual_time: CREDIT,
+            window: Window::default(),
             in_flight: 0,
         }
     }
@@ -117,26 +122,32 @@ impl Scheduler {
 
     /// What the tenant may send now. If nothing, it waits for [`grant`](Self::grant) to name it.
     pub fn ask(&mut self, tenant: TenantId, has_moves: bool) -> Option<Scope> {
+        // Large ones go in the order of their starts, or the largest would wait for many rounds.
+        let cost = (self.expected_cost(tenant) as u64).min(CREDIT);
         let account = self.tenants.entry(tenant).or_default();
-        let place = match account.turn {
+        let start = match account.turn {
             Turn::Held(_, scope) => return Some(scope),
-            Turn::Waiting(place) => place,
-            Turn::None => Place { start: account.finish.max(self.virtual_time - CREDIT), tenant },
+            Turn::Waiting(place) => {
+                self.waiting.remove(&place);
+                place.start
+            }
+            Turn::None => account.finish.max(self.virtual_time - CREDIT),
         };
+        let place = Place { end: start + cost, tenant, start };
         account.turn = Turn::Waiting(place);
         self.waiting.insert(place);
         if self.waiting.first() == Some(&place) && self.grant().is_some() {
             return Some(Scope::All);
         }
         // A move never waits. The tenant's other writes go with it only if they are due anyway.
-        let scope = if place.start <= self.virtual_time { Scope::All } else { Scope::Moves };
+        let scope = if place.end <= self.virtual_time { Scope::All } else { Scope::Moves };
         has_moves.then(|| self.begin(place, scope)).map(|()| scope)
     }
 
     /// The next tenant whose turn has come. Call it until it gives nothing, after any other call.
     pub fn grant(&mut self) -> Option<TenantId> {
         let &place = self.waiting.first()?;
-        let window = if place.start < self.virtual_time { WIDER_WINDOW } else { WINDOW };
+        let window = self.window.size() + if place.end < self.virtual_time { WIDER_BY } else { 0 };
         (self.in_flight < window).then(|| {
             self.virtual_time = self.virtual_time.max(place.start);
             self.begin(place, Scope::All);
@@ -144,16 +155,20 @@ impl Scheduler {
         })
     }
 
-    fn begin(&mut self, Place { start, tenant }: Place, scope: Scope) {
-        // The cost is an estimate, until the transaction has been made.
-        self.hold(tenant, TRANSACTION_COST + self.backlog.held_by(&tenant), scope);
+    fn expected_cost(&self, tenant: TenantId) -> usize {
+        TRANSACTION_COST + self.backlog.held_by(&tenant)
+    }
+
+    fn begin(&mut self, Place { start, tenant, .. }: Place, scope: Scope) {
+        self.hold(tenant, self.expected_cost(tenant), scope);
         self.tenants.entry(tenant).or_default().finish = start;
     }
 
     /// The tenant has used its turn to send a transaction of this [cost](crate::WriteQueue::cost_in_flight).
     pub fn sent(&mut self, tenant: TenantId, cost: usize) {
         let cost = TRANSACTION_COST + cost;
-        let Some(Account { finish, turn: Turn::Held(_, scope) }) = self.tenants.get_mut(&tenant)
+        let Some(Account { finish, turn: Turn::Held(_, scope), .. }) =
+            self.tenants.get_mut(&tenant)
         else {
             return;
         };
@@ -165,9 +180,18 @@ impl Scheduler {
 
     fn hold(&mut self, tenant: TenantId, cost: usize, scope: Scope) {
         self.end_turn(tenant);
-        let held = cost.min(MAX_HELD);
-        self.tenants.entry(tenant).or_default().turn = Turn::Held(held, scope);
+        // So that one large transaction never closes the window.
+        let held = cost.min(self.window.size() * 3 / 4);
+        let account = self.tenants.entry(tenant).or_default();
+        (account.turn, account.last_sent) = (Turn::Held(held, scope), (cost, self.in_flight));
         self.in_flight += held;
+    }
+
+    /// The tenant's transaction was saved this long after it was [`sent`](Self::sent).
+    pub fn saved(&mut self, tenant: TenantId, took: Duration) {
+        if let Some(&Account { last_sent: (cost, earlier), .. }) = self.tenants.get(&tenant) {
+            self.window.observe(cost, earlier, took);
+        }
     }
 
     /// The tenant's transaction has an outcome, or it has nothing to send after all.

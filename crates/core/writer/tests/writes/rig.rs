@@ -163,10 +163,11 @@ impl Rig {
     pub fn finish(&mut self, server: usize, number: usize) -> Answer {
         for _ in 0..20 {
             let steps = self.poll(server);
-            if let Some(answer) = self.answer(number) {
-                return answer.clone();
-            }
+            let answer = self.answer(number).cloned();
             self.execute(server, steps);
+            if let Some(answer) = answer {
+                return answer;
+            }
             self.feed(server);
         }
         panic!("no answer");

@@ -1,6 +1,9 @@
 //! Overload, against a model of a store that serves transactions in the order of their arrival.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use meshgate_model::TenantId;
 use meshgate_writer::{Scheduler, Scope, Settings, Work};
@@ -17,6 +20,7 @@ struct Tenant {
     /// When each waiting write came, and whether it is a move.
     waiting: VecDeque<(u32, bool)>,
     in_flight: Vec<(u32, bool)>,
+    sent_at: u32,
     refused: usize,
     /// How long each saved write took, and each move.
     took: Vec<u32>,
@@ -27,13 +31,18 @@ struct Model {
     scheduler: Scheduler,
     tenants: BTreeMap<u64, Tenant>,
     store: VecDeque<(u64, usize)>,
+    /// How long an answer takes to come back from the store.
+    latency: u32,
+    /// Each with the time at which it comes.
+    answers: VecDeque<(u32, u64)>,
     now: u32,
 }
 
 impl Model {
     fn new() -> Self {
         let scheduler = Scheduler::new(&Settings::default());
-        Self { scheduler, tenants: BTreeMap::new(), store: VecDeque::new(), now: 0 }
+        let (tenants, store, answers) = Default::default();
+        Self { scheduler, tenants, store, latency: 0, answers, now: 0 }
     }
 
     fn offer(&mut self, id: u64, writes: usize) {
@@ -61,6 +70,7 @@ impl Model {
             let taken = tenant.waiting.iter().take_while(|it| it.1 || scope == Scope::All).count();
             tenant.in_flight = tenant.waiting.drain(..taken.min(MAX_BATCH)).collect();
             self.scheduler.sent(TenantId(id), tenant.in_flight.len());
+            tenant.sent_at = self.now;
             self.store.push_back((id, 4 + tenant.in_flight.len()));
         }
     }
@@ -69,13 +79,19 @@ impl Model {
         self.now += 1;
         for _ in 0..CAPACITY {
             self.store.front_mut().into_iter().for_each(|(_, left)| *left -= 1);
-            let Some((id, _)) = self.store.pop_front_if(|(_, left)| *left == 0) else { continue };
+            let done = self.store.pop_front_if(|(_, left)| *left == 0);
+            self.answers.extend(done.map(|(id, _)| (self.now + self.latency, id)));
+            let Some((_, id)) = self.answers.pop_front_if(|(at, _)| *at <= self.now) else {
+                continue;
+            };
             let tenant = self.tenants.get_mut(&id).unwrap();
             for (came, is_move) in tenant.in_flight.drain(..) {
                 self.scheduler.answered(TenantId(id), usize::from(!is_move));
                 if is_move { &mut tenant.moves_took } else { &mut tenant.took }
                     .push(self.now - came);
             }
+            self.scheduler
+                .saved(TenantId(id), Duration::from_millis((self.now - tenant.sent_at).into()));
             self.scheduler.end_turn(TenantId(id));
             while let Some(next) = self.scheduler.grant() {
                 self.ask(next.0);
@@ -111,6 +127,28 @@ fn at_ten_times_the_capacity_tenants_get_equal_shares_and_moves_and_bystanders_g
         assert!(*most < least * 3 / 2, "{flooders} flooders: from {least} to {most}");
         assert!(saved.iter().sum::<usize>() > CAPACITY * 8000);
         assert!(model.tenants.values().all(|tenant| *tenant.took.last().unwrap() < 1000));
+    }
+}
+
+#[test]
+fn the_window_keeps_a_near_store_and_a_far_one_busy_and_their_queues_short() {
+    for latency in [2, 20] {
+        let mut model = Model { latency, ..Model::new() };
+        for _ in 0..5000 {
+            if model.now >= 100 {
+                (0..200).for_each(|id| model.offer(id, 1));
+            }
+            if model.now.is_multiple_of(250) {
+                model.offer(1000, 1);
+            }
+            model.pass_a_millisecond();
+        }
+        let took = model.tenants.remove(&1000).unwrap().took;
+        // For half a second the flooders still have credit, and so the wider window.
+        let limit = |nth| 2 * latency + if nth <= 2 { 50 } else { 10 };
+        assert!((0..).zip(&took).all(|(nth, &ms)| ms <= limit(nth)), "{latency}: {took:?}");
+        let saved: usize = model.tenants.values().map(|tenant| tenant.took.len()).sum();
+        assert!(saved > CAPACITY * 4000, "{latency}: {saved}");
     }
 }
 

@@ -136,6 +136,7 @@ struct Driver {
     tenant: TenantId,
     queue: WriteQueue<Pending>,
     commit: Call<Outcome>,
+    sent_at: Duration,
     confirm: Call<Option<Revision>>,
     awaits_turn: bool,
     unanswered: usize,
@@ -149,6 +150,7 @@ impl Driver {
             tenant,
             queue: WriteQueue::new(tenant),
             commit: None,
+            sent_at: Duration::ZERO,
             confirm: None,
             awaits_turn: false,
             unanswered: 0,
@@ -168,8 +170,7 @@ impl Driver {
             tokio::select! {
                 biased;
                 outcome = finish(&mut self.commit) => {
-                    self.queue.on_outcome(outcome);
-                    self.engine.queues.schedule(|scheduler| scheduler.end_turn(self.tenant));
+                    self.on_outcome(outcome);
                 }
                 revision = finish(&mut self.confirm) => self.queue.on_confirmed(revision),
                 _ = ticks.tick(), if !idle => self.queue.tick(self.engine.now()),
@@ -193,6 +194,17 @@ impl Driver {
             self.advance(&view);
             self.deliver();
         }
+    }
+
+    fn on_outcome(&mut self, outcome: Outcome) {
+        let took = self.engine.now() - self.sent_at;
+        self.engine.queues.schedule(|scheduler| {
+            if matches!(outcome, Outcome::Saved(_)) {
+                scheduler.saved(self.tenant, took);
+            }
+            scheduler.end_turn(self.tenant);
+        });
+        self.queue.on_outcome(outcome);
     }
 
     fn take(&mut self, (write, came, pending): Mail) {
@@ -233,7 +245,10 @@ impl Driver {
     fn start(&mut self, step: Step) {
         let engine = self.engine.clone();
         match step {
-            Step::Commit(transaction) => self.commit = Some(Box::pin(engine.commit(transaction))),
+            Step::Commit(transaction) => {
+                self.sent_at = engine.now();
+                self.commit = Some(Box::pin(engine.commit(transaction)));
+            }
             Step::Confirm => {
                 self.confirm = Some(Box::pin(async move { engine.store.revision().await.ok() }));
             }
