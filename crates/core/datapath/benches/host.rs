@@ -398,7 +398,7 @@ fn boot_storms(vms: u32) {
         hosts.iter_mut().for_each(|host| host.apply(&update, NOW, &mut Wire::default()).unwrap());
         began.elapsed().as_nanos() / 1000 / hosts.len() as u128
     };
-    println!("ns a new port, in each storm: {:?}", Vec::from_iter((0..20).map(storm)));
+    println!("ns a new port, in each storm: {:?}", Vec::from_iter((0..12).map(storm)));
 }
 
 fn main() {
