@@ -1,5 +1,7 @@
 //! The protobuf wire format: a run of fields, each a key and then a varint or counted bytes.
 
+use std::num::NonZeroUsize;
+
 use crate::Error;
 
 const VARINT: u64 = 0;
@@ -54,7 +56,7 @@ pub struct Fields<'a>(pub &'a [u8]);
 impl<'a> Iterator for Fields<'a> {
     type Item = Result<RawField<'a>, Error>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let bytes = std::mem::take(&mut self.0);
         if bytes.is_empty() {
@@ -68,7 +70,7 @@ impl<'a> Iterator for Fields<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take_field(bytes: &[u8]) -> Option<(u32, Raw<'_>, &[u8])> {
     let (key, rest) = take_varint(bytes)?;
     let number = u32::try_from(key >> 3).ok().filter(|&number| number != 0)?;
@@ -83,17 +85,23 @@ fn take_field(bytes: &[u8]) -> Option<(u32, Raw<'_>, &[u8])> {
     Some((number, Raw::Bytes(value), rest))
 }
 
-#[inline]
+#[inline(always)]
 fn take_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
     if let [byte @ ..0x80, rest @ ..] = bytes {
         return Some(((*byte).into(), rest));
     }
+    take_long_varint(bytes).map(|(value, length)| (value, &bytes[length.get()..]))
+}
+
+/// The value and its length, which fit in two registers.
+fn take_long_varint(bytes: &[u8]) -> Option<(u64, NonZeroUsize)> {
     let mut value = 0;
     for (index, &byte) in bytes.iter().take(10).enumerate() {
         value |= u64::from(byte & 0x7f) << (7 * index);
         if byte < 0x80 {
             // The tenth byte has room for one bit.
-            return (index < 9 || byte < 2).then(|| (value, &bytes[index + 1..]));
+            return (index < 9 || byte < 2)
+                .then(|| (value, NonZeroUsize::MIN.saturating_add(index)));
         }
     }
     None
