@@ -216,6 +216,17 @@ impl Ports {
         self.by_address.shrink_to_fit(|slot| rows[slot].address_key());
     }
 
+    /// Reads what [`put`](Self::put) will look at, to bring it into the cache.
+    pub fn prefetch_for_put(&self, id: Id, port: &Port, hosts: &Hosts) {
+        let address = port.fixed_ips.iter().find_map(|ip| v4(ip.address));
+        let key = address.map(|address| address_key(port.network.0 as u32, address));
+        std::hint::black_box((
+            self.by_id.candidates(id.0 as u32).next(),
+            key.and_then(|key| self.by_address.candidates(key).next()),
+            port.binding.and_then(|binding| hosts.slot_of(binding.host.id)),
+        ));
+    }
+
     pub fn put(&mut self, id: Id, port: &Port, hosts: &mut Hosts) {
         let mut placement = port.binding.map(|b| (hosts.intern(b.host), b.generation));
         if let Some(slot) = self.slot_of(id) {

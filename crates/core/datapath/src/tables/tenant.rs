@@ -13,6 +13,9 @@ use super::{
 };
 use crate::{Prefetch, slab::Table};
 
+/// So many entries are decoded together, so that their cache misses overlap.
+const PREFETCHED_ENTRIES: usize = 16;
+
 #[derive(Debug)]
 pub struct Tenant {
     pub version: Version,
@@ -91,32 +94,44 @@ impl Tenant {
     ) {
         // An interface takes its length from its subnet, which may come later in the update.
         let mut interfaces = BTreeMap::new();
-        for entry in update.entries() {
-            let id = entry.id;
-            match self.unreadable.read(&entry) {
-                Some(Object::Port(port)) if port.router.is_some() => {
-                    if self.ports.remove(id) {
+        let (mut entries, mut decoded) = (update.entries(), Vec::new());
+        loop {
+            let some = entries.by_ref().take(PREFETCHED_ENTRIES);
+            decoded.extend(some.map(|entry| (entry.id, self.unreadable.read(&entry))));
+            if decoded.is_empty() {
+                break;
+            }
+            for (id, object) in &decoded {
+                if let Some(Object::Port(port)) = object {
+                    self.ports.prefetch_for_put(*id, port, hosts);
+                }
+            }
+            for (id, object) in decoded.drain(..) {
+                match object {
+                    Some(Object::Port(port)) if port.router.is_some() => {
+                        if self.ports.remove(id) {
+                            touched(id, Touched::Deleted);
+                        }
+                        interfaces.remove(&id);
+                        if !self.attach(id, &port) {
+                            interfaces.insert(id, port);
+                        }
+                    }
+                    Some(Object::Port(port)) => {
+                        interfaces.remove(&id);
+                        self.interfaces.remove(id);
+                        self.ports.put(id, &port, hosts);
+                        if let Some(to) = port.pending_move(update.version) {
+                            self.ports.expect_move(id, to, hosts);
+                        }
+                        touched(id, Touched::Written(port));
+                    }
+                    Some(object) => self.put(id, object),
+                    None => {
+                        interfaces.remove(&id);
+                        self.remove(id);
                         touched(id, Touched::Deleted);
                     }
-                    interfaces.remove(&id);
-                    if !self.attach(id, &port) {
-                        interfaces.insert(id, port);
-                    }
-                }
-                Some(Object::Port(port)) => {
-                    interfaces.remove(&id);
-                    self.interfaces.remove(id);
-                    self.ports.put(id, &port, hosts);
-                    if let Some(to) = port.pending_move(update.version) {
-                        self.ports.expect_move(id, to, hosts);
-                    }
-                    touched(id, Touched::Written(port));
-                }
-                Some(object) => self.put(id, object),
-                None => {
-                    interfaces.remove(&id);
-                    self.remove(id);
-                    touched(id, Touched::Deleted);
                 }
             }
         }
