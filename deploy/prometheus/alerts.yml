@@ -145,6 +145,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ports on {{ $labels.instance }} have no device, and carry nothing. `meshgate status` lists them."
+      - alert: MeshgateCertificateExpiring
+        expr: (meshgate_agent_certificate_expiry_timestamp_seconds > 0 or meshgate_relay_certificate_expiry_timestamp_seconds > 0 or meshgate_api_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run its `meshgate enrol` again, and copy the files over the old ones."
+      - alert: MeshgatePeerRefuted
+        expr: increase(meshgate_agent_peers_refuted_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "An enrolled agent told {{ $labels.instance }} of a binding that the store never had. A host of that tenant may have been broken into."
       - alert: MeshgateConfigDiskFailed
         expr: max_over_time(meshgate_agent_config_disk_failed[1m]) == 1
         for: 2m

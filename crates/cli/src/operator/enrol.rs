@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use meshgate_client::Request;
-use meshgate_pki::{Authority, Secret};
+use meshgate_pki::{Authority, DEFAULT_DAYS, Secret};
 use serde_json::{Value, json};
 
 use super::Connection;
@@ -13,6 +14,9 @@ use crate::local_cluster::SECRET_FILE;
 
 const EXAMPLES: &str = "\
 It writes OUT/credentials; for an API server or relay also OUT/store-credentials.
+
+To renew a certificate, run the same command again and copy the files over the old ones.
+The process needs no restart.
 
 Examples:
   meshgate enrol host-9 --tunnel 10.0.1.9:6081 --secret secret --out host-9
@@ -47,6 +51,9 @@ pub struct Args {
     /// The file with the cluster's secret [default: the one in --dir]
     #[arg(long, env = "MESHGATE_SECRET", value_name = "FILE")]
     secret: Option<PathBuf>,
+    /// How long the certificate is valid. Those for the store do not expire
+    #[arg(long, default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
+    days: u16,
     /// The folder to write into
     #[arg(long, value_name = "OUT")]
     out: PathBuf,
@@ -60,7 +67,8 @@ pub async fn run(args: Args) -> Result<()> {
         args.secret.clone().or_else(|| Some(args.connection.dir.as_ref()?.join(SECRET_FILE)));
     let secret =
         Secret::load(&secret.context("give --secret, the file with the cluster's secret")?)?;
-    let (fleet, store) = (Authority::fleet(&secret)?, Authority::store(&secret)?);
+    let fleet = Authority::fleet(&secret)?.valid(SystemTime::now(), args.days);
+    let store = Authority::store(&secret)?;
     let credentials = match args.role {
         Role::Host | Role::Gateway => fleet.issue_agent(name, register(&args).await?)?,
         Role::Store => store.issue_control(name, address)?,

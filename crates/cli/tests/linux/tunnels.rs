@@ -160,4 +160,16 @@ fn a_stolen_host_is_shut_out_even_when_its_name_is_enrolled_again() {
     eventually("the fleet's key is rotating", || {
         steal(&cloud, "host-0").is_some_and(|it| it.1[&TenantId::FLEET].keys.len() == 2)
     });
+
+    // The running agent takes up its new credentials, and with them a new id and share.
+    let mut command = cloud.process("host-1")["command"].as_array().unwrap().iter();
+    command.find(|word| *word == "--credentials");
+    let folder = Path::new(command.next().unwrap().as_str().unwrap());
+    for file in ["cert.pem", "key.pem"] {
+        fs::copy(cloud.dir.path().join("rebuilt/credentials").join(file), folder.join(file))
+            .unwrap();
+    }
+    let connected = || cloud.counters("host-1").unwrap()["gauges"]["connected"] == 1;
+    eventually("it is served again", connected);
+    tenant.boot(&cloud, "10.1.0.12", "host-1").ping(honest.address(), "");
 }

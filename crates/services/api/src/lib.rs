@@ -72,6 +72,8 @@ pub async fn serve(
 
     let (mut registry, health) = (registry("api"), Health::default());
     let metrics = Metrics::new(&mut registry);
+    let own = credentials.clone();
+    meshgate_telemetry::register_certificate(&mut registry, move || own.expires_at());
     args.metrics.serve(registry, health.clone()).await?;
     let audit = Arc::new(Audit::open(args.audit_log.as_deref(), &metrics)?);
     let reply_time = Duration::from_secs(args.clients.reply_timeout_s.into());

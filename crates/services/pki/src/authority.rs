@@ -8,6 +8,7 @@ use std::fs;
 use std::io::{self, Write as _};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -16,7 +17,7 @@ use rcgen::{
 use ring::hmac;
 use ring::rand::{SecureRandom, SystemRandom};
 
-use crate::identity::RETIREMENTS_PREFIX;
+use crate::identity::{EXPIRES_PREFIX, ISSUED_PREFIX, RETIREMENTS_PREFIX};
 use crate::{CA_FILE, CERT_FILE, CONTROL_NAME, Error, KEY_FILE, Peer, STORE_READER, STORE_WRITER};
 
 /// What comes before the 32-byte seed in an Ed25519 private key (RFC 8410, section 7).
@@ -24,6 +25,9 @@ const PKCS8_PREFIX: [u8; 16] = [
     0x30, 0x2e, 0x02, 0x01, 0x00, 0x30, 0x05, 0x06, 0x03, 0x2b, 0x65, 0x70, 0x04, 0x22, 0x04, 0x20,
 ];
 const MAX_NAME_LEN: usize = 253;
+
+/// How long the fleet's certificates are valid, unless [`Authority::valid`] says otherwise.
+pub const DEFAULT_DAYS: u16 = 365;
 
 /// The root of a cluster's trust: its authorities, and the lab's passwords, derive from it.
 #[derive(Clone)]
@@ -75,6 +79,8 @@ pub struct Authority {
     pem: String,
     /// The common name in its control certificates, if not their holders' own.
     control_user: Option<&'static str>,
+    /// When its certificates are issued and when they expire, since 1970.
+    validity: Option<(Duration, Duration)>,
 }
 
 /// The contents of a credentials folder.
@@ -87,10 +93,19 @@ pub struct Issued {
 impl Authority {
     /// The authority of relays, API servers and agents.
     pub fn fleet(secret: &Secret) -> Result<Self, Error> {
-        Self::derive(secret, "Meshgate fleet")
+        Ok(Self::derive(secret, "Meshgate fleet")?.valid(SystemTime::now(), DEFAULT_DAYS))
     }
 
-    /// The authority of store members and their clients.
+    /// The same authority, with certificates that are issued at this time and last for so many days.
+    #[must_use]
+    pub fn valid(self, issued: SystemTime, days: u16) -> Self {
+        let issued = issued.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let expires = issued + Duration::from_secs(u64::from(days) * 24 * 3600);
+        Self { validity: Some((issued, expires)), ..self }
+    }
+
+    /// The authority of store members and their clients. Its certificates do not expire: etcd goes by its
+    /// own clock alone, so a wrong one would take a member out of the store.
     pub fn store(secret: &Secret) -> Result<Self, Error> {
         Ok(Self { control_user: Some(STORE_WRITER), ..Self::derive(secret, "Meshgate store")? })
     }
@@ -102,7 +117,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let pem = params.self_signed(&key).map_err(failed)?.pem();
-        Ok(Self { issuer: Issuer::new(params, key), pem, control_user: None })
+        Ok(Self { issuer: Issuer::new(params, key), pem, control_user: None, validity: None })
     }
 
     /// The authority's certificate.
@@ -114,8 +129,8 @@ impl Authority {
     /// has had more `retirements` than the API counted when it was enrolled.
     pub fn issue_agent(&self, name: &str, retirements: u32) -> Result<Issued, Error> {
         let mut params = named(name);
-        let count = format!("{RETIREMENTS_PREFIX}{retirements}").try_into();
-        params.subject_alt_names.push(SanType::URI(count.map_err(|e| unsignable(name, e))?));
+        let count = numbered(RETIREMENTS_PREFIX, retirements.into());
+        params.subject_alt_names.push(count.map_err(|reason| unsignable(name, reason))?);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
         self.issue(&Peer::Agent(name.to_owned()), params)
     }
@@ -149,6 +164,13 @@ impl Authority {
         let seed = random_seed().map_err(|reason| unsignable(name, reason))?;
         let key = key_from_seed(&seed).map_err(failed)?;
         params.subject_alt_names.push(SanType::URI(holder.to_uri().try_into().map_err(failed)?));
+        // It is valid from long before it is issued, so that a peer with a slow clock accepts it.
+        if let Some((issued, expires)) = self.validity {
+            params.not_after = rcgen::date_time_ymd(1970, 1, 1) + expires;
+            for (prefix, time) in [(ISSUED_PREFIX, issued), (EXPIRES_PREFIX, expires)] {
+                params.subject_alt_names.push(numbered(prefix, time.as_secs()).map_err(failed)?);
+            }
+        }
         // Python's strict verification wants all three.
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -177,8 +199,10 @@ fn check_name(name: &str) -> Result<(), Error> {
     Err(unsignable(name, "use 1 to 253 letters, digits, '-', '_' and '.'"))
 }
 
-/// Certificates do not expire, so a wrong clock never cuts a host off. Deleting the host's
-/// record is what withdraws its access.
+fn numbered(prefix: &str, number: u64) -> Result<SanType, rcgen::Error> {
+    Ok(SanType::URI(format!("{prefix}{number}").try_into()?))
+}
+
 fn named(name: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name = DistinguishedName::new();

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
+use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 
+use crate::renewal::OwnCertificate;
 use crate::{Error, Peer};
 
 /// The authority to trust, in a credentials folder.
@@ -24,7 +24,7 @@ pub const KEY_FILE: &str = "key.pem";
 /// One process's identity, and the authority that it trusts.
 ///
 /// All settings are TLS 1.3 without session tickets or caches: connections last for days, and
-/// thousands of agents share a relay.
+/// thousands of agents share a relay. Each handshake uses the certificate that is then in the folder.
 #[derive(Clone, Debug)]
 pub struct Credentials {
     holder: Option<Peer>,
@@ -32,6 +32,7 @@ pub struct Credentials {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     open_server: Arc<ServerConfig>,
+    own: Arc<OwnCertificate>,
 }
 
 impl Credentials {
@@ -39,37 +40,40 @@ impl Credentials {
     pub fn load(dir: impl AsRef<Path>) -> Result<Self, Error> {
         let dir = dir.as_ref();
         let roots = read_roots(&dir.join(CA_FILE))?;
-        let chain = read_certificates(&dir.join(CERT_FILE))?;
-        let key_file = dir.join(KEY_FILE);
-        let key = PrivateKeyDer::from_pem_file(&key_file)
-            .map_err(|reason| Error::unusable(&key_file, reason))?;
-        Self::assemble(roots, chain, key).map_err(|reason| Error::unusable(dir, reason))
+        let own = Arc::new(OwnCertificate::load(dir)?);
+        Self::assemble(roots, own).map_err(|reason| Error::unusable(dir, reason))
     }
 
     fn assemble(
         roots: Arc<RootCertStore>,
-        chain: Vec<CertificateDer<'static>>,
-        key: PrivateKeyDer<'static>,
+        own: Arc<OwnCertificate>,
     ) -> Result<Self, rustls::Error> {
-        let holder = crate::peer(&chain);
-        let is_store_writer = crate::identity::is_store_writer(&chain);
-        let own =
-            Arc::new(SingleCertAndKey::from(CertifiedKey::from_der(chain, key, &provider())?));
+        let chain = &own.current().cert;
+        let holder = crate::peer(chain);
+        let is_store_writer = crate::identity::is_store_writer(chain);
         let mutual = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .build()
             .map_err(|reason| rustls::Error::General(reason.to_string()))?;
+        let mut client = client(roots)?.with_client_cert_resolver(own.clone());
+        client.time_provider = own.clone();
         Ok(Self {
             holder,
             is_store_writer,
-            client: without_resumption(client(roots)?.with_client_cert_resolver(own.clone())),
+            client: without_resumption(client),
             server: server(mutual, own.clone())?,
-            open_server: server(WebPkiClientVerifier::no_client_auth(), own)?,
+            open_server: server(WebPkiClientVerifier::no_client_auth(), own.clone())?,
+            own,
         })
     }
 
     /// Whom the certificate names.
     pub fn holder(&self) -> Option<&Peer> {
         self.holder.as_ref()
+    }
+
+    /// When the certificate that is now in use expires, in seconds since 1970. Zero if it never does.
+    pub fn expires_at(&self) -> u64 {
+        self.own.expires_at().unwrap_or(0)
     }
 
     /// Whether etcd takes its holder for [`crate::STORE_WRITER`].
@@ -101,13 +105,13 @@ pub fn client_config_trusting(ca_file: &Path) -> Result<Arc<ClientConfig>, Error
 }
 
 #[cfg(feature = "aws-lc")]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::aws_lc_rs::default_provider())
 }
 
 #[cfg(not(feature = "aws-lc"))]
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but keeps the agent small")]
-fn provider() -> Arc<CryptoProvider> {
+pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
@@ -126,12 +130,13 @@ fn without_resumption(mut config: ClientConfig) -> Arc<ClientConfig> {
 
 fn server(
     verifier: Arc<dyn ClientCertVerifier>,
-    own: Arc<SingleCertAndKey>,
+    own: Arc<OwnCertificate>,
 ) -> Result<Arc<ServerConfig>, rustls::Error> {
     let mut config = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
-        .with_cert_resolver(own);
+        .with_cert_resolver(own.clone());
+    config.time_provider = own;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
@@ -145,7 +150,7 @@ fn read_roots(path: &Path) -> Result<Arc<RootCertStore>, Error> {
     Ok(Arc::new(roots))
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
         .and_then(Iterator::collect)
         .map_err(|reason| Error::unusable(path, reason))?;

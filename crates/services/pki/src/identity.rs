@@ -1,5 +1,7 @@
 //! Who a certificate says that its holder is.
 
+use std::str::FromStr;
+
 use rustls::pki_types::{CertificateDer, DnsName, ServerName};
 
 /// The DNS name that every control certificate carries, and no agent's. Clients verify it
@@ -15,7 +17,11 @@ pub const STORE_READER: &str = "reader";
 const AGENT_PREFIX: &str = "spiffe://meshgate/agent/";
 const CONTROL_PREFIX: &str = "spiffe://meshgate/control/";
 const READER_PREFIX: &str = "spiffe://meshgate/reader/";
+
+// Further URIs each end in a number. The times are seconds since 1970.
 pub(crate) const RETIREMENTS_PREFIX: &str = "meshgate:retirements/";
+pub(crate) const ISSUED_PREFIX: &str = "meshgate:issued/";
+pub(crate) const EXPIRES_PREFIX: &str = "meshgate:expires/";
 
 /// The holder of a certificate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,9 +66,12 @@ pub fn peer(chain: &[CertificateDer<'_>]) -> Option<Peer> {
 
 /// How often an agent's name had been retired when the leaf of this verified chain was issued.
 pub fn retirements(chain: &[CertificateDer<'_>]) -> u32 {
-    let leaf = chain.first().and_then(|leaf| webpki::EndEntityCert::try_from(leaf).ok());
-    let count = |uri: &str| uri.strip_prefix(RETIREMENTS_PREFIX)?.parse().ok();
-    leaf.and_then(|leaf| leaf.valid_uri_names().find_map(count)).unwrap_or(0)
+    number(chain, RETIREMENTS_PREFIX).unwrap_or(0)
+}
+
+pub(crate) fn number<T: FromStr>(chain: &[CertificateDer<'_>], prefix: &str) -> Option<T> {
+    let leaf = webpki::EndEntityCert::try_from(chain.first()?).ok()?;
+    leaf.valid_uri_names().find_map(|uri| uri.strip_prefix(prefix)?.parse().ok())
 }
 
 /// Whether the leaf's subject, which is only a common name, is [`STORE_WRITER`].

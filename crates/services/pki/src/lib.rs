@@ -12,9 +12,10 @@ mod authority;
 mod credentials;
 mod error;
 mod identity;
+mod renewal;
 
 #[cfg(feature = "authority")]
-pub use authority::{Authority, Issued, Secret};
+pub use authority::{Authority, DEFAULT_DAYS, Issued, Secret};
 pub use credentials::{CA_FILE, CERT_FILE, Credentials, KEY_FILE, client_config_trusting};
 pub use error::Error;
 pub use identity::{

@@ -1,6 +1,8 @@
 //! Real handshakes, in memory, between credentials that were written to disk and read back.
 #![expect(clippy::unwrap_used, reason = "test helpers")]
 
+use std::time::{Duration, SystemTime};
+
 use meshgate_pki::{Authority, Credentials, Issued, Peer, Secret, control_name, peer};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use rustls::{
@@ -85,6 +87,57 @@ fn other_authorities_are_refused() {
     for other in [fleet("two"), Authority::store(&Secret::new("one")).unwrap()] {
         assert!(handshake(&agent, &reload(other.issue_control("x", &[]).unwrap())).is_err());
     }
+}
+
+/// The authority at a time so many days from now, with certificates for 30 days.
+fn on_day(day: i64) -> Authority {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let then = Duration::from_secs(now.strict_add_signed(day * 24 * 3600));
+    fleet("one").valid(SystemTime::UNIX_EPOCH + then, 30)
+}
+
+fn agent_of_day(day: i64) -> Issued {
+    on_day(day).issue_agent("host-7", 0).unwrap()
+}
+
+fn relay_of_day(day: i64) -> Issued {
+    on_day(day).issue_control("relay-0", &[]).unwrap()
+}
+
+#[test]
+fn a_certificate_expires_only_once_the_clock_and_a_renewal_both_show_it() {
+    for (agent, relay, is_accepted, case) in [
+        (-20, 0, true, "in time"),
+        (-40, 0, false, "the agent's has expired"),
+        (0, -40, false, "the relay's has expired"),
+        (-400, -410, true, "nothing has been renewed for a year, or both clocks are fast"),
+        (400, 410, true, "both clocks are slow"),
+        (-20, 400, true, "the authority's clock was fast"),
+    ] {
+        let outcome = handshake(&reload(agent_of_day(agent)), &reload(relay_of_day(relay)));
+        assert_eq!(outcome.is_ok(), is_accepted, "{case}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_renewal_is_used_from_the_next_handshake_once_it_is_whole() {
+    let [agent_dir, relay_dir, other] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    agent_of_day(-40).save(&agent_dir).unwrap();
+    relay_of_day(-40).save(&relay_dir).unwrap();
+    let [agent, relay] = [&agent_dir, &relay_dir].map(|dir| Credentials::load(dir).unwrap());
+    let (first, expected) = (agent.expires_at(), Ok(Some(Peer::Agent("host-7".into()))));
+
+    agent_of_day(0).save(&other).unwrap();
+    std::fs::copy(other.path().join("cert.pem"), agent_dir.path().join("cert.pem")).unwrap();
+    assert_eq!(handshake(&agent, &relay), expected, "its key has yet to be copied");
+    on_day(0).issue_agent("host-8", 0).unwrap().save(&agent_dir).unwrap();
+    assert_eq!(handshake(&agent, &relay), expected, "it is another host's");
+
+    relay_of_day(0).save(&relay_dir).unwrap();
+    assert!(handshake(&agent, &relay).is_err());
+    agent_of_day(0).save(&agent_dir).unwrap();
+    assert_eq!(handshake(&agent, &relay), expected);
+    assert!(agent.expires_at() >= first + 40 * 24 * 3600);
 }
 
 #[test]

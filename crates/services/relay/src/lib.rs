@@ -49,8 +49,10 @@ pub struct Args {
 
 /// Runs a relay until its process is ended.
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let tls = Credentials::load(&args.credentials)?.server_config();
+    let credentials = Credentials::load(&args.credentials)?;
+    let tls = credentials.server_config();
     let (mut registry, health) = (registry("relay"), Health::default());
+    meshgate_telemetry::register_certificate(&mut registry, move || credentials.expires_at());
     health.set_waiting("loading the store");
     let metrics = Metrics::register(&mut registry, health.clone());
     let (to_server, feed) = mpsc::channel(FEED_QUEUE_ITEMS);

@@ -1,5 +1,6 @@
 //! `/metrics` and `/healthz`.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -10,7 +11,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text::encode;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
 const TEXT_FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
@@ -21,6 +24,34 @@ pub type Seconds = Gauge<f64, AtomicU64>;
 /// An empty registry whose metrics are named `meshgate_<role>_...`.
 pub fn registry(role: &str) -> Registry {
     Registry::with_prefix(format!("meshgate_{role}"))
+}
+
+/// Adds the gauge of when a role's certificate expires, which `expires_at` gives at each scrape.
+pub fn register_certificate(
+    registry: &mut Registry,
+    expires_at: impl Fn() -> u64 + Send + Sync + 'static,
+) {
+    let help = "When its certificate expires, or 0 if it never does";
+    registry.register("certificate_expiry_timestamp_seconds", help, Polled(Box::new(expires_at)));
+}
+
+/// A gauge that is read when it is scraped.
+struct Polled(Box<dyn Fn() -> u64 + Send + Sync>);
+
+impl EncodeMetric for Polled {
+    fn encode(&self, encoder: MetricEncoder) -> fmt::Result {
+        ConstGauge::new(self.0()).encode(encoder)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Gauge
+    }
+}
+
+impl fmt::Debug for Polled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Polled(..)")
+    }
 }
 
 /// Whether a role can do its job, and if not, what it waits for. Clones share one state.

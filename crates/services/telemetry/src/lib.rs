@@ -3,6 +3,6 @@
 mod endpoint;
 mod logging;
 
-pub use endpoint::{Health, MetricsArgs, Seconds, registry};
+pub use endpoint::{Health, MetricsArgs, Seconds, register_certificate, registry};
 pub use logging::{LogFormat, init_logging};
 pub use prometheus_client;

@@ -210,6 +210,11 @@ fn collect_metrics(status: RelayStatus, workers: &mut impl Workers) -> Counters 
         "1 while a tenant's packets are dropped because its config needs a newer release",
         status.warnings.unreadable_config.into(),
     );
+    counters.gauge(
+        "certificate_expiry_timestamp_seconds",
+        "When its certificate expires, or 0 if it never does",
+        status.certificate_expiry,
+    );
     counters.gauge("revision", "The store revision held, within its epoch", revision.number());
     counters.gauge(
         "relay_stale_ms",

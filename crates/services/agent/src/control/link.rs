@@ -3,7 +3,6 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
@@ -15,7 +14,7 @@ use meshgate_sync::timing::{Now, PROBE_PAUSE};
 use meshgate_wire::stream::{Devices, FromAgent, MAX_DOWN_BYTES, RelayCall, RelayProbe, Warnings};
 use mio::net::{TcpStream, UdpSocket};
 use mio::{Interest, Registry};
-use rustls::{ClientConfig, ClientConnection};
+use rustls::ClientConnection;
 
 use super::ControlOptions;
 use crate::net::Source;
@@ -34,7 +33,7 @@ struct Stream {
 pub(super) struct Link {
     started: Instant,
     relays: Vec<SocketAddr>,
-    tls: Arc<ClientConfig>,
+    pub credentials: Credentials,
     registry: Registry,
     selector: RelaySelector,
     probes: UdpSocket,
@@ -70,7 +69,7 @@ impl Link {
         Ok(Self {
             started: Instant::now(),
             relays: options.relays.clone(),
-            tls: credentials.client_config(),
+            credentials,
             registry: registry.try_clone()?,
             selector: RelaySelector::new(
                 options.relays.len(),
@@ -310,8 +309,8 @@ impl Link {
 
     /// A new stream, which is a standby until it carries a hello.
     fn open(&self, relay: usize) -> io::Result<Channel> {
-        let tls =
-            ClientConnection::new(self.tls.clone(), control_name()).map_err(io::Error::other)?;
+        let tls = ClientConnection::new(self.credentials.client_config(), control_name())
+            .map_err(io::Error::other)?;
         let socket = TcpStream::connect(self.relays[relay])?;
         let mut channel =
             Channel::open(socket, tls.into(), &self.registry, Source::OtherRelays.into())?;

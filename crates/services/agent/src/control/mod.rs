@@ -91,6 +91,8 @@ pub struct RelayStatus {
     pub rejected: u64,
     /// How often it has given up a stream and opened another.
     pub reconnections: u64,
+    /// When its certificate expires, in seconds since 1970.
+    pub certificate_expiry: u64,
     /// What an operator should mend.
     pub warnings: Warnings,
 }
@@ -257,6 +259,7 @@ impl RelayClient {
             received_bytes,
             rejected,
             reconnections,
+            certificate_expiry: self.link.credentials.expires_at(),
             warnings: self.state.warnings(),
         }
     }
