@@ -23,7 +23,6 @@ const PURE_LIBRARIES: &[&str] = &[
     "polyval",
     "proc-macro2",
     "quote",
-    "ring",
     "serde",
     "serde_json",
     "sha2",
