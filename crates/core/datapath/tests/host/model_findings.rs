@@ -194,6 +194,31 @@ fn a_host_does_not_take_an_arrival_for_the_one_that_it_awaits_without_a_relays_w
     assert!(streams.iter().all(|stream| world.works(stream)));
 }
 
+/// Host 1 has taken the table for a guest that never came, and is then cut off with the gateways. The
+/// guest boots on host 0. It is moved to host 1 at once, which has missed both bindings.
+#[test]
+fn a_first_device_gets_no_table_that_was_taken_for_an_earlier_binding() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.wait(100);
+    world.cut(1, true);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    world.network = Box::new(|it| (usize::from(it.from >= HOSTS || it.to >= HOSTS), false));
+    world.edit(|cloud| cloud.bind(vm, 0));
+    world.boot(vm, 1);
+
+    world.edit(|cloud| cloud.bind(vm, 1));
+    world.plug(vm, 1, false);
+    assert!(world.connect(vm, SERVER, UDP).is_none(), "the flow may be open on host 0");
+    world.network = Box::new(|_| (1, false));
+    world.cut(1, false);
+    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+    world.publish();
+    world.wait(2_000);
+    assert!(world.connect(vm, SERVER, UDP).is_some());
+}
+
 /// The guest boots on host 1 and migrates to host 0. Host 1 reads its first frame only once the move
 /// back is prepared.
 #[test]
