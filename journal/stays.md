@@ -83,8 +83,9 @@ spoken, unless it has heard none lately. That mended 60 of those seeds.
   the rule came back for unplaced stays alone (8b290d7). It went for good when those stopped believing the gateways.
   Removing it while they still believed them gave a wrong translation at once (seed 1000003304936).
 - **Distrusting the gateways under every unplaced stay.** Two tests with Linux guests then failed: a host that loses its run
-  folder in a store outage must give a running guest its UDP back. Such a guest has kept its device, and the device's counters
-  show that an agent has served it. That is the one case in which an unplaced stay believes them.
+  folder in a store outage must give a running guest its UDP back. Such a guest has kept its device, which is the one
+  case in which an unplaced stay believes them. We first took the device's counters as the proof. A reviewer turned the assumption
+  behind that into a second translation on real hosts, so the agent now marks a device once it knows how the guest came.
 - **A clock in place of a proof.** The second rule first said that a host trusts an arrival if it has heard a relay in the last
   1.5 s. The next sweep moved a guest twice within that time, in seeds 79003079 and 79003593. The model had known of this case
   all along, as its assumption `true-arrival`, and we had believed the assumption. It is now a rule there too.

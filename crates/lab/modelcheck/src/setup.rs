@@ -13,6 +13,8 @@ pub enum Rule {
     UnplacedWaits,
     /// Nor does it believe the gateways until then
     UnplacedDistrustsReports,
+    /// A device is marked only once its stay is placed or whole
+    LateMark,
     /// An unplaced table is held until the walk has seen every table that may be later
     UnplacedIsHeld,
     /// An unplaced table is not released until a relay has confirmed the config
@@ -57,8 +59,6 @@ pub enum Rule {
     TrueBoot,
     /// Assumed: a guest does not outlast its host's memory of a freeze, and go on running there
     KeptFreeze,
-    /// Assumed: nor does it outlast its host's memory that its stay is unplaced
-    KeptDoubt,
     /// Assumed: once its port is bound elsewhere, a guest stops before a gateway reboots, and after a rollback within 191 s
     LeavesSoon,
     /// Assumed: a guest that has left the host of a prepared binding does not come back under it

@@ -65,7 +65,7 @@ impl Rule {
             }
             Self::RestoredSpare => "--protocol tcp --writes 2 --moves 1 --faults 2",
             Self::Overtaken => "--faults 1 --mishaps 1",
-            Self::UnplacedDistrustsReports | Self::KeptDoubt => {
+            Self::UnplacedDistrustsReports | Self::LateMark => {
                 "--writes 2 --moves 2 --mishaps 1 --faults 1 --only reboot --connections 1"
             }
             Self::FirstDevice => "--writes 3 --moves 2 --connections 1",
@@ -102,7 +102,7 @@ impl Rule {
                 on(0, &[Frame, Event::Confirm, send(2)]),
                 write(Restore(0), 0, 2),
             ],
-            Self::UnplacedDistrustsReports | Self::KeptDoubt | Self::UnplacedIsKept => {
+            Self::UnplacedDistrustsReports | Self::LateMark | Self::UnplacedIsKept => {
                 vec![boot_away]
             }
             Self::FirstDevice => vec![write(Bind(1), 1, 1), on(1, &[Pull(0)])],

@@ -29,6 +29,8 @@ pub enum Output {
     Tunnel(SocketAddr, Vec<u8>),
     /// A host's priority hint for its relay.
     Want(Want),
+    /// A host has marked the device with this number.
+    Marked(ObjectRef, u32),
     /// A request for NAT ranges.
     Ask(RangeRequest),
 }
@@ -51,6 +53,9 @@ impl Sink for Outputs {
         self.0.push(Output::Ask(ask));
     }
     fn port_placed(&mut self, _: ObjectRef, _: Option<Version>) {}
+    fn mark_device(&mut self, port: ObjectRef, device: std::num::NonZeroU32) {
+        self.0.push(Output::Marked(port, device.get()));
+    }
 }
 
 impl GatewaySink for Outputs {

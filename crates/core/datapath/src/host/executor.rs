@@ -467,6 +467,7 @@ impl Executor {
                 }
                 Effect::RequestRanges(request) => sink.ask_ranges(request),
                 Effect::SetPlacement(placement) => sink.port_placed(port, placement),
+                Effect::MarkDevice(device) => sink.mark_device(port, device),
                 Effect::FollowMove(generation) => self.config.follow_move(port, generation),
                 Effect::RetryPackets => self.queues.retry_port(port),
                 Effect::WakeAt(time) => self.wake_ports_at(time),

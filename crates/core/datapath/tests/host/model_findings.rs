@@ -104,37 +104,42 @@ fn a_spare_that_a_restore_has_brought_back_does_not_pass_for_unused() {
 /// The guest goes to host 1 and back, unknown to host 0 and the gateways. Host 0 reboots meanwhile.
 #[test]
 fn an_unplaced_stay_does_not_believe_reports_that_a_late_datagram_may_yet_outdate() {
-    let mut world = World::new();
-    let vm = world.vm(0, "10.0.0.5");
-    world.boot(vm, 1);
-    world.wait(1_000);
-    let old_disk = world.hosts[0].copy_disk();
-    world.cut(0, true);
-    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
+    for comes_before_the_reboot in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.boot(vm, 1);
+        world.wait(1_000);
+        let old_disk = world.hosts[0].copy_disk();
+        world.cut(0, true);
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = true);
 
-    let request = world.packet(vm, SERVER, Kind::Udp);
-    let is_late = |it: &Datagram| it.from == 1 && it.to >= HOSTS && it.is_data();
-    world.network = Box::new(move |it| (usize::from(!is_late(it)), false));
-    world.edit(|cloud| cloud.bind(vm, 1));
-    world.send_rarp(vm);
-    world.send(vm, &request);
-    let late = world.capture.drain(..).find(is_late).unwrap();
+        let request = world.packet(vm, SERVER, Kind::Udp);
+        let is_late = |it: &Datagram| it.from == 1 && it.to >= HOSTS && it.is_data();
+        world.network = Box::new(move |it| (usize::from(!is_late(it)), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.send_rarp(vm);
+        world.send(vm, &request);
+        let late = world.capture.drain(..).find(is_late).unwrap();
 
-    world.hosts[1].kill();
-    world.edit(|cloud| cloud.bind(vm, 0));
-    world.hosts[0].reboot_on(old_disk, world.now);
-    world.plug(vm, 2, false);
-    assert!(world.connect(vm, SERVER, UDP).is_none() && world.send(vm, &request).is_none());
-    world.receive(late);
-    let live = world.arrival().unwrap().1.from;
+        world.hosts[1].kill();
+        world.edit(|cloud| cloud.bind(vm, 0));
+        if comes_before_the_reboot {
+            world.plug(vm, 2, false);
+        }
+        world.hosts[0].reboot_on(old_disk, world.now);
+        world.plug(vm, 2, false);
+        assert!(world.connect(vm, SERVER, UDP).is_none() && world.send(vm, &request).is_none());
+        world.receive(late);
+        let live = world.arrival().unwrap().1.from;
 
-    world.wait(2_000);
-    world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
-    world.cut(0, false);
-    world.hosts[0].confirm_config();
-    world.plug(vm, 2, false);
-    world.wait(2_000);
-    assert_eq!(world.send(vm, &request).unwrap().1.from, live);
+        world.wait(2_000);
+        world.gateways.iter_mut().for_each(|gateway| gateway.is_cut = false);
+        world.cut(0, false);
+        world.hosts[0].confirm_config();
+        world.plug(vm, 2, false);
+        world.wait(2_000);
+        assert_eq!(world.send(vm, &request).unwrap().1.from, live);
+    }
 }
 
 /// The guest boots on host 0 and then on host 1, unknown to host 0, whose queries come late. Host 1's never
@@ -237,4 +242,18 @@ fn a_boot_under_a_prepared_binding_is_left_over_from_an_earlier_stay() {
     world.inject(vm, &stream.request.bytes());
     world.wait(1_000);
     assert!(world.connect(vm, SERVER, UDP).is_none());
+}
+
+#[test]
+fn a_guest_on_a_marked_device_gets_its_flows_back_from_the_gateways_without_a_relay() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.plug_ahead(vm, 1);
+    let stream = world.connect(vm, SERVER, UDP).unwrap();
+    world.store_down = true;
+    let disk = world.hosts[0].copy_disk();
+    world.hosts[0].reboot_on(disk, world.now);
+    world.plug(vm, 1, false);
+    world.wait(100);
+    assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_some());
 }

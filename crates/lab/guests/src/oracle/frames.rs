@@ -272,7 +272,7 @@ impl Oracle {
         Call { caller, callee, dialled, protocol: segment.protocol }
     }
 
-    pub(super) fn judge_sighting(&mut self, pending: &PendingFrame) {
+    pub(super) fn judge_pending_frame(&mut self, pending: &PendingFrame) {
         let (mark, call) = (&pending.segment.mark, self.call_of(&pending.segment));
         // Clocks differ a little, so a frame may seem to arrive before it left.
         let span = Span::new(mark.sent.min(pending.at), mark.sent.max(pending.at));

@@ -112,7 +112,7 @@ impl Oracle {
                 Case::Wait(wait) => self.judge_wait(&wait),
                 Case::Check(check) => self.judge_check(&check),
                 Case::Spot(spot) => self.judge_spot(&spot),
-                Case::PendingFrame(pending) => self.judge_sighting(&pending),
+                Case::PendingFrame(pending) => self.judge_pending_frame(&pending),
             }
         }
     }

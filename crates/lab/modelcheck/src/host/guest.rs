@@ -6,7 +6,7 @@ use crate::{Rule, store::Generation};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Attachment {
     pub device: Option<DeviceId>,
-    was_served: bool,
+    is_marked: bool,
     /// A relay has confirmed the config since the agent attached to it.
     pub is_confirmed: bool,
     /// Its next frame may show that the guest has just booted.
@@ -38,15 +38,10 @@ impl Attachment {
 }
 
 impl Host {
-    pub fn attach(
-        &mut self,
-        device: DeviceId,
-        (is_unused, was_served): (bool, bool),
-        cx: &Context,
-    ) {
+    pub fn attach(&mut self, device: DeviceId, (is_unused, is_marked): (bool, bool), cx: &Context) {
         self.attachment = Attachment {
             device: Some(device),
-            was_served,
+            is_marked,
             may_show_boot: is_unused,
             ..Attachment::default()
         };
@@ -130,7 +125,7 @@ impl Host {
         };
         if is_new {
             let Stay { generation, has_served, .. } = stay;
-            let has_kept_device = stay.guest == Guest::Unseen && self.attachment.was_served;
+            let has_kept_device = stay.guest == Guest::Unseen && self.attachment.is_marked;
             let (is_unplaced, new) = (true, Stay::default());
             self.own
                 .replace(Stay { generation, has_served, is_unplaced, has_kept_device, ..new }, cx);

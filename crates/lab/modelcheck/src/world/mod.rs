@@ -51,8 +51,8 @@ struct Device {
     rank: Rank,
     /// It has carried no RARP, and no agent has read a frame from it.
     is_unused: bool,
-    /// An agent has delivered frames to it.
-    was_served: bool,
+    /// An agent has seen how the guest came to it.
+    is_marked: bool,
     /// Its host has rebooted, and the guest has yet to start again.
     is_gone: bool,
 }
@@ -162,7 +162,7 @@ impl World {
                 // A device's frames are queued only while an agent is attached to it.
                 self.left.take_if(|device| device.host == me);
                 let device = self.device_on(me).unwrap_or_default();
-                self.hosts[at].attach(device.id, (device.is_unused, device.was_served), &cx);
+                self.hosts[at].attach(device.id, (device.is_unused, device.is_marked), &cx);
             }
             Event::Frame => {
                 self.guest.is_unused = false;
@@ -187,7 +187,8 @@ impl World {
         }
         self.hosts[at].reconcile(silence, &cx);
         if let Some(stay) = self.serving(setup) {
-            self.guest.was_served |= !stay.is_unplaced || !setup.has(Rule::KeptDoubt);
+            self.guest.is_marked |=
+                !stay.is_unplaced || stay.knowledge.is_whole() || !setup.has(Rule::LateMark);
         }
         self.may_lose_flows |=
             self.host(me).own.stay.is_some_and(|it| it.is_unplaced && !it.is_blank());

@@ -53,8 +53,8 @@ pub struct Io {
     pub waited: Now,
     pub random: SmallRng,
     pub outputs: Vec<Output>,
-    /// The devices that an agent has delivered a frame to. Their counters outlast the agent.
-    pub served_devices: BTreeSet<(ObjectRef, NonZeroU32)>,
+    /// The devices that an agent has marked. A mark outlasts the agent.
+    pub marked_devices: BTreeSet<(ObjectRef, NonZeroU32)>,
 }
 
 impl Io {

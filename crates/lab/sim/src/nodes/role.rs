@@ -77,8 +77,8 @@ pub fn carry(role: &mut Role, from: Node, packet: Message, out: &mut Outputs) {
             let attach = device.map(|device| out.devices.borrow_mut().attach(port, device));
             match (attach, device) {
                 (Some(Attach::Now), Some(device)) => {
-                    let was_served = out.io.served_devices.contains(&(port, device.id));
-                    host.plug(port, meshgate_datapath::Device { was_served, ..device }, now, out);
+                    let is_marked = out.io.marked_devices.contains(&(port, device.id));
+                    host.plug(port, meshgate_datapath::Device { is_marked, ..device }, now, out);
                 }
                 // The agent misses a DISCOVER or a RARP. Other frames are passed on, so that
                 // the hold for config is tried too, as an emulated VM's frames would.
@@ -117,7 +117,6 @@ impl Sink for Outputs<'_> {
     fn deliver(&mut self, port: ObjectRef, frame: &[u8]) {
         let packet = frame.get(ETHERNET_BYTES..).unwrap_or_default();
         let device = self.devices.borrow().attached(port);
-        self.io.served_devices.extend(device.map(|id| (port, id)));
         self.io.show(Observation::Delivered(Some(port), packet.to_vec(), device));
     }
 
@@ -137,6 +136,10 @@ impl Sink for Outputs<'_> {
     fn port_placed(&mut self, port: ObjectRef, placement: Option<Version>) {
         self.devices.borrow_mut().set_placement(port, placement);
         self.report_devices();
+    }
+
+    fn mark_device(&mut self, port: ObjectRef, device: std::num::NonZeroU32) {
+        self.io.marked_devices.insert((port, device));
     }
 }
 

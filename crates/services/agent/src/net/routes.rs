@@ -25,6 +25,7 @@ pub struct Link {
     /// How often it has lost its carrier since it was made.
     pub carrier_losses: u32,
     pub is_tun: bool,
+    pub alias: String,
 }
 
 /// Where the kernel would send a packet.
@@ -64,6 +65,13 @@ impl Kernel {
         let mut request = LinkMessage::default();
         request.header.index = index;
         self.ask_link(request)
+    }
+
+    pub fn set_alias(&self, index: u32, alias: String) -> io::Result<()> {
+        let mut request = LinkMessage::default();
+        request.header.index = index;
+        request.attributes.push(LinkAttribute::IfAlias(alias));
+        self.change(Message::SetLink(request), 0)
     }
 
     /// The route for a packet that this machine sends or, with `from`, for one that it forwards from
@@ -123,10 +131,11 @@ impl Kernel {
 
     fn ask_link(&self, request: LinkMessage) -> Option<Link> {
         let Message::NewLink(reply) = self.ask(Message::GetLink(request), 0)? else { return None };
-        let (mut name, mut carrier_losses) = (String::new(), 0);
+        let (mut name, mut alias, mut carrier_losses) = (String::new(), String::new(), 0);
         for attribute in reply.attributes {
             match attribute {
                 LinkAttribute::IfName(it) => name = it,
+                LinkAttribute::IfAlias(it) => alias = it,
                 LinkAttribute::CarrierDownCount(it) => carrier_losses = it,
                 _ => {}
             }
@@ -134,6 +143,7 @@ impl Kernel {
         Some(Link {
             index: reply.header.index,
             name,
+            alias,
             carrier_losses,
             is_up: reply.header.flags.contains(LinkFlags::Up),
             has_carrier: reply.header.flags.contains(LinkFlags::LowerUp),

@@ -273,4 +273,8 @@ impl Sink for Outputs<'_> {
     fn port_placed(&mut self, port: ObjectRef, placement: Option<Version>) {
         self.vms.set_placement(port, placement, self.now);
     }
+
+    fn mark_device(&mut self, port: ObjectRef, device: std::num::NonZeroU32) {
+        self.vms.taps.iter().for_each(|taps| taps.mark(port, device));
+    }
 }

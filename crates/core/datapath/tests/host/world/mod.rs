@@ -68,6 +68,8 @@ pub struct World {
     in_flight: VecDeque<Datagram>,
     last_port: u16,
     has_new_device: bool,
+    /// Each marked device, by host, port and number.
+    marks: BTreeSet<(usize, ObjectRef, u32)>,
 }
 
 impl World {
@@ -103,6 +105,7 @@ impl World {
             in_flight: VecDeque::new(),
             last_port: 1023,
             has_new_device: false,
+            marks: BTreeSet::new(),
         };
         world.publish();
         // A relay's first words count only after a moment.
@@ -227,6 +230,7 @@ impl World {
                         self.diverted.push((party, bytes));
                     }
                     Output::Arrived(party, bytes) => self.arrived.push((party, from, bytes)),
+                    Output::Marked(vm, device) => _ = self.marks.insert((from, vm, device)),
                     Output::Want(want) => self.wants.push((from, want)),
                     Output::Ask(_) if is_cut || self.store_down => {}
                     Output::Ask(ask) => has_changed |= self.cloud.answer(ask),

@@ -67,9 +67,9 @@ impl World {
 
     /// The VM's host attaches to the device with that number.
     pub fn plug(&mut self, vm: ObjectRef, id: u32, is_unused: bool) {
-        let node = &mut self.hosts[self.cloud.runs_on[&vm]];
-        let device =
-            meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused, was_served: false };
+        let host = self.cloud.runs_on[&vm];
+        let (node, is_marked) = (&mut self.hosts[host], self.marks.contains(&(host, vm, id)));
+        let device = meshgate_datapath::Device { id: id.try_into().unwrap(), is_unused, is_marked };
         node.host.as_mut().unwrap().plug(vm, device, self.now, &mut node.outputs);
         self.has_new_device = true;
         self.settle();

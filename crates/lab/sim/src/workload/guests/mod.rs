@@ -331,7 +331,7 @@ impl Guests {
             vm.send_owed_rarp(io);
             let was_saved = !vm.needs_lease && io.random.random();
             let device = vm.taps.find(host, false).map(|device| (id, device.id));
-            if was_saved || device.is_some_and(|it| !io.served_devices.contains(&it)) {
+            if was_saved || device.is_some_and(|it| !io.marked_devices.contains(&it)) {
                 vm.outlasted_reboot_at = Some(io.now);
             }
             vm.needs_lease |= io.random.random::<bool>();

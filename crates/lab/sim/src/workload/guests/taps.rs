@@ -40,8 +40,8 @@ impl Taps {
             Use::Resumed => is_announcing,
             Use::Used => false,
         };
-        // The agent fills this in, from `Io::served_devices`.
-        Some(Device { id: NonZeroU32::new(id)?, is_unused, was_served: false })
+        // The agent fills this in, from `Io::marked_devices`.
+        Some(Device { id: NonZeroU32::new(id)?, is_unused, is_marked: false })
     }
 
     /// The same, just before the guest sends a frame.

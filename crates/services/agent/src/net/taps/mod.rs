@@ -6,6 +6,7 @@
 
 mod filter;
 mod history;
+mod mark;
 mod search;
 mod writer;
 
@@ -13,6 +14,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
     io,
+    num::NonZeroU32,
     time::Duration,
 };
 
@@ -22,7 +24,7 @@ use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::{offload::Framing, stream::Device};
 use mio::Registry;
 
-use self::{filter::Filters, search::Search, writer::Writer};
+use self::{filter::Filters, mark::Marks, search::Search, writer::Writer};
 use super::{Losses, Source};
 use crate::{Args, args::TapSide, clock, folders::LastStart};
 
@@ -66,8 +68,9 @@ impl Taps {
         let links = Links::watch().context("cannot watch for devices")?;
         Source::Links.watch(&links, registry)?;
         let filters = Filters::start().context("cannot open a netlink socket")?;
+        let marks = Marks::start().context("cannot start a thread")?;
         Ok(Self {
-            search: Search::new(side, args.tap_namespaces.clone(), last_start, filters),
+            search: Search::new(side, args.tap_namespaces.clone(), last_start, (filters, marks)),
             registry: registry.try_clone()?,
             links,
             devices: BTreeMap::new(),
@@ -158,6 +161,10 @@ impl Taps {
         self.devices.get(&number)
     }
 
+    pub fn mark(&self, port: ObjectRef, device: NonZeroU32) {
+        self.search.marks.write(port, device);
+    }
+
     /// `None` if the port has no device.
     pub fn state(&self, port: ObjectRef) -> Option<Device> {
         self.states.get(&port).copied()
@@ -210,6 +217,7 @@ impl Taps {
     }
 
     fn detach(&mut self, port: ObjectRef) {
+        self.search.marks.detach(port);
         if let Some(number) = self.numbers.remove(&port) {
             self.devices.remove(&number);
             self.states.remove(&port);

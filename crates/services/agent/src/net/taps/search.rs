@@ -7,6 +7,7 @@ use std::{
     num::NonZeroU32,
     os::fd::AsFd,
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
 };
 
@@ -18,16 +19,24 @@ use meshgate_sys::{
 };
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use super::{filter::Filters, history::History};
-use crate::{args::TapSide, folders::LastStart, net::routes::Kernel};
+use super::{
+    filter::Filters,
+    history::History,
+    mark::{self, Marks},
+};
+use crate::{
+    args::TapSide,
+    folders::LastStart,
+    net::routes::{Kernel, Link},
+};
 
 pub(super) struct Search {
     side: TapSide,
     namespaces: Option<PathBuf>,
     /// Of the devices in the agent's own namespace.
     history: History,
-    last_start: LastStart,
     pub filters: Filters,
+    pub marks: Marks,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
@@ -40,10 +49,10 @@ impl Search {
         side: TapSide,
         namespaces: Option<PathBuf>,
         last_start: LastStart,
-        filters: Filters,
+        (filters, marks): (Filters, Marks),
     ) -> Self {
         let history = History::start(last_start);
-        Self { side, namespaces, history, last_start, filters, last_problem: None }
+        Self { side, namespaces, history, filters, marks, last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
@@ -86,10 +95,12 @@ impl Search {
         }
         // Read after attaching, so that each frame is either counted or will be read.
         let counts = FrameCounts::of_all_devices();
+        let kernel = Kernel::open().ok().map(Arc::new);
         for (port, (file, side)) in attached {
             let name = port.tap_name();
             let ifindex = tun::index(&name).unwrap_or(0);
-            let id = identify(ifindex, side);
+            let link = kernel.as_ref().and_then(|kernel| kernel.link(ifindex));
+            let id = identify(ifindex, side, link.as_ref());
             let is_unused = counts.get(&name).is_some_and(|&counts| match side {
                 TapSide::Link => {
                     is_own_namespace && self.history.take_unused(ifindex, counts)
@@ -97,13 +108,14 @@ impl Search {
                 }
                 TapSide::File => counts.sent == 0,
             });
-            // The host's kernel may send on a device too. After a reboot, nobody else has.
-            let was_served = self.last_start != LastStart::EarlierBoot
-                && counts.get(&name).is_some_and(|counts| counts.sent > 0 && counts.received > 0);
+            let is_marked = link.is_some_and(|link| link.alias == mark::alias(id));
+            if let Some(kernel) = &kernel {
+                self.marks.attach(port, (kernel.clone(), ifindex));
+            }
             if side == TapSide::Link && is_own_namespace {
                 self.filters.add(name, ifindex);
             }
-            found.push((port, file, side, Device { id, is_unused, was_served }));
+            found.push((port, file, side, Device { id, is_unused, is_marked }));
         }
     }
 
@@ -134,14 +146,14 @@ impl Search {
 pub(super) fn after_carrier_loss(name: &str, ifindex: u32) -> Device {
     let counts = FrameCounts::of_all_devices().remove(name);
     let is_unused = counts.is_some_and(|counts| (counts.received, counts.dropped) == (0, 0));
-    Device { id: identify(ifindex, TapSide::Link), is_unused, was_served: false }
+    let link = Kernel::open().ok().and_then(|kernel| kernel.link(ifindex));
+    Device { id: identify(ifindex, TapSide::Link, link.as_ref()), is_unused, is_marked: false }
 }
 
 /// A number that differs for each run of a guest on this machine, and outlasts a restart of the agent.
 /// A TAP that is kept between two hypervisor processes loses its carrier in between.
-fn identify(ifindex: u32, side: TapSide) -> NonZeroU32 {
-    let link = || Kernel::open().ok()?.link(ifindex);
+fn identify(ifindex: u32, side: TapSide, link: Option<&Link>) -> NonZeroU32 {
     // The agent itself holds the other kind, which loses its carrier at each restart.
-    let losses = if side == TapSide::Link { link().map_or(0, |it| it.carrier_losses) } else { 0 };
+    let losses = if side == TapSide::Link { link.map_or(0, |it| it.carrier_losses) } else { 0 };
     NonZeroU32::new(ifindex ^ losses.reverse_bits()).unwrap_or(NonZeroU32::MAX)
 }
