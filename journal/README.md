@@ -21,6 +21,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [pacing](pacing.md): why rules and routes now go to every host at once.
 - [boot-storm](boot-storm.md): 1,000 boots at once, which go mostly into TLS handshakes.
 - [catching-up](catching-up.md): sending an agent only what it lacks, from a relay that has just started.
+- [fan-out](fan-out.md): where an edit to 4,000 hosts on one machine spends its time; a window, a pace and the lab's cores.
 - [failover](failover.md): changes while a relay or the store's leader dies or freezes; short timers against standby streams and calls.
 - [one-machine](one-machine.md): where 32 cores go, what saved some, and what overload exposed.
 

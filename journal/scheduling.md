@@ -6,6 +6,8 @@ large tenant's edit at 50,000 connections a second: the last relay had it after 
 the host with the most packets waits longest. Real hosts have a machine each, so this tail belongs to the lab.
 **So does the gain below. Compare two builds of the product under the same `--scheduling`.**
 
+[Fan-out](fan-out.md) has what came later: why 50,000 a second collapsed, a better split, and idle cores that poll.
+
 ## The options
 
 `corvale.toml` on a virtual 32-core EPYC, one run each, shortened to 26 s with its events at their usual rates:
