@@ -278,3 +278,14 @@ fn a_forged_question_earns_one_call_at_most_and_no_probe_of_a_stranger() {
     let sent = std::iter::from_fn(|| peers.poll()).map(|(to, _)| number(to));
     assert_eq!(Vec::from_iter(sent.filter(|to| *to != 0)), [100]);
 }
+
+#[test]
+fn an_agent_that_probed_a_restarted_relay_before_any_had_listed_the_peers_is_called() {
+    let (mut peers, frozen, agent) = (PeerWatch::new(0), address(1), address(RELAYS));
+    let question = RelayProbe { follows: Some(frozen), ..RelayProbe::default() };
+    peers.receive(agent, question, Duration::ZERO);
+    peers.learn(&[frozen], Duration::ZERO);
+    (1..=50).for_each(|step| peers.tick(Revision(1), Duration::from_millis(step * STEP_MS)));
+    let mut sent = std::iter::from_fn(|| peers.poll());
+    assert!(sent.any(|(to, datagram)| to == agent && matches!(datagram, Datagram::Call(_))));
+}

@@ -92,7 +92,8 @@ impl PeerWatch {
             let new = || Peer {
                 listed_at: now,
                 nonce: self.random.next_u64(),
-                has_agents: false,
+                // After a restart, agents probe this relay before the first of them opens a stream.
+                has_agents: self.agents.values().any(|(follows, _)| follows == relay),
                 serves: Revision::ZERO,
                 owes: None,
                 patience: PEER_LAG,
@@ -110,10 +111,8 @@ impl PeerWatch {
     pub fn receive(&mut self, from: SocketAddr, probe: RelayProbe, now: Now) {
         if probe.is_question() {
             self.agents.remove(&from);
-            if let Some(relay) = probe.follows.filter(|_| self.agents.len() < MAX_AGENTS)
-                && let Some(peer) = self.peers.get_mut(&relay)
-            {
-                peer.has_agents = true;
+            if let Some(relay) = probe.follows.filter(|_| self.agents.len() < MAX_AGENTS) {
+                self.peers.entry(relay).and_modify(|peer| peer.has_agents = true);
                 self.agents.insert(from, (relay, now));
             }
         } else if let Some(peer) = self.peers.values_mut().find(|peer| peer.nonce == probe.nonce) {
