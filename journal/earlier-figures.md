@@ -150,3 +150,11 @@ and the fifth 9 and 12. The one that we examined was a SYN under the port of a c
 
 Before the 40 runs at c073688, two rounds of the same 40 failed three times. `reuse` dropped 6 connections in two runs, which
 20f4ec5 fixed. One `corvale-faults` had 4 answers over 3 s late while its guests ran 639 ms late.
+
+## One machine, before handshakes had their own thread
+
+| commit | connections/s | time to effect, p99 | target | µs per connection | result |
+|---|---|---|---|---|---|
+| ec44f23 | 20,000 | 160 | 40: **missed** | 1,019 | passed; first try 99.93% |
+| ec44f23 | 35,000, shortened | 106 | | 689 | passed |
+| ec44f23 | 50,000, shortened | 2,937 | 80: **missed** | 519 | failed: 6,745 late changes, 1 packet wrongly allowed |

@@ -1,8 +1,8 @@
 # Changes while the control plane fails
 
 When half of the relays died or froze under 4,000 hosts, changes took 3.5 and 6.2 s, which breaks promise 1.
-The target for the slowest change is 400 ms after a death and 800 ms after a freeze. **It is met at 400 hosts,
-and missed at 4,000 on one machine. At 20,000 connections a second that machine still breaks the 3 s.**
+The target for the slowest change is 400 ms after a death and 800 ms after a freeze. At 4,000 hosts and 20,000 connections a second,
+the [latest run](#at-4000-hosts-again) kept the 3 s, and met the target for five faults of six.
 [The relay](../docs/relay.md) and [the store](../docs/store.md#when-the-leader-fails) say what was kept.
 
 ## Where the time went
@@ -79,10 +79,37 @@ Three seeds were late because probe replies missed their round of 60 ms, and the
 it comes. The seeds themselves no longer repeat, as every new message shifts the draws; a unit test has the case.
 85,000 fresh ordinary seeds had no late change.
 
+## At 4,000 hosts again
+
+After the designs above, some hosts still got nothing for 10 to 15 s when half of the relays failed. That ended when handshakes left the
+relay's loop and the launcher stopped starving it ([fan-out](fan-out.md)). Each row is one run at 20,000 connections a second, on either of two
+machines. Figures are the slowest time to effect, in ms.
+
+| | leader dies | a relay dies | half die | leader freezes | a relay freezes | half freeze | result |
+|---|---|---|---|---|---|---|---|
+| with those two changes | 223 | 213 | 4,516 | 581 | 2,282 | 1,728 | failed: refused writes, 1 `applied_late` |
+| and the first fix below, and a pace for each agent | 224 | 208 | 430 | 598 | 439 | 638 | passed |
+| a window in place of the pace | 284 | 326 | 555 | 520 | 734 | 2,862 | passed |
+| neither | 212 | 229 | 1,306 | 598 | 514 | 783 | passed |
+| the same, shortened to one fault, under `perf` | | | 2,375 | | | | passed |
+| **and the next two fixes** (b3b641c) | 203 | 147 | 255 | 545 | 1,307 | 479 | passed |
+
+1. **A restarted API server took calls while it read the store,** which takes 4 s under load, and then refused them. It now refuses connections
+   until it is ready (b85dced).
+2. **`ACTIVE` came 2 s after the last host had moved.** At each report from a relay, the API server looked through every agent of every failed relay,
+   several times over. It fell ever further behind the reports, until it forgot those relays after 3 s. It now remembers that it has passed one over (5e40f34).
+   I first suspected a host that had not moved; the agents' logs showed that all had, within 423 ms.
+3. **Lists of objects took about 40% of the surviving relays' time.** Only a relay that has just started needs them, so a hello on a standby
+   stream has none (f82830e).
+4. **The 1,307 ms were one agent that nobody called.** All four relays that knew whom it followed had restarted. It had told them again, but a relay
+   ignored that until some agent had listed its peers. It no longer does (0519e09). A unit test shows this; I have no full run of it.
+
+The one `applied_late` was a new rule whose probes never passed, shortly after the refused writes. No host's log was over 1.4 s late in that run.
+I did not find the cause, and it did not come again.
+
 ## What is left
 
-After half of the relays fail on a saturated machine, some hosts get nothing for 10 to 15 s. I suspect that they get no core
-for their handshakes, and start again after 4 s, but I have not traced it. While a fleet is being loaded, relays sometimes
+While a fleet is being loaded, relays sometimes
 fall 240 ms apart, and agents move although nothing has failed.
 
 `cargo bench -p meshgate-cli --bench subscribers` times a rule edit with up to 40,000 subscribers. It has no result yet:
