@@ -23,6 +23,7 @@ use self::{
 pub use self::{
     coverage::{Coverage, Origin, PortIds},
     fences::{FENCE_BYTES, SavedFences},
+    saved::Membership,
     saved::RECORD_BYTES,
 };
 use crate::{

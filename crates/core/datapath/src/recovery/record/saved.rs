@@ -16,7 +16,7 @@ use std::{
     },
 };
 
-use meshgate_model::{Id, ObjectRef, TenantId, Version};
+use meshgate_model::{Epoch, Id, ObjectRef, TenantId, Version};
 
 use super::coverage::Origin;
 use crate::{
@@ -36,13 +36,28 @@ const FORMAT: u64 = u64::from_be_bytes(*b"mgnatrc2");
 const FORMAT_AT: usize = 0;
 /// How many slots have ever been used.
 const USED_AT: usize = 1;
-/// One more than the version of the fleet's config that the origin is true for, or zero.
+/// The [`Membership`] that the origin is true for, or zero.
 const FLEET_AT: usize = 2;
 const BEGAN_AT: usize = 3;
 const DOWNTIME_AT: usize = 4;
 const RESTORED_AT: usize = 5;
 /// A flow that is missing from the copy may be alive until then.
 const UNSAVED_UNTIL_AT: usize = 6;
+
+/// It changes when a gateway joins, when any agent is retired, and at a restore. It does not change when
+/// a host joins or the fleet's keys rotate, which would often happen while a gateway restarts.
+#[derive(Clone, Copy, Debug)]
+pub struct Membership {
+    pub epoch: Epoch,
+    pub digest: u32,
+}
+
+impl Membership {
+    /// Never zero.
+    fn pack(self) -> u64 {
+        u64::from(self.epoch.0) << 32 | u64::from(self.digest | 1)
+    }
+}
 
 /// The word of a slot that has its tag in the lowest bits. It is zero in a free slot.
 const TAG_AT: usize = 4;
@@ -119,14 +134,14 @@ impl SavedRecord {
         Time(self.header(UNSAVED_UNTIL_AT))
     }
 
-    /// Where the saved record began, if the fleet's config is still at the version that the last
-    /// process saw. Otherwise a gateway may have been retired meanwhile, or the store restored.
-    pub fn origin(&self, fleet: Version) -> Option<Origin> {
+    /// Where the saved record began, if the fleet is as the last process saw it. Otherwise a gateway may
+    /// have been retired meanwhile, or the store restored.
+    pub fn origin(&self, fleet: Membership) -> Option<Origin> {
         let tenant = |&slot| match self.read(slot)? {
             Item::Tenant(tenant, newest) => Some((tenant, newest)),
             _ => None,
         };
-        (self.header(FLEET_AT).checked_sub(1) == Some(fleet.0)).then(|| Origin {
+        (self.header(FLEET_AT) == fleet.pack()).then(|| Origin {
             began: Time(self.header(BEGAN_AT)),
             downtime: Millis(self.header(DOWNTIME_AT)),
             restored_at: Time(self.header(RESTORED_AT)),
@@ -134,7 +149,7 @@ impl SavedRecord {
         })
     }
 
-    pub fn set_origin(&mut self, origin: &Origin, fleet: Version) {
+    pub fn set_origin(&mut self, origin: &Origin, fleet: Membership) {
         self.forget_origin();
         for slot in std::mem::take(&mut self.tenants) {
             self.remove(Some(slot));
@@ -146,7 +161,7 @@ impl SavedRecord {
         self.set_header(BEGAN_AT, origin.began.0);
         self.set_header(DOWNTIME_AT, origin.downtime.0);
         self.set_header(RESTORED_AT, origin.restored_at.0);
-        self.set_header(FLEET_AT, fleet.0.wrapping_add(1));
+        self.set_header(FLEET_AT, fleet.pack());
     }
 
     /// The next process must begin its record anew.
@@ -158,14 +173,17 @@ impl SavedRecord {
         self.set_header(RESTORED_AT, now.0);
     }
 
-    /// The origin, if there is one, allows for every change to the fleet up to this version.
-    pub fn follow_fleet(&mut self, fleet: Version, now: Time) {
-        let Some(last) = self.header(FLEET_AT).checked_sub(1) else { return };
+    /// The origin, if there is one, allows for every change to the fleet so far.
+    pub fn follow_fleet(&mut self, fleet: Membership, now: Time) {
+        let last = self.header(FLEET_AT);
+        if last == 0 {
+            return;
+        }
         // The process may end before the restore reaches any tenant.
-        if Version(last).epoch() != fleet.epoch() {
+        if last >> 32 != fleet.pack() >> 32 {
             self.note_restore(now);
         }
-        self.set_header(FLEET_AT, fleet.0.wrapping_add(1));
+        self.set_header(FLEET_AT, fleet.pack());
     }
 
     fn allocate(&mut self) -> Option<Slot> {
@@ -298,9 +316,10 @@ mod tests {
             let newest_ranges = Vec::from_iter((0..tenants).map(|id| (TenantId(id), Id(20))));
             let origin =
                 Origin { began: Time(1), downtime: Millis(2), restored_at: Time(3), newest_ranges };
-            open().set_origin(&origin, Version(5));
-            open().follow_fleet(Version(6), Time(4));
-            let found = open().origin(Version(fleet));
+            let members = |digest| Membership { epoch: Epoch(0), digest };
+            open().set_origin(&origin, members(50));
+            open().follow_fleet(members(60), Time(4));
+            let found = open().origin(members(fleet * 10));
             let found = found.map(|it| (it.began, it.restored_at, it.newest_ranges.len()));
             assert_eq!(found, is_found.then_some((Time(1), Time(3), 2)));
         }
