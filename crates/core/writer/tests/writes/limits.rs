@@ -220,13 +220,14 @@ fn a_write_with_a_large_reply_counts_by_that_reply() {
     rig.call("a", "POST", "security-group-rules", json!({"security_group_rules": rules}));
     // It changes nothing, and shows the group with its 1.3 MB of rules.
     // That costs the same if the reply is then shortened, or is a replay.
-    for (query, key) in [("", None), ("?fields=name", None), ("", Some("key"))] {
+    let cases = [("", None, 30), ("?fields=name", None, 30), ("", Some("key"), 60)];
+    for (query, key, calls) in cases {
         let path = format!("security-groups/{group}{query}");
         let put = |rig: &mut Rig| {
             rig.run(0, write("a", "PUT", &path, json!({"security_group": {}}), key)).response.status
         };
-        let statuses = [0; 60].map(|_| put(&mut rig));
-        assert_eq!((statuses[0], statuses[59]), (200, 429), "{query} {key:?}");
+        let statuses = Vec::from_iter((0..calls).map(|_| put(&mut rig)));
+        assert_eq!((statuses[0], statuses[calls - 1]), (200, 429), "{query} {key:?}");
         rig.pass(1000);
         assert_eq!(put(&mut rig), 200);
         rig.pass(2000);
