@@ -294,8 +294,7 @@ impl Guests {
         self.close_all(id);
     }
 
-    /// Whether a VM has gone on running through a reboot of its host since that time, on a device that
-    /// shows nothing of that.
+    /// Whether a VM has been saved over a reboot of its host since that time.
     pub fn has_outlasted_reboot(&self, vm: ObjectRef, since: Now) -> bool {
         self.vms.get(&vm).is_some_and(|vm| vm.outlasted_reboot_at >= Some(since))
     }
@@ -330,8 +329,7 @@ impl Guests {
             let Some(vm) = self.vms.get_mut(&id).filter(|vm| vm.host == host) else { continue };
             vm.send_owed_rarp(io);
             let was_saved = !vm.needs_lease && io.random.random();
-            let device = vm.taps.find(host, false).map(|device| (id, device.id));
-            if was_saved || device.is_some_and(|it| !io.marked_devices.contains(&it)) {
+            if was_saved {
                 vm.outlasted_reboot_at = Some(io.now);
             }
             vm.needs_lease |= io.random.random::<bool>();

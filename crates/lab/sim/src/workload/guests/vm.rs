@@ -46,7 +46,7 @@ pub struct Vm {
     pub rebooted_during: Option<Binding>,
     /// When it last booted afresh with its host, and under which generation.
     pub booted: Option<(Now, Generation)>,
-    /// When it last went on running although its host had rebooted, unless it has booted since.
+    /// When it was last saved over a reboot of its host, unless it has booted since.
     pub outlasted_reboot_at: Option<Now>,
     /// It has booted or restarted its DHCP client, and sends nothing but DHCP until it has an
     /// answer.
