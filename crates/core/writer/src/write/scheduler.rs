@@ -22,7 +22,10 @@ const WIDER_BY: usize = 768;
 /// What a transaction costs beside its writes.
 const TRANSACTION_COST: usize = 4;
 /// A tenant may have this many writes waiting however many others have.
-const MIN_BACKLOG: usize = 2;
+const MIN_BACKLOG: usize = 8;
+/// While it has no more than that, it may also be this much work ahead of its share. A write on its
+/// own costs several times as much as one in a batch, and a round of many tenants takes long.
+const OVERDRAFT: u64 = 1024;
 
 /// One for each server. A tenant's write queue is polled only while that tenant has a turn.
 #[derive(Debug)]
@@ -58,8 +61,8 @@ enum Turn {
 /// A place in the line, in the order of service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
-    /// The virtual time at which its turn would end, with the writes that it has waiting. By this
-    /// order a small transaction goes first, even among tenants that have all just begun to write.
+    /// The virtual time at which its turn would end, with the writes that it has waiting, less any
+    /// overdraft. So a small transaction goes first, even among tenants that have all just begun.
     end: u64,
     tenant: TenantId,
     start: u64,
@@ -85,7 +88,7 @@ impl Scheduler {
             backlog: Shares::new(settings.max_queued_writes),
             tenants: BTreeMap::new(),
             waiting: BTreeSet::new(),
-            virtual_time: CREDIT,
+            virtual_time: CREDIT + OVERDRAFT,
             window: Window::default(),
             in_flight: 0,
         }
@@ -133,7 +136,8 @@ impl Scheduler {
             }
             Turn::None => account.finish.max(self.virtual_time - CREDIT),
         };
-        let place = Place { end: start + cost, tenant, start };
+        let overdraft = if self.backlog.held_by(&tenant) <= MIN_BACKLOG { OVERDRAFT } else { 0 };
+        let place = Place { end: start + cost - overdraft, tenant, start };
         account.turn = Turn::Waiting(place);
         self.waiting.insert(place);
         if self.waiting.first() == Some(&place) && self.grant().is_some() {
@@ -149,7 +153,9 @@ impl Scheduler {
         let &place = self.waiting.first()?;
         let window = self.window.size() + if place.end < self.virtual_time { WIDER_BY } else { 0 };
         (self.in_flight < window).then(|| {
-            self.virtual_time = self.virtual_time.max(place.start);
+            // An overdraft is forgiven when nobody else waits.
+            let due = if self.waiting.len() > 1 { place.start.min(place.end) } else { place.start };
+            self.virtual_time = self.virtual_time.max(due);
             self.begin(place, Scope::All);
             place.tenant
         })

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-const MIN: usize = 64;
+const MIN: usize = 96;
 const MAX: usize = 1024;
 
 /// The window aims at transactions that take this many times as long as in an idle store.

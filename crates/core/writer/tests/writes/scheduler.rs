@@ -153,6 +153,22 @@ fn the_window_keeps_a_near_store_and_a_far_one_busy_and_their_queues_short() {
 }
 
 #[test]
+fn the_busiest_tenant_before_a_flood_is_a_bystander_in_it() {
+    let mut model = Model { latency: 2, ..Model::new() };
+    for _ in 0..5000 {
+        if model.now >= 1000 {
+            (0..200).for_each(|id| model.offer(id, 1));
+        }
+        if model.now.is_multiple_of(40) {
+            model.offer(1000, 1);
+        }
+        model.pass_a_millisecond();
+    }
+    let Tenant { refused, took, .. } = &model.tenants[&1000];
+    assert!(*refused == 0 && took.iter().all(|&ms| ms < 100), "{refused} refused; {took:?}");
+}
+
+#[test]
 fn a_burst_of_3000_writes_and_3000_moves_is_not_refused() {
     let mut model = Model::new();
     model.offer(0, 3000);
