@@ -19,7 +19,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [distribution](distribution.md): who must hear of a change at once; pushing to all against a fast lane.
 - [active](active.md): whom a booting port waits for before it is `ACTIVE`.
 - [pacing](pacing.md): why rules and routes now go to every host at once.
-- [boot-storm](boot-storm.md): 1,000 boots at once, which go mostly into TLS handshakes.
+- [boot-storm](boot-storm.md): 1,000 boots at once: the key exchange, an undo log, and why the aim is still missed.
 - [catching-up](catching-up.md): sending an agent only what it lacks, from a relay that has just started.
 - [fan-out](fan-out.md): where an edit to 4,000 hosts on one machine spends its time; a window, a pace and the lab's cores.
 - [failover](failover.md): changes while a relay or the store's leader dies or freezes; short timers against standby streams and calls.

@@ -1,32 +1,58 @@
-# 1,000 boots at once: where the time goes
+# 1,000 boots at once
 
-The aim is 200 ms for 1,000 boots at once in a tenant of 40,000 VMs, with writes at 50 ms. **It is not met, and this
-entry has a profile but no fix.**
+The aim is 200 ms for 1,000 boots at once in a tenant of 40,000 VMs, with writes at 50 ms. **Neither is met.**
+[The figures](../docs/performance.md#boot-storms) are about 250 ms and 150 ms on 400 hosts, and a second on 4,000 hosts that
+share one machine. Five things were tried, and each made its own step cheaper. The whole hardly moved after the first.
 
-The runs had 20 hosts, and everything on four cores of a shared machine, the benchmark too. So the times show only proportions.
+## 1. The handshakes
 
-| storm | writes, p99 | boots, p99 |
-|---|---|---|
-| the first of a run, four runs | 1.0 to 1.8 s | 2.1 to 4.6 s |
-| a second one, with connections left open by the first; one run | 520 ms | 829 ms |
+I had expected the writer or etcd. But clients speak HTTP/1.1, so 1,000 calls open 1,000 connections, and `perf` put over 40% of
+all CPU time in P-384 arithmetic. rustls 0.23.49 ranks post-quantum key exchanges first, then P-384, and the smaller curves last,
+and *ring* has none of the first kind. One mutual handshake, by `cargo run --release -p meshgate-pki --example handshakes`:
 
-## The first storm is TLS
+| library | key exchange | client, server µs | resumed | |
+|---|---|---|---|---|
+| ring | P-384 | 1,108, 1,107 | 1,106, 1,125 | what we had |
+| ring | X25519 | 297, 288 | 138, 149 | not taken: rustls ranks it lower on purpose, and these streams carry tenants' keys |
+| aws-lc | P-384 | 541, 454 | 343, 343 | what a relay now pays for an agent |
+| aws-lc | X25519MLKEM768 | 299, 257 | 179, 164 | **chosen** (096c506) |
 
-I had expected the writer or etcd. But the benchmark speaks HTTP/1.1, so 1,000 calls open 1,000 connections, and `perf` put over 40% of
-all CPU time in P-384 arithmetic, at both ends. etcd had 5%. In three of the four runs, about 1,000 or more attempts also ended as unknown and were repeated,
-probably because the benchmark took a server that was busy with handshakes for frozen.
+Resumption saves the signatures and not the key exchange, and a storm's new connections have no tickets, so it stays off.
+aws-lc builds with only a C compiler. It adds 2.7 MB of code, so the agent keeps ring. Having the benchmark use
+HTTP/2 would have improved the figure and not the product.
 
-rustls 0.23.49 picks P-384 whenever both ends have it, and *ring* is slow at that curve. Every other handshake in the fleet uses the same settings.
+## 2. Deciding a write
 
-| option | |
+One task decides all of a tenant's writes, so 1,000 boots wait for 1,000 decisions. Each write took a clone of the tenant, to go back to if it
+failed. A clone of persistent maps is free, but the next edit then copies its whole path through every map, and a port is in eight indexes.
+An undo log (e833ff7) lets a batch copy each path once. In `cargo run --release -p meshgate-neutron --example write_cost` a boot among
+40,000 ports fell from 41 to 18 µs, and what is left is spread evenly. **In the running server it still takes 35 to 75 µs,** by the clock.
+I suspect requests that were parsed on other cores, and the wait for a core, but have not shown it.
+
+## 3. Smaller batches
+
+A trace of one storm on 400 hosts: 251 writes were decided in 18 ms and saved in 18, and the other 748 decided in 32 and saved in 24.
+The two steps never overlap. With batches of 512 records in place of 2,048 (05642c4 has the setting) the writes' p99 was 131 ms
+both times, and the boots' 228 against 227. Deciding the next batch while the last is in flight could save a third at most, which
+would not reach 50 ms, and it would have to be undone after every conflict. Not built.
+
+## 4. The hosts
+
+Every host of the tenant gets every port: 4 million insertions on 4,000 hosts. They took about 10 s of CPU time, or 2.5 ms for each host.
+Real hosts would spend that side by side. On one machine it fills their 18 cores for over half a second, and other tenants' packets wait
+too, so **that run also fails its limits on the first try** (82%).
+
+| `cargo bench -p meshgate-datapath --bench host -- storms`, three runs on a busy machine | ns for each port |
 |---|---|
-| List X25519 first. | Tried. It changes nothing, because the server goes by a ranking of its own. |
-| Do not offer P-384. | One line. Not taken: that ranking is deliberate, its source calls the smaller curves weakened, and these streams carry tokens and tenants' secrets. I could not find out what lies behind the word. |
-| X25519MLKEM768, from *aws-lc*, in the API server and its client. | rustls ranks it highest, and it should be much cheaper than this P-384. It adds a large C library. Not tried, and the next thing to try. |
-| Have the benchmark use HTTP/2. | It would improve the figure and not the product. |
+| before | 620 to 1,000 |
+| with the decoder's inner loop inlined | 740 to 800 |
+| and with 16 entries' cache misses overlapped (a512ff9) | 580 to 680 |
 
-## The second is spread out
+On 4,000 hosts that did not show: 1,045 ms before, and 1,019 after on another machine. Applying is only half of a host's cost, and the rest is
+waking, reading and logging. Sending the uninvolved hosts their ports later was not tried. A quarter of the hosts get a VM, and others ask as soon as a
+packet shows them a newer version.
 
-In its 0.8 s the agents took 1.2 s of CPU time, the API servers 0.7, the benchmark 0.7, etcd 0.2 and the relays 0.2. The agents' largest item was
-asking whether each emulated VM is attached, which counts only because each host had 2,000 VMs. An eighth of the API servers' time was still P-384, for new
-connections, and nothing else stood out.
+## 5. The benchmark's own part
+
+It walked all 40,000 VMs before each boot, to see whether the address was free. That was an eighth of its driver's CPU time in a storm, and is
+gone. The gain is the lab's. Its polling for `ACTIVE` remains, which Nova does not do.
