@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use meshgate_model::TenantId;
+use meshgate_model::{TenantId, TokenBucket};
 
 use super::{Answer, Scope, Work, window::Window};
 use crate::{Settings, Shares};
@@ -23,8 +23,11 @@ const WIDER_BY: usize = 768;
 const TRANSACTION_COST: usize = 4;
 /// A tenant may have this many writes waiting however many others have.
 const MIN_BACKLOG: usize = 8;
-/// While it has no more than that, it may also be this much work ahead of its share. A write on its
-/// own costs several times as much as one in a batch, and a round of many tenants takes long.
+/// A tenant is modest while it offers no more writes than this, a second and at once. Refused ones count.
+const MODEST_WRITES_PER_S: usize = 40;
+const MODEST_BURST: usize = 16;
+/// A modest tenant may be this much work ahead of its share. A write on its own costs several times
+/// as much as one in a batch, and a round of many busy tenants takes long.
 const OVERDRAFT: u64 = 1024;
 
 /// One for each server. A tenant's write queue is polled only while that tenant has a turn.
@@ -45,6 +48,9 @@ struct Account {
     /// The virtual time at which its last transaction ended.
     finish: u64,
     turn: Turn,
+    offered: TokenBucket,
+    /// As of its latest write.
+    is_modest: bool,
     /// The cost of that transaction, and of those that were in flight when it was sent.
     last_sent: (usize, usize),
 }
@@ -96,11 +102,15 @@ impl Scheduler {
 
     /// Takes a write into the backlog, or refuses it. Returns whether it counts there, in which case
     /// [`answered`](Self::answered) must follow.
-    pub fn admit(&mut self, work: &Work) -> Result<bool, Overloaded> {
+    pub fn admit(&mut self, work: &Work, now: Duration) -> Result<bool, Overloaded> {
         let tenant = work.tenant();
         if work.is_move() {
             return Ok(false);
         }
+        let account = self.tenants.entry(tenant).or_default();
+        account.offered.charge(1, MODEST_WRITES_PER_S, now);
+        let burst = Duration::from_secs(MODEST_BURST as u64) / MODEST_WRITES_PER_S as u32;
+        account.is_modest = account.offered.time_to_fill(now) <= burst;
         if self.backlog.held_by(&tenant) >= MIN_BACKLOG && !self.backlog.has_room(&tenant, 1) {
             return Err(Overloaded);
         }
@@ -136,7 +146,7 @@ impl Scheduler {
             }
             Turn::None => account.finish.max(self.virtual_time - CREDIT),
         };
-        let overdraft = if self.backlog.held_by(&tenant) <= MIN_BACKLOG { OVERDRAFT } else { 0 };
+        let overdraft = if account.is_modest { OVERDRAFT } else { 0 };
         let place = Place { end: start + cost - overdraft, tenant, start };
         account.turn = Turn::Waiting(place);
         self.waiting.insert(place);

@@ -48,7 +48,8 @@ impl Model {
     fn offer(&mut self, id: u64, writes: usize) {
         let tenant = self.tenants.entry(id).or_default();
         let work = Work::Reclaim(TenantId(id));
-        let admitted = (0..writes).take_while(|_| self.scheduler.admit(&work).is_ok()).count();
+        let now = Duration::from_millis(self.now.into());
+        let admitted = (0..writes).take_while(|_| self.scheduler.admit(&work, now).is_ok()).count();
         tenant.waiting.extend(std::iter::repeat_n((self.now, false), admitted));
         tenant.refused += writes - admitted;
         self.ask(id);
@@ -56,7 +57,7 @@ impl Model {
 
     fn offer_move(&mut self, id: u64) {
         let work = write("admin", "PUT", "ports/p/bindings/h/activate", json!({}), None).work;
-        assert_eq!(self.scheduler.admit(&work), Ok(false));
+        assert_eq!(self.scheduler.admit(&work, Duration::ZERO), Ok(false));
         self.tenants.entry(id).or_default().waiting.push_front((self.now, true));
         self.ask(id);
     }

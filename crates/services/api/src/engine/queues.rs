@@ -72,7 +72,7 @@ impl WriteQueues {
         let mut open = self.open.lock();
         let admitted = match open.closed {
             true => Err(Answer::unavailable("This server is shutting down. Try another.")),
-            false => open.scheduler.admit(&write.work).map_err(Answer::from),
+            false => open.scheduler.admit(&write.work, came).map_err(Answer::from),
         };
         let is_in_backlog = match admitted {
             Ok(is_in_backlog) => is_in_backlog,
