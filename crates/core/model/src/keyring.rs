@@ -28,6 +28,9 @@ pub struct Keyring {
     /// When the newest was made, in seconds since 1970. Only API servers read it.
     #[schema(3)]
     pub made_at: u64,
+    /// How many agents have ever been retired. Only the fleet's keyring counts them.
+    #[schema(4)]
+    pub retirements: u64,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

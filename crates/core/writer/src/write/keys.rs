@@ -55,5 +55,6 @@ pub(super) fn rotate(edit: &mut Edit<'_>, from: KeyStage) {
 pub(super) fn shut_out(fleet: &mut Edit<'_>, agent: HostId) {
     let Some(mut keyring) = keyring_of(fleet).cloned() else { return };
     keyring.keys.iter_mut().for_each(|key| key.retired.push(agent));
+    keyring.retirements = keyring.retirements.wrapping_add(1);
     fleet.put(Id::SECRET, Object::Keyring(keyring));
 }

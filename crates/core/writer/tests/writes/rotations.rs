@@ -93,6 +93,7 @@ fn a_retired_agent_is_listed_until_no_key_is_left_that_it_had_a_share_of() {
     assert_eq!(watch(rig, 100, 0, Agents::Confirm).last(), Some(&(vec![1], 1)));
     assert_eq!(watch(rig, 100, 0, Agents::Confirm).last(), Some(&(vec![2], 2)));
     assert_eq!(retired(rig), [vec![]]);
+    assert_eq!(fleet_keys(rig).retirements, 2);
     assert_eq!(watch(rig, 100, 0, Agents::Confirm), []);
 }
 

@@ -263,11 +263,22 @@ impl GatewayNode {
     }
 
     pub fn restart_with_record(&mut self, now: Duration) {
+        self.start_from_log(now);
+        self.gateway.set_trust(meshgate_model::Trust::Confirmed);
+    }
+
+    /// The same, and a relay sends it what it has missed before its config is confirmed.
+    pub fn restart_with_missed_config(&mut self, cloud: &Cloud, now: Duration) {
+        self.start_from_log(now);
+        self.sync(cloud, now);
+        self.gateway.set_trust(meshgate_model::Trust::Confirmed);
+    }
+
+    fn start_from_log(&mut self, now: Duration) {
         self.lives += 1;
         self.gateway = Self::start(self.index, self.lives, &self.files);
         self.is_dead = false;
         self.log.from(0).for_each(|frame| self.gateway.apply(&frame, now, &mut self.outputs));
-        self.gateway.set_trust(meshgate_model::Trust::Confirmed);
     }
 
     pub fn counters(&self) -> Counters {
