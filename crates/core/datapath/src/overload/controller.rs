@@ -63,8 +63,10 @@ const LEAK: f32 = 0.05;
 const RECOVERY: [f32; 2] = [0.5, 2.0];
 const EMPTY: f32 = 0.015;
 
-/// The levels hold for this long after the last packet.
+/// The levels hold for this long after the last packet, and for this many round trips more. An agent
+/// that sheds nearly everything hears little, which must not pass for the end of a long queue.
 const SILENCE: Duration = Duration::from_secs(1);
+const SILENT_ROUND_TRIPS: f32 = 6.0;
 
 /// The least that each integral can be. The high priority's goes below zero, so that it lets a short
 /// rise of the delay pass while the low priority's catches up.
@@ -133,7 +135,8 @@ impl Controller {
 
     /// What a level has lost through silence.
     fn faded(&self, priority: Priority, now: Duration) -> f32 {
-        RECOVERY[priority as usize] * now.saturating_sub(self.began + SILENCE).as_secs_f32()
+        let silence = SILENCE + Duration::from_secs_f32(self.delay.min(2.0) * SILENT_ROUND_TRIPS);
+        RECOVERY[priority as usize] * now.saturating_sub(self.began + silence).as_secs_f32()
     }
 
     /// Whether the queue may yet go away by itself.
