@@ -189,6 +189,7 @@ fn enqueue<R: Role>(
     let owner = role.owner(&origin, bytes).unwrap_or_default();
     if !queue.has_room(owner) {
         role.read_losses().queue_full += 1;
+        role.note_refusal(&origin, bytes);
         return;
     }
     let origin = match origin {

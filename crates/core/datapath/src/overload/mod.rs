@@ -5,6 +5,7 @@
 //!
 //! ```text
 //! fair_queue.rs   whose packet is next, when there are more than the agent can take at once
+//! policer.rs      which floods from the outside a gateway's kernel should thin out
 //! backlog.rs      whether this agent has fallen behind, from how long its packets wait
 //! starvation.rs   whether it gets too little CPU even to read them
 //! congestion.rs   whether a path is full, from the round trips that the tunnel measures
@@ -16,6 +17,7 @@ mod backlog;
 mod congestion;
 mod controller;
 mod fair_queue;
+mod policer;
 mod recent;
 mod shedding;
 mod starvation;
@@ -32,8 +34,11 @@ use meshgate_wire::{
     tunnel::{End, Header, Kind, Peers, is_control},
 };
 
-pub use self::fair_queue::{FairQueue, Queued};
 use self::{backlog::Backlog, congestion::Congestion, shedding::Shedding, starvation::Starvation};
+pub use self::{
+    fair_queue::{FairQueue, Queued},
+    policer::Policer,
+};
 pub(crate) use self::{shedding::Offer, starvation::Lag};
 use crate::DropReason;
 

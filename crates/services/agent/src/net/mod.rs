@@ -1,11 +1,13 @@
 //! The sockets and devices that packets pass through.
 
 mod device;
+mod flood_filter;
 mod outside;
 mod pcap;
 mod routes;
 mod socket;
 mod taps;
+mod tc;
 mod tunnel;
 mod unix;
 mod uplink_check;
@@ -16,6 +18,7 @@ use meshgate_wire::admin::Counters;
 use mio::{Interest, Registry, Token, unix::SourceFd};
 
 pub use device::{Device, DeviceReader};
+pub use flood_filter::FloodFilter;
 pub use outside::Outside;
 #[cfg(feature = "lab")]
 pub use socket::Socket;

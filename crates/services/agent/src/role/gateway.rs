@@ -27,7 +27,7 @@ use crate::{
     Args,
     folders::Folders,
     lab::Rings,
-    net::{Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
+    net::{FloodFilter, Losses, Outside, Source, Traffic, UplinkCheck, Verdict},
     worker::Freshness,
 };
 
@@ -37,6 +37,8 @@ const UPLINK_POLL: Duration = Duration::from_millis(50);
 pub struct GatewayShell {
     gateway: Gateway,
     outside: Outside,
+    /// `None` without a TUN device.
+    flood_filter: Option<FloodFilter>,
     read_losses: Losses,
     note_files: NoteFiles,
     trust: Trust,
@@ -72,6 +74,9 @@ impl GatewayShell {
         let settings =
             GatewaySettings { name, seed, protected, private, downtime, hold_down, restore_note };
         let outside = Outside::open(args, folders, registry)?;
+        let flood_filter = args.outside_tun.clone().map(FloodFilter::start).transpose();
+        let flood_filter =
+            flood_filter.context("cannot prepare the TUN device's filter for floods")?;
         let tun = args.outside_tun.as_ref().filter(|_| !args.no_uplink_check);
         let check = tun.map(|tun| UplinkCheck::start(tun, &args.uplink_check)).transpose();
         let check = check.context("cannot watch the uplink; --no-uplink-check does without")?;
@@ -80,6 +85,7 @@ impl GatewayShell {
                 .with_fences(folders.fences()?)
                 .with_saved_record(folders.nat_record()?),
             outside,
+            flood_filter,
             read_losses: Losses::default(),
             note_files,
             trust: Trust::Empty,
@@ -221,17 +227,27 @@ impl Role for GatewayShell {
         self.gateway.note_lag(oldest);
     }
 
+    fn note_refusal(&mut self, origin: &Origin, bytes: &[u8]) {
+        if let (Origin::Device(_), Some(filter)) = (origin, &mut self.flood_filter)
+            && let Ok(packet) = Ipv4::parse(bytes)
+        {
+            filter.policer.note_refusal(packet.destination());
+        }
+    }
+
     fn read_losses(&mut self) -> &mut Losses {
         &mut self.read_losses
     }
 
     fn next_deadline(&self) -> Option<Duration> {
         let poll = self.uplink_check.as_ref().map(|&(_, due)| due);
-        self.gateway.next_deadline().into_iter().chain(poll).min()
+        let filter = self.flood_filter.as_ref().and_then(|filter| filter.policer.deadline());
+        self.gateway.next_deadline().into_iter().chain(poll).chain(filter).min()
     }
 
     fn on_timer(&mut self, now: Duration, uplink: &mut Uplink) {
         self.poll_uplink_check(now);
+        self.flood_filter.iter_mut().for_each(|filter| filter.on_timer(now));
         self.gateway.on_timer(now, &mut Outputs { outside: &mut self.outside, uplink });
         self.log_withdrawal(now);
     }

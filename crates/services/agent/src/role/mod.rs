@@ -97,6 +97,9 @@ pub trait Role: Inspect {
     /// Says how long the oldest packet had waited, of those just read from sockets and rings.
     fn note_lag(&mut self, oldest: Arrival);
 
+    /// The fair queue had no room for this packet.
+    fn note_refusal(&mut self, _origin: &Origin, _bytes: &[u8]) {}
+
     /// Where to count what was read, and never given to [`receive`](Self::receive).
     fn read_losses(&mut self) -> &mut Losses;
 
