@@ -58,7 +58,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [control-thread](control-thread.md): keeping TLS, disks and operators from holding up a real host's packets.
-- [overload](overload.md): fair queueing against shedding at the head; keeping a full link short from its senders.
+- [overload](overload.md): fair queueing against shedding at the head; keeping a full link short from its senders; stalls, starved agents and floods.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.
 
