@@ -71,6 +71,9 @@ With Linux guests and the store dead (`crates/cli/tests/linux/reboots.rs`, on a 
 | both gateways | restarted, empty | kept, torn | 1.6 s |
 | one or both gateways | one stale, one dead | one lost or old | that one: never, and the former owner gets nothing |
 
+Those figures are from when an agent waited 1 s for the leader and 1.5 s for any relay. With 450 ms more to prove a guest's boot,
+`reboot_in_outage` then took 2.05 s of its 2 s in two runs of four. Both waits are now 250 ms shorter (e13e526).
+
 The simulator now cuts agents' power, in its storm and in its outage. It checks a gateway's config whenever
 that enters service, as well as at each grant.
 

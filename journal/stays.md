@@ -71,6 +71,35 @@ At first those rules doubled the lost connections, to 62 in 100,000 ordinary see
 range at once, and so left many small tables that a later walk could not order. It now holds the SYN until the relay has
 spoken, unless it has heard none lately. That mended 60 of those seeds.
 
+## Lost connections
+
+The aim is that at most 5 ordinary seeds in 100,000 lose a connection that should work. At d088772 it was 26. We traced about
+30 such seeds, and changed no check.
+
+| cause | traced | rule now |
+|---|---|---|
+| A guest booted on a stale host and used a socket or a public port again. The walk could not tell whether that unplaced table or another host's was the later, so it dropped both flows and inherited nothing. | 5 | Each answer has its machine's uptime, and each stay the uptime at which it met its guest. The round trip bounds both. Where the bounds do not overlap, the later table counts (4475a82, 86eca44). |
+| A stay turned to the spare range, and was lost before the store replaced that. The guest then booted and needed no spare, so nobody asked. The next loss of state, in an outage, had no range. | 3 | Gateways report the spare that they have seen in use, and the host has it replaced (8f68a9d). |
+| A guest booted just ahead of its config, on a host that knew the port. Its one DISCOVER was answered and proved nothing, or a freeze had ruled out any boot on that device. | 5 | Such a DISCOVER is not answered, and its repetition counts (9415a70, f129c3c). |
+| The walk ended while it still held an unplaced table with TCP flows, because another held table was older. | 1 | Each table is released as soon as the walk has come to an earlier one (075671f). |
+| A gateway restarted while the fleet's version rose, which every rotation of a key does. It threw its record away. This was about 80 of 101 seeds in one sweep. | 3 | It does so only if the gateways have changed or an agent has been retired (4c2bdc6, c804ff3). |
+
+The same clocks close two more limits.
+
+- **A move to a host that has rebooted and has no config yet.** That host used to assume that the guest might have run there before the
+  reboot. Now the old host says when a relay last confirmed that there was no later binding. If that was after the new host's agent
+  started, no stay can have been wiped out. Relays confirm once a second, so a binding made sooner still loses its TCP connections.
+- **A move began the wait of 191 s again.** A stay that takes a table now goes on with that table's wait (fab3f96).
+
+The clocks are the one rule here that adds machinery, about 250 lines. Rollbacks and paused copies make "later" hard to define, so
+a stay counts as later only if a frame has shown its guest there, and if it is placed or has booted. The model checks that
+logic with `--clocks`. We first used the host's own clock, which skips pauses and restarts. Three traced seeds then still had no
+order, because an agent had restarted in between. The clocks did little for focused seeds: 32 of 8,000 lost a connection
+before, and 55 of 15,000 others after.
+
+A random run of the model found a wrong answer on the way. After a restore, a host waited out the 191 s on the device of a migration's
+paused copy, while the guest ran elsewhere. The wait now counts only once the guest has spoken on that device (e6ef700).
+
 ## Wrong guesses
 
 - **"Or else the gateways stop it."** We took the gateways for a second line that always holds. They can be as stale as
@@ -99,22 +128,22 @@ spoken, unless it has heard none lately. That mended 60 of those seeds.
 
 ## What is left
 
-The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **That is not met.**
+The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **The last is not met.**
 
-The three wrong answers in the table above, and one from the sweep before it:
+A sweep at a1034d6 had no wrong answer in 100,000 ordinary and 200,000 focused seeds, and 101 ordinary ones lost a connection. It
+came before the rules under [lost connections](#lost-connections). With those, 9 of the 101 still fail. That is no fresh sweep, and other seeds may fail now.
 
-| seed | what happened |
+| seeds | cause |
 |---|---|
-| 73019400 | A host heard of a binding only after the guest had come and gone, and took the guest's return for its first arrival. |
-| 1000002786359 | A rebooted, stale host asked the gateways. A datagram from a later host, over a second late, then opened a flow that their answer lacked. |
-| 1000002556468 | A guest migrated to a rebooted host that had missed the move, as had the gateways, and the move was rolled back. |
-| 73064088 | A false accusation: a late FIN reached its address's new owner, who had a connection with the same tuple. The check now allows that. |
+| 81010988, 81028627, 81039613 | The guest booted and used a socket again while a gateway could not be asked, so the record had two translations of it. Then its host lost its state. Nobody picks between reports (rule 9). |
+| 81040029 | The same dispute, it seems, without a boot. The VM's ranges were taken away and granted again, and a dead flow was still on the record. |
+| 81074726, 81080068 | The guest booted on a stale host and used a socket again. The walk found a dispute or a gap that the clocks did not settle. In the first, two boots were 54 ms apart. |
+| 81036623 | An unplaced stay had lost its table, and no relay had placed it yet. A later walk met it again, and could not tell that the loss was older than a newer TCP connection. |
+| 81040579 | A stale host opened TCP in an unplaced stay, on a spare range that another host had turned to meanwhile. The connection did not outlast the walk; we did not trace the step. |
+| 81096028 | A host was paused for 50 s while the VM moved dozens of times. It probably passed the limit of 32 earlier stays on one host. |
 
-[The model](model-check.md) has since added three rules, one of them a narrower way to close a port. Before those, a
-sweep of the same size at 083e036 gave eight wrong translations, which have not been examined. An excuse for migrated guests
-had been narrowed in between. They are seed 75075287, and 1,000,003,000,000 plus 13398, 56577, 59177, 95252, 110734, 135002 and 171578.
+The first row is the largest class, at about 3 seeds in 100,000. We keep it: picking the later report gave wrong translations, because a
+paused gateway can make a dead flow look the latest. Choosing a socket's public port by a hash would make such disputes rarer, but a DNS
+client needs a port that is hard to guess.
 
 Any change to the simulator's draws moves these to other seeds.
-
-Connections are lost where a dispute follows a boot and a reused socket, where an unplaced table was lost or is from
-before a restore, and where a VM has had more bindings than its config lists.
