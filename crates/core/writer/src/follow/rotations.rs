@@ -50,7 +50,7 @@ struct State {
     /// rounds with a working store and relay count, so no outage uses up the patience.
     revision: Revision,
     rounds: u64,
-    /// Those of them since an agent was last absent or behind. Until then it sent under the old key.
+    /// The rounds since all agents first had it. One that leaves after that takes this stage with it.
     rested: u64,
 }
 
@@ -98,7 +98,7 @@ impl Rotations {
         for (&tenant, state) in &mut self.keyrings {
             let is_applied = agents.applied >= state.revision;
             state.rounds += u64::from(is_applied);
-            state.rested = if is_applied && agents.is_everyone { state.rested + 1 } else { 0 };
+            state.rested += u64::from(is_applied && agents.is_everyone || state.rested > 0);
             if tenant.0 % ROUNDS != self.round {
                 continue;
             }

@@ -108,3 +108,10 @@ fn a_retirement_replaces_every_tenants_key_once() {
     assert_eq!((after.keys.len(), after.sending), (1, 1));
     assert_ne!(after.keys[0].material, before.keys[0].material);
 }
+
+#[test]
+fn an_agent_that_leaves_after_it_has_confirmed_a_step_holds_up_only_the_next() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    assert_eq!(watch(rig, 10, DAY, Agents::Confirm), [(vec![0, 1], 0)]);
+    assert_eq!(watch(rig, 1_000, DAY, Agents::OneAbsent), [(vec![0, 1], 1)]);
+}
