@@ -18,7 +18,7 @@ use meshgate_datapath::{
     gateway::{FENCE_BYTES, RECORD_BYTES},
 };
 use meshgate_sys::table::{StaleFile, map_bytes, map_words};
-use meshgate_wire::tunnel::Peers;
+use meshgate_wire::tunnel::{LostWindows, Peers};
 
 use crate::config_disk::{ConfigDisk, open_private, overwrite};
 
@@ -120,10 +120,13 @@ impl Folders {
     /// The tunnel's sequence number and replay window for each other agent.
     pub fn peers(&self) -> anyhow::Result<Peers> {
         let (path, bytes) = (self.runtime_file("peers.table"), PEER_SLOTS * Peers::SLOT_BYTES);
+        let has_run_before = self.last_start != LastStart::Unknown;
+        let is_lost = !path.exists() || self.last_start == LastStart::EarlierBoot;
+        let lost = is_lost.then(|| LostWindows { since: crate::clock::now(), has_run_before });
         let memory =
             map_bytes(&path, bytes, StaleFile::Deleted).with_context(|| cannot_write(&path))?;
         let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(Peers::mapped(memory, clock.as_nanos() as u64))
+        Ok(Peers::mapped(memory, clock.as_nanos() as u64).after_loss(lost))
     }
 
     /// Empties a guard from an earlier boot. If the runtime folder is on a disk, the guard survives a

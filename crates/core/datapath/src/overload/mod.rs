@@ -258,6 +258,12 @@ impl Admission {
         reply: impl FnOnce(Header),
     ) -> Result<(), DropReason> {
         if !matches!(header.kind, Kind::Data | Kind::Timestamp) {
+            // Probes and queries go ahead of data, so this spares most peers a lost packet.
+            if header.kind != Kind::Resync && peers.needs_echoes(self.arrival.now) {
+                let timestamps = peers.timestamps(header.sender, self.arrival.now);
+                let (kind, tenant) = (Kind::Timestamp, header.tenant);
+                reply(Header { kind, tenant, sender: me.id, timestamps, ..Header::default() });
+            }
             return Ok(());
         }
         let Arrival { now, waited } = self.arrival;

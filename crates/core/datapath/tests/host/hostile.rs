@@ -1,6 +1,7 @@
 //! Forgery, replay, floods and junk.
 
 use meshgate_datapath::DropReason;
+use meshgate_wire::tunnel::LostWindows;
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use crate::world::*;
@@ -25,6 +26,38 @@ fn a_datagram_is_obeyed_once_and_only_as_it_was_sent() {
     assert!(world.arrival().is_none() && world.capture.is_empty());
     assert!(world.drops(DropReason::Replayed) >= 9 && world.drops(DropReason::Forged) > 0);
     assert!(world.works(&connection));
+}
+
+#[test]
+fn a_host_that_has_rebooted_takes_no_datagram_from_before() {
+    // The first datagram has no echo. It is refused only for as long as the underlay may repeat it.
+    for (index, delay, speaks_first) in [
+        (0, 1_500, false),
+        (0, 1_500, true),
+        (2, 1_500, false),
+        (2, 1_500, true),
+        (2, 60_000, false),
+    ] {
+        let mut world = World::new();
+        let (client, server) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+        world.capture.clear();
+        world.connect(client, "10.0.0.6:80", UDP).unwrap();
+        let earlier = world.capture[index].clone();
+        assert!(earlier.is_data() && earlier.to == 1);
+        world.wait(100);
+        world.hosts[1].lost_windows = Some(LostWindows { since: world.now, has_run_before: true });
+        world.restart(1, Disk::Blank);
+        world.wait(delay);
+        if speaks_first {
+            let packet = world.packet(server, "10.0.0.5:81", Kind::Udp);
+            assert!(world.send(server, &packet).is_some());
+        }
+        world.receive(earlier);
+        assert!(world.arrival().is_none(), "{index} {delay} {speaks_first}");
+        assert_eq!(world.drops(DropReason::TooOld), 1);
+        let packet = world.packet(client, "10.0.0.6:82", Kind::Udp);
+        assert!(world.send(client, &packet).is_some(), "{index} {delay} {speaks_first}");
+    }
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub use endpoint::{Endpoint, Outgoing, Recipient};
 pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use peers::{Peers, sequence_lead};
-pub use timestamps::{PathSample, Timestamps};
+pub use timestamps::{LostWindows, PathSample, Timestamps};
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 

@@ -14,7 +14,7 @@ use zerocopy::{
     little_endian::{U32, U64},
 };
 
-use super::{End, Header, Kind, LANES, PathSample, Timestamps, timestamps::PeerClock};
+use super::{End, Header, Kind, LANES, LostWindows, PathSample, Timestamps, timestamps::PeerClock};
 
 /// How far a packet may be overtaken and still be accepted.
 const WINDOW_PACKETS: u64 = u64::BITS as u64;
@@ -51,6 +51,7 @@ pub struct Peers {
     /// That of the worker whose table this is. A peer's sequence and clock are in its slot for this lane.
     lane: u8,
     salt: u32,
+    lost: Option<LostWindows>,
 }
 
 enum Memory {
@@ -76,13 +77,19 @@ impl Peers {
     }
 
     fn on(memory: Memory, floor: u64) -> Self {
-        Self { memory, floor: floor / FLOOR_STEP_NS, lane: 0, salt: 0 }
+        Self { memory, floor: floor / FLOOR_STEP_NS, lane: 0, salt: 0, lost: None }
     }
 
     /// For one of several workers, each with a table of its own.
     #[must_use]
     pub fn on_lane(self, lane: u8) -> Self {
         Self { lane: lane % LANES, ..self }
+    }
+
+    /// For a table that is empty because it has been lost, or may have been.
+    #[must_use]
+    pub fn after_loss(self, lost: Option<LostWindows>) -> Self {
+        Self { lost, ..self }
     }
 
     pub(super) fn with_salt(self, salt: u32) -> Self {
@@ -126,7 +133,14 @@ impl Peers {
         let is_newest = header.kind != Kind::Data
             || self.window(header, false).is_some_and(|it| header.sequence == it.highest.get());
         let Some(slot) = self.own_slot(header.sender) else { return PathSample::default() };
-        slot.clock.measure(header.timestamps, is_newest, came)
+        let sample = slot.clock.measure(header.timestamps, is_newest, came);
+        let may_predate = |lost: LostWindows| lost.may_predate(header.timestamps, sample, came);
+        PathSample { may_predate_start: self.lost.is_some_and(may_predate), ..sample }
+    }
+
+    /// Whether data is refused for now unless it has an echo: see [`LostWindows`].
+    pub fn needs_echoes(&self, now: Duration) -> bool {
+        self.lost.is_some_and(|lost| lost.is_quiet(now))
     }
 
     /// Whether the data packet before one that has been accepted is missing.

@@ -11,7 +11,7 @@ use meshgate_testkit::{GatewayFiles, HostFiles, Outputs, open};
 use meshgate_wire::{
     admin::Counters,
     stream::{Update, UpdateKind, put_entry},
-    tunnel::{Dealer, Header, Kind, Peers, for_gateways},
+    tunnel::{Dealer, Header, Kind, LostWindows, Peers, for_gateways},
 };
 
 use super::{Cloud, HOSTS};
@@ -91,6 +91,8 @@ pub struct Node {
     pub host: Option<Host>,
     pub is_cut: bool,
     pub outputs: Outputs,
+    /// What its next start is told of its replay windows, which no restart here keeps.
+    pub lost_windows: Option<LostWindows>,
     /// What has come while it is paused.
     backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
     index: usize,
@@ -105,6 +107,7 @@ impl Node {
             host: None,
             is_cut: false,
             outputs: Outputs::default(),
+            lost_windows: None,
             backlog: None,
             index,
             lives: 0,
@@ -150,7 +153,7 @@ impl Node {
         self.lives += 1;
         let seed = (self.lives << 8 | self.index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let settings = Settings { name: format!("agent-{}", self.index), seed };
-        let peers = Peers::in_memory(16, self.lives << 32);
+        let peers = Peers::in_memory(16, self.lives << 32).after_loss(self.lost_windows);
         let mut host = self.files.start(settings, peers, now);
         self.log.from(0).for_each(|frame| host.apply(&frame, now, &mut self.outputs).unwrap());
         self.host = Some(host);
