@@ -53,6 +53,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [stays](stays.md): one table for each run of a guest, in place of rules for merging; the rival that kept them.
 - [live-migration](live-migration.md): completing a move on the guest's first frame, and rolling one back.
 - [tunnel](tunnel.md): authenticating packets, and refusing replays.
+- [encryption](encryption.md): keys for each pair without a handshake, AEGIS against AES-GCM, rotation, and stolen hosts.
 - [vouching](vouching.md): how a rebooted gateway stays in service without a lease, and remembers a restore.
 - [gateway-health](gateway-health.md): when a gateway should get no traffic, and how a host knows that it can reach one.
 - [outside-sources](outside-sources.md): keeping the outside from posing as a tenant or as the pool.

@@ -135,5 +135,5 @@ their round was 20 s.
 
 ## Still unseen
 
-No connection idles for longer than the run. Tunnels are not encrypted, so nothing checks that they are. A sweep misses
+No connection idles for longer than the run. The check that tunnels are encrypted reads the agents' own captures. A sweep misses
 a single host that is up to 3 s late with a boot, a move or a floating IP, if its log lies as well.

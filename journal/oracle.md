@@ -194,7 +194,7 @@ timeout would have excused itself. It has its own copy, and a test fails when th
 - "Past a documented quota" is not an excuse here. Such drops count as `wrongly_dropped`.
 - A copy delivered to the wrong VM on another thread is judged as misdelivered, not as a duplicate.
 - Egress rules are tried only towards the outside, and a port forward keeps its port's number.
-- No connection idles for longer than the run, and nothing checks that a tunnel is encrypted.
+- No connection idles for longer than the run, and the check that a tunnel is encrypted reads the agent's own capture.
 - Only outside servers keep TIME_WAIT. A ping's reply has `reply_bytes`, not the request's length.
 - A VM that is out of NAT ports may take one from a DNS exchange that has been quiet for 5 s. If that
   was a standing connection with a longer interval, the oracle calls it `mistranslated`.

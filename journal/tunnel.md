@@ -5,6 +5,8 @@ addresses are reused while some hosts are stale.
 
 ## The tag
 
+[Encryption](encryption.md) has since replaced this tag, and the header is no longer Geneve.
+
 A host speaks for dozens of tenants and a gateway for thousands, each with its own key. So a key
 schedule would be cold memory on every packet. Nanoseconds for 88 bytes of header and a payload, best
 of seven, on a busy machine:
