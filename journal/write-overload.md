@@ -52,17 +52,43 @@ On four cores shared by the whole cluster and the flood, which aims at 40,000 wr
 | two, window and batch of 256 | 9,051 | 18, 54 | 11,961 | 53, 225 |
 | two, no window | 16,809 | 14, 40 | 14,899 | 81, 539 |
 
-The window of 1,024 stays. A smaller one halves what one tenant can write, and without one the p99 nearly doubles.
+The window of 1,024 stayed, until the runs on 32 cores below. A smaller one halves what one tenant can write, and without one the p99 nearly doubles.
 
-## What is still missed
+## What that still missed
 
 Bystanders and moves were never refused with these settings, and the least-served of 200 flooders got 90% of the mean.
 But a bystander's change took 2.6 times as long as usual at p50 beside one flooder, and 14 times beside 200; the aim was
 twice. On those four cores a refusal took 291 ms at p50, because the flood waits for its one thread before it is even read.
-**The two runtimes have not been measured on 32 cores,** and no run reached ten times the store's capacity: the flood's own
+No run reached ten times the store's capacity: the flood's own
 client gave out at about 100,000 requests a second, which is what the store took of such small writes.
 
 The customer's peaks were played at their full rates on a small fleet, on the same four cores: `write-storm.toml`, 3,000 moves at
 once, and 1,000 boots at once in a tenant of 40,000 VMs. No write was refused. Their times say nothing, since the machine
 was overloaded, and the benchmark gave up on 331 to 1,284 calls when a server missed its health check. Before this work it
 gave up on 533 of the moves' calls and 4,412 of the storm's.
+
+## On 32 cores
+
+Short runs, one each, with floods of 100,000 to 150,000 writes a second. A quiet bystander takes 7 ms at the median. 05642c4 has the settings.
+
+| window, batch | one flooder: saved/s | bystanders p50, p99 ms | 200 flooders: saved/s | bystanders p50, p99 ms |
+|---|---|---|---|---|
+| 1,024, 2,048 | 28,806 | 9.4, 27 | 96,480 | 36, 121 |
+| 256, 512 | 17,097 | 9.8, 18 | 114,532 | 19, 177 |
+| 96, 256 | 13,507 | 8.6, 18 | 95,825 | 13, 295 |
+| adaptive from 64, 1,024 (fe53160) | 21,424 | 10, 22 | 56,167 | 16, 98 |
+| adaptive from 96, 1,024, and an overdraft (chosen, bd9c0ca) | 24,383 | 7.4, 22 | 109,329 | 15, 35 |
+
+A small window costs many tenants nothing, since their batches grow while they wait. But a fixed one would leave a distant store idle, so it now follows
+the transactions' times, and aims at twice those of an idle store (`crates/core/writer/src/write/window.rs`).
+
+A small window also made the p99 worse, in the first half second of a flood. Small transactions now go first, by the virtual time of their end. That
+was not enough. With the store on one core (`benchmarks/slow-store`), the bystanders' p99 beside 200 flooders was 1,141 and 1,471 ms, and in a third run three were refused.
+The busiest tenant before a flood sets the virtual time, so it has no credit when the flood begins, and then waits a whole round for each write.
+
+- **An overdraft for any tenant with few writes waiting** (e817ca5). The model showed at once that a flooder which is served at once has few
+  waiting. Shares then ranged from 45 to 721 writes.
+- **An overdraft for a tenant that offers under 40 writes a second, refused ones included.** Chosen. That p99 fell to 59 and 87 ms.
+
+The aim of twice the quiet time is [still missed](../docs/performance.md#a-flood-of-writes). A bystander waits in etcd behind whatever is there, and with one flooder that is a
+batch of 512 writes. `write-storm.toml` has not been run again under the new window.
