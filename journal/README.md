@@ -60,6 +60,7 @@ Entries are history. [ARCHITECTURE.md](../ARCHITECTURE.md) says how things are n
 - [packet-io](packet-io.md): batched system calls against io_uring and shared-memory rings; offloads for real guests.
 - [control-thread](control-thread.md): keeping TLS, disks and operators from holding up a real host's packets.
 - [overload](overload.md): fair queueing against shedding at the head; keeping a full link short from its senders; stalls, starved agents and floods.
+- [prefetching](prefetching.md): what a connection does on a full machine, and the 14% that fetching memory ahead saved.
 - [cold-packets](cold-packets.md): what a packet costs an agent that has slept, and why a cache of decisions lost.
 - [one-host](one-host.md): throughput and new connections beside OVN.
 

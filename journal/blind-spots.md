@@ -97,10 +97,24 @@ With 150 addresses and almost no load, each machine's lab took 8.5 ms of CPU per
 | had a thread for each core, so that 1,000 on one machine ran out of process ids | two threads, except on machine 0 |
 | emulated some of the outside, up to 64 of them, and so probed every gateway | only as many as the load needs |
 
-That is not yet shown to be enough. The same 150 addresses, in a debug build on a busy machine, then woke about 180
-times per second each where they had woken about 230, but took 1.42 cores where they had taken 1.27. Half of that
-is the guests' threads, which at so low a load wake for every frame and once more a tick later. Most of the savings
-begin beyond 250 machines. Our one try with 1,000 did not start, at either commit; 2f11008 ran out of process ids.
+The same 150 addresses, in a debug build on a busy machine, then woke about 180 times per second each where they had
+woken about 230, but took 1.42 cores where they had taken 1.27. Two more things had to go.
+
+- **A guests' thread woke for every frame, and once more a tick later.** It now ticks only at over 1,000 frames per second, and
+  does not wake for the timers of connections that have ended. With 130 addresses its wake-ups fell from 274 per second to 130
+  and 161, and its CPU from 8.4 ms per second to 6.6 and 7.6.
+- **All machines read their cgroups at the end of the warm-up.** With 1,000 on one kernel, that second cost 54 s of CPU, and
+  stopped everything for long enough to break 716 connections. Beyond 16 loopback addresses there is no cgroup now.
+
+`corvale.toml` at scale 0.25 for 14 s, with 1,000 hosts on 1,000 loopback addresses and 8,000 connections per second, on 32 cores:
+
+| | the lab's cores | p99 time to effect | set-up p99 | first try | result |
+|---|---|---|---|---|---|
+| with the cgroups | 9.2 | 2,291 ms | 3,080 ms | 85.3% | failed |
+| 2083062 | 6.0 | 33 ms | 7.6 ms | 100% | passed |
+
+That is 6 ms of CPU per second and 36 MiB for each machine. Three quarters of it is the guests, which wake for their frames.
+At full scale each machine's plan takes twice the memory, so 1,000 did not fit beside other work, and were not tried.
 
 ## The saturated run
 
@@ -135,5 +149,6 @@ their round was 20 s.
 
 ## Still unseen
 
-No connection idles for longer than the run. The check that tunnels are encrypted reads the agents' own captures. A sweep misses
+No connection idles for longer than the run, which in `soak.toml` is half an hour.
+The check that tunnels are encrypted reads the agents' own captures. A sweep misses
 a single host that is up to 3 s late with a boot, a move or a floating IP, if its log lies as well.

@@ -63,4 +63,5 @@ the compiler and the source.
 ## What is left
 
 Over half of a wake-up is the kernel's, and a quarter of our share is waking at all. What would help is
-still fewer wake-ups, as [packet-io](packet-io.md) says.
+still fewer wake-ups, as [packet-io](packet-io.md) says. [Later](prefetching.md) the misses turned out to be mostly
+the caches', and not the TLB's.

@@ -205,3 +205,10 @@ At dc9d453, one pass on four cores caught all 54 bugs of both sets.
 | no-forwards | ignores port forwards on gateways | 511 `wrongly_dropped` |
 | keep-egress | never deletes an edited egress rule | 367 `wrongly_allowed` |
 | group-flows-stay | lets a connection outlive the group membership that it relied on | 30 `wrongly_allowed` |
+
+Two were added later, because no bug needed the sweep of floating IPs, or a connection that had been idle.
+
+| bug | what it does | its own symptom |
+|---|---|---|
+| one-ignores-floating-ips | uses no newly claimed floating IP on one gateway of 24, though its tables list it | 24 `applied_late` |
+| idle-forgotten | forgets a TCP flow that has been silent for 3 s | 133 `broken_connections` |

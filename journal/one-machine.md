@@ -70,4 +70,4 @@ for a connection to change its translation. Each is fixed and has a test or, for
 Only fewer wake-ups would change the picture. A guest that answers within microseconds would let a host
 take the answer in the same wake-up, saving five of twelve. By my arithmetic the spinning eats most of
 that, and a first try cost 9% more. The other idea is to prefetch an agent's few hot pages together on
-waking, so that their misses overlap.
+waking, so that their misses overlap. That was [tried later](prefetching.md).
