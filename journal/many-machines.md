@@ -61,6 +61,18 @@ the gateways and the emulated outside, and would go if each gateway's machine pl
 The fault run is "failed" and not "invalid", because the generator kept up. We did not widen "invalid" to
 cover a slow network: Meshgate's own traffic can be what slows it. The report warns, and names the machine.
 
+## 36 machines, at 4c2bdc6
+
+[Five runs in a row](../docs/performance.md#4000-hosts-on-many-machines) at 3,500 connections per second for each machine. For the first
+time three calm runs and `corvale-faults` all passed, although machines lost up to half their cores. No earlier build was timed beside
+them, so they show no gain: the p99 of 152 to 219 ms is worse than the best run on 72 machines, on a network with a longer tail.
+
+- Each machine has 111 hosts, twice as many as before. On 16 of them the launcher chose real-time scheduling, with the hosts on 4 of 8 cores.
+  That was made for one large machine, and we have not tried these runs without it.
+- Boots are the slowest kind, at 171 to 325 ms.
+- The failover run failed, at six times the rate that its target names. One machine's bare round trips had a p99 of 803 ms, and it had a part in 45 of the
+  69 slowest changes. The logs show every change applied within 935 ms. We have not shown that the stall explains the lost SYNs.
+
 ## `slow`
 
 A lower priority does nothing on an idle machine, and cgroups need root. The launcher stops and wakes the

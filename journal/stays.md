@@ -130,8 +130,17 @@ paused copy, while the guest ran elsewhere. The wait now counts only once the gu
 
 The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **The last is not met.**
 
-A sweep at a1034d6 had no wrong answer in 100,000 ordinary and 200,000 focused seeds, and 101 ordinary ones lost a connection. It
-came before the rules under [lost connections](#lost-connections). With those, 9 of the 101 still fail. That is no fresh sweep, and other seeds may fail now.
+| commit | 100,000 new ordinary seeds | 200,000 new focused seeds |
+|---|---|---|
+| 442ec8c | 62 lost, and one accusation that was the checker's error | 947 lost |
+| a1034d6 | 101 lost | 723 lost |
+| 7250d35 | **9 lost** | 536 lost |
+
+None had a late change or another wrong answer. The last sweep's nine have had only a first look. Three are UDP that a host had
+forgotten (82011305, 82060836, 82093662). Six are TCP through NAT with an unplaced stay: two after a restore (82077215, 82077545), and four after
+a host had lost its disk or its guard (82019846, 82024010, 82059982, 82086526).
+
+The sweep before it came ahead of the rules under [lost connections](#lost-connections). With those, 9 of its 101 still fail, and these were traced:
 
 | seeds | cause |
 |---|---|
