@@ -257,3 +257,18 @@ fn a_guest_on_a_marked_device_gets_its_flows_back_from_the_gateways_without_a_re
     world.wait(100);
     assert!(world.works(&stream) && world.connect(vm, SERVER, UDP).is_some());
 }
+
+#[test]
+fn a_prepared_move_onto_a_new_device_needs_no_relay() {
+    let mut world = World::without_recovery();
+    let vm = world.vm(0, "10.0.0.5");
+    world.plug_ahead(vm, 1);
+    let streams = [TCP, UDP].map(|protocol| world.connect(vm, SERVER, protocol).unwrap());
+    world.edit(|cloud| cloud.prepare(vm, 1));
+    world.store_down = true;
+    world.wait(100);
+    world.cloud.runs_on.insert(vm, 1);
+    world.plug(vm, 2, true);
+    world.send_rarp(vm);
+    assert!(streams.iter().all(|stream| world.works(stream)));
+}
