@@ -192,3 +192,26 @@ These are **open**. The first three are [known gaps](../docs/promises.md#known-g
 - The storms of `tests/promises` with gateway restarts or restores require no UDP to the outside to work
   afterwards. The documents excuse it only if the gateways' record has a gap. A second translation still fails them.
 - The benchmark calls a workload with no traffic and no changes valid, even if it has faults.
+
+## A new checker, at 7250d35
+
+Someone who had read only the documents wrote another checker, with Linux guests on TAP devices: 5 hosts, 15 guests and a steady stream of
+writes. It is not in this repository. Its last run had 330 faults and moves, and examined 32,831 writes, 100,890 applies (the slowest took 1.64 s),
+2.5 million deliveries and 51,075 translations. Each check caught a forged record. There was no wrong answer, but five checks failed.
+
+| failure | state |
+|---|---|
+| A host that is cut off from the relays during a restore opens no new UDP through NAT. | Open. Packets are only dropped. |
+| A retired host is sent a state message every second, by its VM's new host. | Open. Nobody has verified that it cannot read them. |
+| The first packet of one flow was lost outside any fault. | Unexplained. |
+| A four-byte marker appeared once in 4.5 million encrypted packets. | Chance. |
+| A store member that was restarted 0.27 s after a kill found its address in use. | Probably the checker's own. It now waits, and one repeat passed. |
+
+Its earlier runs found two faults that are mended: a replayed tunnel packet was delivered twice after a reboot, and one agent that restarted every
+20 s held up a key rotation for 175 s. One run on starved cores lost connections, and later runs had a higher priority. Nobody has reviewed
+that change, nor three others that the checker's author made after failures.
+
+A separate reader went through the changes to tests from 083e036 to 305de70, and found twelve that were weaker. Five are mended (190a234, 0e0a7c5,
+be701a3); one of those had hidden a real second translation. Two follow a documented limit. Five were left: the model drops a departed guest's frame
+at a restore and when an agent attaches, one lower bound follows a shorter timer, the planted bug `no-tag` is now indirect, a benchmark pins its
+floods, and the launcher's test follows its new split of cores.
