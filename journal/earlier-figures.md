@@ -158,3 +158,10 @@ Before the 40 runs at c073688, two rounds of the same 40 failed three times. `re
 | ec44f23 | 20,000 | 160 | 40: **missed** | 1,019 | passed; first try 99.93% |
 | ec44f23 | 35,000, shortened | 106 | | 689 | passed |
 | ec44f23 | 50,000, shortened | 2,937 | 80: **missed** | 519 | failed: 6,745 late changes, 1 packet wrongly allowed |
+
+## One machine, before b3b641c
+
+| commit | connections/s | time to effect, p99 | target | µs per connection | result |
+|---|---|---|---|---|---|
+| 6e83b27, with idle cores polling | 20,000, shortened | 94 and 46, on two machines | 40: **missed** | 843, 739 | passed |
+| the same | 50,000, shortened | 214 | 80: **missed** | 490 | passed |

@@ -272,3 +272,29 @@ fn a_prepared_move_onto_a_new_device_needs_no_relay() {
     world.send_rarp(vm);
     assert!(streams.iter().all(|stream| world.works(stream)));
 }
+
+#[test]
+fn a_device_that_came_while_its_host_heard_no_relay_is_not_marked() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.cut(0, true);
+    world.plug(vm, 1, false);
+    let disk = world.hosts[0].copy_disk();
+    world.hosts[0].reboot_on(disk, world.now);
+    world.plug(vm, 1, false);
+    world.wait(100);
+    assert!(world.connect(vm, SERVER, UDP).is_none());
+}
+
+#[test]
+fn a_guests_first_datagram_in_an_outage_is_held_until_its_boot_is_proved() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.store_down = true;
+    world.plug(vm, 1, true);
+    world.wait(2_000);
+    let request = world.packet(vm, SERVER, Kind::Udp);
+    assert!(world.send(vm, &request).is_none());
+    world.wait(500);
+    assert!(world.arrival().is_some());
+}
