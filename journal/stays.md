@@ -128,19 +128,27 @@ paused copy, while the guest ran elsewhere. The wait now counts only once the gu
 
 ## What is left
 
-The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **The last is not met.**
+The aim was no wrong answer, no late change, and at most 5 lost connections in 100,000 ordinary seeds. **The first and the last are not met.**
 
 | commit | 100,000 new ordinary seeds | 200,000 new focused seeds |
 |---|---|---|
 | 442ec8c | 62 lost, and one accusation that was the checker's error | 947 lost |
 | a1034d6 | 101 lost | 723 lost |
-| 7250d35 | **9 lost** | 536 lost |
+| 7250d35 | 9 lost | 536 lost |
+| 6a2d1fe | **2 mistranslated, 9 lost** | 528 lost |
 
-None had a late change or another wrong answer. The last sweep's nine have had only a first look. Three are UDP that a host had
+None had a late change. Both wrong translations fail at 7250d35 too, so that sweep was only lucky.
+
+- **83019021.** A guest came to a host that was cut off. The host mistranslated exactly 50 ms after the cut ended, which is when it believes a
+  relay's batch (`BACKLOG_TIME`). Its relay had been paused, so that batch was probably an old one with nothing behind it. This would be another
+  clock in place of a proof. The relay should instead echo something that the host sent after the device appeared.
+- **83001370.** After a similar cut, a later host had the gateways forget a live flow, and then translated it again. We have not found out why.
+
+The nine that were lost at 7250d35 have had only a first look. Three are UDP that a host had
 forgotten (82011305, 82060836, 82093662). Six are TCP through NAT with an unplaced stay: two after a restore (82077215, 82077545), and four after
 a host had lost its disk or its guard (82019846, 82024010, 82059982, 82086526).
 
-The sweep before it came ahead of the rules under [lost connections](#lost-connections). With those, 9 of its 101 still fail, and these were traced:
+The sweep at a1034d6 came ahead of the rules under [lost connections](#lost-connections). With those, 9 of its 101 still fail, and these were traced:
 
 | seeds | cause |
 |---|---|
