@@ -234,6 +234,11 @@ impl<T> WriteQueue<T> {
                 continue;
             }
             if let Some(answer) = self.replay(&job.write, context) {
+                // It shows resources as they are now, so it needs a current view as any read does.
+                if !job.confirmed {
+                    self.awaiting_read.push((Check::Wanted, job));
+                    continue;
+                }
                 self.charge_reply(&job.write, &answer.response, batch.tenant());
                 self.answer(job, answer);
                 continue;

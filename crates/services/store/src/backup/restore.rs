@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use super::{contents, file};
 use crate::client::Client;
 use crate::client::keys::{EpochKey, EpochKeys, Span, Token, encode_head};
-use crate::etcd::kv::{Compare, Op, Txn};
+use crate::etcd::kv::{Compare, Op, Range, Txn};
 use crate::{Store, StoreArgs};
 
 /// 2026-01-01, from which epochs count minutes.
@@ -22,6 +22,11 @@ const BATCH_WRITES: usize = 120;
 const BATCH_BYTES: usize = 1 << 20;
 const PARALLEL_BATCHES: usize = 16;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The steps of a restore, as its claim records them.
+const CLEARING: u8 = 0;
+const FILLING: u8 = 1;
+const DONE: u8 = 2;
 
 /// Puts a backup into a running store, as a new epoch that every host follows.
 #[derive(Clone, Debug, clap::Args)]
@@ -53,12 +58,12 @@ pub async fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let (epoch, opens_at) = choose_epoch(args.epoch, known, SystemTime::now())?;
 
     let restorer = Restorer { client, token: rand::random() };
-    restorer.stage(&snapshot, epoch).await?;
+    restorer.stage(&snapshot, old.revision.epoch(), epoch).await?;
     if let Some(wait) = opens_at.and_then(|at| at.duration_since(SystemTime::now()).ok()) {
         println!("Waiting {} s for the minute that names the new epoch.", wait.as_secs());
         sleep(wait).await;
     }
-    restorer.switch(old.revision.epoch(), epoch).await?;
+    restorer.switch(old, epoch, args.replace).await?;
     println!(
         "Restored {} from revision {} as epoch {}.",
         contents(&snapshot),
@@ -91,18 +96,23 @@ struct Restorer<'a> {
 }
 
 impl Restorer<'_> {
-    async fn stage(&self, snapshot: &Snapshot, epoch: Epoch) -> anyhow::Result<()> {
+    async fn stage(&self, snapshot: &Snapshot, old: Epoch, epoch: Epoch) -> anyhow::Result<()> {
         let keys = self.client.keys.epoch(epoch);
-        let claim = Op::put(self.client.keys.restoring(), self.token.to_vec());
-        self.send(Vec::new(), vec![claim]).await?;
+        // Each step moves the claim on, so that a late copy of it does nothing.
+        let unchanged =
+            Compare::put_times(self.client.keys.restoring(), self.read_claim().await?.1);
+        self.send(vec![unchanged], vec![self.put_claim(CLEARING)]).await?;
         // Only now can no other restore move the epoch key, so only now is this check final.
         ensure!(
-            self.client.epoch_key().await?.epoch_key.revision.epoch() < epoch,
+            self.client.epoch_key().await?.epoch_key.revision.epoch() == old,
             "another restore has run"
         );
-        self.write(None, vec![delete(keys.everything())]).await?;
+        // With all that interrupted restores have left.
+        let above = |epoch| self.client.keys.epoch(epoch).everything().1;
+        let writes = vec![delete((above(old), above(Epoch::MAX))), self.put_claim(FILLING)];
+        self.send(vec![self.claim(CLEARING)], writes).await?;
         stream::iter(batches(snapshot, &keys, epoch))
-            .map(|(guard, writes)| self.write(Some(guard), writes))
+            .map(|(guard, writes)| self.write(guard, writes))
             .buffer_unordered(PARALLEL_BATCHES)
             .try_collect::<()>()
             .await?;
@@ -112,16 +122,16 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    async fn switch(&self, old: Epoch, new: Epoch) -> anyhow::Result<()> {
-        let keys = &self.client.keys;
-        // Dropping the claim stops any write of this restore that is still on its way.
-        let writes =
-            vec![Op::put(keys.epoch_key(), EpochKey::value(new)), Op::delete(keys.restoring())];
-        let guards = vec![self.claim(), Compare::holds(keys.epoch_key(), EpochKey::value(old))];
+    async fn switch(&self, old: EpochKey, new: Epoch, replace: bool) -> anyhow::Result<()> {
+        let tip = self.client.keys.epoch_key();
+        let writes = vec![Op::put(tip.clone(), EpochKey::value(new)), self.put_claim(DONE)];
+        let same_epoch = Compare::holds(tip.clone(), EpochKey::value(old.revision.epoch()));
+        let mut guards = vec![self.claim(FILLING), same_epoch];
+        guards.extend((!replace).then(|| Compare::put_times(tip, old.count)));
         self.send(guards, writes).await.context("the restore may or may not have taken effect")?;
         ensure!(
-            self.client.epoch_key().await?.epoch_key.revision.epoch() == new,
-            "another restore took over"
+            self.read_claim().await?.0 == self.mark(DONE),
+            "another restore took over, or the store was written meanwhile and needs --replace"
         );
         Ok(())
     }
@@ -136,13 +146,28 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    fn claim(&self) -> Compare {
-        Compare::holds(self.client.keys.restoring(), self.token.to_vec())
+    fn mark(&self, step: u8) -> Vec<u8> {
+        [&self.token[..], &[step]].concat()
+    }
+
+    fn claim(&self, step: u8) -> Compare {
+        Compare::holds(self.client.keys.restoring(), self.mark(step))
+    }
+
+    fn put_claim(&self, step: u8) -> Op {
+        Op::put(self.client.keys.restoring(), self.mark(step))
+    }
+
+    /// Its value, and how often it was put.
+    async fn read_claim(&self) -> anyhow::Result<(Vec<u8>, u64)> {
+        let read = Range::key(self.client.keys.restoring());
+        let found = self.client.router.retry(read, Instant::now() + WRITE_TIMEOUT).await?.found;
+        Ok(found.first().map(|it| (it.value.to_vec(), it.puts)).unwrap_or_default())
     }
 
     /// A guard that fails is not an error here: a retry fails the one that its first try passed.
-    async fn write(&self, guard: Option<Compare>, writes: Vec<Op>) -> anyhow::Result<()> {
-        self.send([self.claim()].into_iter().chain(guard).collect(), writes).await
+    async fn write(&self, guard: Compare, writes: Vec<Op>) -> anyhow::Result<()> {
+        self.send(vec![self.claim(FILLING), guard], writes).await
     }
 
     async fn send(&self, guards: Vec<Compare>, writes: Vec<Op>) -> anyhow::Result<()> {

@@ -69,6 +69,7 @@ async fn claim(
     decision: Decision,
 ) -> Result<Launch, String> {
     supervisor.set_stage(Stage::Started);
+    let token = before.reports[0].map_or(0, |first| first.token);
     if decide(&Situation { reports: gather(supervisor).await, ..before }) != decision {
         return Err("waiting for the members' reports to settle".into());
     }
@@ -77,7 +78,7 @@ async fn claim(
     }
     sleep(FOUNDER_SPACING * supervisor.config.me as u32).await;
     let cleared = supervisor.data.lock().set_aside();
-    cleared.map(|()| Launch::Found).map_err(|error| format!("cannot clear --dir: {error}"))
+    cleared.map(|()| Launch::Found(token)).map_err(|error| format!("cannot clear --dir: {error}"))
 }
 
 fn explain(config: &Config, wait: &Wait, situation: &Situation) -> String {

@@ -3,6 +3,8 @@
 //! ```text
 //! etcd/      etcd's own data
 //! learner    there for as long as this member certainly has no vote
+//! promoting  there while it may or may not have one
+//! token      names the store that this member would found
 //! quorum     which members were out of touch; see `quorum`
 //! seal       rewritten at each start; see the rollback guard
 //! lock       held by the supervisor and by its etcd
@@ -33,7 +35,13 @@ pub(super) type Stamp = (u64, i64, i64);
 #[derive(Serialize, Deserialize)]
 struct SavedQuorum {
     seal: Stamp,
+    /// Of a file that is rewritten with each record, so that no file-level restore brings one back.
+    #[serde(default)]
+    own_seal: Stamp,
     wal_inode: u64,
+    /// The name and inode of the log's last segment. `rsync` keeps folders and replaces files.
+    #[serde(default)]
+    segment: (String, u64),
     record: LastQuorum,
 }
 
@@ -71,8 +79,7 @@ impl DataDir {
     }
 
     pub fn seal_stamp(&self) -> io::Result<Stamp> {
-        let seal = fs::metadata(self.seal())?;
-        Ok((seal.ino(), seal.ctime(), seal.ctime_nsec()))
+        stamp(&self.seal())
     }
 
     /// Gives the seal a new stamp, so that copies made before now no longer match it.
@@ -86,7 +93,11 @@ impl DataDir {
     pub fn last_quorum(&self) -> Option<LastQuorum> {
         let saved: SavedQuorum =
             serde_json::from_slice(&fs::read(self.root.join("quorum")).ok()?).ok()?;
-        (saved.seal == self.seal_stamp().ok()? && saved.wal_inode == self.wal_inode().ok()?)
+        let own_seal = stamp(&self.root.join("quorum.seal")).ok()?;
+        let found = (self.seal_stamp().ok()?, own_seal, self.wal_inode().ok()?);
+        let (name, inode) = &saved.segment;
+        let has_segment = self.segment_inode(name).is_ok_and(|found| found == *inode);
+        (has_segment && found == (saved.seal, saved.own_seal, saved.wal_inode))
             .then_some(saved.record)
     }
 
@@ -94,8 +105,16 @@ impl DataDir {
     pub fn save_last_quorum(&self, record: LastQuorum) -> io::Result<()> {
         let (path, draft) = (self.root.join("quorum"), self.root.join("quorum.draft"));
         let save = || {
+            let own_seal = self.root.join("quorum.seal");
+            let flags = |it: LastQuorum| it.0.map(|peer| peer.unreachable);
+            if self.last_quorum().map(flags) != Some(flags(record)) {
+                File::create(&own_seal)?.sync_all()?;
+            }
+            let (seal, own_seal) = (self.seal_stamp()?, stamp(&own_seal)?);
+            let name = self.wal.mark().segment.clone();
+            let segment = (name.clone(), self.segment_inode(&name)?);
             let saved =
-                SavedQuorum { seal: self.seal_stamp()?, wal_inode: self.wal_inode()?, record };
+                SavedQuorum { seal, own_seal, wal_inode: self.wal_inode()?, segment, record };
             let mut file = File::create(&draft)?;
             file.write_all(&serde_json::to_vec(&saved)?)?;
             file.sync_all()?;
@@ -107,6 +126,10 @@ impl DataDir {
 
     fn wal_inode(&self) -> io::Result<u64> {
         Ok(fs::metadata(self.root.join(WAL_DIR))?.ino())
+    }
+
+    fn segment_inode(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.root.join(WAL_DIR).join(name))?.ino())
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
@@ -140,6 +163,26 @@ impl DataDir {
         File::open(&self.root)?.sync_all()
     }
 
+    pub fn is_promoting(&self) -> bool {
+        self.root.join("promoting").exists()
+    }
+
+    pub fn set_promoting(&self, promoting: bool) -> io::Result<()> {
+        let path = self.root.join("promoting");
+        if promoting { File::create(path).map(drop) } else { ignore_missing(fs::remove_file(path)) }
+    }
+
+    /// A random number that stays with this folder.
+    pub fn token(&self) -> u64 {
+        let path = self.root.join("token");
+        let saved = fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
+        saved.unwrap_or_else(|| {
+            let token: u64 = rand::random();
+            let _ = fs::write(&path, token.to_string());
+            token
+        })
+    }
+
     fn forget_log(&mut self) -> io::Result<()> {
         self.reread();
         ignore_missing(fs::remove_file(self.root.join("quorum")))
@@ -163,6 +206,11 @@ impl DataDir {
             );
         }))
     }
+}
+
+fn stamp(path: &Path) -> io::Result<Stamp> {
+    let file = fs::metadata(path)?;
+    Ok((file.ino(), file.ctime(), file.ctime_nsec()))
 }
 
 fn wal_in(root: &Path) -> Wal {

@@ -62,10 +62,22 @@ pub(super) struct Report {
     pub stage: Stage,
     /// `None` if the disk is a copy, or has no such record.
     pub last_quorum: Option<LastQuorum>,
+    /// It has asked for its vote, and may not have got it.
+    #[serde(default)]
+    pub is_promoting: bool,
+    /// The first member's goes into a new store's cluster id.
+    #[serde(default)]
+    pub token: u64,
 }
 
 /// Stands in for the report of a member that no saved write depends on.
-const OUTVOTED: Report = Report { disk: Disk::Learner, stage: Stage::Waiting, last_quorum: None };
+pub(super) const OUTVOTED: Report = Report {
+    disk: Disk::Learner,
+    stage: Stage::Waiting,
+    last_quorum: None,
+    is_promoting: false,
+    token: 0,
+};
 
 /// What the supervisor of a member whose disk is not proved current knows.
 #[derive(Clone, Debug)]
@@ -117,7 +129,8 @@ pub(super) fn decide(situation: &Situation) -> Decision {
         return Decision::Wait(Wait::Reports(silent.collect()));
     };
     // A leader may still count on entries that this disk has forgotten.
-    if reports[*me].stage == Stage::Failing || reports.iter().any(|it| it.stage == Stage::Led) {
+    let is_led = |report: &Report| report.stage == Stage::Led && report.disk != Disk::Learner;
+    if reports[*me].stage == Stage::Failing || reports.iter().any(is_led) {
         return Decision::Wait(Wait::Majority);
     }
     if reports.iter().all(|report| is_unused(report.disk)) {
@@ -163,7 +176,9 @@ fn may_start(situation: &Situation, reports: &[Report], positions: &[Option<Posi
         .filter(|&member| reports[member].stage != Stage::Failing)
         .filter(|&member| reports[member].disk != Disk::Learner)
         .partition(|&member| positions[member] == best);
-    let rank = |member: usize| (positions[member], Reverse(member));
+    let is_sure_voter =
+        |member: usize| positions[member].is_some() && !reports[member].is_promoting;
+    let rank = |member: usize| (is_sure_voter(member), positions[member], Reverse(member));
     let goes_first = |&&other: &&usize| {
         other != me && (reports[other].stage == Stage::Started || rank(other) > rank(me))
     };

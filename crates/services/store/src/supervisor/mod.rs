@@ -80,7 +80,8 @@ impl EtcdRunner {
 
         data.inspect();
         // A member that will start without asking must never be reported as waiting.
-        let stage = if guard.proves(&data) { Stage::Started } else { Stage::Waiting };
+        let is_proved = guard.proves(&data) && !data.is_promoting();
+        let stage = if is_proved { Stage::Started } else { Stage::Waiting };
         let supervisor = Arc::new(Supervisor::new(config, data, stage));
         supervisor.metrics.quota_bytes.set(supervisor.config.quota_bytes().cast_signed());
         supervisor
@@ -113,7 +114,8 @@ impl EtcdRunner {
             let mut data = self.supervisor.data.lock();
             data.reread();
             data.inspect();
-            proved = short_runs < MAX_SHORT_RUNS && self.guard.proves(&data);
+            proved =
+                short_runs < MAX_SHORT_RUNS && self.guard.proves(&data) && !data.is_promoting();
         }
     }
 

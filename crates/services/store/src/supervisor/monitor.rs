@@ -43,7 +43,11 @@ async fn poll(supervisor: &Supervisor) -> Infallible {
         if let Ok(own) = supervisor.connect(supervisor.config.local()).await {
             while let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, own.call(GetStatus {})).await {
                 supervisor.observe(Some(&status));
-                supervisor.set_stage(if status.leader == 0 { Stage::Started } else { Stage::Led });
+                // A learner has no election timer, so it never forgets a leader that has gone.
+                supervisor.set_stage(if status.is_serving() { Stage::Led } else { Stage::Started });
+                if status.is_serving() {
+                    let _ = supervisor.data.lock().set_promoting(false);
+                }
                 supervisor.say(tend(supervisor, &own, &status).await);
                 if status.is_serving() && !turn_ended {
                     turn_ended = end_turn(supervisor, &own).await.is_ok();

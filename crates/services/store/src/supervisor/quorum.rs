@@ -50,7 +50,12 @@ impl LastQuorum {
 /// Whether `me` may go on without the members that have not reported: a majority, `me` included,
 /// worked without them until it stopped, and has the same disks as then.
 pub(super) fn outvoted(me: usize, reports: &[Option<Report>]) -> bool {
-    let records = || reports.iter().flatten().filter_map(|report| report.last_quorum);
+    let all = || reports.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?.last_quorum?)));
+    // A member that a majority went on without knows nothing of what happened since.
+    let missed = |member: usize| {
+        all().filter(|(_, it)| it.0[member].unreachable).count() >= majority(reports.len())
+    };
+    let records = || all().filter(|&(member, _)| !missed(member)).map(|(_, record)| record);
     let was_unreachable = |member: usize| records().all(|record| record.0[member].unreachable);
     let has_same_disk = |member: usize| match reports[member] {
         Some(Report { disk: Disk::Voter(log), last_quorum: Some(_), .. }) => {
@@ -79,7 +84,8 @@ pub(super) async fn track(supervisor: &Supervisor) -> Infallible {
         for (member, (report, answered)) in answers.await.into_iter().enumerate() {
             let peer = &mut record.0[member];
             if let Some(report) = report {
-                peer.log_end = report.disk.log_end().unwrap_or_default();
+                // It never falls, or a disk that was rolled back would vouch for itself.
+                peer.log_end = peer.log_end.max(report.disk.log_end().unwrap_or_default());
             }
             if answered {
                 heard_at[member] = Instant::now();
@@ -133,7 +139,7 @@ async fn has_quorum(supervisor: &Supervisor) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::supervisor::decision::{Log, Stage};
+    use crate::supervisor::decision::{Log, OUTVOTED, Stage};
 
     fn at(index: u64) -> Position {
         Position { term: 2, index }
@@ -144,7 +150,7 @@ mod tests {
         let peer = |member| Peer { unreachable: unreachable.contains(&member), log_end: at(7) };
         let disk = Disk::Voter(Log { cluster_id: 1, term: 2, last: at(index) });
         let last_quorum = Some(LastQuorum(std::array::from_fn(peer)));
-        Some(Report { disk, stage: Stage::Waiting, last_quorum })
+        Some(Report { disk, stage: Stage::Waiting, last_quorum, ..OUTVOTED })
     }
 
     fn copied(report: Option<Report>) -> Option<Report> {

@@ -116,6 +116,7 @@ pub(super) async fn promote(supervisor: &Supervisor, own: &Connection) -> anyhow
         }
     };
     let id = timeout(CALL_TIMEOUT, caught_up).await.context("still catching up")??;
+    supervisor.data.lock().set_promoting(true)?;
     supervisor.data.lock().set_learner(false)?;
     call(&majority.connection, PromoteMember { id }).await.map(drop)
 }

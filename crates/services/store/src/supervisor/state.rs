@@ -85,7 +85,8 @@ impl Supervisor {
     pub fn report(&self) -> Report {
         let stage = *self.stage.lock();
         let mut data = self.data.lock();
-        Report { stage, disk: data.inspect(), last_quorum: data.last_quorum() }
+        let (is_promoting, token) = (data.is_promoting(), data.token());
+        Report { stage, disk: data.inspect(), last_quorum: data.last_quorum(), is_promoting, token }
     }
 
     pub fn observe(&self, status: Option<&Status>) {

@@ -7,7 +7,7 @@ fn log(index: u64) -> Disk {
 }
 
 fn report(disk: Disk, stage: Stage) -> Report {
-    Report { disk, stage, last_quorum: None }
+    Report { disk, stage, ..OUTVOTED }
 }
 
 fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
