@@ -16,6 +16,8 @@ pub struct Output {
 impl Output {
     pub fn print<T: Serialize>(&self, value: &T, as_text: impl FnOnce(&T) -> String) -> Result<()> {
         let text = if self.json { serde_json::to_string_pretty(value)? } else { as_text(value) };
+        // Tenants choose names, which must not command the operator's terminal.
+        let text = text.replace(|c: char| c.is_control() && c != '\n', "?");
         Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
     }
 }

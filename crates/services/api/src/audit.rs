@@ -79,7 +79,7 @@ impl Entry {
             user: None,
             project: None,
             method: excerpt(request.method.as_str()),
-            path: excerpt(request.uri.path()),
+            path: excerpt(&without_empty_segments(request.uri.path())),
             status: None,
             revision: None,
             created: None,
@@ -120,6 +120,11 @@ impl Entry {
             Event::LoginFailed | Event::Denied => true,
         }
     }
+}
+
+/// Routes ignore them, so they could push the rest of a path out of the log.
+fn without_empty_segments(path: &str) -> String {
+    path.split('/').filter(|segment| !segment.is_empty()).flat_map(|it| ["/", it]).collect()
 }
 
 fn excerpt(text: &str) -> String {

@@ -74,6 +74,9 @@ impl Client {
             match &outcome {
                 Outcome::Unknown(reason) => doubt = Some(reason.clone()),
                 Outcome::Refused(reply) if is_temporary(reply.status) => {}
+                Outcome::Refused(reply) if matches!(reply.status.as_u16(), 401 | 408 | 413) => {
+                    return doubt.map_or(outcome, Outcome::Unknown);
+                }
                 Outcome::Saved(_) | Outcome::Refused(_) => return outcome,
             }
             if Instant::now() >= deadline {

@@ -59,3 +59,11 @@ async fn only_a_request_that_never_left_is_refused() {
     let Outcome::Refused(reply) = send().await else { panic!("nothing was sent") };
     assert_eq!(reply.status, StatusCode::SERVICE_UNAVAILABLE);
 }
+
+#[tokio::test]
+async fn a_refusal_of_one_attempt_does_not_settle_an_unknown_write() {
+    for statuses in [&[504, 401], &[504, 408], &[504, 413]] {
+        let outcome = settle(statuses, Duration::from_millis(200)).await;
+        assert!(matches!(outcome, Outcome::Unknown(_)), "{statuses:?}: {outcome:?}");
+    }
+}

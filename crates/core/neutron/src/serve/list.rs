@@ -150,7 +150,8 @@ fn ids(
     };
     let naming = |id| tenant.ids(Key::Names(id, of.kind)).take(most);
     let by_text = |name, key: fn(&str) -> Key| -> Vec<Id> {
-        query.all(name).iter().flat_map(|text| tenant.ids(key(text))).take(most).collect()
+        let keys: BTreeSet<_> = query.all(name).iter().map(|text| key(text)).collect();
+        keys.into_iter().flat_map(|key| tenant.ids(key)).take(most).collect()
     };
     let narrows = |name: &&str| narrowing(query, name).is_some();
     let mut ids: Vec<Id> = if let Some(parent) = under {

@@ -80,3 +80,41 @@ fn a_reader_only_reads() {
     api.sign_in("auditor").show("network", &network);
     api.refused(&format!("DELETE networks/{network}"), json!(null), 403, "member");
 }
+
+#[test]
+fn only_an_admin_chooses_the_addresses_of_an_external_network() {
+    let mut api = Api::new();
+    let external = json!({"project_id": "alice", "router:external": true});
+    let network = api.sign_in("admin").create("network", external);
+    let subnet = api.subnet(&network, "192.0.2.0/28");
+    let any = json!({"subnet": {"network_id": network, "cidr": "8.8.8.0/24", "ip_version": 4}});
+    api.sign_in("alice").refused("POST subnets", any, 403, "admin");
+    let wider = json!({"subnet": {"gateway_ip": null, "allocation_pools": []}});
+    api.refused(&format!("PUT subnets/{subnet}"), wider, 403, "admin");
+}
+
+/// A host knows a VM's device only by its name, which has 40 bits of the port's id.
+#[test]
+fn two_ports_with_one_device_name_are_never_placed_on_one_host() {
+    let mut api = Api::new();
+    let [first, second] = ["victim-2842", "attacker-8442"].map(|project| {
+        let network = api.sign_in(project).create("network", json!({}));
+        let mut ports = std::iter::repeat_with(|| api.port(&network)).take(40);
+        ports.find(|port| port.starts_with("1cad57f2-7d")).unwrap()
+    });
+    let on = |host| json!({"binding:host_id": host});
+    api.sign_in("admin").set("port", &first, on("host-1"));
+    api.refused(&format!("PUT ports/{second}"), json!({"port": on("host-1")}), 409, "device");
+    api.set("port", &second, on("host-2"));
+    let prepare = json!({"binding": {"host": "host-1"}});
+    api.refused(&format!("POST ports/{second}/bindings"), prepare, 409, "device");
+}
+
+#[test]
+fn an_admin_can_show_the_default_group_that_its_list_has() {
+    let mut api = Api::new();
+    let groups = api.sign_in("admin").get("security-groups?project_id=unwritten");
+    for group in groups["security_groups"].as_array().unwrap() {
+        api.show("security_group", group["id"].as_str().unwrap());
+    }
+}

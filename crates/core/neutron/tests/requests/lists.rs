@@ -118,3 +118,18 @@ fn a_read_is_costly_by_what_it_looks_at_however_it_is_spelled() {
         assert_eq!(is_costly(&request.unwrap(), &api.cloud), expected, "{path}?{query}");
     }
 }
+
+#[test]
+fn a_repeated_filter_does_not_make_a_large_list_look_small() {
+    let mut api = Api::new();
+    let network = api.routed("10.0.0.0/16").network;
+    let port = |text| json!({"network_id": network, "name": text, "device_id": text});
+    api.create("port", port("one"));
+    api.ok("POST ports", json!({"ports": vec![port("many"); 200]}));
+    for filter in ["name", "device_id"] {
+        let query = format!("{filter}=one&").repeat(100) + &format!("{filter}=many");
+        let caller = Caller { project: "alice".into(), role: Role::Reader };
+        let request = Request::parse(caller, "GET", "/v2.0/ports", &query, &[], None);
+        assert!(is_costly(&request.unwrap(), &api.cloud), "{filter}");
+    }
+}

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Change, GlobalWrite, ObjectRef, Transaction, Version};
+use meshgate_model::{Change, GlobalWrite, Id, ObjectRef, Transaction, Version};
 use meshgate_neutron::{Tenant, state::Port};
 use meshgate_schema::Schema;
 use uuid::Uuid;
@@ -36,8 +36,13 @@ pub(crate) struct SavedEvent {
     pub writer: u64,
 }
 
-/// The events that a change causes.
-pub(crate) fn caused_by(change: &Change, before: &Tenant, after: &Tenant) -> Vec<GlobalWrite> {
+/// The events that a change causes, as far as its tenant has room for them.
+pub(crate) fn caused_by(
+    change: &Change,
+    before: &Tenant,
+    after: &Tenant,
+    view: &View,
+) -> Vec<GlobalWrite> {
     let event = |&(id, _): &(_, _)| {
         let old = before.get::<Port>(id)?;
         let server = server_of(old)?;
@@ -51,7 +56,13 @@ pub(crate) fn caused_by(change: &Change, before: &Tenant, after: &Tenant) -> Vec
         let saved = SavedEvent { name, version: change.head.version, writer: change.head.writer };
         Some(GlobalKey::NovaEvent((before.object_ref(id), server)).holding(Some(&saved)))
     };
-    change.records.iter().filter_map(event).collect()
+    let mut events: Vec<_> = change.records.iter().filter_map(event).collect();
+    if !events.is_empty() {
+        let key = |id, server| (before.object_ref(Id(id)), server);
+        let own = view.nova_events.range(key(0, Uuid::nil())..=key(u64::MAX, Uuid::max()));
+        events.truncate(MAX_PER_TENANT - own.take(MAX_PER_TENANT).count());
+    }
+    events
 }
 
 /// What Nova caches of a port, and does not change itself.

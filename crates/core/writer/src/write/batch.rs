@@ -195,7 +195,7 @@ impl<'a> Batch<'a> {
                 .globals
                 .push(GlobalKey::SavedReplies(id, version).holding(Some(&saved_replies)));
         }
-        transaction.globals.extend(saved::caused_by(&change, &base, &tenant));
+        transaction.globals.extend(saved::caused_by(&change, &base, &tenant, context.view));
         if places_a_port(&tenant, &change) {
             // The host may have been removed since the view was taken.
             transaction.unchanged.push((TenantId::FLEET, context.view.version(TenantId::FLEET)));

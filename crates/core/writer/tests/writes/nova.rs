@@ -247,3 +247,23 @@ fn one_tenants_backlog_delays_neither_a_boot_nor_another_tenant() {
     assert_eq!(due[0].name, Plugged);
     assert_ne!(due[1].port.tenant, due[2].port.tenant);
 }
+
+/// The sweep deletes 1,000 a second at most, and a member can cause several times as many.
+#[test]
+fn a_tenant_cannot_save_more_events_than_its_limit() {
+    let mut vm = Vm::bound();
+    let network = vm.rig.create("b", "network", json!({}));
+    let port = json!({"network_id": network, "device_id": SERVER, "device_owner": "compute:x"});
+    for _ in 0..13 {
+        let ports = vm.rig.call("b", "POST", "ports", json!({"ports": vec![&port; 1000]}));
+        let delete = |port: &Value| {
+            let path = format!("ports/{}", port["id"].as_str().unwrap());
+            vm.rig.submit(0, write("b", "DELETE", &path, Value::Null, None))
+        };
+        let last = ports.as_array().unwrap().iter().map(delete).last().unwrap();
+        vm.rig.finish(0, last);
+        vm.rig.feed(0);
+        vm.rig.pass(500);
+    }
+    assert!(vm.saved_events() <= 11_000, "{} are saved", vm.saved_events());
+}

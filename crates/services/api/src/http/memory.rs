@@ -35,7 +35,8 @@ impl Memory {
         }
         let account = if caller.role == Role::Admin { &self.admins } else { &self.members };
         let mut shares = account.lock();
-        if !shares.has_room(&caller.project, bytes) {
+        // Twice, so that the project holds no more than is free afterwards.
+        if !shares.has_room(&caller.project, 2 * bytes) {
             let message = "This project has too many large requests or unread replies under way. \
                            Finish those first, or ask for less with `limit` and `fields`.";
             return Err(Error::new(429, "TooManyRequests", message));

@@ -102,3 +102,15 @@ async fn a_body_counts_by_what_it_takes_once_parsed() {
         assert_eq!(reply.status, status, "{reply:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_reply_cannot_take_more_than_it_leaves_free() {
+    let site = Site::new().await;
+    let api = site.server(&["--client-memory-mib", "16"]).await;
+    add_tagged(&api, "a", 900, false).await;
+    add_tagged(&api, "b", 450, false).await;
+    // The first list has 11 MiB, and the second 5.5.
+    let mut unread = api.raw("GET /v2.0/networks HTTP/1.1\r\nX-Auth-Token: a\r\n\r\n").await;
+    status_of(&mut unread).await;
+    assert_eq!(api.get("b", "/v2.0/networks").await.status, 200);
+}

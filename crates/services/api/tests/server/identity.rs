@@ -139,3 +139,30 @@ async fn the_audit_log_names_who_wrote_captured_or_was_turned_away() {
     }
     assert!(log.len() > 5 && !json!(log).to_string().contains("secret-guess"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_password_alone_does_not_make_a_token() {
+    use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD as BASE64};
+    let sign = |key: &[u8], text: &[u8]| {
+        ring::hmac::sign(&ring::hmac::Key::new(ring::hmac::HMAC_SHA256, key), text)
+    };
+    // Its users file has no `token_secret`. Such tokens would be guesses that nothing slows.
+    let site = Site::new().await;
+    let (api, claim) = (site.server(&[]).await, br#"["ann","a",4000000000]"#);
+    let tag = sign(sign(b"", b"pw").as_ref(), claim);
+    let token = format!("{}.{}", BASE64.encode(claim), BASE64.encode(tag));
+    assert_eq!(api.get(&token, "/v2.0/networks").await.status, 401);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_log_names_what_was_deleted_however_the_path_is_spelled() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let network = api.create("a", "network", json!({})).await;
+    let path = format!("/v2.0{}networks/{network}", "/".repeat(300));
+    if send(api.request("a", Method::DELETE, &path)).await.status == 204 {
+        let deletion = || site.audit().into_iter().find(|entry| entry["method"] == "DELETE");
+        until(async || deletion().is_some()).await;
+        assert!(deletion().unwrap().to_string().contains(&network));
+    }
+}

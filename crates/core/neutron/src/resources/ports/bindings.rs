@@ -38,6 +38,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
         push_inactive(&mut port, HostBinding { host: name.clone(), profile, ..Default::default() });
         placement::prepare(edit, &mut port, host);
     }
+    placement::require_own_device_name(edit, id, &port)?;
     settle(edit, id, port);
     show_one(edit, id, &name)
 }
@@ -69,6 +70,7 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
         push_inactive(&mut port, old);
     }
     placement::bind(edit, &mut port, name.to_owned(), host);
+    placement::require_own_device_name(edit, id, &port)?;
     settle(edit, id, port);
     show_one(edit, id, name)
 }

@@ -1,13 +1,13 @@
 //! Which host a port's VM runs on.
 
-use meshgate_model::{Binding, Generation, HostRef, MAX_PREVIOUS_BINDINGS, PortDetail};
+use meshgate_model::{Binding, Generation, HostRef, Id, MAX_PREVIOUS_BINDINGS, PortDetail};
 use serde_json::{Value, json};
 
 use crate::{
-    Edit,
+    Edit, Error,
     http::{Field, Result},
     resources::Call,
-    state::{HostBinding, Port},
+    state::{HostBinding, Key, Port},
 };
 
 /// The only kind of NIC: a TAP device.
@@ -61,6 +61,23 @@ pub fn read_profile(field: Field<'_>) -> Result<String> {
 /// Neutron would accept an unknown host and cut the VM off. A typing error should change nothing.
 pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
     edit.cloud.host(field.str()?).ok_or_else(|| field.is_not("an enrolled host; enrol it first"))
+}
+
+/// A host knows a VM's device only by its name, so no two of its ports may have the same.
+/// This looks at every tenant; a large cloud wants an index of each host's ports.
+pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<()> {
+    let was_on = |host| edit.ids(Key::Host(host)).any(|other| other == id);
+    let (own, name) = (edit.object_ref(id), edit.object_ref(id).tap_name());
+    for host in port.object.placed_on().filter(|&host| !was_on(host)) {
+        let tenants = edit.cloud.tenants();
+        let mut there = (tenants.iter().chain([&**edit]))
+            .flat_map(|tenant| tenant.ids(Key::Host(host)).map(|id| tenant.object_ref(id)));
+        if there.any(|other| other != own && other.tap_name() == name) {
+            let message = format!("Another port on that host has the device name {name}.");
+            return Err(Error::conflict("PortBindingError", message));
+        }
+    }
+    Ok(())
 }
 
 /// Makes `host` the place where the VM runs. The caller then settles the port.

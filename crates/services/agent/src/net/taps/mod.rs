@@ -143,8 +143,10 @@ impl Taps {
             return;
         }
         self.has_yet_to_search = false;
-        // Names have 40 bits of a port's id. If two ports here share one, the later goes without.
-        let taken: BTreeSet<_> = self.numbers.keys().map(|port| port.tap_name()).collect();
+        // Names have 40 bits of a port's id. If two ports here share one, nothing tells whose a new device is.
+        let mut seen = BTreeSet::new();
+        let names = self.numbers.keys().chain(&self.missing).map(|port| port.tap_name());
+        let taken: BTreeSet<_> = names.filter(|name| !seen.insert(name.clone())).collect();
         let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
         let mut wanted = wanted.filter(|(name, _)| !taken.contains(name)).collect();
         for (port, file, side, device) in self.search.run(&mut wanted) {
