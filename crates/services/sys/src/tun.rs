@@ -65,9 +65,10 @@ pub fn attach_existing(name: &str, kind: Kind) -> io::Result<Option<File>> {
 }
 
 /// Attaches to the kernel's side of any Ethernet device: a TAP whose file a hypervisor holds, or
-/// one end of a veth pair. Reads give what arrives on it. `None` if there is no such device.
+/// one end of a veth pair. Reads give what arrives on it. `None` if there is no such device, or if it
+/// is down: a socket on that fails at once, and closing one blocks for tens of milliseconds.
 pub fn attach_link(name: &str) -> io::Result<Option<File>> {
-    let Some(index) = index(name) else { return Ok(None) };
+    let Some(index) = index(name).filter(|_| is_up(name)) else { return Ok(None) };
     // With no protocol yet, it queues nothing from other devices before it is bound.
     let socket = Socket::new(Domain::PACKET, Type::RAW.nonblocking(), None)?;
     set_option(&socket, libc::SOL_PACKET, PACKET_VNET_HDR, 1)?;
@@ -81,6 +82,16 @@ pub fn attach_link(name: &str) -> io::Result<Option<File>> {
     address.sll_ifindex = index as libc::c_int;
     bind(&socket, &address)?;
     Ok(Some(OwnedFd::from(socket).into()))
+}
+
+fn is_up(name: &str) -> bool {
+    let Ok(socket) = Socket::new(Domain::IPV4, Type::DGRAM, None) else { return false };
+    let mut request = request_for(name);
+    // SAFETY: this request reads and writes one `ifreq`, whose name ends in a zero, and sets its flags.
+    unsafe {
+        libc::ioctl(socket.as_raw_fd(), libc::SIOCGIFFLAGS as _, &raw mut request) == 0
+            && request.ifr_ifru.ifru_flags & libc::IFF_UP as libc::c_short != 0
+    }
 }
 
 fn open(name: &str, kind: Kind) -> io::Result<File> {

@@ -164,3 +164,25 @@ fn later_fragments_and_errors_pass_only_with_their_connection() {
         world.wait(3_000);
     }
 }
+
+#[test]
+fn a_ping_lets_in_its_answer_and_no_other_icmp_whatever_its_identifier() {
+    for identifier in [1, 0] {
+        let (mut world, peer, guarded) = guarded();
+        let egress = Rule { group: WEB, direction: Direction::Egress, ..Rule::default() };
+        world.edit(|cloud| cloud.add(0, Object::Rule(egress)));
+        let mut ping = world.packet(guarded, "10.0.0.5:0", Kind::Ping);
+        ping.from.set_port(identifier);
+        assert!(world.send(guarded, &ping).is_some());
+
+        // An echo request, a redirect and a timestamp request. No rule lets any of them in.
+        let request = ping.reply(Kind::Ping);
+        let of_type =
+            |kind| Packet { kind: Kind::Error(kind, ping.clone().into()), ..request.clone() };
+        for packet in [request.clone(), of_type(5), of_type(13)] {
+            world.inject(peer, &packet.bytes());
+        }
+        world.settle();
+        assert_eq!(world.arrived.len(), 0, "with identifier {identifier}");
+    }
+}

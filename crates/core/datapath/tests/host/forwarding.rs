@@ -183,3 +183,42 @@ fn a_vm_sends_only_as_itself_unless_it_is_let() {
     world.edit(|cloud| cloud.port(vm).port_security = false);
     assert!(world.send(vm, &forged).is_some());
 }
+
+#[test]
+fn a_frame_for_one_ports_mac_never_goes_to_another_port() {
+    let faults: [fn(&mut Cloud, ObjectRef); 4] = [
+        |_, _| {},
+        |cloud, vm| cloud.port(vm).up = false,
+        |cloud, vm| cloud.port(vm).binding = None,
+        |cloud, vm| cloud.port(vm).port_security = true,
+    ];
+    let receivers = faults.map(|fault| {
+        let mut world = World::new();
+        let [client, server, filter] = [(0, "10.0.0.5"), (1, "10.0.0.6"), (2, "10.0.0.9")]
+            .map(|(host, address)| world.vm(host, address));
+        world.edit(|cloud| cloud.port(filter).port_security = false);
+        world.edit(|cloud| fault(cloud, filter));
+        // The client's own routes send what is for the server by way of the filter.
+        let packet = world.packet(client, "10.0.0.6:53", Kind::Udp).bytes();
+        let [from, to] = [client, filter].map(|vm| world.cloud.read(vm).mac);
+        world.hosts[0].send(client, meshgate_testkit::ethernet_frame(from, to, &packet), world.now);
+        world.arrival().is_some_and(|(party, _)| party == server.into())
+    });
+    assert_eq!(receivers, [false; 4], "whether it went straight to the server");
+}
+
+#[test]
+fn a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm() {
+    let mut world = World::new();
+    let [client, server, filter] = [(0, "10.0.0.5"), (1, "10.0.1.5"), (2, "10.0.2.9")]
+        .map(|(host, address)| world.vm(host, address));
+    world.edit(|cloud| {
+        cloud.float(server, "198.19.0.1");
+        cloud.port(filter).port_security = false;
+        cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
+    });
+    for (from, to) in [(client.into(), "10.0.1.5:80"), (Party::Outside, "198.19.0.1:80")] {
+        let syn = world.packet(from, to, Kind::tcp("S", 0, 0));
+        assert_ne!(world.send(from, &syn).map(|it| it.0), Some(server.into()), "from {from:?}");
+    }
+}

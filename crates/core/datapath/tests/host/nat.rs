@@ -342,3 +342,72 @@ fn a_draining_range_serves_the_first_connection_that_needs_it() {
     world.wait(11_000);
     assert!(world.connect(vm, SERVER, TCP).is_some());
 }
+
+#[test]
+fn a_floating_ip_keeps_the_checksums_of_udp_lite_and_dccp_right() {
+    use etherparse::{IpNumber, Ipv4Header, checksum::Sum16BitWords};
+    // All three cover the addresses, and keep the checksum in bytes 6 and 7.
+    let sum = |packet: &[u8]| {
+        let pseudo = [&packet[12..20], &[0, packet[9], 0, packet.len() as u8 - 20]].concat();
+        Sum16BitWords::new().add_slice(&pseudo).add_slice(&packet[20..]).ones_complement()
+    };
+    let is_intact = [17, 136, 33].map(|protocol| {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.edit(|cloud| cloud.float(vm, FLOATING));
+        let mut header =
+            Ipv4Header::new(16, 64, IpNumber(protocol), [10, 0, 0, 5], [203, 0, 113, 9]).unwrap();
+        header.header_checksum = header.calc_header_checksum();
+        let mut packet = [&header.to_bytes()[..], &[0, 7, 0, 7, 0, 16, 0, 0], &[1; 8]].concat();
+        let checksum = sum(&packet);
+        packet[26..28].copy_from_slice(&checksum.to_ne_bytes());
+        world.inject(vm, &packet);
+        world.settle();
+        sum(&world.arrived[0].2) == 0
+    });
+    assert_eq!(is_intact, [true; 3], "UDP, UDP-Lite, DCCP");
+}
+
+#[test]
+fn a_server_that_speaks_first_does_not_shut_its_client_out_of_a_forwarded_port() {
+    for silence in [100_000, 200_000] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let via = Floating {
+            router: ROUTER,
+            public: ip(FLOATING).into(),
+            private: ip("10.0.0.5").into(),
+        };
+        let forward =
+            Forward { via, protocol: 17, public_ports: (500, 500), private_ports: (500, 500) };
+        world.edit(|cloud| cloud.detail(vm).forwards.push(forward));
+        let tunnel = world.connect(Party::Outside, "198.19.0.1:500", UDP).unwrap();
+        world.wait(silence);
+        // Both ends try every 10 s for ten minutes, as a VPN's do.
+        let mut tries = (0..60).map(|_| {
+            world.send(vm, &tunnel.response);
+            world.wait(10_000);
+            world.send(Party::Outside, &tunnel.request).is_some()
+        });
+        assert!(tries.any(|arrives| arrives), "after {silence} ms of silence");
+    }
+}
+
+#[test]
+fn handshakes_that_the_vm_never_finished_do_not_shut_it_out_for_hours() {
+    let mut world = World::with_table(64 << 20);
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, FLOATING));
+    for number in 0..262_144_u32 {
+        let from = format!("203.0.113.{}:{}", 1 + number / 60_000, 1_024 + number % 60_000);
+        let to = "198.19.0.1:80".parse().unwrap();
+        let syn = Packet::new(from.parse().unwrap(), to, Kind::tcp("S", 99, 0));
+        let Some((_, seen)) = world.send(Party::Outside, &syn) else { break };
+        world.send(vm, &seen.reply(Kind::tcp("SA", 499, 100)));
+        // Its sequence number is far outside the window, so the VM's TCP does not take it.
+        world.send(Party::Outside, &Packet { kind: Kind::tcp("A", 1 << 31, 500), ..syn });
+        world.capture.clear();
+    }
+    world.wait(7_000_000);
+    assert!(world.connect(vm, SERVER, TCP).is_some(), "117 minutes later");
+}

@@ -10,8 +10,8 @@ use crate::{
     state::{Common, Key, Kind, Network},
 };
 
-/// The least that IPv4 allows, RFC 791.
-const MIN_MTU: u16 = 68;
+/// The least that every IPv4 host takes, RFC 791. With less, one frame could become 1,355 fragments.
+const MIN_MTU: u16 = 576;
 
 pub static NETWORKS: Collection = Collection {
     kind: Kind::Network,

@@ -9,6 +9,9 @@ use super::{
 
 const IP_CHECKSUM_AT: usize = 10;
 
+const DCCP: u8 = 33;
+const UDP_LITE: u8 = 136;
+
 impl<B: AsRef<[u8]> + AsMut<[u8]>> Ipv4<B> {
     fn bytes_mut(&mut self) -> &mut [u8] {
         &mut self.buffer.as_mut()[..self.length]
@@ -74,6 +77,10 @@ fn set_tuple(packet: &mut [u8], new: Tuple) {
             put16(packet, at + 6, never_zero(change.applied_to(be16(packet, at + 6))));
         }
         protocol::ICMP => adjust(packet, at + 2, change),
+        // Their checksums cover the addresses too.
+        DCCP | UDP_LITE if packet.len() >= at + 8 => {
+            put16(packet, at + 6, never_zero(change.applied_to(be16(packet, at + 6))));
+        }
         _ => {}
     }
 }

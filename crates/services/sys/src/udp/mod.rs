@@ -55,6 +55,12 @@ pub fn bind_beside(
     Ok(second.into())
 }
 
+/// Datagrams for a neighbour that does not answer ARP count against the socket while they wait, 208 KiB
+/// for each such neighbour. This makes room for thousands, if the system allows.
+pub fn allow_for_dead_neighbours(socket: &impl AsFd) {
+    _ = set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, 512 << 20);
+}
+
 /// Has the kernel note when each datagram or frame arrives. See [`Received::waited`].
 pub fn enable_timestamps(socket: &impl AsFd) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 1)
