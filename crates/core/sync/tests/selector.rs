@@ -175,3 +175,53 @@ fn a_reply_that_comes_during_the_next_round_still_counts() {
     let action = selector.poll(Revision(1), next + PROBE_WAIT);
     assert_eq!(action, Some(Action::Connect(relay, Reason::NoRelay)));
 }
+
+/// Runs an agent among two relays that both answer probes as `answers` says, of which `speaks` tells
+/// whether its stream carries anything. Returns each new stream's relay, with the time in ms.
+fn streams_opened(
+    seed: u64,
+    answers: impl Fn(u64) -> bool,
+    speaks: impl Fn(usize, usize, u64) -> bool,
+) -> Vec<(usize, u64)> {
+    let (mut selector, mut opened) = (RelaySelector::new(2, seed), Vec::<(usize, u64)>::new());
+    for ms in (0..30_000).step_by(10) {
+        let now = Duration::from_millis(ms);
+        let link = opened.first().zip(selector.relay());
+        if ms % 200 == 0 && link.is_some_and(|(first, relay)| speaks(first.0, relay, ms)) {
+            selector.heard(now);
+            selector.served(100);
+        }
+        while let Some(action) = selector.poll(Revision(1), now) {
+            match action {
+                Action::Connect(relay, _) => opened.push((relay, ms)),
+                Action::Ask(_, asked) if answers(ms) => {
+                    let reply = RelayProbe { revision: Revision(2), stale_ms: 100, ..asked };
+                    selector.reply(reply, now);
+                }
+                Action::Ask(..) | Action::StandBy(_) => {}
+            }
+        }
+    }
+    opened
+}
+
+#[test]
+fn a_relay_that_answers_probes_but_serves_no_stream_is_left_for_another() {
+    for seed in 0..100 {
+        let opened = streams_opened(seed, |_| true, |home, relay, ms| relay != home || ms < 10_000);
+        let (home, _) = opened[0];
+        assert!(
+            opened.iter().any(|&(relay, ms)| relay != home && ms < 12_100),
+            "seed {seed}: {opened:?}"
+        );
+    }
+}
+
+#[test]
+fn a_stream_is_not_given_up_again_and_again_while_replies_to_probes_come_too_late() {
+    for seed in 0..100 {
+        let opened = streams_opened(seed, |ms| ms < 10_000, |_, _, ms| ms < 10_000);
+        let lives = opened[1..].windows(2).map(|pair| pair[1].1 - pair[0].1);
+        assert!(lives.max().is_none_or(|longest| longest > 4_000), "seed {seed}: {opened:?}");
+    }
+}

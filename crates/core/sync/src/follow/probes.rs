@@ -48,6 +48,10 @@ impl Probes {
         self.replies.iter().flatten().map(|probe| probe.revision).max()
     }
 
+    pub fn has_ever_heard(&self) -> bool {
+        self.highest.iter().any(|answer| *answer > Revision::ZERO)
+    }
+
     pub fn all_have_answered_up_to(&self, revision: Revision) -> bool {
         self.highest.iter().all(|answer| (Revision(1)..=revision).contains(answer))
     }

@@ -45,6 +45,9 @@ const REPAIR_PAUSE: (Duration, Duration) = (Duration::from_secs(3), Duration::fr
 /// whichever relay they go to. Its own timers still apply.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 
+/// A relay that answers probes, but whose stream has failed, is the last choice for this long.
+const DISGRACE: Duration = Duration::from_secs(30);
+
 /// What the shell must do. Relays are numbered as in the agent's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -82,6 +85,8 @@ struct Link {
     /// A stream that is still joining is not left before this while its relay answers probes.
     join_deadline: Now,
     stale: bool,
+    /// Whether a batch has come on it.
+    is_served: bool,
 }
 
 /// An agent's choice of relay.
@@ -92,6 +97,10 @@ pub struct RelaySelector {
     random: SplitMix,
     link: Option<Link>,
     standbys: Vec<usize>,
+    /// Those of them whose handshake is not over.
+    unready: Vec<usize>,
+    /// Until when each relay is in [`DISGRACE`], or zero.
+    disgraced: Vec<Now>,
     probes: Probes,
     /// When the replies are next looked at, if a round is under way.
     decide_at: Option<Now>,
@@ -120,6 +129,8 @@ impl RelaySelector {
             random: SplitMix::new(seed),
             link: None,
             standbys: Vec::new(),
+            unready: Vec::new(),
+            disgraced: vec![Now::ZERO; relays],
             probes: Probes::new(relays),
             decide_at: None,
             open_until: Now::ZERO,
@@ -154,7 +165,7 @@ impl RelaySelector {
     /// A batch came.
     pub fn served(&mut self, stale_ms: u32) {
         let Some(link) = &mut self.link else { return };
-        (link.stale, link.join_deadline) = (is_stale(stale_ms), Now::ZERO);
+        (link.stale, link.join_deadline, link.is_served) = (is_stale(stale_ms), Now::ZERO, true);
         if !link.stale {
             (self.rounds, self.fresher) = (0, None);
         }
@@ -173,6 +184,9 @@ impl RelaySelector {
     }
 
     fn drop_link(&mut self, next_round: Now) {
+        if let Some(link) = self.link.filter(|link| !link.is_served) {
+            self.disgraced[link.relay] = next_round + DISGRACE;
+        }
         (self.link, self.next_round) = (None, next_round);
         (self.decide_at, self.open_until, self.called) = (None, Now::ZERO, None);
     }
@@ -181,6 +195,11 @@ impl RelaySelector {
     pub fn lost_standby(&mut self, relay: usize, now: Now) {
         self.standbys.retain(|other| *other != relay);
         self.next_check_in = self.next_check_in.min(now + self.jitter(REPAIR_PAUSE));
+    }
+
+    /// The standby streams to these relays have yet to finish their handshakes.
+    pub fn set_unready(&mut self, relays: Vec<usize>) {
+        self.unready = relays;
     }
 
     /// Another relay says that `relay` should have passed on `revision` by now.
@@ -204,6 +223,7 @@ impl RelaySelector {
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
         let Some(relay) = self.probes.note(probe).filter(|_| now < self.open_until) else { return };
         let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
+        let is_ready = is_ready && self.disgraced[relay] <= now;
         let is_good_enough = is_ready && is_well(probe) && self.link.is_none();
         if is_good_enough || self.decide_at.is_none() {
             self.decide_at = Some(now);
@@ -273,6 +293,7 @@ impl RelaySelector {
     }
 
     fn decide(&mut self, revision: Revision, now: Now) {
+        self.disgraced.iter_mut().filter(|until| **until <= now).for_each(|it| *it = Now::ZERO);
         let called = self.answer_call(now).zip(Some(Reason::Called));
         let is_joining =
             |link: Link| now < link.join_deadline && self.probes.reply_of(link.relay).is_some();
@@ -285,16 +306,29 @@ impl RelaySelector {
                 self.replace_stale(link, revision).zip(Some(Reason::Stale))
             }
             Some(link) if is_joining(link) => None,
-            Some(_) => self.best(revision).zip(Some(Reason::Silent)),
+            // With no reply from any relay, the way there is slow or cut. A new stream would fare no
+            // better than this one, unless only UDP is filtered, so each gets twice as long.
+            Some(_) if self.probes.best().is_none() && !self.may_leave_blindly() => None,
+            Some(link) => {
+                if self.probes.reply_of(link.relay).is_some() {
+                    self.disgraced[link.relay] = now + DISGRACE;
+                }
+                self.best(revision).zip(Some(Reason::Silent))
+            }
             None => self.best(revision).zip(Some(Reason::NoRelay)),
         };
         let Some((relay, reason)) = choice else { return };
         let (silent_at, join_deadline) = (now + PROBE_PAUSE.1, now + JOIN_TIMEOUT);
-        self.link = Some(Link { relay, opened: now, silent_at, join_deadline, stale: false });
+        let (stale, is_served) = (false, false);
+        self.link = Some(Link { relay, opened: now, silent_at, join_deadline, stale, is_served });
         (self.fresher, self.called, self.open_until) = (None, None, Now::ZERO);
         self.next_check_in = now + self.jitter(SETTLE_PAUSE);
         self.standbys.retain(|other| *other != relay);
         self.actions.push(Action::Connect(relay, reason));
+    }
+
+    fn may_leave_blindly(&self) -> bool {
+        !self.probes.has_ever_heard() && self.rounds.is_power_of_two()
     }
 
     /// A relay that can serve what a call spoke of, unless this agent's own can too.
@@ -314,7 +348,8 @@ impl RelaySelector {
         // Neither is urgent, and a crowd that has just moved must not do them together.
         let has_settled = link.opened + REPAIR_PAUSE.0 <= now && self.called.is_none();
         let may_go_home = has_settled && link.relay != home && is_fit(home);
-        if may_go_home && self.standbys.contains(&home) {
+        let may_go_home = may_go_home && self.disgraced[home] == Now::ZERO;
+        if may_go_home && self.standbys.contains(&home) && !self.unready.contains(&home) {
             return Some(home);
         }
         let is_missing = |relay: &usize| *relay != link.relay && !self.standbys.contains(relay);
@@ -359,7 +394,8 @@ impl RelaySelector {
 
     /// The most preferred relay that has given such a reply.
     fn first(&self, suits: impl Fn(RelayProbe) -> bool) -> Option<usize> {
-        self.order.iter().copied().find(|relay| self.probes.reply_of(*relay).is_some_and(&suits))
+        let suited = self.order.iter().filter(|it| self.probes.reply_of(**it).is_some_and(&suits));
+        suited.copied().min_by_key(|relay| (self.disgraced[*relay], self.unready.contains(relay)))
     }
 
     fn fresh(&self) -> Option<usize> {
@@ -369,7 +405,9 @@ impl RelaySelector {
     /// With no fresh relay: the most advanced one that is not behind this agent.
     fn fallback(&self, revision: Revision) -> Option<usize> {
         let Some(best) = self.probes.best() else {
-            let turn = (self.rounds / ROUNDS_BEFORE_BLIND) as usize % self.order.len().max(1);
+            let next = self.relay().and_then(|own| self.order.iter().position(|it| *it == own));
+            let turn = next.map_or((self.rounds / ROUNDS_BEFORE_BLIND) as usize, |own| own + 1);
+            let turn = turn % self.order.len().max(1);
             let is_time = self.rounds > 0 && self.rounds.is_multiple_of(ROUNDS_BEFORE_BLIND);
             return self.order.get(turn).copied().filter(|_| is_time);
         };

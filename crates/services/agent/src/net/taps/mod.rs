@@ -15,6 +15,8 @@ use std::{
     fs::File,
     io,
     num::NonZeroU32,
+    sync::mpsc::{self, Sender},
+    thread,
     time::Duration,
 };
 
@@ -56,6 +58,8 @@ pub struct Taps {
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
+    /// Closing a packet socket waits for the kernel for tens of milliseconds, so another thread does it.
+    to_close: Sender<super::Device>,
 }
 
 impl Taps {
@@ -69,7 +73,11 @@ impl Taps {
         Source::Links.watch(&links, registry)?;
         let filters = Filters::start().context("cannot open a netlink socket")?;
         let marks = Marks::start().context("cannot start a thread")?;
+        let (to_close, closing) = mpsc::channel();
+        let closer = thread::Builder::new().name("device-closer".into());
+        closer.spawn(move || closing.iter().for_each(drop)).context("cannot start a thread")?;
         Ok(Self {
+            to_close,
             search: Search::new(side, args.tap_namespaces.clone(), last_start, (filters, marks)),
             registry: registry.try_clone()?,
             links,
@@ -221,7 +229,9 @@ impl Taps {
     fn detach(&mut self, port: ObjectRef) {
         self.search.marks.detach(port);
         if let Some(number) = self.numbers.remove(&port) {
-            self.devices.remove(&number);
+            if let Some((_, device)) = self.devices.remove(&number) {
+                let _ = self.to_close.send(device);
+            }
             self.states.remove(&port);
             self.behind_hypervisors.remove(&port);
             self.changed = true;
