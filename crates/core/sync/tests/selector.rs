@@ -225,3 +225,27 @@ fn a_stream_is_not_given_up_again_and_again_while_replies_to_probes_come_too_lat
         assert!(lives.max().is_none_or(|longest| longest > 4_000), "seed {seed}: {opened:?}");
     }
 }
+
+#[test]
+fn a_relay_that_answers_probes_but_serves_no_stream_is_left() {
+    // Its certificate has lapsed, or its TCP port is filtered.
+    for is_refused in [true, false] {
+        let (mut selector, mut broken) = (RelaySelector::new(2, 1), None);
+        let has_left = (0..6_000).map(|step| Duration::from_millis(10 * step)).any(|now| {
+            while let Some(action) = selector.poll(Revision(1), now) {
+                match action {
+                    Action::Ask(_, asked) => {
+                        selector.reply(RelayProbe { revision: Revision(2), ..asked }, now);
+                    }
+                    Action::Connect(relay, _) if *broken.get_or_insert(relay) != relay => {
+                        return true;
+                    }
+                    Action::Connect(..) if is_refused => selector.refused(now),
+                    Action::Connect(..) | Action::StandBy(_) => {}
+                }
+            }
+            false
+        });
+        assert!(has_left, "after a minute; refused: {is_refused}");
+    }
+}

@@ -61,6 +61,51 @@ fn a_host_that_has_rebooted_takes_no_datagram_from_before() {
 }
 
 #[test]
+fn a_host_that_has_rebooted_takes_no_earlier_datagram_whenever_it_comes() {
+    // Timestamps wrap after 131,072 ms, and then an old echo looks new.
+    let is_taken = |&delay: &u64| {
+        let mut world = World::new();
+        let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+        let connection = world.connect(client, "10.0.0.6:80", UDP).unwrap();
+        world.capture.clear();
+        (0..2).for_each(|_| assert!(world.client_speaks(&connection)));
+        let earlier = std::mem::take(&mut world.capture);
+        world.wait(100);
+        world.hosts[1].lost_windows = Some(LostWindows { since: world.now, has_run_before: true });
+        world.restart(1, Disk::Blank);
+        world.wait(delay);
+        earlier.into_iter().for_each(|datagram| world.receive(datagram));
+        world.arrival().is_some()
+    };
+    let taken: Vec<_> = [60_000, 131_072, 10 * 131_072].into_iter().filter(is_taken).collect();
+    assert_eq!(taken, [0; 0]);
+}
+
+#[test]
+fn a_host_that_has_rebooted_takes_no_state_message_from_before() {
+    for has_rebooted in [false, true] {
+        let mut world = World::new();
+        let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(2, "10.0.0.6"));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        // The old host passes on what the VM sent just before it left.
+        let packet = world.packet(vm, "10.0.0.6:80", Kind::Udp);
+        world.capture.clear();
+        world.inject_at(0, vm, &packet.bytes());
+        assert!(world.arrival().is_some());
+        let passed_on = world.capture[0].clone();
+        assert!(!passed_on.is_data() && passed_on.to == 1);
+        if has_rebooted {
+            let lost = LostWindows { since: world.now, has_run_before: true };
+            world.hosts[1].lost_windows = Some(lost);
+            world.restart(1, Disk::Blank);
+        }
+        world.wait(2_500);
+        world.receive(passed_on);
+        assert!(world.arrival().is_none(), "{has_rebooted}");
+    }
+}
+
+#[test]
 fn a_syn_flood_evicts_no_connection_and_locks_nobody_else_out() {
     let mut world = World::with_table(8 << 20);
     let (flooder, neighbour) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));

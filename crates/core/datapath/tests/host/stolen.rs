@@ -235,6 +235,27 @@ fn a_stolen_gateway_cannot_speak_for_a_vm_or_its_host() {
 }
 
 #[test]
+fn a_stolen_gateway_cannot_speak_for_a_vm_to_another_gateway_or_draw_its_traffic() {
+    let (mut world, [_, server]) = cloud();
+    let [thief, honest] = GATEWAYS;
+    let (from, far) = ("198.19.0.1:5".parse().unwrap(), SERVER.parse().unwrap());
+    let packet = Packet::new(from, far, Kind::tcp("A", 1, 1)).bytes();
+    let frame = ethernet_frame(Default::default(), Default::default(), &packet);
+    let header = Header {
+        tenant: server.tenant,
+        source: End { port: server.id, generation: HUGE },
+        version: Version(u64::MAX),
+        ..Header::default()
+    };
+    send(&mut world, (thief, honest), header, &frame);
+    let has_spoken = world.arrival().is_some();
+    world.capture.clear();
+    let is_reachable = world.connect(Party::Outside, "198.19.0.1:80", TCP).is_some();
+    let is_drawn = world.capture.iter().any(|it| it.to == thief && it.is_data());
+    assert_eq!((has_spoken, is_drawn, is_reachable), (false, false, true));
+}
+
+#[test]
 fn nobody_obeys_a_retired_host_or_sends_it_anything() {
     let (mut world, vms @ [client, _]) = cloud();
     let stolen = world.vm(THIEF, "10.0.0.8");

@@ -32,12 +32,23 @@ impl Fanout {
         resume: Resume,
         now: Now,
     ) {
+        // Each holds a hello, which may be large.
+        let is_same =
+            |stream: &&StreamId| self.subscribers.get(stream).is_some_and(|it| it.name == name);
+        if let Some(&earlier) = self.waiting.iter().find(is_same) {
+            self.refuse(earlier, "connected again");
+        }
         let mut subscriber = Subscriber::new(name, resume, now);
         subscriber.retirements = retirements;
         self.subscribers.insert(stream, subscriber);
         self.wheel.insert(stream);
         self.waiting.insert(stream);
         self.admit(stream, now);
+    }
+
+    /// Why nothing that comes with this certificate should be read, if so.
+    pub fn why_revoked(&self, name: &str, retirements: u32) -> Option<String> {
+        self.catalog.has_revoked(name, retirements).then(|| format!("{name} {RETIRED}"))
     }
 
     /// A stream ended.
