@@ -3,6 +3,7 @@
 import time
 
 from .lab import scenario
+from .slow_link import SlowLink
 
 
 def _connections(lab, guest, peer):
@@ -200,3 +201,111 @@ def move_to_wiped_host(lab):
         guest.resume_on(new)
         time.sleep(1)
     lab.expect("a move to a host that has lost its state keeps every connection", probes, 3)
+
+
+def _back_to_an_island(lab, is_slow):
+    """A guest is rebuilt elsewhere and migrates back. Its host and one gateway have heard of neither."""
+    tenant, (home, away, third), (near, far) = lab.tenant("a"), lab.hosts, lab.gateways
+    link = SlowLink(lab, lab.relays[0], [home, near])
+    guest = tenant.boot(home)
+    lab.established(lab.call_out(guest))
+    time.sleep(2)
+    if is_slow:
+        link.fill(5)
+    else:
+        link.delay = 60
+    mainland = [away, third, far]
+    with home.cut(mainland), near.cut(mainland):
+        lab.cloud.border.force([far])
+        guest.power_off()
+        guest.bind(away)
+        guest.power_on(away)
+        guest.ask_for_lease()
+        probes = lab.established(*(lab.call_out(guest) for _ in range(5)))
+        guest.bind(home)
+        guest.resume_on(home)
+        time.sleep(3)
+    link.delay = 0
+    lab.cloud.border.force(None)
+    lab.expect("its flows go on once the host is back in touch", probes, 5)
+
+
+@scenario(60)
+def back_over_a_slow_link(lab):
+    """The island's config comes 5 s late."""
+    _back_to_an_island(lab, is_slow=True)
+
+
+@scenario(35)
+def back_over_a_stalled_link(lab):
+    """The island's config does not come at all."""
+    _back_to_an_island(lab, is_slow=False)
+
+
+@scenario(25)
+def bound_again_while_running(lab):
+    """A rollback comes after the activation, and deletes the active binding. The guest never left."""
+    tenant, (old, new, _) = lab.tenant("a"), lab.hosts
+    guest = tenant.boot(old)
+    lab.established(*(lab.call_out(guest) for _ in range(5)))
+    guest.prepare(new)
+    guest.activate(new)
+    guest.unbind(new)
+    guest.unplug(new)
+    time.sleep(2)
+    guest.activate(old)
+    time.sleep(3)
+
+
+def _run_folder_lost(lab, disk):
+    """The machine and its guest run on. The gateways reboot, so nobody knows the guest's flows."""
+    tenant, host = lab.tenant("a"), lab.hosts[0]
+    host.copy_disk()
+    lab.reboot(host)
+    lab.heal()
+    guest = tenant.boot(host)
+    lab.established(*(lab.call_out(guest) for _ in range(5)))
+    with lab.state_lost(host), lab.powered_off(*lab.gateways):
+        if disk != "intact":
+            host.replace_disk(disk)
+    time.sleep(5)
+
+
+@scenario(30)
+def run_folder_lost_with_old_disk(lab):
+    """Its config disk is from before the machine's last boot."""
+    _run_folder_lost(lab, "old")
+
+
+@scenario(30)
+def run_folder_lost_with_intact_disk(lab):
+    _run_folder_lost(lab, "intact")
+
+
+def _down_for_a_while(lab, is_retried):
+    """The agent's certificate is missing for half a minute. Its state is intact."""
+    tenant, host = lab.tenant("a"), lab.hosts[0]
+    guest = tenant.boot(host)
+    probes = lab.established(*(lab.call_out(guest) for _ in range(5)))
+    time.sleep(2)
+    credentials, away = host.folder / "credentials", host.folder / "away"
+    with lab.killed(host):
+        credentials.rename(away)
+        for _ in range(200):
+            if is_retried:
+                host.start()
+                while host.exit_code() is None:
+                    time.sleep(0.005)
+            time.sleep(0.1)  # The shipped unit's RestartSec.
+        away.rename(credentials)
+    lab.expect("connections go on after a restart", probes, 3)
+
+
+@scenario(45)
+def crash_loop(lab):
+    _down_for_a_while(lab, is_retried=True)
+
+
+@scenario(40)
+def down_without_retries(lab):
+    _down_for_a_while(lab, is_retried=False)

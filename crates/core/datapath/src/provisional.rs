@@ -36,6 +36,14 @@ impl Provisional {
         self.current = (if is_break { now } else { self.current.0 }, now);
     }
 
+    /// The same for a host, whose config is proved to have been current at that time. Batches that lag
+    /// are a break, so what it undoes was said before such a proof.
+    pub fn heard_echo(&mut self, stale: Millis, current_at: Time, now: Time) {
+        if now.since(current_at) < CONFIRMATION_TIME / 2 {
+            self.heard_relay(stale, now);
+        }
+    }
+
     pub fn has_due(&self) -> bool {
         self.ports.values().any(|&noted| is_due(self.current, noted))
     }

@@ -14,8 +14,8 @@ use crate::{
 /// Where a new host's clock starts, so that any age that another host reports is in its past.
 const START: Time = Time(1 << 32);
 
-/// How often the time is written to the rollback guard.
-const SAVE_GAP: Millis = Millis(1_000);
+/// How late a wake-up may be without counting as a pause.
+const SLACK: Millis = Millis(1_000);
 
 /// The longest sleep while a pause would matter.
 const PULSE: Millis = Millis(8_000);
@@ -23,19 +23,19 @@ const PULSE: Millis = Millis(8_000);
 pub struct Clock {
     /// One instant, in the caller's time and in this host's.
     origin: (Duration, Time),
-    saved: Time,
+    last_pulse: Time,
 }
 
 impl Clock {
-    /// Goes on from where the last process stopped.
+    /// Goes on from exactly where the last process stopped. A margin here would add up in a crash loop.
     pub fn resume(flows: &FlowTable, now: Duration) -> (Self, Time) {
-        let time = (flows.guard.clock() + SAVE_GAP).max(START);
+        let time = (flows.guard.clock() + Millis(1)).max(START);
         flows.guard.set_clock(time);
-        (Self { origin: (now, time), saved: time }, time)
+        (Self { origin: (now, time), last_pulse: time }, time)
     }
 
     pub fn read(&self, flows: &FlowTable, now: Duration) -> Time {
-        self.unpaused(now).min(self.pulse(flows).saturating_add(SAVE_GAP))
+        self.unpaused(now).min(self.pulse(flows).saturating_add(SLACK))
     }
 
     pub fn advance(&mut self, flows: &FlowTable, now: Duration) -> Time {
@@ -43,10 +43,10 @@ impl Clock {
         if time < self.unpaused(now) {
             self.origin = (now, time);
         }
-        if time >= self.saved + SAVE_GAP {
-            self.saved = time;
-            flows.guard.set_clock(time);
+        if time >= self.last_pulse + SLACK {
+            self.last_pulse = time;
         }
+        flows.guard.set_clock(time);
         time
     }
 
@@ -67,7 +67,7 @@ impl Clock {
     }
 
     fn pulse(&self, flows: &FlowTable) -> Time {
-        if self.saved < flows.datagrams_until { self.saved + PULSE } else { Time::NEVER }
+        if self.last_pulse < flows.datagrams_until { self.last_pulse + PULSE } else { Time::NEVER }
     }
 
     fn unpaused(&self, now: Duration) -> Time {

@@ -108,3 +108,32 @@ fn a_flow_of_a_floating_ip_from_an_earlier_stay_is_not_used_while_the_host_betwe
     world.wait(1_000);
     assert!(world.works(&connection));
 }
+
+/// SYNs from before a boot come late to the next host, ahead of its walk. They take the sockets of the
+/// live connections. The dead ones from before the boot must not get those connections' public ports.
+#[test]
+fn an_older_flow_does_not_take_the_place_of_one_that_the_walk_could_not_insert() {
+    for has_late_syns in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        world.boot(vm, 1);
+        world.wait(1_000);
+        (0..20).for_each(|_| drop(world.connect(vm, SERVER, TCP)));
+        world.store_down = true;
+        world.boot(vm, 2);
+        let live = Vec::from_iter((0..60).filter_map(|_| world.connect(vm, SERVER, TCP)));
+
+        world.network = Box::new(|it| (usize::from(it.from + it.to != 1), false));
+        world.edit(|cloud| cloud.bind(vm, 1));
+        world.store_down = false;
+        world.plug(vm, 1, false);
+        world.wait(2_000);
+        for Connection { request, .. } in live.iter().filter(|_| has_late_syns) {
+            world.send(vm, &Packet::new(request.from, request.to, Kind::tcp("S", 7, 0)));
+        }
+        world.network = Box::new(|_| (1, false));
+        world.wait(2_000);
+        let working = live.iter().filter(|it| world.server_speaks(it)).count();
+        assert!(has_late_syns || working == live.len());
+    }
+}

@@ -84,8 +84,7 @@ fn hear_relay(world: &mut World, seconds: u64) {
     for _ in 0..seconds {
         world.wait(1_000);
         let now = world.now;
-        let hosts = world.hosts.iter_mut().filter_map(|node| node.host.as_mut());
-        hosts.for_each(|host| host.heard_relay(Duration::ZERO, now));
+        world.hosts.iter_mut().for_each(|node| node.confirm(now));
         world.gateways.iter_mut().for_each(|it| it.gateway.confirm_config(Duration::ZERO, now));
         world.settle();
     }

@@ -1,11 +1,9 @@
 //! Connections go on although a host could not tell under which binding it served the guest.
 
-use std::time::Duration;
-
 use crate::world::*;
 
 fn hear_relay(world: &mut World, host: usize) {
-    world.hosts[host].host.as_mut().unwrap().heard_relay(Duration::ZERO, world.now);
+    world.hosts[host].confirm(world.now);
     world.wait(100);
 }
 

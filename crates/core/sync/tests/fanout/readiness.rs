@@ -2,7 +2,7 @@
 
 use meshgate_model::*;
 use meshgate_sync::fanout::Presence;
-use meshgate_wire::stream::{Device, Devices, Progress};
+use meshgate_wire::stream::{Device, Devices, Progress, Want, Wanted};
 
 use crate::{TENANT, large_tenant, rig::*};
 
@@ -104,7 +104,7 @@ fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
     rig.write(TENANT, 99, Some(Object::Port(port(99, 2))));
     assert!(rig.fanout.has_news());
     let devices = Devices::from(vec![Device::default()]);
-    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices.clone(), rig.now);
+    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices.clone());
     let news = rig.fanout.take_news().unwrap();
     let (revision, devices) = (rig.revision, vec![(HostId(2), devices)]);
     let expected = Progress { revision, devices, presence: Vec::new(), ..last.clone() };
@@ -112,13 +112,13 @@ fn placements_and_devices_are_news_and_an_idle_fleet_has_none() {
 }
 
 #[test]
-fn a_host_with_a_new_device_is_confirmed_without_waiting_for_its_heartbeat() {
+fn a_host_that_asks_is_confirmed_without_waiting_for_its_heartbeat() {
     let mut rig = Rig::new(2);
     rig.pass(100);
     let batches = |rig: &Rig| [1, 2].map(|host| rig.agents[&host].batches);
     let [other, host] = batches(&rig);
-    let devices = Devices::from(vec![Device::default()]);
-    rig.fanout.set_devices(rig.agents[&2].stream.unwrap(), devices, rig.now);
+    let want = Want { tenant: TenantId::FLEET, what: Wanted::Confirmation(7) };
+    rig.fanout.want(rig.agents[&2].stream.unwrap(), want, rig.now);
     rig.pass(20);
     assert_eq!(batches(&rig), [other, host + 1]);
     rig.pass(300);

@@ -50,6 +50,7 @@ fn hinders(fault: &Fault, agent: usize, relay: usize) -> bool {
                 .iter()
                 .any(|pair| pairs.contains(pair))
         }
+        Fault::Lag(agents, ..) => agents.contains(&agent),
         Fault::NoMajority => true,
         Fault::Election
         | Fault::Lose(_)

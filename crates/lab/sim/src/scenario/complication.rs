@@ -45,6 +45,12 @@ impl Complications {
         }))
     }
 
+    pub fn add(&mut self, more: &[Complication], without: &[Complication]) {
+        for &complication in more.iter().filter(|it| !without.contains(it)) {
+            self.0[complication as usize] = Some(complication);
+        }
+    }
+
     pub fn contains(self, complication: Complication) -> bool {
         self.0[complication as usize].is_some()
     }
@@ -136,4 +142,39 @@ pub fn island(fleet: Fleet, storm_ends: Now, random: &mut SmallRng) -> Episode {
     let start = random.random_range(STORM_BEGINS..storm_ends);
     let during = start..storm_ends.min(start + random.millis(1_000..4_000));
     Episode { fault: super::fault::apart(&island, mainland), during }
+}
+
+/// Cuts a host and some gateways off from the other agents. Their streams lag meanwhile, or else they
+/// stall, and the relays are paused when the backlog comes through.
+pub fn add_lagging_island(
+    fleet: Fleet,
+    faults: &mut Vec<Episode>,
+    storm_ends: Now,
+    random: &mut SmallRng,
+) {
+    // Half of these runs have no other fault, so that their hosts have flows to get wrong.
+    if random.random() {
+        faults.clear();
+    }
+    let host = random.random_range(0..fleet.hosts);
+    let gateways = fleet.gateway_agents().take(random.random_range(0..=fleet.gateways));
+    let island = Vec::from_iter(gateways.chain([host]).map(Node::Agent));
+    let others = fleet.agents().map(Node::Agent).filter(|node| !island.contains(node));
+    let start = random.random_range(STORM_BEGINS..storm_ends / 2);
+    let end = storm_ends.min(start + random.millis(1_500..6_000));
+    let mut episodes = vec![(super::fault::apart(&island, others), start..end)];
+    if random.random_ratio(2, 3) {
+        episodes.push((Fault::Lag(island, random.millis(300..4_000), end), start..end));
+    } else {
+        let (paused, healed) = (start + random.millis(0..1_200), end - random.millis(60..300));
+        episodes.push((super::fault::apart(&island, fleet.servers()), start..healed));
+        let relay = Node::Relay(random.random_range(0..fleet.relays));
+        episodes.push((Fault::Pause(relay), paused..end));
+    }
+    for (fault, during) in episodes {
+        let episode = Episode { fault, during };
+        if !faults.iter().any(|other| episode.clashes_with(other)) {
+            faults.push(episode);
+        }
+    }
 }

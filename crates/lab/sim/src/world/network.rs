@@ -65,9 +65,18 @@ impl Network {
         *tail = (io.now + LEAST_DELAY + io.random.millis(0..1)).max(*tail);
         let at =
             *tail + delay.filter(|&ms| ms > 0).map_or(Duration::ZERO, |ms| io.random.millis(0..ms));
+        let lagged = self.faults.iter().find_map(|fault| match (fault, from) {
+            (Fault::Lag(agents, lag, until), Node::Relay(_)) if agents.contains(&to) => {
+                Some((io.now + *lag).min(*until))
+            }
+            _ => None,
+        });
         if !envelope.is_datagram() {
-            *tail = at.min(io.now + MAX_STREAM_DELAY).max(*tail);
+            *tail = at.min(io.now + MAX_STREAM_DELAY).max(*tail).max(lagged.unwrap_or_default());
             return [Some((*tail, envelope)), None];
+        }
+        if lagged.is_some() {
+            return [None, None];
         }
         let at = at + self.straggle(message, io);
         let queued = self.faults.iter().filter_map(|fault| match (fault, message) {

@@ -101,14 +101,15 @@ impl Search {
             let ifindex = tun::index(&name).unwrap_or(0);
             let link = kernel.as_ref().and_then(|kernel| kernel.link(ifindex));
             let id = identify(ifindex, side, link.as_ref());
+            let is_marked = link.is_some_and(|link| link.alias == mark::alias(id));
             let is_unused = counts.get(&name).is_some_and(|&counts| match side {
                 TapSide::Link => {
-                    is_own_namespace && self.history.take_unused(ifindex, counts)
+                    // A mark shows that an agent has served it in this boot, whatever the disk says.
+                    is_own_namespace && self.history.take_unused(ifindex, counts) && !is_marked
                         || (counts.received, counts.dropped) == (0, 0)
                 }
                 TapSide::File => counts.sent == 0,
             });
-            let is_marked = link.is_some_and(|link| link.alias == mark::alias(id));
             if let Some(kernel) = &kernel {
                 self.marks.attach(port, (kernel.clone(), ifindex));
             }
