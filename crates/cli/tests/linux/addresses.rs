@@ -13,6 +13,7 @@ use crate::{
     PATIENCE,
     cloud::{Cloud, SERVER},
     guest::Guest,
+    recovery::store_tool,
     tenant::{Tenant, id},
 };
 
@@ -93,4 +94,23 @@ fn late_replies_to_a_deleted_vm_do_not_reach_the_next_one_of_its_tenant() {
     cloud.call(Request::delete(format!("/v2.0/ports/{}", id(&old.port))));
     sleep(PAUSE);
     assert_eq!(server.late_answers_read_by(&tenant.boot(&cloud, "10.1.0.11", "host-1"), &seen), 0);
+}
+
+/// A range that was granted after the backup is free in the restored store, while servers still answer it.
+#[test]
+fn late_replies_to_a_range_that_a_restore_erased_do_not_reach_another_vm() {
+    for is_erased in [false, true] {
+        let Some(cloud) = Cloud::start() else { return };
+        let (server, tenant) = (Server::start(&cloud), Tenant::new(&cloud, "a"));
+        store_tool(&cloud, &["backup"]);
+        let old = tenant.boot(&cloud, "10.1.0.10", "host-0");
+        let (_, seen) = server.called_by(&old);
+        if !is_erased {
+            store_tool(&cloud, &["backup"]);
+        }
+        store_tool(&cloud, &["restore", "--replace", "--epoch=1"]);
+        sleep(PAUSE);
+        let new = tenant.boot(&cloud, "10.1.0.11", "host-1");
+        assert_eq!(server.late_answers_read_by(&new, &seen), 0, "erased: {is_erased}");
+    }
 }

@@ -157,7 +157,7 @@ fn flag(cloud: &Cloud, process: &str, flag: &str) -> String {
     words.find(|word| *word == flag).and(words.next()).unwrap().as_str().unwrap().to_owned()
 }
 
-fn store_tool(cloud: &Cloud, words: &[&str]) {
+pub fn store_tool(cloud: &Cloud, words: &[&str]) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
     command.args(words).arg(cloud.dir.path().join("backup"));
     for name in ["--store", "--store-credentials"] {

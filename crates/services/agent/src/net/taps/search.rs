@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     num::NonZeroU32,
-    os::fd::AsFd,
+    os::{fd::AsFd, unix::fs::MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -74,8 +74,11 @@ impl Search {
             let kind = Some(LinkNameSpaceType::Network);
             Ok(move_into_link_name_space(File::open(path)?.as_fd(), kind)?)
         };
+        // The folder may list the agent's own namespace, whose devices need a filter and have a history.
+        let identity = |path: &Path| fs::metadata(path).map(|it| (it.dev(), it.ino())).ok();
+        let own = identity("/proc/thread-self/ns/net".as_ref());
         for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
-            if !wanted.is_empty() && enter(entry.path()).is_ok() {
+            if !wanted.is_empty() && identity(&entry.path()) != own && enter(entry.path()).is_ok() {
                 self.here(false, wanted, found);
             }
         }
