@@ -249,3 +249,13 @@ fn a_relay_that_answers_probes_but_serves_no_stream_is_left() {
         assert!(has_left, "after a minute; refused: {is_refused}");
     }
 }
+
+#[test]
+fn a_silent_relay_is_left_although_probes_no_longer_get_through() {
+    for seed in 0..100 {
+        let speaks = |home, relay, ms| relay != home || ms < 10_000;
+        let opened = streams_opened(seed, |ms| ms < 5_000, speaks);
+        let has_left = |&(relay, ms): &(usize, u64)| relay != opened[0].0 && ms < 19_000;
+        assert!(opened.iter().any(has_left), "seed {seed}: {opened:?}");
+    }
+}

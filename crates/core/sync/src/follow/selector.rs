@@ -32,6 +32,10 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
 /// After this many rounds without a reply, the agent connects blindly in case UDP is filtered.
 const ROUNDS_BEFORE_BLIND: u32 = 4;
 
+/// The same if probes have been answered before, so that a slow way is the likelier cause. And the most
+/// rounds between two such tries.
+const PATIENT_ROUNDS: (u32, u32) = (16, 64);
+
 /// A lost stream or a call starts a round at once: so many in a burst, and then one a second.
 const HURRIED_ROUNDS: usize = 4;
 
@@ -328,7 +332,8 @@ impl RelaySelector {
     }
 
     fn may_leave_blindly(&self) -> bool {
-        !self.probes.has_ever_heard() && self.rounds.is_power_of_two()
+        let is_due = self.rounds.is_power_of_two() || self.rounds.is_multiple_of(PATIENT_ROUNDS.1);
+        is_due && (self.rounds >= PATIENT_ROUNDS.0 || !self.probes.has_ever_heard())
     }
 
     /// A relay that can serve what a call spoke of, unless this agent's own can too.
