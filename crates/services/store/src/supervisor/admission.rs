@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::config::Config;
-use super::decision::{Decision, Situation, Stage, Wait, decide};
+use super::decision::{Decision, Disk, Situation, Stage, Wait, decide};
 use super::peers::gather;
 use super::process::Launch;
 use super::quorum::outvoted;
@@ -69,7 +69,10 @@ async fn claim(
     decision: Decision,
 ) -> Result<Launch, String> {
     supervisor.set_stage(Stage::Started);
-    let token = before.reports[0].map_or(0, |first| first.token);
+    // A founding that was interrupted goes on under its token, whichever member still has that.
+    let reports = || before.reports.iter().flatten();
+    let first = reports().find(|it| it.disk != Disk::Empty).or(reports().next());
+    let token = first.map_or(0, |first| first.token);
     if decide(&Situation { reports: gather(supervisor).await, ..before }) != decision {
         return Err("waiting for the members' reports to settle".into());
     }
@@ -77,7 +80,8 @@ async fn claim(
         return Ok(Launch::Resume);
     }
     sleep(FOUNDER_SPACING * supervisor.config.me as u32).await;
-    let cleared = supervisor.data.lock().set_aside();
+    let mut data = supervisor.data.lock();
+    let cleared = data.set_aside().and_then(|()| data.set_token(token));
     cleared.map(|()| Launch::Found(token)).map_err(|error| format!("cannot clear --dir: {error}"))
 }
 

@@ -93,12 +93,13 @@ impl DataDir {
     pub fn last_quorum(&self) -> Option<LastQuorum> {
         let saved: SavedQuorum =
             serde_json::from_slice(&fs::read(self.root.join("quorum")).ok()?).ok()?;
-        let own_seal = stamp(&self.root.join("quorum.seal")).ok()?;
-        let found = (self.seal_stamp().ok()?, own_seal, self.wal_inode().ok()?);
+        let found = (self.seal_stamp().ok()?, self.wal_inode().ok()?);
         let (name, inode) = &saved.segment;
-        let has_segment = self.segment_inode(name).is_ok_and(|found| found == *inode);
-        (has_segment && found == (saved.seal, saved.own_seal, saved.wal_inode))
-            .then_some(saved.record)
+        // A record from before these two fields counts until the next start writes it again.
+        let has_files = saved.own_seal == Stamp::default()
+            || stamp(&self.root.join("quorum.seal")).ok()? == saved.own_seal
+                && self.segment_inode(name).ok()? == *inode;
+        (has_files && found == (saved.seal, saved.wal_inode)).then_some(saved.record)
     }
 
     /// If this fails, no record is left: an outdated one could let a member start too early.
@@ -107,7 +108,7 @@ impl DataDir {
         let save = || {
             let own_seal = self.root.join("quorum.seal");
             let flags = |it: LastQuorum| it.0.map(|peer| peer.unreachable);
-            if self.last_quorum().map(flags) != Some(flags(record)) {
+            if !own_seal.exists() || self.last_quorum().map(flags) != Some(flags(record)) {
                 File::create(&own_seal)?.sync_all()?;
             }
             let (seal, own_seal) = (self.seal_stamp()?, stamp(&own_seal)?);
@@ -178,9 +179,17 @@ impl DataDir {
         let saved = fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
         saved.unwrap_or_else(|| {
             let token: u64 = rand::random();
-            let _ = fs::write(&path, token.to_string());
+            let _ = self.set_token(token);
             token
         })
+    }
+
+    pub fn set_token(&self, token: u64) -> io::Result<()> {
+        let (path, draft) = (self.root.join("token"), self.root.join("token.draft"));
+        fs::write(&draft, token.to_string())?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, path)?;
+        File::open(&self.root)?.sync_all()
     }
 
     fn forget_log(&mut self) -> io::Result<()> {

@@ -65,7 +65,7 @@ pub(super) struct Report {
     /// It has asked for its vote, and may not have got it.
     #[serde(default)]
     pub is_promoting: bool,
-    /// The first member's goes into a new store's cluster id.
+    /// Goes into a new store's cluster id. All founders take one member's.
     #[serde(default)]
     pub token: u64,
 }

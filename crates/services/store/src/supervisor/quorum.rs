@@ -81,11 +81,15 @@ pub(super) async fn track(supervisor: &Supervisor) -> Infallible {
                 (report, report.is_some() || etcd_answers(supervisor, member).await)
             },
         ));
-        for (member, (report, answered)) in answers.await.into_iter().enumerate() {
+        let answers = answers.await;
+        let log_end = |report: Report| report.disk.log_end().unwrap_or_default();
+        let own_end = answers[supervisor.config.me].0.map(log_end).unwrap_or_default();
+        for (member, (report, answered)) in answers.into_iter().enumerate() {
             let peer = &mut record.0[member];
             if let Some(report) = report {
-                // It never falls, or a disk that was rolled back would vouch for itself.
-                peer.log_end = peer.log_end.max(report.disk.log_end().unwrap_or_default());
+                // A disk that was rolled back must not vouch for itself. So it falls only from beyond this
+                // member's own log, which may have been the end of another store's.
+                peer.log_end = peer.log_end.min(own_end).max(log_end(report));
             }
             if answered {
                 heard_at[member] = Instant::now();
