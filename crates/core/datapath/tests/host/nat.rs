@@ -411,3 +411,40 @@ fn handshakes_that_the_vm_never_finished_do_not_shut_it_out_for_hours() {
     world.wait(7_000_000);
     assert!(world.connect(vm, SERVER, TCP).is_some(), "117 minutes later");
 }
+
+#[test]
+fn an_idle_vm_keeps_a_range_on_each_of_its_routers() {
+    use meshgate_model::{Id, NatRange, Object};
+    for has_two_routers in [false, true] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        if has_two_routers {
+            world.edit(|cloud| {
+                let router = Object::Router(cloud.router(ROUTER).clone());
+                let router = cloud.add(0, router);
+                cloud.attach(0, router, "10.0.0.254");
+                let (own, address) = (cloud.ranges(vm)[0], ip("198.18.9.9").into());
+                let older = NatRange { id: Id(own.id.0 - 1), router, address, ..own };
+                cloud.detail(vm).ranges.insert(0, older);
+            });
+        }
+        let before = world.cloud.ranges(vm).to_vec();
+        world.connect(vm, "203.0.113.9:53", UDP).unwrap();
+        world.wait(60_000);
+        assert_eq!(world.cloud.ranges(vm), before, "two routers: {has_two_routers}");
+    }
+}
+
+#[test]
+fn a_vm_keeps_all_its_ports_while_the_store_is_down() {
+    for idle_for in [3_000, 30_000] {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let all: Vec<_> = (0..40).map(|_| world.connect(vm, SERVER, TCP).unwrap()).collect();
+        world.store_down = true;
+        all.iter().for_each(|connection| world.close(connection));
+        world.wait(idle_for);
+        let opened = (0..128).filter(|_| world.connect(vm, SERVER, TCP).is_some()).count();
+        assert_eq!(opened, 128, "after {idle_for} ms");
+    }
+}

@@ -103,6 +103,14 @@ impl Plugs {
             {
                 return None;
             }
+            // Nova would take a repeat for the destination's plug, because an event names no host.
+            (None, Some((plug, _)))
+                if new_hosts.contains(&plug.host)
+                    && slot == Slot::Bound
+                    && port.is_some_and(|port| port.object.prepared.is_some()) =>
+            {
+                return None;
+            }
             (_, Some((plug, _))) => {
                 let is_bound = slot == Slot::Bound;
                 let version = if is_bound { plug.placed_at } else { view.version(id.tenant) };

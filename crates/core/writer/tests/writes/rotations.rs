@@ -115,3 +115,18 @@ fn an_agent_that_leaves_after_it_has_confirmed_a_step_holds_up_only_the_next() {
     assert_eq!(watch(rig, 10, DAY, Agents::Confirm), [(vec![0, 1], 0)]);
     assert_eq!(watch(rig, 1_000, DAY, Agents::OneAbsent), [(vec![0, 1], 1)]);
 }
+
+#[test]
+fn a_retirement_replaces_every_tenants_key_although_the_clock_has_gone_back() {
+    for retired_at in [660, 300] {
+        let rig = &mut Rig::new("198.18.0.0/24");
+        rig.unix_seconds = 600;
+        rig.routed_network("a");
+        rig.run(0, plain(Work::Remove { name: "host-0".into(), force: true }));
+        rig.feed(0);
+        for now in [retired_at, 700, 700] {
+            watch(rig, 100, now, Agents::Confirm);
+        }
+        assert_eq!(keys(rig, TenantId::of_project("a")).sending, 1, "retired at {retired_at}");
+    }
+}
