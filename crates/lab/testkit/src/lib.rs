@@ -9,6 +9,7 @@
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
 //! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
+//! | show a bug that is still open | [`expect_failure`] |
 //!
 //! The benchmark's oracle and the checks in `tests/` must not use this crate. They are kept
 //! independent, so that one mistake cannot blind every check.
@@ -19,6 +20,7 @@ mod agent;
 mod config;
 mod files;
 mod keys;
+mod known_bugs;
 mod outputs;
 mod packet;
 mod skips;
@@ -27,6 +29,7 @@ pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
 pub use files::{GatewayFiles, HostFiles};
 pub use keys::{gateway_keys, host_keys, keyring, open, seal};
+pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, ethernet_frame};
 pub use skips::{has_programs, skip};

@@ -1,0 +1,32 @@
+//! Tests that show a bug which is still open. Such a test runs, is counted apart by `tests/tally`,
+//! and fails once the bug is gone, so that the README's known issues cannot go stale.
+
+use std::{
+    io::{self, Write},
+    panic::{self, AssertUnwindSafe},
+    thread,
+};
+
+/// Expects `check` to panic, because of the bug that the README's known issues list as `bug`.
+///
+/// Keep the set-up and any control outside `check`, where a failure is still a failure. Call it
+/// from the test's own thread.
+#[track_caller]
+pub fn expect_failure(bug: &str, check: impl FnOnce()) {
+    let has_failed = panic::catch_unwind(AssertUnwindSafe(check)).is_err();
+    assert!(has_failed, "{bug} no longer shows. Make this a plain test, and mend the README.");
+    let test = thread::current().name().unwrap_or_default().to_owned();
+    // Not `eprintln`, which the harness hides for a test that passes. One write keeps the line whole.
+    io::stderr().write_all(format!("KNOWN BUG {test}: {bug}\n").as_bytes()).unwrap();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "no longer shows")]
+    fn an_expected_failure_that_passes_fails() {
+        expect_failure("Z0", || {});
+    }
+}
