@@ -11,7 +11,7 @@ ifneq ($(wildcard $(shell $(CC) -print-file-name=libc.a)),)
 AGENT_FLAGS := -C target-feature=+crt-static -C relocation-model=static
 endif
 
-.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore model mutants planted schema formats linearizability promises upgrade clients tempest terraform openstack rehearse clean help
+.PHONY: build product guest demo test test-steps lint lint-fmt lint-clippy explore model mutants planted schema formats linearizability promises contract upgrade clients tempest terraform openstack rehearse clean help
 
 build: bin/etcd ## Build meshgate, meshgate-lab, meshgate-agent and etcd into bin/
 	$(CARGO) build --release -p meshgate-cli -p meshgate-lab
@@ -101,6 +101,12 @@ promises: build ## Check the five promises from outside, under faults; needs roo
 		python3 tests/promises --seed $$seed out/promises/$$seed/episodes || exit; \
 		python3 tests/promises --seed $$seed out/promises/$$seed/scenarios --scenario all || exit; \
 	done
+
+contract: build ## Check the 101 promises of tests/contract/PROMISES.md from outside, under faults; needs root
+	rm -rf out/contract
+	status=0; for seed in $(SEEDS); do \
+		python3 tests/contract/check.py out/contract/$$seed --seed $$seed $(ARGS) || status=1; \
+	done; exit $$status
 
 FROM ?= $(shell git describe --tags --abbrev=0 --match 'v*' 2>/dev/null || echo HEAD)
 upgrade: build ## Upgrade a loaded cluster from another build and roll back; FROM=REVISION, by default the last release; needs root
