@@ -15,6 +15,8 @@ pub struct Format(pub u16);
 impl Format {
     /// That of release 0.1.0.
     pub const FIRST: Self = Self(1);
+    /// That of the release after it. The changelog says what it adds.
+    pub const SECOND: Self = Self(2);
 }
 
 impl fmt::Display for Format {
@@ -37,7 +39,7 @@ pub struct Formats {
 
 impl Formats {
     /// This release's. The range must overlap that of the release before.
-    pub const SUPPORTED: Self = Self { oldest: Format::FIRST, newest: Format::FIRST };
+    pub const SUPPORTED: Self = Self { oldest: Format::FIRST, newest: Format::SECOND };
 
     /// The newest format that both can speak.
     pub fn negotiate(self, peer: Self) -> Option<Format> {
