@@ -30,6 +30,10 @@ pub enum Trust {
 /// The least time that a public address or NAT range rests before it gets a new owner.
 pub const MIN_HOLD_DOWN: std::time::Duration = std::time::Duration::from_millis(500);
 
+/// How long a NAT range rests, unless the hold-down is shorter. A UDP flow waits for replies for 180 s.
+/// TCP needs no more, because a new connection does not accept the sequence numbers of an old one.
+pub const RANGE_REST: std::time::Duration = std::time::Duration::from_secs(240);
+
 /// How long one gateway's report counts for another, from when it was asked for. It outlasts three lost
 /// probes, and is shorter than the time that a rebooted agent spends without config.
 pub const REPORT_LIFE: std::time::Duration = std::time::Duration::from_millis(450);

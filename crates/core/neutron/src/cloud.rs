@@ -84,6 +84,11 @@ pub trait Claims {
         true
     }
 
+    /// Whether a restore is so recent that free NAT ports may have been in use.
+    fn may_have_forgotten_ranges(&self) -> bool {
+        false
+    }
+
     /// Whether the ranges that this tenant gave up in version `released` may have a new owner: every
     /// gateway has confirmed the release, and a hold-down has passed.
     fn is_cleared(&self, _released: Version) -> bool {

@@ -8,16 +8,12 @@
 use std::{sync::Arc, time::Duration};
 
 use imbl::Vector;
-use meshgate_model::MIN_HOLD_DOWN;
+use meshgate_model::{MIN_HOLD_DOWN, RANGE_REST};
 
 use crate::view::Watermark;
 
 /// Long enough for the packets that a gateway had already sent on to arrive.
 const IN_FLIGHT_TIME: Duration = Duration::from_secs(1);
-
-/// A UDP flow waits for replies for 180 s. TCP needs no more between the VMs of one tenant, because
-/// a new connection does not accept the sequence numbers of an old one.
-const RANGE_TIME: Duration = Duration::from_secs(240);
 
 /// A hold-down is timed in this many steps. That bounds its memory at any rate of writes, and makes
 /// it up to one step longer.
@@ -42,7 +38,7 @@ impl HoldDowns {
         let at_most = |limit: Duration| HoldDown { time: time.min(limit), ..HoldDown::default() };
         Self {
             in_flight: at_most(IN_FLIGHT_TIME),
-            ranges: at_most(RANGE_TIME),
+            ranges: at_most(RANGE_REST),
             addresses: at_most(time),
         }
     }

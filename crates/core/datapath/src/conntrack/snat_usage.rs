@@ -2,10 +2,14 @@
 //!
 //! Source NAT is only for IPv4, so these maps have IPv4's small keys.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    net::{IpAddr, Ipv4Addr, SocketAddrV4},
+};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use meshgate_model::{Epoch, NAT_BLOCK_PORTS, NatRange, PortRun};
 use meshgate_wire::packet::{FlowKey, Tuple, protocol};
 
 use super::{Flow, NatKind, PortIndex, Side};
@@ -17,6 +21,15 @@ pub struct SnatUsage {
     /// The public port of each UDP socket, so that its next flow can have the same (RFC 4787's
     /// endpoint-independent mapping).
     by_socket: HashMap<Socket, Mapping, FixedState>,
+    /// The flows on each block of public ports, so that no question about a range reads the table.
+    by_block: BTreeMap<(PortIndex, Ipv4Addr, u16), Block>,
+}
+
+#[derive(Default)]
+struct Block {
+    flows: u32,
+    /// The latest epoch whose config has allowed one of them.
+    epoch: Epoch,
 }
 
 type Destination = (PortIndex, u8, Ipv4Addr, u16);
@@ -33,6 +46,7 @@ impl SnatUsage {
         Self {
             by_destination: HashMap::with_hasher(FixedState::with_seed(seed)),
             by_socket: HashMap::with_hasher(FixedState::with_seed(seed)),
+            by_block: BTreeMap::new(),
         }
     }
 
@@ -49,8 +63,44 @@ impl SnatUsage {
         self.by_socket.get(&socket(port_index, key.ipv4()?)?).map(|mapping| mapping.public)
     }
 
+    /// How many flows use a range's blocks, with those that have expired and have yet to be swept.
+    pub fn flows_on(&self, port_index: PortIndex, range: &NatRange) -> usize {
+        let (IpAddr::V4(address), true) = (range.address, range.first <= range.last) else {
+            return 0;
+        };
+        let [first, last] =
+            [range.first, range.last].map(|it| block(port_index, SocketAddrV4::new(address, it)));
+        self.by_block.range(first..=last).map(|(_, block)| block.flows as usize).sum()
+    }
+
+    /// In order, the blocks that have flows, none of which has been allowed in this epoch.
+    pub fn blocks_from_before(
+        &self,
+        port_index: PortIndex,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = PortRun> {
+        let all =
+            (port_index, Ipv4Addr::UNSPECIFIED, 0)..=(port_index, Ipv4Addr::BROADCAST, u16::MAX);
+        let old = self.by_block.range(all).filter(move |(_, block)| block.epoch < epoch);
+        old.map(|(&(_, address, first), _)| PortRun {
+            address: address.into(),
+            first,
+            last: first + (NAT_BLOCK_PORTS - 1),
+        })
+    }
+
+    /// Config of a later epoch has allowed the flow.
+    pub(super) fn revalidate(&mut self, flow: &Flow) {
+        let Some((_, public)) = source_nat(flow) else { return };
+        if let Some(block) = self.by_block.get_mut(&block(flow.port_index, public)) {
+            block.epoch = block.epoch.max(flow.validated.epoch());
+        }
+    }
+
     pub(super) fn add(&mut self, flow: &Flow) {
         let Some((tuple, public)) = source_nat(flow) else { return };
+        let block = self.by_block.entry(block(flow.port_index, public)).or_default();
+        *block = Block { flows: block.flows + 1, epoch: block.epoch.max(flow.validated.epoch()) };
         *self.by_destination.entry(destination(flow.port_index, tuple)).or_default() += 1;
         if let Some(socket) = socket(flow.port_index, tuple) {
             self.by_socket.entry(socket).or_insert(Mapping { public, flows: 0 }).flows += 1;
@@ -58,7 +108,13 @@ impl SnatUsage {
     }
 
     pub(super) fn remove(&mut self, flow: &Flow) {
-        let Some((tuple, _)) = source_nat(flow) else { return };
+        let Some((tuple, public)) = source_nat(flow) else { return };
+        if let Entry::Occupied(mut block) = self.by_block.entry(block(flow.port_index, public)) {
+            block.get_mut().flows -= 1;
+            if block.get().flows == 0 {
+                block.remove();
+            }
+        }
         let entry = self.by_destination.entry(destination(flow.port_index, tuple));
         entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
         if let Some(socket) = socket(flow.port_index, tuple) {
@@ -75,6 +131,10 @@ fn source_nat(flow: &Flow) -> Option<(Tuple, SocketAddrV4)> {
         return None;
     }
     flow.sent_by(Side::Vm).ipv4().zip(flow.public())
+}
+
+fn block(port_index: PortIndex, public: SocketAddrV4) -> (PortIndex, Ipv4Addr, u16) {
+    (port_index, *public.ip(), public.port() - public.port() % NAT_BLOCK_PORTS)
 }
 
 fn destination(port_index: PortIndex, tuple: Tuple) -> Destination {

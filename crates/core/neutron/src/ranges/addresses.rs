@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, net::IpAddr};
 
-use meshgate_model::{Id, NatRange, RangeState};
+use meshgate_model::{Id, NatRange, PortRun, RangeState};
 
 use crate::{
     ClaimLimits, Edit, Tenant,
@@ -27,6 +27,27 @@ pub(super) fn belongs(tenant: &Tenant, range: &NatRange) -> bool {
         own.address == range.address
             || tenant.nat_space.router_of(range.address) == Some(range.router)
     })
+}
+
+/// Frees these ports where a backup has them as retired. A VM has had them since, so their rest is over.
+pub(super) fn end_erased_rest(edit: &mut Edit<'_>, ports: PortRun) {
+    let overlaps = |it: &NatRange| {
+        it.address == ports.address && it.first <= ports.last && ports.first <= it.last
+    };
+    let records = edit.all::<RetiredRanges>().filter(|(_, retired)| {
+        retired.released.epoch() < edit.version().epoch() && retired.ranges.iter().any(overlaps)
+    });
+    for (id, mut retired) in Vec::from_iter(records.map(|(id, it)| (id, it.clone()))) {
+        for old in Vec::from_iter(retired.ranges.extract_if(.., |it| overlaps(it))) {
+            if old.first < ports.first {
+                retired.ranges.push(NatRange { last: ports.first - 1, ..old });
+            }
+            if old.last > ports.last {
+                retired.ranges.push(NatRange { first: ports.last + 1, ..old });
+            }
+        }
+        if retired.ranges.is_empty() { edit.remove(id) } else { edit.put(id, retired) }
+    }
 }
 
 /// Claims one more address on the router's external network, if there is one and the quota allows.

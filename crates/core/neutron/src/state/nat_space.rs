@@ -6,7 +6,7 @@ use imbl::OrdMap;
 use meshgate_model::Id;
 
 /// Ranges are whole, aligned blocks of this many ports.
-pub(crate) const BLOCK_PORTS: u32 = 64;
+pub(crate) const BLOCK_PORTS: u32 = meshgate_model::NAT_BLOCK_PORTS as u32;
 
 /// Ports below this are never used: servers treat them as privileged.
 const FIRST_PORT: u32 = 1024;
@@ -94,8 +94,23 @@ impl Blocks {
     /// The first and last port of the lowest `count` free blocks in a row.
     pub fn first_fit(&self, count: u32) -> Option<(u16, u16)> {
         let (start, _) = self.gaps().find(|&(_, size)| size >= count)?;
-        let first = FIRST_PORT + start * BLOCK_PORTS;
-        Some((first.try_into().ok()?, (first + count * BLOCK_PORTS - 1).try_into().ok()?))
+        ports_of(start, count)
+    }
+
+    /// The same for the highest.
+    pub fn last_fit(&self, count: u32) -> Option<(u16, u16)> {
+        let (start, size) = self.gaps().filter(|&(_, size)| size >= count).last()?;
+        ports_of(start + size - count, count)
+    }
+
+    /// The first and last port of each run of free blocks that lie wholly within `ports`.
+    pub fn free_within(&self, ports: RangeInclusive<u16>) -> impl Iterator<Item = (u16, u16)> {
+        let low = u32::from(*ports.start()).saturating_sub(FIRST_PORT).div_ceil(BLOCK_PORTS);
+        let high = (u32::from(*ports.end()) + 1).saturating_sub(FIRST_PORT) / BLOCK_PORTS;
+        self.gaps().filter_map(move |(start, size)| {
+            let (start, end) = (start.max(low), (start + size).min(high));
+            ports_of(start, end.checked_sub(start).filter(|&count| count > 0)?)
+        })
     }
 
     /// The first and last port of each run of blocks that are not free.
@@ -118,4 +133,9 @@ impl Blocks {
             Some((start as u32, size as u32))
         })
     }
+}
+
+fn ports_of(start: u32, count: u32) -> Option<(u16, u16)> {
+    let first = FIRST_PORT + start * BLOCK_PORTS;
+    Some((first.try_into().ok()?, (first + count * BLOCK_PORTS - 1).try_into().ok()?))
 }

@@ -197,6 +197,10 @@ impl Claims for Addresses<'_> {
         self.context.view.may_grant()
     }
 
+    fn may_have_forgotten_ranges(&self) -> bool {
+        self.context.view.ranges_rest_after_restore()
+    }
+
     fn is_cleared(&self, released: Version) -> bool {
         self.context.view.hold_downs.ranges.passed.covers(self.tenant, released)
     }

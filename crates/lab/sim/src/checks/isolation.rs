@@ -9,7 +9,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use meshgate_model::{Commit, Id, Snapshot, TenantId};
+use meshgate_model::{Commit, Id, RangeState, Snapshot, TenantId, Version};
 use meshgate_sync::timing::Now;
 
 use super::{Arrival, Verdict, order::Order, require};
@@ -28,11 +28,14 @@ struct Ownership {
 }
 
 /// A floating IP, or a NAT range with the id of its grant.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 struct Claim {
     address: IpAddr,
     ports: RangeInclusive<u16>,
     range: Option<Id>,
+    holder: Id,
+    /// A range that takes no new connections.
+    is_resting: bool,
 }
 
 #[derive(Default)]
@@ -123,7 +126,7 @@ impl Isolation {
         (other, old): (TenantId, &Claim),
     ) -> bool {
         match other == tenant {
-            true => claim.overlaps(old) && claim.is_another_range_than(old),
+            true => claim.overlaps(old) && claim.is_another_range_than(old) && !claim.keeps(old),
             false => claim.address == old.address && !self.revived.contains(&old.address),
         }
     }
@@ -206,9 +209,22 @@ impl Isolation {
     }
 }
 
+/// A grant stays the same one whatever its state, and a floating IP whichever VM has it.
+impl PartialEq for Claim {
+    fn eq(&self, other: &Self) -> bool {
+        (self.address, &self.ports, self.range) == (other.address, &other.ports, other.range)
+    }
+}
+
 impl Claim {
     fn is_another_range_than(&self, other: &Self) -> bool {
         self.range.zip(other.range).is_some_and(|(own, other)| own != other)
+    }
+
+    /// Whether it only lets a VM's connections go on, on ports that a restore has taken from that VM.
+    fn keeps(&self, old: &Self) -> bool {
+        let epoch = |claim: &Self| claim.range.map(|id| Version(id.0).epoch());
+        self.is_resting && self.holder == old.holder && epoch(old) < epoch(self)
     }
 
     fn overlaps(&self, other: &Self) -> bool {
@@ -220,13 +236,21 @@ impl Claim {
 
 fn claims_of(state: &State) -> Vec<Claim> {
     let mut claims = Vec::new();
-    for detail in state.ports().filter_map(|(_, port)| port.detail.as_deref()) {
+    for (holder, detail) in state.ports().filter_map(|(id, it)| Some((id, it.detail.as_deref()?))) {
         for floating in &detail.floating {
-            claims.push(Claim { address: floating.public, ports: 0..=u16::MAX, range: None });
+            let (address, ports) = (floating.public, 0..=u16::MAX);
+            claims.push(Claim { address, ports, range: None, holder, is_resting: false });
         }
         for range in &detail.ranges {
-            let ports = range.first..=range.last;
-            claims.push(Claim { address: range.address, ports, range: Some(range.id) });
+            let (ports, is_resting) =
+                (range.first..=range.last, range.state == RangeState::Resting);
+            claims.push(Claim {
+                address: range.address,
+                ports,
+                range: Some(range.id),
+                holder,
+                is_resting,
+            });
         }
     }
     claims
