@@ -1,14 +1,17 @@
 //! An agent's side: [`Follower`] keeps versions in order, [`log`] keeps them across a restart
 //! and [`LogCopy`] across a reboot, and [`RelaySelector`] picks the relay.
 
+mod attempts;
 mod copy;
 mod devices;
 mod follower;
 pub mod log;
 mod probes;
+mod rivals;
 mod selector;
 
 pub use copy::{LogCopy, LogEnd, Step};
 pub use devices::DeviceReport;
 pub use follower::{Follower, Rejected};
+pub use rivals::{Offer, Rivals, ends_race};
 pub use selector::{Action, Reason, RelaySelector};

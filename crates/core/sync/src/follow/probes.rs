@@ -12,6 +12,8 @@ pub(super) struct Probes {
     replies: Vec<Option<RelayProbe>>,
     /// The highest revision that each relay has ever answered with, or zero.
     highest: Vec<Revision>,
+    /// How often each has been asked since it last answered.
+    unanswered: Vec<u32>,
 }
 
 impl Probes {
@@ -20,6 +22,7 @@ impl Probes {
             nonces: [None; 2],
             replies: vec![None; relays],
             highest: vec![Revision::ZERO; relays],
+            unanswered: vec![0; relays],
         }
     }
 
@@ -34,7 +37,7 @@ impl Probes {
     pub fn note(&mut self, probe: RelayProbe) -> Option<usize> {
         let senders = self.nonces.iter().flatten().map(|nonce| probe.nonce ^ nonce);
         let relay = senders.flat_map(usize::try_from).find(|it| *it < self.replies.len())?;
-        self.replies[relay] = Some(probe);
+        (self.replies[relay], self.unanswered[relay]) = (Some(probe), 0);
         self.highest[relay] = probe.revision.max(self.highest[relay]);
         Some(relay)
     }
@@ -48,8 +51,13 @@ impl Probes {
         self.replies.iter().flatten().map(|probe| probe.revision).max()
     }
 
-    pub fn has_ever_heard(&self) -> bool {
-        self.highest.iter().any(|answer| *answer > Revision::ZERO)
+    pub fn asked(&mut self, relay: usize) {
+        self.unanswered[relay] = self.unanswered[relay].saturating_add(1);
+    }
+
+    /// Whether probes say nothing of this relay: it has missed two, or none has answered.
+    pub fn is_mute(&self, relay: usize) -> bool {
+        self.unanswered[relay] >= 2 || self.best().is_none()
     }
 
     pub fn all_have_answered_up_to(&self, revision: Revision) -> bool {

@@ -1,9 +1,11 @@
 //! Chooses an agent's relay, and decides when to leave it.
 //!
-//! An agent leaves a relay only for one that has answered a probe: at once if its own is gone or
-//! silent, or if another has called it over and its own is indeed behind; and on a second look if its
-//! own is merely stale and the other is fresh or further on. So a store election, which makes every
-//! relay stale together, moves nobody who lacks nothing.
+//! An agent leaves a relay at once if that is gone or silent, or if another has called it over and its
+//! own is indeed behind; and on a second look if its own is merely stale and the other is fresh or
+//! further on. So a store election, which makes every relay stale together, moves nobody who lacks nothing.
+//!
+//! Probes only say whom to try first. Until a relay has served the agent, each round tries more of
+//! them, also those that answer no probe, and the earlier streams stay open as [`Rivals`](super::Rivals).
 //!
 //! A failed relay frees hundreds of agents at once, and their handshakes would take most of a second.
 //! So each keeps idle *standby* streams to the relays that it would choose next.
@@ -13,7 +15,7 @@ use std::time::Duration;
 use meshgate_model::{Revision, SplitMix, TokenBucket};
 use meshgate_wire::stream::RelayProbe;
 
-use super::probes::Probes;
+use super::{attempts::Attempts, probes::Probes};
 use crate::timing::{CHECK_IN_PAUSE, Now, PROBE_PAUSE, PROBE_WAIT, SILENCE, is_stale};
 
 /// An agent keeps a stream to this many relays: one in use, and the others on standby. When half of
@@ -26,15 +28,12 @@ const WIDE_ROUNDS: u32 = 2;
 /// How many relays each later round asks, which is what a long outage costs.
 const PROBES_PER_ROUND: usize = 4;
 
-/// A new stream gets this long for its handshake and first batch, since a crowd may be joining.
-const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
+/// An agent with no stream connects blindly from this round on, in case UDP is filtered.
+const ROUNDS_BEFORE_BLIND: u32 = 2;
 
-/// After this many rounds without a reply, the agent connects blindly in case UDP is filtered.
-const ROUNDS_BEFORE_BLIND: u32 = 4;
-
-/// The same if probes have been answered before, so that a slow way is the likelier cause. And the most
-/// rounds between two such tries.
-const PATIENT_ROUNDS: (u32, u32) = (16, 64);
+/// Each round opens this many streams for each that has failed to serve, so that three rounds try
+/// nine relays. An agent that has just started opens one, since a whole fleet may be starting.
+const TRIES_PER_FAILURE: usize = 2;
 
 /// A lost stream or a call starts a round at once: so many in a burst, and then one a second.
 const HURRIED_ROUNDS: usize = 4;
@@ -49,17 +48,14 @@ const REPAIR_PAUSE: (Duration, Duration) = (Duration::from_secs(3), Duration::fr
 /// whichever relay they go to. Its own timers still apply.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 
-/// A relay that answers probes, but whose stream has failed, is the last choice for this long.
-const DISGRACE: Duration = Duration::from_secs(30);
-
 /// What the shell must do. Relays are numbered as in the agent's list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Send this to the relay's UDP port, with the address of [`RelaySelector::relay`] filled in
     /// if that is another.
     Ask(usize, RelayProbe),
-    /// Drop the stream in use, if there is one, and say hello to this relay: on its standby stream, or
-    /// else on a new one.
+    /// Say hello to this relay: on its standby stream, or else on a new one. That is the stream in use
+    /// from now on, and the one before becomes a rival. When [scouting](Reason::Scouting), the new one does.
     Connect(usize, Reason),
     /// Open a stream to this relay, and leave it idle.
     StandBy(usize),
@@ -78,6 +74,8 @@ pub enum Reason {
     Called,
     /// Its first choice works again.
     Returning,
+    /// Its relay is stale, and this one answers no probe. Only a stream can tell whether it is better.
+    Scouting,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,11 +84,17 @@ struct Link {
     opened: Now,
     /// It counts as silent from here on.
     silent_at: Now,
-    /// A stream that is still joining is not left before this while its relay answers probes.
-    join_deadline: Now,
     stale: bool,
-    /// Whether a batch has come on it.
+    /// Whether any part of a batch has come on it, and whether a whole one has.
+    is_heard: bool,
     is_served: bool,
+}
+
+impl Link {
+    fn new(relay: usize, now: Now) -> Self {
+        let silent_at = now + PROBE_PAUSE.1;
+        Self { relay, opened: now, silent_at, stale: false, is_heard: false, is_served: false }
+    }
 }
 
 /// An agent's choice of relay.
@@ -103,8 +107,8 @@ pub struct RelaySelector {
     standbys: Vec<usize>,
     /// Those of them whose handshake is not over.
     unready: Vec<usize>,
-    /// Until when each relay is in [`DISGRACE`], or zero.
-    disgraced: Vec<Now>,
+    attempts: Attempts,
+    was_ever_served: bool,
     probes: Probes,
     /// When the replies are next looked at, if a round is under way.
     decide_at: Option<Now>,
@@ -134,7 +138,8 @@ impl RelaySelector {
             link: None,
             standbys: Vec::new(),
             unready: Vec::new(),
-            disgraced: vec![Now::ZERO; relays],
+            attempts: Attempts::new(relays),
+            was_ever_served: false,
             probes: Probes::new(relays),
             decide_at: None,
             open_until: Now::ZERO,
@@ -159,40 +164,67 @@ impl RelaySelector {
         self.link.map(|link| link.relay)
     }
 
-    /// Bytes came on the stream, be it only part of a large batch.
+    /// Bytes came on the stream, be it only part of a large batch. A handshake does not count.
     pub fn heard(&mut self, now: Now) {
         if let Some(link) = &mut self.link {
-            link.silent_at = now + SILENCE;
+            (link.silent_at, link.is_heard) = (now + SILENCE, true);
         }
     }
 
     /// A batch came.
     pub fn served(&mut self, stale_ms: u32) {
         let Some(link) = &mut self.link else { return };
-        (link.stale, link.join_deadline, link.is_served) = (is_stale(stale_ms), Now::ZERO, true);
+        (link.stale, link.is_served, self.was_ever_served) = (is_stale(stale_ms), true, true);
         if !link.stale {
             (self.rounds, self.fresher) = (0, None);
+            self.attempts.succeeded(link.relay);
         }
     }
 
     /// The stream ended.
     pub fn lost(&mut self, now: Now) {
-        let may_hurry = self.hurry.take(1, 1, HURRIED_ROUNDS, now);
-        self.drop_link(if may_hurry { now } else { self.next_round.max(now) });
+        self.drop_link(false, now);
     }
 
-    /// The relay turned the agent away, so others will too.
+    /// The relay turned the agent away. Another may not.
     pub fn refused(&mut self, now: Now) {
-        let pause = self.jitter((SILENCE, 2 * SILENCE));
-        self.drop_link(now + pause);
+        self.drop_link(true, now);
     }
 
-    fn drop_link(&mut self, next_round: Now) {
-        if let Some(link) = self.link.filter(|link| !link.is_served) {
-            self.disgraced[link.relay] = next_round + DISGRACE;
+    fn drop_link(&mut self, is_refusal: bool, now: Now) {
+        if let Some(link) = self.link.take() {
+            self.lost_rival(link.relay, is_refusal, now);
+            if !link.is_served || now < link.opened + SILENCE {
+                self.attempts.disgrace(link.relay, now);
+            }
         }
-        (self.link, self.next_round) = (None, next_round);
+        let may_hurry = self.hurry.take(1, 1, HURRIED_ROUNDS, now);
+        self.next_round = if may_hurry { now } else { self.next_round.max(now) };
         (self.decide_at, self.open_until, self.called) = (None, Now::ZERO, None);
+    }
+
+    /// A stream that is not in use ended.
+    pub fn lost_rival(&mut self, relay: usize, is_refusal: bool, now: Now) {
+        let pause = if is_refusal { self.jitter((SILENCE, 2 * SILENCE)) } else { Duration::ZERO };
+        self.attempts.ended(relay, now + pause);
+    }
+
+    pub(super) fn heard_rival(&mut self, relay: usize, now: Now) {
+        self.attempts.keep(relay, false, now);
+    }
+
+    /// A rival has won.
+    pub(super) fn adopt(&mut self, relay: usize, now: Now) {
+        if let Some(link) = self.link.filter(|link| !link.is_heard) {
+            self.attempts.disgrace(link.relay, now);
+        }
+        self.follow(relay, now);
+        self.heard(now);
+    }
+
+    /// Whether something has lately come on the stream in use.
+    pub(super) fn is_speaking(&self, now: Now) -> bool {
+        self.link.is_some_and(|link| link.is_heard && now < link.silent_at)
     }
 
     /// The standby stream to this relay ended.
@@ -227,7 +259,7 @@ impl RelaySelector {
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
         let Some(relay) = self.probes.note(probe).filter(|_| now < self.open_until) else { return };
         let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
-        let is_ready = is_ready && self.disgraced[relay] <= now;
+        let is_ready = is_ready && self.attempts.disgraced(relay, now).is_none();
         let is_good_enough = is_ready && is_well(probe) && self.link.is_none();
         if is_good_enough || self.decide_at.is_none() {
             self.decide_at = Some(now);
@@ -288,6 +320,7 @@ impl RelaySelector {
         asked.sort_unstable();
         asked.dedup();
         self.rounds += u32::from(!self.is_healthy(now));
+        asked.iter().for_each(|relay| self.probes.asked(*relay));
         let question = self.probes.begin(self.random.next_u64());
         self.actions.extend(asked.into_iter().map(|relay| Action::Ask(relay, question(relay))));
         self.called = called;
@@ -297,43 +330,82 @@ impl RelaySelector {
     }
 
     fn decide(&mut self, revision: Revision, now: Now) {
-        self.disgraced.iter_mut().filter(|until| **until <= now).for_each(|it| *it = Now::ZERO);
         let called = self.answer_call(now).zip(Some(Reason::Called));
-        let is_joining =
-            |link: Link| now < link.join_deadline && self.probes.reply_of(link.relay).is_some();
         let choice = match self.link {
             _ if called.is_some() => called,
             Some(link) if self.is_healthy(now) => {
                 self.check_in(link, now).zip(Some(Reason::Returning))
             }
             Some(link) if now < link.silent_at => {
-                self.replace_stale(link, revision).zip(Some(Reason::Stale))
-            }
-            Some(link) if is_joining(link) => None,
-            // With no reply from any relay, the way there is slow or cut. A new stream would fare no
-            // better than this one, unless only UDP is filtered, so each gets twice as long.
-            Some(_) if self.probes.best().is_none() && !self.may_leave_blindly() => None,
-            Some(link) => {
-                if self.probes.reply_of(link.relay).is_some() {
-                    self.disgraced[link.relay] = now + DISGRACE;
+                let fresher = self.replace_stale(link, revision, now).zip(Some(Reason::Stale));
+                if self.fresher.is_none() {
+                    self.scout(link, now);
                 }
-                self.best(revision).zip(Some(Reason::Silent))
+                fresher
             }
-            None => self.best(revision).zip(Some(Reason::NoRelay)),
+            _ => return self.try_more(revision, now),
         };
-        let Some((relay, reason)) = choice else { return };
-        let (silent_at, join_deadline) = (now + PROBE_PAUSE.1, now + JOIN_TIMEOUT);
-        let (stale, is_served) = (false, false);
-        self.link = Some(Link { relay, opened: now, silent_at, join_deadline, stale, is_served });
-        (self.fresher, self.called, self.open_until) = (None, None, Now::ZERO);
-        self.next_check_in = now + self.jitter(SETTLE_PAUSE);
-        self.standbys.retain(|other| *other != relay);
-        self.actions.push(Action::Connect(relay, reason));
+        if let Some((relay, reason)) = choice {
+            self.relay().into_iter().for_each(|own| self.attempts.keep(own, true, now));
+            self.connect(relay, reason, now);
+        }
     }
 
-    fn may_leave_blindly(&self) -> bool {
-        let is_due = self.rounds.is_power_of_two() || self.rounds.is_multiple_of(PATIENT_ROUNDS.1);
-        is_due && (self.rounds >= PATIENT_ROUNDS.0 || !self.probes.has_ever_heard())
+    /// For an agent that no relay speaks to.
+    fn try_more(&mut self, revision: Revision, now: Now) {
+        let own = self.link.and_then(|link| self.probes.reply_of(link.relay));
+        if let Some(link) = self.link.filter(|link| link.is_heard) {
+            self.attempts.ended(link.relay, now);
+            self.attempts.keep(link.relay, false, now);
+        }
+        // A relay that is still reading the store has nothing to say, and is not to blame.
+        let is_loading = own.is_some_and(|own| own.revision == Revision::ZERO);
+        if let Some(link) = self.link.filter(|_| own.is_some() && !is_loading) {
+            self.attempts.disgrace(link.relay, now);
+        }
+        let reason = if self.link.is_some() { Reason::Silent } else { Reason::NoRelay };
+        let may_go_blind = self.link.is_some() || self.rounds >= ROUNDS_BEFORE_BLIND;
+        for _ in 0..self.tries_per_round() {
+            // With nothing better, wait at a relay that is still reading the store. A whole fleet's
+            // handshakes are then over by the time it has something to send.
+            let loading = self.first(|it| it.revision == Revision::ZERO, now);
+            let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS && !is_loading);
+            let best = self.fresh(now).or_else(|| self.fallback(revision, now)).or(loading);
+            let blind = self.first_mute(now).filter(|_| may_go_blind);
+            let rank = |relay: &usize| self.attempts.disgraced(*relay, now);
+            let Some(relay) = best.into_iter().chain(blind).min_by_key(rank) else { return };
+            self.connect(relay, reason, now);
+            if Some(relay) == loading {
+                return;
+            }
+        }
+    }
+
+    fn scout(&mut self, link: Link, now: Now) {
+        self.attempts.keep(link.relay, false, now);
+        for _ in 0..self.tries_per_round() {
+            let Some(relay) = self.first_mute(now).filter(|_| self.rounds > 1) else { return };
+            self.connect(relay, Reason::Scouting, now);
+        }
+    }
+
+    fn tries_per_round(&self) -> usize {
+        if self.was_ever_served { (TRIES_PER_FAILURE * self.attempts.count).max(1) } else { 1 }
+    }
+
+    fn connect(&mut self, relay: usize, reason: Reason, now: Now) {
+        self.attempts.opened(relay, self.probes.reply_of(relay).is_some(), now);
+        self.standbys.retain(|other| *other != relay);
+        self.actions.insert(0, Action::Connect(relay, reason));
+        if reason != Reason::Scouting {
+            self.follow(relay, now);
+        }
+    }
+
+    fn follow(&mut self, relay: usize, now: Now) {
+        self.link = Some(Link::new(relay, now));
+        (self.fresher, self.called, self.open_until) = (None, None, Now::ZERO);
+        self.next_check_in = now + self.jitter(SETTLE_PAUSE);
     }
 
     /// A relay that can serve what a call spoke of, unless this agent's own can too.
@@ -341,7 +413,7 @@ impl RelaySelector {
         let revision = self.called?;
         let own = self.probes.reply_of(self.relay()?);
         let is_right = !own.is_some_and(|own| own.can_serve(revision));
-        let other = self.first(|it| it.can_serve(revision)).filter(|_| is_right)?;
+        let other = self.first(|it| it.can_serve(revision), now).filter(|_| is_right)?;
         self.hold_downs = [self.hold_downs[1], now + HOLD_DOWN];
         Some(other)
     }
@@ -353,7 +425,7 @@ impl RelaySelector {
         // Neither is urgent, and a crowd that has just moved must not do them together.
         let has_settled = link.opened + REPAIR_PAUSE.0 <= now && self.called.is_none();
         let may_go_home = has_settled && link.relay != home && is_fit(home);
-        let may_go_home = may_go_home && self.disgraced[home] == Now::ZERO;
+        let may_go_home = may_go_home && self.attempts.disgraced(home, now).is_none();
         if may_go_home && self.standbys.contains(&home) && !self.unready.contains(&home) {
             return Some(home);
         }
@@ -372,11 +444,12 @@ impl RelaySelector {
     }
 
     /// A relay that two rounds have found better than this agent's stale one.
-    fn replace_stale(&mut self, link: Link, revision: Revision) -> Option<usize> {
+    fn replace_stale(&mut self, link: Link, revision: Revision, now: Now) -> Option<usize> {
         let own = self.probes.reply_of(link.relay);
         // An election may have made a relay stale that still has more to give than this one.
-        let ahead = || self.fallback(Revision(own?.revision.0.saturating_add(1)).max(revision));
-        let fresh = self.fresh();
+        let ahead =
+            || self.fallback(Revision(own?.revision.0.saturating_add(1)).max(revision), now);
+        let fresh = self.fresh(now);
         let fresher = fresh.or_else(ahead).filter(|_| own.is_none_or(|own| is_stale(own.stale_ms)));
         let first_look = self.fresher.map_or(self.rounds, |(_, round)| round);
         // A reply that is late or lost does not undo the first look.
@@ -388,35 +461,33 @@ impl RelaySelector {
         fresher.filter(|_| second_look)
     }
 
-    /// For an agent whose own relay is of no use.
-    fn best(&self, revision: Revision) -> Option<usize> {
-        // With nothing better, wait at a relay that is still reading the store. A whole fleet's
-        // handshakes are then over by the time it has something to send.
-        let loading = self.first(|it| it.revision == Revision::ZERO);
-        let loading = loading.filter(|_| self.rounds > WIDE_ROUNDS);
-        self.fresh().or_else(|| self.fallback(revision)).or(loading)
+    /// The most preferred relay that has given such a reply, and is not being tried already.
+    fn first(&self, suits: impl Fn(RelayProbe) -> bool, now: Now) -> Option<usize> {
+        let suits = |relay| self.probes.reply_of(relay).is_some_and(&suits);
+        self.most_preferred(|it| suits(it) && self.attempts.may_try(it, true, now), now)
     }
 
-    /// The most preferred relay that has given such a reply.
-    fn first(&self, suits: impl Fn(RelayProbe) -> bool) -> Option<usize> {
-        let suited = self.order.iter().filter(|it| self.probes.reply_of(**it).is_some_and(&suits));
-        suited.copied().min_by_key(|relay| (self.disgraced[*relay], self.unready.contains(relay)))
+    fn first_mute(&self, now: Now) -> Option<usize> {
+        self.most_preferred(
+            |it| self.probes.is_mute(it) && self.attempts.may_try(it, false, now),
+            now,
+        )
     }
 
-    fn fresh(&self) -> Option<usize> {
-        self.first(is_well).or_else(|| self.first(|it| !is_stale(it.stale_ms)))
+    fn most_preferred(&self, suits: impl Fn(usize) -> bool, now: Now) -> Option<usize> {
+        let rank = |it: &usize| (self.attempts.disgraced(*it, now), self.unready.contains(it));
+        self.order.iter().copied().filter(|it| suits(*it)).min_by_key(rank)
     }
 
-    /// With no fresh relay: the most advanced one that is not behind this agent.
-    fn fallback(&self, revision: Revision) -> Option<usize> {
-        let Some(best) = self.probes.best() else {
-            let next = self.relay().and_then(|own| self.order.iter().position(|it| *it == own));
-            let turn = next.map_or((self.rounds / ROUNDS_BEFORE_BLIND) as usize, |own| own + 1);
-            let turn = turn % self.order.len().max(1);
-            let is_time = self.rounds > 0 && self.rounds.is_multiple_of(ROUNDS_BEFORE_BLIND);
-            return self.order.get(turn).copied().filter(|_| is_time);
-        };
-        self.first(|it| it.revision == best && best >= revision)
+    fn fresh(&self, now: Now) -> Option<usize> {
+        self.first(is_well, now).or_else(|| self.first(|it| !is_stale(it.stale_ms), now))
+    }
+
+    /// With no fresh relay: the most advanced one that is not behind this agent, and has not been tried.
+    fn fallback(&self, revision: Revision, now: Now) -> Option<usize> {
+        let untried = self.order.iter().filter(|it| self.attempts.may_try(**it, true, now));
+        let best = untried.filter_map(|it| Some(self.probes.reply_of(*it)?.revision)).max()?;
+        self.first(|it| it.revision == best && best >= revision.max(Revision(1)), now)
     }
 
     fn jitter(&mut self, (least, most): (Duration, Duration)) -> Duration {

@@ -1,0 +1,84 @@
+//! What an agent has learned of each relay by trying it, which no probe can tell.
+
+use std::time::Duration;
+
+use crate::timing::{HEARTBEAT, JOIN_TIMEOUT, Now, SILENCE};
+
+/// A relay whose stream has failed is the last choice for this long.
+const DISGRACE: Duration = Duration::from_secs(30);
+
+/// A relay that answers no probe may be far away, so each stream to it gets twice as long as the one
+/// before, this many times.
+const MAX_DOUBLINGS: u32 = 3;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Record {
+    /// No new stream is opened to it before this, if it answers probes.
+    retry_at: Now,
+    /// The same if it does not.
+    blind_retry_at: Now,
+    blind_tries: u32,
+    /// Until when it is in [`DISGRACE`].
+    disgraced: Now,
+}
+
+#[derive(Debug)]
+pub(super) struct Attempts {
+    relays: Vec<Record>,
+    /// How many streams have been opened since a fresh batch last came.
+    pub count: usize,
+}
+
+impl Attempts {
+    pub fn new(relays: usize) -> Self {
+        Self { relays: vec![Record::default(); relays], count: 0 }
+    }
+
+    pub fn may_try(&self, relay: usize, answers: bool, now: Now) -> bool {
+        let record = self.relays[relay];
+        now >= if answers { record.retry_at } else { record.blind_retry_at }
+    }
+
+    pub fn opened(&mut self, relay: usize, answers: bool, now: Now) {
+        let record = &mut self.relays[relay];
+        // A stream that was opened into a partition is waiting out TCP's backoff when that heals.
+        record.retry_at = now + if answers { JOIN_TIMEOUT } else { SILENCE };
+        record.blind_retry_at = now + JOIN_TIMEOUT * (1 << record.blind_tries.min(MAX_DOUBLINGS));
+        record.blind_tries += u32::from(!answers);
+        self.count += 1;
+    }
+
+    /// The relay's stream is open and has been heard from, so a second one would gain nothing.
+    pub fn keep(&mut self, relay: usize, even_if_it_answers: bool, now: Now) {
+        let record = &mut self.relays[relay];
+        record.blind_retry_at = record.blind_retry_at.max(now + JOIN_TIMEOUT);
+        if even_if_it_answers {
+            record.retry_at = now + JOIN_TIMEOUT;
+        }
+    }
+
+    pub fn ended(&mut self, relay: usize, retry_at: Now) {
+        let record = &mut self.relays[relay];
+        (record.retry_at, record.blind_retry_at) = (retry_at, retry_at + HEARTBEAT);
+        record.blind_tries = 0;
+    }
+
+    /// This relay has sent a fresh batch, and the other streams are closed.
+    pub fn succeeded(&mut self, relay: usize) {
+        self.relays[relay].disgraced = Now::ZERO;
+        if std::mem::take(&mut self.count) > 0 {
+            let forget =
+                |it: &mut Record| *it = Record { disgraced: it.disgraced, ..Record::default() };
+            self.relays.iter_mut().for_each(forget);
+        }
+    }
+
+    pub fn disgrace(&mut self, relay: usize, now: Now) {
+        self.relays[relay].disgraced = now + DISGRACE;
+    }
+
+    /// Until when, if it is.
+    pub fn disgraced(&self, relay: usize, now: Now) -> Option<Now> {
+        Some(self.relays[relay].disgraced).filter(|until| now < *until)
+    }
+}

@@ -1,0 +1,192 @@
+//! While one relay works, a change arrives in time, whatever is wrong with the others.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use meshgate_model::Revision;
+use meshgate_sync::follow::{Action, Offer, Reason, RelaySelector, Rivals};
+use meshgate_sync::timing::{HEARTBEAT, PROMISE};
+use meshgate_wire::stream::RelayProbe;
+
+const FAULT_AT: u64 = 20_000;
+const BEAT: u64 = HEARTBEAT.as_millis() as u64;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Serves {
+    Well,
+    Stale,
+    Nothing,
+    Refusals,
+    Resets,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Relay {
+    serves: Serves,
+    answers: bool,
+    /// Of all that comes from it, in ms.
+    delay: u64,
+}
+
+const WELL: Relay = Relay { serves: Serves::Well, answers: true, delay: 10 };
+
+struct Stream {
+    relay: usize,
+    next_batch: u64,
+    is_served: bool,
+    /// When each batch was sent and arrives, and whether it is fresh.
+    batches: VecDeque<(u64, u64, bool)>,
+}
+
+impl Stream {
+    /// What arrives now, or else whether it ends by a refusal.
+    fn step(&mut self, relay: Relay, ms: u64) -> Result<Option<Offer>, bool> {
+        if self.next_batch <= ms {
+            self.next_batch = ms + BEAT;
+            match relay.serves {
+                Serves::Refusals | Serves::Resets => return Err(relay.serves == Serves::Refusals),
+                // TCP's backoff: a stream that has lost something is of no use for long.
+                Serves::Nothing => self.next_batch = u64::MAX,
+                serves => self.batches.push_back((ms, ms + relay.delay, serves == Serves::Well)),
+            }
+        }
+        let arrived = self.batches.iter().filter(|it| it.1 == ms);
+        Ok(arrived.map(|it| if it.2 { Offer::Fresh } else { Offer::Something }).max())
+    }
+}
+
+/// Runs an agent for a minute and a half. `world` is given a relay, the agent's first choice and the
+/// time. Returns when each fresh batch was sent and was taken, and how many streams were opened.
+fn run(
+    relays: usize,
+    seed: u64,
+    world: impl Fn(usize, usize, u64) -> Relay,
+) -> (Vec<(u64, u64)>, usize) {
+    let (mut selector, mut rivals) =
+        (RelaySelector::new(relays, seed), Rivals::<Stream>::default());
+    let (mut used, mut home, mut opened) = (None::<Stream>, None, 0);
+    let (mut replies, mut taken) = (Vec::<(u64, RelayProbe)>::new(), Vec::new());
+    for ms in (0..90_000).step_by(10) {
+        let (now, first) = (Duration::from_millis(ms), home.unwrap_or(0));
+        let state = |relay| world(relay, first, ms);
+        let set_aside = |rivals: &mut Rivals<Stream>, old: Option<Stream>, reason| match old {
+            Some(old) if old.is_served => rivals.add_served(old.relay, old, reason, now),
+            old => old.and_then(|old| rivals.add(old.relay, old)),
+        };
+        replies.extract_if(.., |it| it.0 <= ms).for_each(|it| selector.reply(it.1, now));
+        if let Some(Err(is_refusal)) = used.as_mut().map(|it| it.step(state(it.relay), ms)) {
+            used = None;
+            if is_refusal { selector.refused(now) } else { selector.lost(now) }
+        }
+        rivals.listen(&mut selector, now, |it| it.step(state(it.relay), ms));
+        if let Some(winner) = rivals.take_winner(&mut selector, now) {
+            set_aside(&mut rivals, used.replace(winner), Reason::Silent);
+        }
+        while let Some(stream) = &mut used
+            && let Some((sent, _, is_fresh)) = stream.batches.pop_front_if(|it| it.1 <= ms)
+        {
+            stream.is_served = true;
+            if is_fresh {
+                rivals.close(&mut selector, now);
+                taken.push((sent, ms));
+            }
+            selector.heard(now);
+            selector.served(if is_fresh { 100 } else { 2000 });
+        }
+        while let Some(action) = selector.poll(Revision(1), now) {
+            match action {
+                Action::Ask(relay, asked) if state(relay).answers => {
+                    let stale_ms = if state(relay).serves == Serves::Stale { 2000 } else { 100 };
+                    let reply = RelayProbe { revision: Revision(2), stale_ms, ..asked };
+                    replies.push((ms + state(relay).delay, reply));
+                }
+                Action::Connect(relay, reason) => {
+                    (home, opened) = (home.or(Some(relay)), opened + 1);
+                    let next_batch = ms + 2 * state(relay).delay;
+                    let new = Stream { relay, next_batch, is_served: false, batches: [].into() };
+                    if reason == Reason::Scouting {
+                        rivals.add(relay, new);
+                    } else {
+                        set_aside(&mut rivals, used.replace(new), reason);
+                        rivals.remove_unserved(relay);
+                    }
+                }
+                Action::Ask(..) | Action::StandBy(_) => {}
+            }
+        }
+    }
+    (taken, opened)
+}
+
+/// The longest that a change made from `from` on would have taken, if it just missed a batch.
+fn slowest(taken: &[(u64, u64)], from: u64) -> Duration {
+    let all =
+        Vec::from_iter([(0, 0)].into_iter().chain(taken.iter().copied()).chain([(90_000, 90_000)]));
+    let waits = all.windows(2).filter(|it| it[1].0 > from).map(|it| it[1].1 - it[0].0.max(from));
+    Duration::from_millis(waits.max().unwrap_or(u64::MAX))
+}
+
+#[test]
+fn one_working_relay_is_found_in_time_whatever_is_wrong_with_the_others() {
+    let faults = [Serves::Nothing, Serves::Refusals, Serves::Resets, Serves::Stale];
+    for (relays, seed) in [2, 3, 4, 8].into_iter().flat_map(|n| (0..8).map(move |seed| (n, seed))) {
+        for (serves, udp) in faults.into_iter().flat_map(|it| (0..4).map(move |udp| (it, udp))) {
+            let (taken, _) = run(relays, seed, |relay, home, ms| match ms < FAULT_AT {
+                true => WELL,
+                false if relay == (home + 1) % relays => Relay { answers: udp & 1 == 0, ..WELL },
+                false => Relay { serves, answers: udp & 2 == 0, ..WELL },
+            });
+            let took = slowest(&taken, 0);
+            assert!(
+                took < PROMISE,
+                "{took:?}: {relays} relays, {serves:?}, udp {udp}, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_slow_path_costs_its_own_delay_and_no_more() {
+    for (delay, seed) in [500, 1500, 6000].into_iter().flat_map(|it| (0..20).map(move |s| (it, s)))
+    {
+        let world = |_, _, ms| if ms < FAULT_AT { WELL } else { Relay { delay, ..WELL } };
+        let took = slowest(&run(2, seed, world).0, 0);
+        assert!(took <= Duration::from_millis(delay + BEAT), "{took:?}: {delay} ms, seed {seed}");
+    }
+}
+
+#[test]
+fn an_agent_that_starts_behind_a_slow_path_is_served() {
+    for (delay, seed) in [500, 1500, 6000].into_iter().flat_map(|it| (0..20).map(move |s| (it, s)))
+    {
+        let (taken, _) = run(2, seed, |_, _, _| Relay { delay, ..WELL });
+        let took = slowest(&taken, 60_000);
+        assert!(took <= Duration::from_millis(delay + BEAT), "{took:?}: {delay} ms, seed {seed}");
+    }
+}
+
+#[test]
+fn a_partition_that_heals_is_over_in_time() {
+    for (seed, healed) in (0..60).map(|seed| (seed, FAULT_AT + 1000 + seed * 500)) {
+        let cut = Relay { serves: Serves::Nothing, answers: false, ..WELL };
+        let world = |_, _, ms| if (FAULT_AT..healed).contains(&ms) { cut } else { WELL };
+        let took = slowest(&run(2, seed, world).0, healed);
+        assert!(took < PROMISE, "{took:?}: seed {seed}");
+    }
+}
+
+#[test]
+fn an_outage_of_the_store_with_udp_filtered_opens_one_stream_to_each_relay() {
+    for seed in 0..20 {
+        let (taken, opened) = run(4, seed, |relay, home, ms| {
+            let is_well = ms < FAULT_AT || (ms >= 80_000 && relay != home);
+            Relay {
+                serves: if is_well { Serves::Well } else { Serves::Stale },
+                answers: false,
+                ..WELL
+            }
+        });
+        assert_eq!(opened, 4, "seed {seed}");
+        assert!(slowest(&taken, 80_000) < PROMISE, "seed {seed}");
+    }
+}
