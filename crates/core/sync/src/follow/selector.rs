@@ -363,6 +363,7 @@ impl RelaySelector {
         if let Some(link) = self.link.filter(|_| own.is_some() && !is_loading) {
             self.attempts.disgrace(link.relay, now);
         }
+        let revision = if is_loading { revision.max(Revision(1)) } else { revision };
         let reason = if self.link.is_some() { Reason::Silent } else { Reason::NoRelay };
         let may_go_blind = self.link.is_some() || self.rounds >= ROUNDS_BEFORE_BLIND;
         for _ in 0..self.tries_per_round() {
@@ -487,7 +488,7 @@ impl RelaySelector {
     fn fallback(&self, revision: Revision, now: Now) -> Option<usize> {
         let untried = self.order.iter().filter(|it| self.attempts.may_try(**it, true, now));
         let best = untried.filter_map(|it| Some(self.probes.reply_of(*it)?.revision)).max()?;
-        self.first(|it| it.revision == best && best >= revision.max(Revision(1)), now)
+        self.first(|it| it.revision == best && best >= revision, now)
     }
 
     fn jitter(&mut self, (least, most): (Duration, Duration)) -> Duration {
