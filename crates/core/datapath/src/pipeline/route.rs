@@ -49,7 +49,9 @@ pub fn from_vm<'a>(
 /// goes to the port on this network that has its IP address.
 fn correct_stale_mac(view: &View, link: Ethernet, address: IpAddr) -> Option<Ethernet> {
     let (tenant, network) = (view.tenant, view.port.network);
-    if tenant.interfaces.with_mac(network, link.destination, address).is_some() {
+    if tenant.interfaces.with_mac(network, link.destination, address).is_some()
+        || tenant.ports.has_mac(network, link.destination)
+    {
         return None;
     }
     let port = tenant.ports.with_address(network, address)?;
@@ -57,17 +59,22 @@ fn correct_stale_mac(view: &View, link: Ethernet, address: IpAddr) -> Option<Eth
 }
 
 /// The path of a packet from the outside, which enters at `router` and which DNAT has sent to the
-/// VM's address `private`.
+/// VM's address `private`. Unless it `is_pinned`, a route that leads elsewhere drops it.
 pub fn from_outside<'a>(
     view: &View<'a>,
     meta: &PacketMeta,
     router: Id,
     private: IpAddr,
+    is_pinned: bool,
 ) -> Result<RoutePath<'a>, Rejection> {
     let lookup = RouteLookup { start: Start::Outside(router), destination: private, ttl: meta.ttl };
     // To the outside, every router of the tenant is at the public address.
     let public = meta.key.destination;
-    let path = view.tenant.lookup_route_to(lookup, view.id).map_err(|failure| {
+    let path = match is_pinned {
+        true => view.tenant.lookup_route_to(lookup, view.id),
+        false => view.tenant.lookup_route(lookup, &mut |_| ()),
+    };
+    let path = path.map_err(|failure| {
         let follow_up = match failure {
             RouteError::Expired(_) => FollowUp::Report(public, IcmpError::TimeExceeded),
             _ => FollowUp::None,

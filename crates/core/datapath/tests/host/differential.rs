@@ -86,7 +86,13 @@ impl Run {
         let allows = |rule: &Rule| {
             let is_member = |group| {
                 let port = |id| self.world.cloud.tenants[&vm.tenant].1.get(&id);
-                matches!(peer.and_then(|it| port(it.id)), Some(Object::Port(it)) if it.groups.contains(&group))
+                let Some(Object::Port(peer)) = peer.and_then(|it| port(it.id)) else {
+                    return false;
+                };
+                let address = IpAddr::V4(*other.ip());
+                let is_its = peer.fixed_ips.iter().any(|it| it.address == address)
+                    || peer.address_pairs.iter().any(|it| it.cidr.contains(&address));
+                is_its && peer.groups.contains(&group)
             };
             port.groups.contains(&rule.group)
                 && (rule.direction == Direction::Egress) == out

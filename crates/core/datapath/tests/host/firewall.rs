@@ -186,3 +186,36 @@ fn a_ping_lets_in_its_answer_and_no_other_icmp_whatever_its_identifier() {
         assert_eq!(world.arrived.len(), 0, "with identifier {identifier}");
     }
 }
+
+#[test]
+fn a_remote_group_matches_its_members_addresses_and_not_a_member_that_is_the_next_hop() {
+    use meshgate_model::AddressPair;
+    let (mut world, hop, client) = guarded();
+    let (members, mac) = (Id(0x7777), world.cloud.read(hop).mac);
+    let rule = Rule {
+        group: WEB,
+        direction: Direction::Egress,
+        remote: Remote::Group(members),
+        ..Rule::default()
+    };
+    world.edit(|cloud| {
+        cloud.add(0, Object::Rule(rule));
+        cloud.port(hop).groups.push(members);
+        cloud.route(ROUTER, "203.0.113.0/24", "10.0.0.5");
+    });
+    let reaches = |world: &mut World, to| {
+        let packet = world.packet(client, to, Kind::Udp);
+        world.send(client, &packet).is_some()
+    };
+    assert!(reaches(&mut world, "10.0.0.5:53"));
+    assert!(!reaches(&mut world, "203.0.113.9:53"));
+
+    // As in Neutron, a member's address pairs are the group's too.
+    let pair = AddressPair { cidr: net("203.0.113.8/30"), mac };
+    world.edit(|cloud| cloud.port(hop).address_pairs.push(pair));
+    let open = world.packet(client, "203.0.113.9:53", Kind::Udp);
+    assert!(world.send(client, &open).is_some());
+    assert!(!reaches(&mut world, "203.0.113.12:53"));
+    world.edit(|cloud| cloud.port(hop).address_pairs.clear());
+    assert_eq!(world.send(client, &open), None);
+}

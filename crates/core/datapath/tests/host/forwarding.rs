@@ -224,3 +224,40 @@ fn a_new_connection_from_the_outside_does_not_skip_a_route_to_another_vm() {
         assert_ne!(world.send(from, &syn).map(|it| it.0), Some(server.into()), "from {from:?}");
     }
 }
+
+#[test]
+fn a_frame_for_the_mac_of_a_pair_goes_to_no_other_port_while_that_port_is_away() {
+    let mut world = World::new();
+    let [client, server, filter] = [(0, "10.0.0.5"), (1, "10.0.0.6"), (2, "10.0.0.9")]
+        .map(|(host, address)| world.vm(host, address));
+    let mac = Cloud::mac_of(ip("10.0.0.200"));
+    world.edit(|cloud| {
+        cloud.port(filter).address_pairs.push(AddressPair { cidr: net("0.0.0.0/0"), mac });
+        cloud.port(filter).up = false;
+    });
+    let packet = world.packet(client, "10.0.0.6:53", Kind::Udp).bytes();
+    let frame = meshgate_testkit::ethernet_frame(world.cloud.read(client).mac, mac, &packet);
+    world.hosts[0].send(client, frame.clone(), world.now);
+    assert_eq!(world.arrival(), None);
+    world.wait(1_000);
+    assert_eq!(world.arrival(), None);
+    // Now the MAC is only a stale entry in the guest's ARP cache.
+    world.edit(|cloud| cloud.port(filter).address_pairs.clear());
+    world.hosts[0].send(client, frame, world.now);
+    assert_eq!(world.arrival().map(|it| it.0), Some(server.into()));
+}
+
+#[test]
+fn only_an_open_tcp_connection_from_the_outside_keeps_its_way_past_a_new_route() {
+    let mut world = World::new();
+    let (server, filter) = (world.vm(1, "10.0.1.5"), world.vm(2, "10.0.2.9"));
+    world.edit(|cloud| cloud.float(server, "198.19.0.1"));
+    let [tcp, udp] =
+        [TCP, UDP].map(|it| world.connect(Party::Outside, "198.19.0.1:80", it).unwrap());
+    world.edit(|cloud| {
+        cloud.port(filter).port_security = false;
+        cloud.route(ROUTER, "10.0.1.5/32", "10.0.2.9");
+    });
+    assert!(world.works(&tcp));
+    assert_eq!(world.send(Party::Outside, &udp.request), None);
+}
