@@ -9,6 +9,7 @@
 #![cfg(test)]
 
 mod addresses;
+mod borders;
 mod cloud;
 mod control_thread;
 mod devices;

@@ -3,11 +3,25 @@
 //! The rest of an external subnet is not. An upstream router or another machine may live there.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr},
+    ops::Bound::{Excluded, Unbounded},
 };
 
 use meshgate_model::{ObjectRef, TenantId};
+
+/// A run of this cloud's public addresses, which a gateway's machine must route to its agent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicBlock {
+    /// Its lowest address.
+    pub first: Ipv4Addr,
+    /// Its highest.
+    pub last: Ipv4Addr,
+    /// A VM has some of it.
+    pub is_used: bool,
+    /// It overlaps the fleet's own addresses, whose routes must stay as they are.
+    pub is_protected: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Pools {
@@ -40,8 +54,16 @@ impl Pools {
         self.merged.get(at).is_some_and(|&(first, _)| first <= address)
     }
 
-    pub fn first(&self) -> Option<Ipv4Addr> {
-        self.merged.first().and_then(|&(first, _)| crate::tables::v4(first))
+    /// The first and last address of each pool, and of each `claimed` address outside the pools.
+    pub fn with(&self, claimed: &BTreeSet<IpAddr>) -> Vec<(IpAddr, IpAddr)> {
+        let (mut all, mut from) = (Vec::new(), Unbounded);
+        for &(first, last) in &self.merged {
+            let before = claimed.range((from, Unbounded)).take_while(|&&it| it < first);
+            all.extend(before.map(|&it| (it, it)).chain([(first, last)]));
+            from = Excluded(last);
+        }
+        all.extend(claimed.range((from, Unbounded)).map(|&it| (it, it)));
+        all
     }
 
     fn merge(&mut self) {

@@ -1,19 +1,42 @@
 //! Questions to the kernel about routes, links and neighbours, over netlink.
 
-use std::{io, net::Ipv4Addr};
+use std::{
+    collections::BTreeSet,
+    io,
+    net::{IpAddr, Ipv4Addr},
+};
 
+use ipnet::Ipv4Net;
 use netlink_packet_core::{
-    NLM_F_ACK, NLM_F_CREATE, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload,
+    NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkMessage,
+    NetlinkPayload,
 };
 use netlink_packet_route::{
     AddressFamily, RouteNetlinkMessage as Message,
+    address::{AddressAttribute, AddressMessage},
     link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage},
     neighbour::{
         NeighbourAddress, NeighbourAttribute, NeighbourFlags, NeighbourMessage, NeighbourState,
     },
-    route::{RouteAddress, RouteAttribute, RouteMessage, RouteType},
+    route::{
+        RouteAddress, RouteAttribute, RouteHeader, RouteMessage, RouteProtocol, RouteScope,
+        RouteType,
+    },
 };
 use netlink_sys::{Socket, SocketAddr, protocols::NETLINK_ROUTE};
+
+/// Marks the routes that agents make, as in `ip route show proto 77`.
+const OWN_PROTOCOL: RouteProtocol = RouteProtocol::Other(77);
+
+/// In every network namespace.
+const LOOPBACK: u32 = 1;
+
+/// A route that the agent makes for public addresses. Its metric leaves an operator's own first.
+#[derive(Clone, Copy)]
+pub enum OwnRoute {
+    Into(u32),
+    Blackhole,
+}
 
 /// A network device.
 #[derive(Clone, Debug, Default)]
@@ -34,6 +57,7 @@ pub struct Route {
     pub link: u32,
     /// `None` if the destination is on the link, or the next hop is not IPv4.
     pub next_hop: Option<Ipv4Addr>,
+    pub is_on_link: bool,
 }
 
 /// A machine on a link.
@@ -89,16 +113,88 @@ impl Kernel {
         let Message::NewRoute(reply) = self.ask(Message::GetRoute(request), 0)? else {
             return None;
         };
-        let (mut link, mut next_hop) = (None, None);
+        let (mut link, mut next_hop, mut is_on_link) = (None, None, true);
         for attribute in reply.attributes {
             match attribute {
                 RouteAttribute::Oif(index) => link = Some(index),
                 RouteAttribute::Gateway(RouteAddress::Inet(address)) => next_hop = Some(address),
+                RouteAttribute::Via(_) => is_on_link = false,
                 _ => {}
             }
         }
-        link.filter(|_| reply.header.kind == RouteType::Unicast)
-            .map(|link| Route { link, next_hop })
+        link.filter(|_| reply.header.kind == RouteType::Unicast).map(|link| Route {
+            link,
+            next_hop,
+            is_on_link: is_on_link && next_hop.is_none(),
+        })
+    }
+
+    pub fn set_own_route(&self, prefix: Ipv4Net, route: OwnRoute) -> io::Result<()> {
+        let mut request = own_route(prefix);
+        let metric = match route {
+            OwnRoute::Into(link) => {
+                (request.header.kind, request.header.scope) =
+                    (RouteType::Unicast, RouteScope::Link);
+                request.attributes.push(RouteAttribute::Oif(link));
+                4_000
+            }
+            OwnRoute::Blackhole => {
+                request.header.kind = RouteType::BlackHole;
+                4_001
+            }
+        };
+        request.attributes.push(RouteAttribute::Priority(metric));
+        self.change(Message::NewRoute(request), NLM_F_CREATE | NLM_F_REPLACE)
+    }
+
+    pub fn remove_own_routes(&self, prefix: Ipv4Net) {
+        let mut request = own_route(prefix);
+        request.header.scope = RouteScope::NoWhere;
+        while self.change(Message::DelRoute(request.clone()), 0).is_ok() {}
+    }
+
+    /// The prefixes that have an [`OwnRoute`].
+    pub fn own_routes(&self) -> Option<BTreeSet<Ipv4Net>> {
+        let mut request = RouteMessage::default();
+        (request.header.address_family, request.header.protocol) =
+            (AddressFamily::Inet, OWN_PROTOCOL);
+        let mut all = BTreeSet::new();
+        dump(Message::GetRoute(request), |reply| {
+            let Message::NewRoute(RouteMessage { header, attributes, .. }) = reply else { return };
+            for attribute in attributes.into_iter().filter(|_| header.protocol == OWN_PROTOCOL) {
+                if let RouteAttribute::Destination(RouteAddress::Inet(address)) = attribute {
+                    all.extend(Ipv4Net::new(address, header.destination_prefix_length));
+                }
+            }
+        })?;
+        Some(all)
+    }
+
+    /// The addresses at which the machine answers on its links, broadcast addresses too. Those of
+    /// the loopback device are left out, because a cloud on one machine has its outside there.
+    pub fn link_addresses(&self) -> Option<Vec<Ipv4Addr>> {
+        let mut request = AddressMessage::default();
+        request.header.family = AddressFamily::Inet;
+        let mut all = Vec::new();
+        dump(Message::GetAddress(request), |reply| {
+            let Message::NewAddress(AddressMessage { header, attributes, .. }) = reply else {
+                return;
+            };
+            for attribute in attributes.into_iter().filter(|_| header.index != LOOPBACK) {
+                match attribute {
+                    AddressAttribute::Local(IpAddr::V4(address)) => {
+                        let subnet = Ipv4Net::new(address, header.prefix_len).ok();
+                        all.extend(
+                            subnet.filter(|it| it.prefix_len() < 31).map(|it| it.broadcast()),
+                        );
+                        all.push(address);
+                    }
+                    AddressAttribute::Broadcast(address) => all.push(address),
+                    _ => {}
+                }
+            }
+        })?;
+        Some(all)
     }
 
     /// Its state in the ARP table. An entry that a routing daemon keeps counts as permanent.
@@ -168,15 +264,50 @@ impl Kernel {
 
     /// Every request gets exactly one datagram back: its answer, an error, or an acknowledgement.
     fn exchange(&self, request: Message, flags: u16) -> io::Result<NetlinkPayload<Message>> {
+        self.send(request, flags)?;
+        let (reply, _) = self.0.recv_from_full()?;
+        Ok(NetlinkMessage::deserialize(&reply).map_err(io::Error::other)?.payload)
+    }
+
+    fn send(&self, request: Message, flags: u16) -> io::Result<usize> {
         let mut request = NetlinkMessage::from(request);
         request.header.flags = NLM_F_REQUEST | flags;
         request.finalize();
         let mut bytes = vec![0; request.buffer_len()];
         request.serialize(&mut bytes);
-        self.0.send(&bytes, 0)?;
-        let (reply, _) = self.0.recv_from_full()?;
-        Ok(NetlinkMessage::deserialize(&reply).map_err(io::Error::other)?.payload)
+        self.0.send(&bytes, 0)
     }
+}
+
+/// Lists what matches. It has a socket of its own, so that a list which breaks off confuses no other call.
+fn dump(request: Message, mut each: impl FnMut(Message)) -> Option<()> {
+    let kernel = Kernel::open().ok()?;
+    // The kernel then does the filtering, which matters beside a full BGP table.
+    let _ = kernel.0.set_netlink_get_strict_chk(true);
+    kernel.send(request, NLM_F_DUMP).ok()?;
+    loop {
+        let (datagram, _) = kernel.0.recv_from_full().ok()?;
+        let mut rest = &datagram[..];
+        while !rest.is_empty() {
+            let reply = NetlinkMessage::<Message>::deserialize(rest).ok()?;
+            rest =
+                rest.get((reply.header.length as usize).next_multiple_of(4)..).unwrap_or_default();
+            match reply.payload {
+                NetlinkPayload::InnerMessage(message) => each(message),
+                NetlinkPayload::Done(_) => return Some(()),
+                _ => return None,
+            }
+        }
+    }
+}
+
+fn own_route(prefix: Ipv4Net) -> RouteMessage {
+    let mut route = RouteMessage::default();
+    route.header.address_family = AddressFamily::Inet;
+    route.header.destination_prefix_length = prefix.prefix_len();
+    (route.header.table, route.header.protocol) = (RouteHeader::RT_TABLE_MAIN, OWN_PROTOCOL);
+    route.attributes.push(RouteAttribute::Destination(RouteAddress::Inet(prefix.network())));
+    route
 }
 
 fn entry(Neighbour { link, address }: Neighbour) -> NeighbourMessage {

@@ -1,7 +1,7 @@
 //! Whether a gateway's machine can carry packets between its TUN device and the outside.
 //!
 //! A thread asks the kernel what it would do with a tenant's packet. Nothing is sent but ARP
-//! requests to the next hop.
+//! requests to the next hop. The same thread keeps the routes of the public addresses.
 
 use std::{
     collections::VecDeque,
@@ -12,10 +12,13 @@ use std::{
     time::Duration,
 };
 
-use meshgate_datapath::gateway::UplinkState;
+use meshgate_datapath::gateway::{PublicBlock, UplinkState};
 use netlink_packet_route::neighbour::NeighbourState;
 
-use super::routes::{Kernel, Link, Neighbour};
+use super::{
+    routes::{Kernel, Link, Neighbour},
+    way_in::{Coverage, WayIn},
+};
 
 const PERIOD: Duration = Duration::from_millis(125);
 
@@ -29,39 +32,55 @@ const INTERNET: [Ipv4Addr; 3] =
 /// Without a default route, this many of the tenants' destinations stand for the outside.
 const MAX_DESTINATIONS: usize = 8;
 
+/// They stop doing so after 10 s without a route to any.
+const ROUNDS_TO_FORGET: u32 = 80;
+
 /// The state of the uplink, and unless it is up, what an operator should be told.
 pub type Verdict = (UplinkState, String);
 
 /// What the packet thread knows, and the check needs.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Traffic {
-    /// Any address of the public pools.
-    pub public: Option<Ipv4Addr>,
+    /// `None` until the gateway has config.
+    pub public: Option<Arc<[PublicBlock]>>,
     /// Where the latest packet to the outside went.
     pub destination: Option<Ipv4Addr>,
 }
 
+/// What the check has found.
+#[derive(Clone, Default)]
+pub struct Findings {
+    pub verdict: Verdict,
+    /// Where the machine's own kernel answers.
+    pub own_addresses: Vec<Ipv4Addr>,
+}
+
 /// The packet thread's end of the check.
-pub struct UplinkCheck(Arc<Mutex<(Traffic, Verdict)>>);
+pub struct UplinkCheck(Arc<Mutex<(Traffic, Findings)>>);
 
 impl UplinkCheck {
-    /// `targets` are the operator's, or empty.
-    pub fn start(tun: &str, targets: &[Ipv4Addr]) -> io::Result<Self> {
+    /// `targets` are the operator's, or empty. With `None` it gives no verdict, and only keeps the
+    /// routes and the machine's addresses.
+    pub fn start(tun: &str, targets: Option<&[Ipv4Addr]>) -> io::Result<Self> {
+        let named = targets.filter(|targets| !targets.is_empty());
         let mut checker = Checker {
             kernel: Kernel::open()?,
             tun: tun.to_owned(),
-            targets: if targets.is_empty() { INTERNET.into() } else { targets.into() },
-            must_reach_targets: !targets.is_empty(),
+            gives_verdict: targets.is_some(),
+            targets: named.unwrap_or(&INTERNET).into(),
+            must_reach_targets: named.is_some(),
             destinations: VecDeque::new(),
-            routed_in: None,
+            rounds_without_route: 0,
+            way_in: WayIn::default(),
+            own_addresses: Vec::new(),
             next_hop: NextHop::default(),
         };
         let shared = Arc::new(Mutex::new((Traffic::default(), checker.check(Traffic::default()))));
         let handle = Self(Arc::clone(&shared));
-        let lock = move |verdict: Option<Verdict>| {
+        let lock = move |findings: Option<Findings>| {
             let mut shared = shared.lock().unwrap_or_else(PoisonError::into_inner);
-            verdict.into_iter().for_each(|verdict| shared.1 = verdict);
-            shared.0
+            findings.into_iter().for_each(|findings| shared.1 = findings);
+            shared.0.clone()
         };
         thread::Builder::new().name("uplink-check".into()).spawn(move || {
             loop {
@@ -72,8 +91,8 @@ impl UplinkCheck {
         Ok(handle)
     }
 
-    /// Tells the check about recent traffic, and takes its latest verdict.
-    pub fn exchange(&self, traffic: Traffic) -> Verdict {
+    /// Tells the check about recent traffic, and takes its latest findings.
+    pub fn exchange(&self, traffic: Traffic) -> Findings {
         let mut shared = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         shared.0 = traffic;
         shared.1.clone()
@@ -83,20 +102,43 @@ impl UplinkCheck {
 struct Checker {
     kernel: Kernel,
     tun: String,
+    gives_verdict: bool,
     targets: Vec<Ipv4Addr>,
     /// The operator named them, or the machine has had a route to one.
     must_reach_targets: bool,
     /// Recent destinations that had a route, oldest first. One without a route is never added, so no
     /// tenant can make the check fail.
     destinations: VecDeque<Ipv4Addr>,
-    /// A public address that was seen to be routed into a TUN device.
-    routed_in: Option<Ipv4Addr>,
+    /// For how long the kernel has had a route to none of them.
+    rounds_without_route: u32,
+    way_in: WayIn,
+    own_addresses: Vec<Ipv4Addr>,
     next_hop: NextHop,
 }
 
 impl Checker {
-    fn check(&mut self, traffic: Traffic) -> Verdict {
-        match self.find_way_out(traffic) {
+    fn check(&mut self, Traffic { public, destination }: Traffic) -> Findings {
+        if let Some(addresses) = self.kernel.link_addresses() {
+            self.own_addresses = addresses;
+        }
+        let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
+        let coverage = public.map_or_else(Coverage::default, |blocks| {
+            self.way_in.mend(&self.kernel, tun.as_ref(), &blocks, &self.own_addresses)
+        });
+        let verdict = match self.gives_verdict {
+            true => self.judge(tun, &coverage, destination),
+            false => Verdict::default(),
+        };
+        Findings { verdict, own_addresses: self.own_addresses.clone() }
+    }
+
+    fn judge(
+        &mut self,
+        tun: Option<Link>,
+        coverage: &Coverage,
+        latest: Option<Ipv4Addr>,
+    ) -> Verdict {
+        match self.find_way_out(tun, coverage, latest) {
             Err(verdict) => {
                 // A link that has just come back may carry nothing yet, so wait for an answer.
                 self.next_hop.misses = MISSES_ALLOWED;
@@ -115,12 +157,19 @@ impl Checker {
     }
 
     /// The next hop to the outside, if there is one to ask; or why packets cannot pass.
-    fn find_way_out(&mut self, traffic: Traffic) -> Result<Option<Neighbour>, Verdict> {
+    fn find_way_out(
+        &mut self,
+        tun: Option<Link>,
+        coverage: &Coverage,
+        latest: Option<Ipv4Addr>,
+    ) -> Result<Option<Neighbour>, Verdict> {
         let (down, lost) = (|why| (UplinkState::Down, why), |why| (UplinkState::RouteLost, why));
-        let tun = self.kernel.link_named(&self.tun).filter(|tun| tun.is_up);
         let tun = tun.ok_or_else(|| down(format!("the TUN device {} is down", self.tun)))?;
-        let from =
-            self.check_way_in(traffic.public).map_err(down)?.map(|public| (public, tun.index));
+        if let Some(public) = coverage.unrouted {
+            let why = format!("the public pool ({public}) is not routed to {}", self.tun);
+            return Err(if coverage.routed.is_some() { lost(why) } else { down(why) });
+        }
+        let from = coverage.routed.map(|public| (public, tun.index));
         let way_to = |kernel: &Kernel, to| way_to(kernel, to, from, &tun).map_err(lost);
 
         let by_targets = first_ok(self.targets.iter().map(|&to| way_to(&self.kernel, to)));
@@ -129,27 +178,20 @@ impl Checker {
             return by_targets.unwrap_or(Ok(None));
         }
         let is_new = |to: &Ipv4Addr| !self.destinations.contains(to);
-        let latest = traffic.destination.filter(is_new);
+        let latest = latest.filter(is_new);
         self.destinations.extend(latest.filter(|&to| way_to(&self.kernel, to).is_ok()));
         if self.destinations.len() > MAX_DESTINATIONS {
             self.destinations.pop_front();
         }
+        // A withdrawn gateway learns no new destination, so it must forget those that are gone for good.
+        let has_route =
+            |&to: &Ipv4Addr| self.kernel.route(to, None).or(self.kernel.route(to, from));
+        let has_none = !self.destinations.iter().any(|to| has_route(to).is_some());
+        self.rounds_without_route = if has_none { self.rounds_without_route + 1 } else { 0 };
+        if self.rounds_without_route > ROUNDS_TO_FORGET {
+            (self.destinations, self.rounds_without_route) = Default::default();
+        }
         first_ok(self.destinations.iter().map(|&to| way_to(&self.kernel, to))).unwrap_or(Ok(None))
-    }
-
-    /// The kernel deletes the pool's route when the TUN device goes down, and does not put it back.
-    /// Gives `public` if it is routed in.
-    fn check_way_in(&mut self, public: Option<Ipv4Addr>) -> Result<Option<Ipv4Addr>, String> {
-        let Some(public) = public else { return Ok(None) };
-        let link = self.kernel.route(public, None).and_then(|route| self.kernel.link(route.link));
-        if link.is_some_and(|link| link.is_tun) {
-            self.routed_in = Some(public);
-            return Ok(Some(public));
-        }
-        if self.routed_in == Some(public) {
-            return Err(format!("the public pool ({public}) is no longer routed to {}", self.tun));
-        }
-        Ok(None)
     }
 }
 
