@@ -3,11 +3,11 @@
 //! It is one JSON object on each line. A thread of its own writes it, so a slow disk delays no request.
 
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, BufWriter, Write},
     net::IpAddr,
-    os::unix::fs::OpenOptionsExt,
-    path::Path,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
+    path::{Path, PathBuf},
     sync::mpsc::{Receiver, SyncSender, sync_channel},
     time::{Duration, Instant},
 };
@@ -18,6 +18,7 @@ use jiff::Timestamp;
 use meshgate_model::TokenBucket;
 use meshgate_writer::Answer;
 use parking_lot::Mutex;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use prometheus_client::metrics::counter::Counter;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -32,6 +33,8 @@ const MAX_QUEUED_ENTRIES: usize = 1 << 16;
 const REFUSALS_PER_SECOND: usize = 100;
 const REFUSALS_BURST: usize = 1000;
 const MAX_TEXT_CHARS: usize = 255;
+/// Room for the longest that names anything: a tag of 255 characters, each of 12 once it is escaped.
+const MAX_PATH_CHARS: usize = 3200;
 /// A longer reply is not searched for the id of what was made.
 const MAX_SEARCHED_BYTES: usize = 16 << 10;
 const FLUSH_TIME: Duration = Duration::from_secs(1);
@@ -79,7 +82,7 @@ impl Entry {
             user: None,
             project: None,
             method: excerpt(request.method.as_str()),
-            path: excerpt(&without_empty_segments(request.uri.path())),
+            path: plainly_spelled(request.uri.path()),
             status: None,
             revision: None,
             created: None,
@@ -122,9 +125,14 @@ impl Entry {
     }
 }
 
-/// Routes ignore them, so they could push the rest of a path out of the log.
-fn without_empty_segments(path: &str) -> String {
-    path.split('/').filter(|segment| !segment.is_empty()).flat_map(|it| ["/", it]).collect()
+/// Routes ignore empty segments and needless escapes, which could hide an id from a search of the log.
+fn plainly_spelled(path: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
+    let plain = |segment| {
+        let bytes: Vec<_> = percent_decode_str(segment).collect();
+        format!("/{}", percent_encode(&bytes, ESCAPED))
+    };
+    path.split('/').filter(|segment| !segment.is_empty()).map(plain).collect()
 }
 
 fn excerpt(text: &str) -> String {
@@ -138,7 +146,8 @@ enum Message {
 
 pub struct Audit {
     messages: SyncSender<Message>,
-    refusals: Mutex<TokenBucket>,
+    /// Wrong passwords have their own, so that a flood of other refusals cannot hide them.
+    refusals: Mutex<[TokenBucket; 2]>,
     started: Instant,
     skipped: Counter,
     lost: Counter,
@@ -149,10 +158,10 @@ impl Audit {
     pub fn open(path: Option<&Path>, metrics: &Metrics) -> anyhow::Result<Self> {
         let output: Box<dyn Write + Send> = match path {
             Some(path) => {
-                let file = File::options().append(true).create(true).mode(0o600).open(path);
-                Box::new(
-                    file.with_context(|| format!("cannot open --audit-log {}", path.display()))?,
-                )
+                let file = open(path);
+                let file =
+                    file.with_context(|| format!("cannot open --audit-log {}", path.display()))?;
+                Box::new(Rotated { path: path.to_owned(), file })
             }
             None => Box::new(io::stderr()),
         };
@@ -164,10 +173,12 @@ impl Audit {
         Ok(Self { messages, refusals: Mutex::default(), started: Instant::now(), skipped, lost })
     }
 
-    pub fn log(&self, entry: Entry) {
+    pub fn log(&self, mut entry: Entry) {
         let now = self.started.elapsed();
+        let kind = usize::from(entry.event == Event::LoginFailed && entry.user.is_some());
+        entry.path.truncate(if entry.is_refusal() { MAX_TEXT_CHARS } else { MAX_PATH_CHARS });
         if entry.is_refusal()
-            && !self.refusals.lock().take(1, REFUSALS_PER_SECOND, REFUSALS_BURST, now)
+            && !self.refusals.lock()[kind].take(1, REFUSALS_PER_SECOND, REFUSALS_BURST, now)
         {
             self.skipped.inc();
         } else if self.messages.try_send(Message::Entry(Box::new(entry))).is_err() {
@@ -180,6 +191,34 @@ impl Audit {
         let (sender, flushed) = oneshot::channel();
         let _ = self.messages.try_send(Message::Flush(sender));
         let _ = tokio::time::timeout(FLUSH_TIME, flushed).await;
+    }
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    File::options().append(true).create(true).mode(0o600).open(path)
+}
+
+/// A file that is made anew when it has been renamed or removed.
+struct Rotated {
+    path: PathBuf,
+    file: File,
+}
+
+impl Write for Rotated {
+    /// It is given whole lines, so none is split between two files.
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        let inode = |found: io::Result<Metadata>| found.map(|it| (it.dev(), it.ino())).ok();
+        // If no new one can be made, the old one is still better than none.
+        if inode(self.path.metadata()) != inode(self.file.metadata())
+            && let Ok(file) = open(&self.path)
+        {
+            self.file = file;
+        }
+        self.file.write(lines)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
     }
 }
 

@@ -6,7 +6,7 @@ use axum::{
     Json, Router,
     body::Body,
     extract::{Path, RawQuery, State},
-    http::{HeaderMap, StatusCode, request::Parts},
+    http::{StatusCode, request::Parts},
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -123,19 +123,25 @@ fn in_scope(user: &User, scope: &Value) -> bool {
     }
 }
 
-fn session(server: &Server, headers: &HeaderMap, name: &str) -> Option<Session> {
-    token::verify(&server.identity.users, headers.get(name)?.to_str().ok()?, Timestamp::now())
+/// Whose the token in a header is. A wrong one is logged, as it is at every other path.
+fn session(server: &Server, parts: &Parts, header: &str) -> Option<Session> {
+    let token = parts.headers.get(header)?.to_str().ok()?;
+    let session = token::verify(&server.identity.users, token, Timestamp::now());
+    if session.is_none() {
+        server.note_failed_login(server.entry(Event::LoginFailed, parts));
+    }
+    session
 }
 
 async fn describe(
     State(server): State<Arc<Server>>,
     root: Root,
-    headers: HeaderMap,
+    parts: Parts,
 ) -> Result<Response, Denial> {
     const UNKNOWN: Denial = Denial(StatusCode::NOT_FOUND, "Failed to validate token.");
-    session(&server, &headers, "X-Auth-Token").ok_or(UNAUTHORIZED)?;
-    let subject = session(&server, &headers, "X-Subject-Token").ok_or(UNKNOWN)?;
-    let token = headers.get("X-Subject-Token").ok_or(UNKNOWN)?;
+    session(&server, &parts, "X-Auth-Token").ok_or(UNAUTHORIZED)?;
+    let subject = session(&server, &parts, "X-Subject-Token").ok_or(UNKNOWN)?;
+    let token = parts.headers.get("X-Subject-Token").ok_or(UNKNOWN)?;
     let body = token_document(&subject, &json!(["password"]), &root);
     Ok(([("X-Subject-Token", token)], Json(body)).into_response())
 }
@@ -171,9 +177,9 @@ fn service(kind: &str, name: &str, url: &str) -> Value {
 /// The projects in the users file that the caller may know of, by id. Also whether it is an admin.
 fn known_projects<'a>(
     server: &'a Server,
-    headers: &HeaderMap,
+    parts: &Parts,
 ) -> Result<(BTreeMap<&'a str, &'a str>, bool), Denial> {
-    let caller = session(server, headers, "X-Auth-Token").ok_or(UNAUTHORIZED)?.user;
+    let caller = session(server, parts, "X-Auth-Token").ok_or(UNAUTHORIZED)?.user;
     let admin = caller.principal().is_some_and(|it| it.caller.role == Role::Admin);
     let visible = |user: &&Arc<User>| admin || user.project_id() == caller.project_id();
     let users = server.identity.users.all().filter(visible);
@@ -187,11 +193,11 @@ fn project_document(id: &str, name: &str) -> Value {
 async fn list_projects(
     State(server): State<Arc<Server>>,
     RawQuery(query): RawQuery,
-    headers: HeaderMap,
+    parts: Parts,
 ) -> Result<Json<Value>, Denial> {
     let query = query.unwrap_or_default();
     let wanted = form_urlencoded::parse(query.as_bytes()).find(|(key, _)| key == "name");
-    let projects: Vec<_> = (known_projects(&server, &headers)?.0.into_iter())
+    let projects: Vec<_> = (known_projects(&server, &parts)?.0.into_iter())
         .filter(|(_, name)| wanted.as_ref().is_none_or(|(_, wanted)| wanted == name))
         .map(|(id, name)| project_document(id, name))
         .collect();
@@ -201,9 +207,9 @@ async fn list_projects(
 async fn show_project(
     State(server): State<Arc<Server>>,
     Path(id): Path<String>,
-    headers: HeaderMap,
+    parts: Parts,
 ) -> Result<Json<Value>, Denial> {
-    let (projects, admin) = known_projects(&server, &headers)?;
+    let (projects, admin) = known_projects(&server, &parts)?;
     let name = match projects.get(id.as_str()) {
         Some(name) => name,
         // Projects need no creation, so to an admin any id is one, unless it is another's name.

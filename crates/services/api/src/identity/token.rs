@@ -40,7 +40,9 @@ pub fn verify(users: &Users, token: &str, now: Timestamp) -> Option<Session> {
 }
 
 fn key(users: &Users, user: &User) -> Option<hmac::Key> {
-    let secret = hmac::Key::new(hmac::HMAC_SHA256, users.token_secret.as_bytes());
+    let spare = if user.has_plain_password() { &users.spare_secret[..] } else { &[] };
+    let secret = [users.token_secret.as_bytes(), spare].concat();
+    let secret = hmac::Key::new(hmac::HMAC_SHA256, &secret);
     let own = hmac::sign(&secret, user.secret()?.as_bytes());
     Some(hmac::Key::new(hmac::HMAC_SHA256, own.as_ref()))
 }
@@ -55,7 +57,8 @@ mod tests {
                 "[[user]]\nname='{name}'\npassword='{password}'\nproject='p'\nroles=['admin']\n"
             )
         };
-        Users::parse(&(user("ann") + &user("bob"))).unwrap()
+        Users::parse(&format!("token_secret='7c1e0b6f52d94a38'\n{}{}", user("ann"), user("bob")))
+            .unwrap()
     }
 
     #[test]

@@ -8,6 +8,11 @@ use serde::Deserialize;
 
 use super::{Principal, RoleName, password::Verifier};
 
+/// A shorter `token_secret` could be guessed along with a password.
+const MIN_SECRET_BYTES: usize = 16;
+/// What the guide of release 0.1.0 showed, and so no secret.
+const PUBLISHED_SECRET: &str = "a long random text";
+
 /// One `[[user]]` table.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +38,11 @@ impl User {
 
     pub fn principal(&self) -> Option<Principal> {
         Principal::new(&self.name, self.project_id(), &self.roles)
+    }
+
+    /// A hash has a random salt, which nobody without the file knows. A password is all there is to guess.
+    pub(super) fn has_plain_password(&self) -> bool {
+        self.password.is_some()
     }
 
     /// What its tokens are signed with. It changes whenever the password does.
@@ -70,6 +80,8 @@ struct File {
 pub struct Users {
     /// Mixed into the key of every issued token, so that a token is no help in guessing a password.
     pub token_secret: String,
+    /// Stands in for a weak one: the operators' fixed tokens. Who knows those has nothing left to guess.
+    pub(super) spare_secret: Vec<u8>,
     by_name: HashMap<String, Vec<Arc<User>>>,
     by_token: HashMap<Vec<u8>, Arc<User>>,
 }
@@ -97,7 +109,26 @@ impl Users {
         })?;
         let mut users = Self { token_secret: file.token_secret, ..Self::default() };
         file.user.into_iter().try_for_each(|user| users.add(user))?;
+        if users.token_secret.len() < MIN_SECRET_BYTES || users.token_secret == PUBLISHED_SECRET {
+            users.spare_secret = users.operators_tokens();
+            // Otherwise a guess at a password could be sent as a made-up token, which nothing slows.
+            ensure!(
+                !users.spare_secret.is_empty() || !users.all().any(|user| user.password.is_some()),
+                "a password in plain text needs a token_secret of at least {MIN_SECRET_BYTES} \
+                 random characters, the same on every server: put `token_secret = \"...\"` on the \
+                 first line, with the output of `openssl rand -hex 32`; or give a password_hash \
+                 from `meshgate hash-password` instead"
+            );
+        }
         Ok(users)
+    }
+
+    fn operators_tokens(&self) -> Vec<u8> {
+        let is_operator = |user: &User| user.principal().is_some_and(|it| it.is_operator);
+        let operators = self.by_token.iter().filter(|(_, user)| is_operator(user));
+        let mut tokens: Vec<_> = operators.map(|(token, _)| token.as_slice()).collect();
+        tokens.sort_unstable();
+        tokens.concat()
     }
 
     fn add(&mut self, user: User) -> anyhow::Result<()> {
@@ -143,6 +174,18 @@ pub fn fingerprint(secret: &str) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_plain_password_needs_a_secret() {
+        let file = |secret: &str| {
+            let user = "{name='a', password='pw', project='p', roles=['member'], token='t'}";
+            Users::parse(&format!("token_secret='{secret}'\nuser=[{user}]"))
+        };
+        for weak in ["", "short", PUBLISHED_SECRET] {
+            assert!(file(weak).unwrap_err().to_string().contains("openssl rand"));
+        }
+        file("7c1e0b6f52d94a38").unwrap();
+    }
 
     #[test]
     fn mistakes_are_named_without_showing_secrets() {

@@ -151,7 +151,49 @@ async fn a_password_alone_does_not_make_a_token() {
     let (api, claim) = (site.server(&[]).await, br#"["ann","a",4000000000]"#);
     let tag = sign(sign(b"", b"pw").as_ref(), claim);
     let token = format!("{}.{}", BASE64.encode(claim), BASE64.encode(tag));
-    assert_eq!(api.get(&token, "/v2.0/networks").await.status, 401);
+    let paths = [
+        "/v2.0/networks",
+        "/identity/v3/projects",
+        "/identity/v3/projects/a",
+        "/identity/v3/auth/tokens",
+    ];
+    for path in paths {
+        assert_eq!(api.get(&token, path).await.status, 401);
+    }
+    until(async || site.audit().len() == paths.len()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_wrong_tokens_hides_no_wrong_password() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let mut flood: JoinSet<()> = (0..4)
+        .map(|_| api.clone())
+        .map(|api| async move {
+            for _ in 0..100_000 {
+                api.get("wrong", "/v2.0/networks").await;
+            }
+        })
+        .collect();
+    until(async || site.audit().len() >= 1000).await;
+    for _ in 0..10 {
+        log_in(&api, "wrong", "red").await;
+    }
+    flood.shutdown().await;
+    until(async || site.audit().iter().filter(|entry| entry["user"] == "ann").count() == 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_audit_log_is_rotated_by_renaming_it() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let (log, rotated) = (site.dir.path().join("audit"), site.dir.path().join("audit.1"));
+    std::fs::rename(&log, rotated).unwrap();
+    let network = api.create("a", "network", json!({})).await;
+    until(async || log.exists() && json!(site.audit()).to_string().contains(&network)).await;
+    // Copying and cutting loses what is written in between, and so does compressing at once.
+    let shipped = include_str!("../../../../../deploy/logrotate");
+    assert!(!shipped.contains("copytruncate") && shipped.contains("delaycompress"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -165,4 +207,10 @@ async fn the_audit_log_names_what_was_deleted_however_the_path_is_spelled() {
         until(async || deletion().is_some()).await;
         assert!(deletion().unwrap().to_string().contains(&network));
     }
+    let escaped = |text: &str| text.bytes().map(|byte| format!("%{byte:02x}")).collect::<String>();
+    let path = ["floatingips", &network, "port_forwardings", &network];
+    let spelled = format!("/v2.0/{}", path.map(escaped).join("/"));
+    send(api.request("a", Method::DELETE, &spelled)).await;
+    let plain = format!("/v2.0/{}", path.join("/"));
+    until(async || site.audit().iter().any(|entry| entry["path"] == plain)).await;
 }
