@@ -116,6 +116,11 @@ impl ObjectRef {
     pub fn tap_name(self) -> String {
         format!("tap{:.11}", self.uuid().to_string())
     }
+
+    /// The 40 bits that [`tap_name`](Self::tap_name) spells out.
+    pub fn tap_number(self) -> u64 {
+        self.uuid().as_u64_pair().0 >> 24
+    }
 }
 
 /// One round of SplitMix64. It spreads bits; it hides nothing.
@@ -140,6 +145,8 @@ mod tests {
                 assert_eq!(object.uuid().get_version_num(), 8);
                 assert_eq!(object.tap_name().len(), 14);
                 assert!(names.insert(object.tap_name()));
+                let digits = object.tap_name().replace('-', "");
+                assert_eq!(digits, format!("tap{:010x}", object.tap_number()));
             }
         }
         assert_eq!(ObjectRef::from_uuid(Uuid::nil()), None);

@@ -6,7 +6,7 @@ use meshgate_model::{Format, Formats, HostRef, ObjectRef, TenantId, Version};
 
 use crate::{
     ranges::RangeSizes,
-    state::{Pool, Port, Quotas, Tenant},
+    state::{Key, Pool, Port, Quotas, Tenant},
 };
 
 /// The committed state of the whole cloud, the clock, and chance.
@@ -25,6 +25,14 @@ pub trait Cloud {
 
     /// The tenants for which [`Tenant::has_external_networks`] holds, in any order.
     fn external_tenants(&self) -> Vec<Tenant>;
+
+    /// The ports of all tenants that have this [`ObjectRef::tap_number`].
+    fn ports_with_tap(&self, number: u64) -> Vec<ObjectRef> {
+        let of = |tenant: &Tenant| -> Vec<_> {
+            tenant.ids(Key::Tap(number)).map(|id| tenant.object_ref(id)).collect()
+        };
+        self.tenants().iter().flat_map(of).collect()
+    }
 
     /// The enrolled host of this name. A gateway is not one: it runs no VMs.
     fn host(&self, name: &str) -> Option<HostRef>;

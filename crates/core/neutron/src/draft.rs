@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use meshgate_model::{
-    Change, Epoch, Format, Head, Id, Keyring, Object, Record, Secret, TenantId, Version,
+    Change, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId, Version,
 };
 
 use crate::{
     Caller, Claims, Cloud, Error, Request, Resource, Response, Tenant,
-    state::{Entry, Stored, bootstrap},
+    state::{Entry, Key, Stored, bootstrap},
 };
 
 /// Takes a tenant to its next version. Each write sees those before it, and is all or nothing.
@@ -175,6 +175,28 @@ impl Edit<'_> {
         let head = &mut self.draft.tenant.head;
         head.last_id = head.last_id.max(bootstrap::LAST_ID);
         head.take_id(self.draft.epoch)
+    }
+
+    /// An id for a port. A host knows a VM's device only by its name, which is made of the id. So
+    /// no port of any tenant has that name, and nobody can aim at one that a stale host still has.
+    pub(crate) fn take_port_id(&mut self) -> Id {
+        loop {
+            let random = u128::from_le_bytes(self.cloud.random()) as u64;
+            let head = &mut self.draft.tenant.head;
+            head.last_id = head.last_id.max(bootstrap::LAST_ID);
+            let id = head.take_random_id(self.draft.epoch, random);
+            if self.resource(id).is_none() && self.namesakes(id).next().is_none() {
+                return id;
+            }
+        }
+    }
+
+    /// The other ports, of any tenant, whose devices have the name that this one's has.
+    pub(crate) fn namesakes(&self, id: Id) -> impl Iterator<Item = ObjectRef> {
+        let number = self.object_ref(id).tap_number();
+        let own = self.ids(Key::Tap(number)).filter(move |&other| other != id);
+        let others = self.cloud.ports_with_tap(number).into_iter();
+        own.map(|id| self.object_ref(id)).chain(others.filter(|port| port.tenant != self.id()))
     }
 
     /// Writes a resource, new or not.

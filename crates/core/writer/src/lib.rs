@@ -24,6 +24,7 @@ mod pool;
 mod settings;
 mod shares;
 mod space;
+mod tap_names;
 mod view;
 mod write;
 

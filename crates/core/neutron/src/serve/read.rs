@@ -63,6 +63,7 @@ impl<'a> Reader<'a> {
     fn answer(self) -> Result<Response> {
         match &self.request.route {
             Route::Index => Ok(self.index()),
+            Route::Project(_) => Err(Error::no_such_path()),
             Route::Extensions(alias) => extensions::read(alias.as_deref()),
             Route::ServiceProviders => extensions::providers(&self.request.query),
             Route::Quotas(route) => quotas::read(self, route),

@@ -5,9 +5,10 @@ use serde_json::{Map, Value};
 
 use super::route::{Method, Part, QuotaRoute, Route};
 use crate::{
-    Caller, Error, Role,
+    Caller, Cloud, Error, Role,
     http::{Field, Fields, MAX_TEXT_CHARS, Query, Result},
     resources::Collection,
+    state::Kind,
 };
 
 /// The most resources that one request creates.
@@ -110,10 +111,31 @@ impl Request {
         named.filter(|named| named.project.is_some() || named.tenant != own.tenant).unwrap_or(own)
     }
 
+    /// The writes that must come before this read. An admin's list of a project's security groups
+    /// makes the default one, as in Neutron: its id leads to no project until that is written.
+    pub fn first_writes(&self, cloud: &dyn Cloud) -> Vec<Self> {
+        let lists_groups = matches!(&self.route, Route::Collection(of, _) if matches!(of.kind, Kind::Group | Kind::Rule));
+        if !lists_groups || self.is_write() || !self.caller.is_admin() {
+            return Vec::new();
+        }
+        let named = self.query.all("project_id").iter().chain(self.query.all("tenant_id"));
+        let is_unwritten = |project: &&String| {
+            (1..=MAX_TEXT_CHARS).contains(&project.len())
+                && cloud.tenant(TenantId::of_project(project)).is_none()
+        };
+        let write = |project: &String| Self {
+            method: Method::Put,
+            route: Route::Project(project.clone()),
+            if_match: None,
+            ..self.clone()
+        };
+        named.filter(is_unwritten).map(write).collect()
+    }
+
     fn named_target(&self) -> Option<Target> {
         match (&self.route, self.route.owner()) {
             (_, Some(owner)) => Target::of_object(&owner.id),
-            (Route::Quotas(QuotaRoute::Limits(project)), _) => {
+            (Route::Quotas(QuotaRoute::Limits(project)) | Route::Project(project), _) => {
                 (project.len() <= MAX_TEXT_CHARS).then(|| Target::of_project(project))
             }
             (Route::Collection(collection, _), _) => {

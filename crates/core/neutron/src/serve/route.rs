@@ -43,6 +43,8 @@ pub enum Route {
     Index,
     Extensions(Option<String>),
     ServiceProviders,
+    /// No path leads here. It is the write that gives a project what every tenant starts with.
+    Project(String),
     Quotas(QuotaRoute),
     /// A collection, perhaps nested under another resource.
     Collection(&'static Collection, Option<Item>),

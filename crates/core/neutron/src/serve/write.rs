@@ -19,7 +19,7 @@ use crate::{
         public,
         routers::{ROUTERS, interfaces, routes},
     },
-    state::Common,
+    state::{Common, Kind},
 };
 
 impl Request {
@@ -69,6 +69,7 @@ impl Request {
             (Route::Quotas(QuotaRoute::Limits(project)), Method::Put | Method::Delete) => {
                 quotas::write(self, edit, project)
             }
+            (Route::Project(_), _) => Ok(Response::empty(204)),
             _ => Err(Error::no_such_method()),
         }
     }
@@ -117,7 +118,7 @@ impl Request {
         let mut common = Common::new(edit.cloud.now());
         assign_common(&mut common, fields)?;
         fields.assign("tags", &mut common.tags, tags::read_list)?;
-        let id = edit.take_id();
+        let id = if of.kind == Kind::Port { edit.take_port_id() } else { edit.take_id() };
         (of.create)(edit, id, common, call)?;
         Ok(id)
     }
@@ -174,6 +175,10 @@ impl Request {
         id: Id,
         work: impl FnOnce(&mut Edit<'_>) -> Result<T>,
     ) -> Result<T> {
+        if public::is_visible(edit, id) {
+            // Every tenant uses it, whichever project it is in.
+            self.caller.require_admin("Changing an external network")?;
+        }
         let before = edit.resource(id).cloned();
         let revision = before.as_ref().and_then(|r| r.common()).map_or(0, |c| c.revision);
         if self.if_match.as_ref().is_some_and(|accepted| !accepted.contains(&revision)) {

@@ -32,6 +32,8 @@ pub enum Key {
     SubnetAt(Id, IpAddr),
     /// The ports with this digest of a `device_id`.
     Device(u64),
+    /// The ports with this [`tap_number`](model::ObjectRef::tap_number).
+    Tap(u64),
     /// The ports that are bound to, or prepared for, this host.
     Host(model::HostId),
     /// The ports with this digest of a `binding:host_id`, which outlives the host's id.
@@ -81,7 +83,7 @@ fn digest(value: impl Hash) -> u64 {
 
 /// Every key that finds `resource`.
 #[deny(clippy::wildcard_enum_match_arm)]
-pub(super) fn keys(resource: &Resource) -> Keys {
+pub(super) fn keys(id: model::ObjectRef, resource: &Resource) -> Keys {
     let kind = resource.kind();
     let names = |id| Key::Names(id, kind);
     let mut keys: Keys = smallvec![Key::Kind(kind)];
@@ -96,7 +98,10 @@ pub(super) fn keys(resource: &Resource) -> Keys {
                 keys.extend([names(parent), Key::SubnetAt(parent, cidr.network())]);
             }
         }
-        Resource::Port(port) => port_keys(port, &mut keys),
+        Resource::Port(port) => {
+            keys.push(Key::Tap(id.tap_number()));
+            port_keys(port, &mut keys);
+        }
         Resource::Group(group) if group.is_default => keys.push(Key::DefaultGroup),
         Resource::Rule(rule) => {
             keys.extend([names(rule.object.group), Key::rule_like(&rule.object)]);

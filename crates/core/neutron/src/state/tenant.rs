@@ -194,7 +194,8 @@ impl Tenant {
 
     /// Replaces what is held under `id`, touching only the index entries that differ.
     pub(crate) fn replace(&mut self, id: Id, new: Option<Arc<Entry>>) -> Option<Arc<Entry>> {
-        let keys_of = |entry: &Arc<Entry>| index::keys(&entry.resource);
+        let object = self.object_ref(id);
+        let keys_of = |entry: &Arc<Entry>| index::keys(object, &entry.resource);
         let new_keys = new.as_ref().map_or_else(Keys::new, keys_of);
         let old = match new {
             Some(new) => {

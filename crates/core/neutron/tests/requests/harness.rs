@@ -65,7 +65,10 @@ impl Api {
         let response =
             match Request::parse(caller, method, &path, query, body.as_bytes(), self.if_match) {
                 Ok(request) if request.is_write() => self.write(&request),
-                Ok(request) => read(&request, &self.cloud),
+                Ok(request) => {
+                    request.first_writes(&self.cloud).iter().for_each(|it| drop(self.write(it)));
+                    read(&request, &self.cloud)
+                }
                 Err(error) => error.into(),
             };
         let body =

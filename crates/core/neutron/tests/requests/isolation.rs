@@ -91,29 +91,19 @@ fn only_an_admin_chooses_the_addresses_of_an_external_network() {
     api.sign_in("alice").refused("POST subnets", any, 403, "admin");
     let wider = json!({"subnet": {"gateway_ip": null, "allocation_pools": []}});
     api.refused(&format!("PUT subnets/{subnet}"), wider, 403, "admin");
-}
-
-/// A host knows a VM's device only by its name, which has 40 bits of the port's id.
-#[test]
-fn two_ports_with_one_device_name_are_never_placed_on_one_host() {
-    let mut api = Api::new();
-    let [first, second] = ["victim-2842", "attacker-8442"].map(|project| {
-        let network = api.sign_in(project).create("network", json!({}));
-        let mut ports = std::iter::repeat_with(|| api.port(&network)).take(40);
-        ports.find(|port| port.starts_with("1cad57f2-7d")).unwrap()
-    });
-    let on = |host| json!({"binding:host_id": host});
-    api.sign_in("admin").set("port", &first, on("host-1"));
-    api.refused(&format!("PUT ports/{second}"), json!({"port": on("host-1")}), 409, "device");
-    api.set("port", &second, on("host-2"));
-    let prepare = json!({"binding": {"host": "host-1"}});
-    api.refused(&format!("POST ports/{second}/bindings"), prepare, 409, "device");
+    for path in [format!("subnets/{subnet}"), format!("networks/{network}")] {
+        api.refused(&format!("PUT {path}/tags/mine"), json!(null), 403, "admin");
+        api.refused(&format!("DELETE {path}"), json!(null), 403, "admin");
+    }
+    let disguise = json!({"network": {"name": "public"}});
+    api.refused(&format!("PUT networks/{network}"), disguise, 403, "admin");
 }
 
 #[test]
 fn an_admin_can_show_the_default_group_that_its_list_has() {
     let mut api = Api::new();
     let groups = api.sign_in("admin").get("security-groups?project_id=unwritten");
+    assert_eq!(groups["security_groups"][0]["project_id"], "unwritten");
     for group in groups["security_groups"].as_array().unwrap() {
         api.show("security_group", group["id"].as_str().unwrap());
     }

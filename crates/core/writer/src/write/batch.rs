@@ -199,6 +199,12 @@ impl<'a> Batch<'a> {
         if places_a_port(&tenant, &change) {
             // The host may have been removed since the view was taken.
             transaction.unchanged.push((TenantId::FLEET, context.view.version(TenantId::FLEET)));
+            // And a port with the same device name may have been placed there.
+            let numbers = change.records.iter().map(|&(id, _)| base.object_ref(id).tap_number());
+            let namesakes = numbers.flat_map(|number| context.view.tap_names.ports_with(number));
+            let others: BTreeSet<_> =
+                namesakes.map(|it| it.tenant).filter(|&it| it != id).collect();
+            transaction.unchanged.extend(others.iter().map(|&it| (it, context.view.version(it))));
         }
         let stored = limited.iter().map(|&id| tenant.bytes_to_write(id));
         let sent = limited.iter().map(|&id| cost::bytes_to_each_host(id, &base, &tenant));

@@ -17,7 +17,7 @@ pub struct Server {
     pub cache: StoreCache,
     pub settings: Settings,
     pub queues: BTreeMap<TenantId, WriteQueue<usize>>,
-    random: Box<dyn Fn() -> u128>,
+    pub random: Box<dyn Fn() -> u128>,
 }
 
 pub struct Rig {

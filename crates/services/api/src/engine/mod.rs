@@ -105,7 +105,7 @@ impl Engine {
         self.started.elapsed()
     }
 
-    fn context<'a>(&'a self, view: &'a View, base_url: &'a str) -> RequestContext<'a> {
+    pub fn context<'a>(&'a self, view: &'a View, base_url: &'a str) -> RequestContext<'a> {
         RequestContext {
             view,
             settings: &self.settings,

@@ -186,3 +186,13 @@ async fn a_project_that_fills_its_share_of_the_queue_is_refused_at_once_and_alon
     flood.join_all().await;
     until(async || post("a").await.status == 201).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_admin_can_add_a_rule_to_the_default_group_of_a_project_that_never_wrote() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let groups = api.get("nova", "/v2.0/security-groups?project_id=new").await.body;
+    let rule =
+        json!({"security_group_id": groups["security_groups"][0]["id"], "direction": "ingress"});
+    api.create("nova", "security_group_rule", rule).await;
+}

@@ -4,10 +4,10 @@ use meshgate_model::{Binding, Generation, HostRef, Id, MAX_PREVIOUS_BINDINGS, Po
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Error,
+    Edit, Error, Tenant,
     http::{Field, Result},
     resources::Call,
-    state::{HostBinding, Key, Port},
+    state::{HostBinding, Port},
 };
 
 /// The only kind of NIC: a TAP device.
@@ -64,16 +64,23 @@ pub fn read_host(edit: &Edit<'_>, field: Field<'_>) -> Result<HostRef> {
 }
 
 /// A host knows a VM's device only by its name, so no two of its ports may have the same.
-/// This looks at every tenant; a large cloud wants an index of each host's ports.
+/// New ports never share one, but those that release 0.1.0 made can.
 pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<()> {
-    let was_on = |host| edit.ids(Key::Host(host)).any(|other| other == id);
-    let (own, name) = (edit.object_ref(id), edit.object_ref(id).tap_name());
-    for host in port.object.placed_on().filter(|&host| !was_on(host)) {
-        let tenants = edit.cloud.tenants();
-        let mut there = (tenants.iter().chain([&**edit]))
-            .flat_map(|tenant| tenant.ids(Key::Host(host)).map(|id| tenant.object_ref(id)));
-        if there.any(|other| other != own && other.tap_name() == name) {
-            let message = format!("Another port on that host has the device name {name}.");
+    let hosts_of = |tenant: &Tenant, id| -> Vec<_> {
+        tenant.get::<Port>(id).iter().flat_map(|port| port.object.placed_on()).collect()
+    };
+    for other in edit.namesakes(id) {
+        let theirs = match other.tenant == edit.id() {
+            true => hosts_of(edit, other.id),
+            false => edit.cloud.tenant(other.tenant).map_or(vec![], |it| hosts_of(&it, other.id)),
+        };
+        let before = hosts_of(edit, id);
+        if port.object.placed_on().any(|host| theirs.contains(&host) && !before.contains(&host)) {
+            let message = format!(
+                "Another port on that host has the device name {}. `meshgate status` names both: \
+                 replace either with a new port.",
+                other.tap_name()
+            );
             return Err(Error::conflict("PortBindingError", message));
         }
     }

@@ -20,7 +20,7 @@ use crate::{
 pub fn add(edit: &mut Edit<'_>, router: Id, fields: Fields<'_>) -> Result<Value> {
     let (id, mut port) = match read_ends(edit, fields)? {
         (Some(port), None) => (port, unused_port(edit, port)?),
-        (None, Some(subnet)) => (edit.take_id(), gateway_port(edit, subnet)?),
+        (None, Some(subnet)) => (edit.take_port_id(), gateway_port(edit, subnet)?),
         _ => return Err(Error::senseless("router", "Specify one of subnet_id and port_id")),
     };
     let &[ip] = port.object.fixed_ips.as_slice() else {

@@ -7,6 +7,7 @@
 mod filter;
 mod history;
 mod mark;
+mod owners;
 mod search;
 mod writer;
 
@@ -26,7 +27,7 @@ use meshgate_sys::links::{Link, LinkEvent, Links};
 use meshgate_wire::{offload::Framing, stream::Device};
 use mio::Registry;
 
-use self::{filter::Filters, mark::Marks, search::Search, writer::Writer};
+use self::{filter::Filters, mark::Marks, owners::Owners, search::Search, writer::Writer};
 use super::{Losses, Source};
 use crate::{Args, args::TapSide, clock, folders::LastStart};
 
@@ -51,6 +52,7 @@ pub struct Taps {
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
+    owners: Owners,
     /// The ports whose device has its carrier from another process.
     behind_hypervisors: BTreeSet<ObjectRef>,
     /// The devices that have just been attached, or closed by their hypervisors. The owner takes them before it reads any.
@@ -88,6 +90,7 @@ impl Taps {
             has_yet_to_search: false,
             next_number: 0,
             missing: BTreeSet::new(),
+            owners: Owners::default(),
             behind_hypervisors: BTreeSet::new(),
             plugged: Vec::new(),
             searching_since: Duration::ZERO,
@@ -151,12 +154,8 @@ impl Taps {
             return;
         }
         self.has_yet_to_search = false;
-        // Names have 40 bits of a port's id. If two ports here share one, nothing tells whose a new device is.
-        let mut seen = BTreeSet::new();
-        let names = self.numbers.keys().chain(&self.missing).map(|port| port.tap_name());
-        let taken: BTreeSet<_> = names.filter(|name| !seen.insert(name.clone())).collect();
-        let wanted = self.missing.iter().map(|&port| (port.tap_name(), port));
-        let mut wanted = wanted.filter(|(name, _)| !taken.contains(name)).collect();
+        let (attached, missing) = (self.numbers.keys().copied(), self.missing.iter().copied());
+        let mut wanted = self.owners.wanted(attached, missing, meshgate_sys::tun::index);
         for (port, file, side, device) in self.search.run(&mut wanted) {
             self.behind_hypervisors.extend((side == TapSide::Link).then_some(port));
             self.plugged.push((port, device));
@@ -220,6 +219,7 @@ impl Taps {
         // The kernel says nothing of a device in another namespace, so its carrier is assumed.
         let elsewhere = Link { ifindex: 0, carrier: true };
         let Link { ifindex, carrier } = self.links.query(&port.tap_name()).unwrap_or(elsewhere);
+        self.owners.on_attach(port, ifindex);
         let since = clock::unix_seconds();
         self.states.insert(port, Device { port, ifindex, carrier, since, ..Device::default() });
         self.changed = true;

@@ -131,6 +131,11 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
         let text = "no public address is granted until every gateway has confirmed the restore";
         problems.push(text.to_owned());
     }
+    for ports in view.namesakes().take(MAX_NAMES) {
+        let ids: Vec<_> = ports.iter().map(|port| port.uuid().to_string()).collect();
+        let advice = "a host could take one's VM for the other's; replace one with a new port";
+        problems.push(format!("ports {} have one device name: {advice}", ids.join(" and ")));
+    }
     for member in status.store.iter().filter(|m| !m.healthy || m.problem.is_some()) {
         let why = member.problem.as_deref().unwrap_or("unhealthy");
         problems.push(format!("store member {}: {why}", member.address));
