@@ -111,6 +111,8 @@ reasons! {
     Congested = "congested",
     /// It may have been in the underlay for seconds.
     TooOld = "too_old",
+    /// It may be a replay, and its sender has not answered the challenge that would tell.
+    Unproved = "unproved",
 }
 
 /// How many packets were dropped, by reason.

@@ -1,33 +1,85 @@
 //! How hosts and gateways alike take a datagram from another agent.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::HostRef;
-use meshgate_wire::tunnel::{BadTunnel, Endpoint, Header, Outgoing, Recipient, Sealed, TenantKeys};
+use meshgate_model::{HostRef, TenantId};
+use meshgate_wire::tunnel::{
+    BadTunnel, Endpoint, HEADER_BYTES, Header, Kind, Outgoing, Recipient, Refusal, Sealed,
+    TenantKeys,
+};
 
-use crate::{DropReason, overload::Admission};
+use crate::{DropReason, overload::Admission, time::Millis};
 
-/// Decrypts `datagram` in place, if it is authentic, the first copy, and not too old. Its sender may be
-/// owed an answer about its sequence or its clock, which `reply` then gets.
+/// For how long a packet waits for its sender to answer a challenge.
+pub const MAX_HANDSHAKE: Millis = Millis(900);
+
+/// An authentic datagram, whose payload is now in the clear.
+#[derive(Clone, Copy, Debug)]
+pub struct Opened {
+    pub sealed: Sealed,
+    pub from: SocketAddr,
+    /// When it reached this machine.
+    came: Duration,
+    /// It has waited for an answer already.
+    is_retry: bool,
+}
+
+/// What becomes of an authentic datagram that is not dropped.
+pub enum Taken {
+    /// It is the first copy, and not too old.
+    Packet(Header),
+    /// Keep it, and offer it again with this once its sender has answered.
+    Held(Opened),
+    /// It was that answer.
+    Answer,
+    /// It was some other handshake.
+    Nothing,
+}
+
+/// Decrypts `datagram` in place, if it is authentic.
 #[inline]
-pub fn receive(
-    (endpoint, admission): (&mut Endpoint, &mut Admission),
+pub fn open(
+    (endpoint, admission): (&mut Endpoint, &Admission),
     (me, from): (HostRef, SocketAddr),
-    (sealed, keys): (&Sealed, &TenantKeys),
+    (sealed, keys): (Sealed, &TenantKeys),
     datagram: &mut [u8],
+) -> Result<Opened, DropReason> {
+    endpoint.open(me.id, keys, &sealed, datagram)?;
+    Ok(Opened { sealed, from, came: admission.came(), is_retry: false })
+}
+
+/// The next step. The sender may be owed a word about its session or its clock, which `reply` then gets.
+#[inline]
+pub fn accept(
+    (endpoint, admission): (&mut Endpoint, &mut Admission),
+    me: HostRef,
+    (opened, keys): (&Opened, &TenantKeys),
+    datagram: &[u8],
     reply: impl FnOnce(Outgoing<'_>),
-) -> Result<Header, DropReason> {
-    let header = endpoint.open(me.id, keys, sealed, datagram)?;
-    let (peers, mut answer) = (&mut endpoint.peers, None);
-    let verdict = match peers.accept(&header, me.id, |it| answer = Some(it)) {
-        true => admission.check_age(peers, (&header, from.ip()), me, |it| answer = Some(it)),
-        false => Err(DropReason::Replayed),
+) -> Result<Taken, DropReason> {
+    let Opened { sealed, from, came, is_retry } = opened;
+    let (header, now) = (sealed.claimed(), admission.now());
+    let (peers, mut owed) = (&mut endpoint.peers, None);
+    let packet = (header, sealed.salt(), datagram.get(HEADER_BYTES..).unwrap_or_default());
+    let verdict = match peers.accept(packet, now, &mut owed) {
+        Ok(()) if header.kind == Kind::Handshake => Ok(Taken::Answer),
+        Err(_) if header.kind == Kind::Handshake => Ok(Taken::Nothing),
+        Ok(()) => admission
+            .check_age(peers, (header, from.ip(), *came), me, |it| owed = Some(it.into()))
+            .map(|()| Taken::Packet(*header)),
+        // Its sender has answered for another session.
+        Err(Refusal::Unproved) if *is_retry => return Err(DropReason::Replayed),
+        Err(Refusal::Unproved) => Ok(Taken::Held(Opened { is_retry: true, ..*opened })),
+        Err(Refusal::Unprovable) => Err(DropReason::Unproved),
+        Err(Refusal::Replayed) => Err(DropReason::Replayed),
     };
-    if let Some(answer) = answer {
+    if let Some(owed) = owed {
+        let keys = if owed.header.tenant == TenantId::FLEET { &TenantKeys::FLEET } else { keys };
         let to = Recipient { id: header.sender, is_gateway: sealed.key().is_outside };
-        endpoint.seal(to, keys, &answer, &[]).map(reply)?;
+        let header = Header { sender: me.id, ..owed.header };
+        endpoint.seal(to, keys, &header, owed.payload(), now).map(reply)?;
     }
-    verdict.map(|()| header)
+    verdict
 }
 
 impl From<BadTunnel> for DropReason {

@@ -100,7 +100,8 @@ fn no_two_directions_lanes_or_lives_share_a_key_stream() {
             for _ in 0..2 {
                 let (to, header) =
                     (Recipient { id, is_gateway: false }, Header { sender, ..HEADER });
-                let sent = endpoint.seal(to, &tenant(7), &header, &[0; 16]).unwrap();
+                let sent =
+                    endpoint.seal(to, &tenant(7), &header, &[0; 16], Default::default()).unwrap();
                 assert!(streams.insert(sent.datagram[HEADER_BYTES..].to_vec()));
             }
         }
@@ -126,39 +127,4 @@ fn the_bytes_change_only_with_the_format() {
         000000000000000400000000000000050000000000000007\
         caf0353d73f4dc8e5c50e62b8cc66e61bfcb73f814f52e";
     assert_eq!((TUNNEL_FORMAT, hex::encode(datagram()).as_str()), (4, expected));
-}
-
-/// The table of a gateway that has heard each of 4,000 hosts, at the size that the agent gives it.
-fn gateway_of_a_fleet() -> (Peers, Vec<Header>) {
-    let mut peers = Peers::in_memory(16_384, 0);
-    let from = |id| Header { sender: HostId(id), sequence: 1_000, ..Header::default() };
-    let heard: Vec<_> = (4..4_004).map(from).collect();
-    assert!(heard.iter().all(|header| peers.accept(header, HostId(1), drop)));
-    (peers, heard)
-}
-
-fn count_second_copies(peers: &mut Peers, heard: &[Header]) -> usize {
-    heard.iter().filter(|header| peers.accept(header, HostId(1), drop)).count()
-}
-
-#[test]
-fn a_host_that_is_enrolled_after_a_restore_takes_no_other_hosts_window() {
-    let epochs = 526_000..526_200_u64;
-    let takes_a_window = |epoch: &u64| {
-        let (mut peers, heard) = gateway_of_a_fleet();
-        let sender = HostId(epoch << 40 | 1);
-        assert!(peers.accept(&Header { sender, ..heard[0] }, HostId(1), drop));
-        count_second_copies(&mut peers, &heard) > 0
-    };
-    assert_eq!(epochs.filter(takes_a_window).count(), 0, "of 200 epochs");
-}
-
-#[test]
-fn a_stolen_hosts_lanes_take_no_other_hosts_window() {
-    let (mut peers, heard) = gateway_of_a_fleet();
-    assert_eq!(count_second_copies(&mut peers, &heard), 0);
-    for lane in 1..16 {
-        peers.accept(&Header { lane, ..heard[0] }, HostId(1), drop);
-    }
-    assert_eq!(count_second_copies(&mut peers, &heard), 0);
 }

@@ -10,7 +10,8 @@ use std::{
 use meshgate_datapath::{Arrival, Settings, gateway::GatewaySettings};
 use meshgate_model::{Generation, ObjectRef, TenantId, Trust, Version};
 use meshgate_testkit::{
-    Agent, GatewayFiles, HostFiles, Output, Outputs, Party, open, seal, snapshot,
+    Agent, GatewayFiles, HostFiles, Output, Outputs, Party, introduced, open, reseal, seal,
+    snapshot,
 };
 use meshgate_wire::{
     admin::Query,
@@ -112,7 +113,7 @@ impl World {
 
     fn start_host(&mut self, index: usize) -> Agent {
         let settings = Settings { name: (index + 1).to_string(), seed: index as u64 };
-        let peers = Peers::in_memory(8, self.now.as_nanos() as u64);
+        let peers = introduced(Peers::in_memory(8, self.now.as_nanos() as u64), [agent(4).id.0]);
         let mut host = Agent::Host(self.files[index].start(settings, peers, self.now).into());
         self.load_config(index as u8 + 1, &mut host);
         host.on_timer(self.now, &mut self.outputs);
@@ -121,7 +122,8 @@ impl World {
 
     fn start_gateway(&mut self) -> Agent {
         let settings = GatewaySettings { name: GATEWAY.to_string(), ..Default::default() };
-        let gateway = GatewayFiles::new(4096, 4096).start(settings, Peers::in_memory(8, 0));
+        let peers = introduced(Peers::in_memory(8, 0), [agent(4).id.0]);
+        let gateway = GatewayFiles::new(4096, 4096).start(settings, peers);
         let mut gateway = Agent::Gateway(gateway.into());
         self.load_config(GATEWAY, &mut gateway);
         gateway.set_trust(Trust::Confirmed);
@@ -275,8 +277,7 @@ impl World {
             .iter_mut()
             .zip(self.tampering.drain(..).skip(1))
             .for_each(|(byte, noise)| *byte ^= noise);
-        let is_outside = receiver == GATEWAY || header.sender == agent(GATEWAY).id;
-        *datagram = seal(&header, agent(receiver).id, is_outside, &payload);
+        *datagram = reseal(datagram, &header, agent(receiver).id, &payload);
     }
 }
 

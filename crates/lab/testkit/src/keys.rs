@@ -1,10 +1,11 @@
 //! Keys that tests agree on, so that one can read and write what any agent sends.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::Duration};
 
 use meshgate_model::{HostId, Id, Keyring, Object, Secret, TenantId};
 use meshgate_wire::tunnel::{
-    Dealer, HEADER_BYTES, Header, PairKeys, Sealed, TenantKeys, for_gateways,
+    Dealer, End, HEADER_BYTES, Handshake, Header, Kind, LANES, PairKeys, Peers, Sealed, TenantKeys,
+    for_gateways,
 };
 
 static DEALER: LazyLock<Dealer> = LazyLock::new(|| Dealer::new(keyring(TenantId::FLEET)));
@@ -39,9 +40,24 @@ fn keys_of(agent: HostId, tenant: TenantId) -> (PairKeys, TenantKeys) {
 
 /// The datagram with this very header. It `is_outside` if either end is a gateway.
 pub fn seal(header: &Header, receiver: HostId, is_outside: bool, payload: &[u8]) -> Vec<u8> {
+    seal_with_salt(header, receiver, (is_outside, 0), payload)
+}
+
+/// A datagram of the same session as `original`.
+pub fn reseal(original: &[u8], header: &Header, receiver: HostId, payload: &[u8]) -> Vec<u8> {
+    let sealed = Sealed::parse(original).unwrap();
+    seal_with_salt(header, receiver, (sealed.key().is_outside, sealed.salt()), payload)
+}
+
+fn seal_with_salt(
+    header: &Header,
+    receiver: HostId,
+    (is_outside, salt): (bool, u32),
+    payload: &[u8],
+) -> Vec<u8> {
     let ((mut pairs, tenant), mut datagram) = (keys_of(header.sender, header.tenant), Vec::new());
     let key = pairs.sending((header.sender, receiver), &tenant, is_outside).unwrap();
-    header.seal(key, 0, payload, &mut datagram);
+    header.seal(key, salt, payload, &mut datagram);
     datagram
 }
 
@@ -52,4 +68,28 @@ pub fn open(datagram: &[u8], receiver: HostId) -> Option<(Header, Vec<u8>)> {
     let (mut pairs, tenant) = keys_of(receiver, tenant);
     let key = pairs.receiving((receiver, sender), &tenant, sealed.key()).ok()?;
     Some((sealed.open(key, &mut bytes).ok()?, bytes.split_off(HEADER_BYTES)))
+}
+
+fn handshake_from(sender: HostId) -> Header {
+    let (kind, lane) = (Kind::Handshake, LANES / 2);
+    let destination = End { port: Id(lane.into()), ..End::default() };
+    Header { kind, sender, lane, destination, ..Header::default() }
+}
+
+/// If `datagram` is a handshake for `me`, the answer that makes its sender take what [`seal`] writes.
+pub fn answer(datagram: &[u8], me: HostId) -> Option<Vec<u8>> {
+    let (header, payload) = open(datagram, me).filter(|it| it.0.kind == Kind::Handshake)?;
+    let answer = Handshake::answering(&Handshake::parse(&payload)?, 0);
+    Some(seal(&handshake_from(me), header.sender, true, answer.payload()))
+}
+
+/// The table once `senders` have answered its challenges, for all that [`seal`] writes in their names.
+pub fn introduced(mut peers: Peers, senders: impl IntoIterator<Item = u64>) -> Peers {
+    for header in senders.into_iter().map(HostId).map(handshake_from) {
+        let (probe, mut reply) = (Header { kind: Kind::Probe, ..header }, None);
+        peers.accept((&probe, 0, &[]), Duration::ZERO, &mut reply).unwrap_err();
+        let answer = Handshake::answering(&Handshake::parse(reply.unwrap().payload()).unwrap(), 0);
+        peers.accept((&header, 0, answer.payload()), Duration::ZERO, &mut None).unwrap();
+    }
+    peers
 }

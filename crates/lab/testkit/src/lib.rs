@@ -5,7 +5,8 @@
 //! | build or read a guest's packet | [`Packet`] |
 //! | write config as a relay would | [`entries`], [`snapshot`], [`agent_record`] |
 //! | give agents keys, and write or read their packets | [`host_keys`], [`gateway_keys`], [`seal`], [`open`] |
-//! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`] |
+//! | have an agent take packets that a test has written | [`introduced`], [`answer`] |
+//! | start a real host or gateway, and restart it on the same files | [`HostFiles`], [`GatewayFiles`], [`SessionFile`] |
 //! | drive either role | [`Agent`] |
 //! | collect what they send | [`Outputs`] |
 //! | skip a test that needs root or a program | [`has_programs`], [`skip`] |
@@ -23,13 +24,15 @@ mod keys;
 mod known_bugs;
 mod outputs;
 mod packet;
+mod sessions;
 mod skips;
 
 pub use agent::Agent;
 pub use config::{agent_record, entries, snapshot};
 pub use files::{GatewayFiles, HostFiles};
-pub use keys::{gateway_keys, host_keys, keyring, open, seal};
+pub use keys::{answer, gateway_keys, host_keys, introduced, keyring, open, reseal, seal};
 pub use known_bugs::expect_failure;
 pub use outputs::{Output, Outputs, Party};
 pub use packet::{Kind, Packet, ethernet_frame};
+pub use sessions::SessionFile;
 pub use skips::{has_programs, skip};

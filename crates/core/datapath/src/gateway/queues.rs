@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use meshgate_model::TenantId;
+use meshgate_model::{HostId, TenantId};
 use meshgate_wire::tunnel::Header;
 
 use super::{claims::Endpoint, recovery::millis};
@@ -11,6 +11,7 @@ use crate::{
     fragments::Datagram,
     pending::{Limits, Pending, Waiting},
     time::Millis,
+    tunnel::{MAX_HANDSHAKE, Opened},
 };
 
 /// Under TCP's shortest retransmission timeout, after which a packet is of no more use.
@@ -18,6 +19,10 @@ const MAX_WAIT: Millis = Millis(180);
 
 /// For each of the queues.
 const LIMITS: Limits = Limits { bytes: 4 << 20, packets: 2_048, weight: 1, packets_per_key: 128 };
+
+/// Every host of a fleet may begin a session at once.
+const UNPROVED_LIMITS: Limits =
+    Limits { bytes: 16 << 20, packets: 16_384, packets_per_key: 1_024, ..LIMITS };
 
 /// Where a packet from a host came from.
 #[derive(Clone, Copy)]
@@ -34,6 +39,8 @@ pub(super) struct Queues {
     pub replies: Pending<TenantId, Endpoint>,
     /// Fragments that overtook their first.
     pub fragments: Pending<Datagram, ()>,
+    /// Datagrams whose senders have yet to answer a challenge.
+    pub unproved: Pending<HostId, Opened>,
 }
 
 impl Queues {
@@ -41,11 +48,38 @@ impl Queues {
         self.outbound.expire(millis(now), drops);
         self.replies.expire(millis(now), drops);
         self.fragments.expire(millis(now), drops);
+        self.unproved.expire(millis(now), drops);
+    }
+
+    pub fn await_answer(
+        &mut self,
+        context: Opened,
+        datagram: &[u8],
+        now: Duration,
+    ) -> Result<(), DropReason> {
+        let Header { sender: key, tenant, .. } = *context.sealed.claimed();
+        let (reason, deadline) = (DropReason::Unproved, millis(now) + MAX_HANDSHAKE);
+        if !self.unproved.has_room(key, tenant, UNPROVED_LIMITS) {
+            return Err(reason);
+        }
+        self.unproved.push(Waiting {
+            key,
+            tenant,
+            context,
+            bytes: datagram.to_vec(),
+            deadline,
+            reason,
+        });
+        Ok(())
     }
 
     pub fn deadline(&self) -> Option<Duration> {
-        let deadlines =
-            [self.outbound.deadline(), self.replies.deadline(), self.fragments.deadline()];
+        let deadlines = [
+            self.outbound.deadline(),
+            self.replies.deadline(),
+            self.fragments.deadline(),
+            self.unproved.deadline(),
+        ];
         deadlines.into_iter().flatten().min().map(|at| Duration::from_millis(at.0))
     }
 }

@@ -1,7 +1,6 @@
 //! Forgery, replay, floods and junk.
 
 use meshgate_datapath::DropReason;
-use meshgate_wire::tunnel::LostWindows;
 use proptest::{collection::vec, prelude::*, sample::Index};
 
 use crate::world::*;
@@ -30,10 +29,10 @@ fn a_datagram_is_obeyed_once_and_only_as_it_was_sent() {
 
 #[test]
 fn a_host_that_has_rebooted_takes_no_datagram_from_before() {
-    // The first datagram has no echo. It is refused only for as long as the underlay may repeat it.
     for (index, delay, speaks_first) in [
         (0, 1_500, false),
         (0, 1_500, true),
+        (0, 60_000, false),
         (2, 1_500, false),
         (2, 1_500, true),
         (2, 60_000, false),
@@ -45,7 +44,7 @@ fn a_host_that_has_rebooted_takes_no_datagram_from_before() {
         let earlier = world.capture[index].clone();
         assert!(earlier.is_data() && earlier.to == 1);
         world.wait(100);
-        world.hosts[1].lost_windows = Some(LostWindows { since: world.now, has_run_before: true });
+        world.hosts[1].sessions = Default::default();
         world.restart(1, Disk::Blank);
         world.wait(delay);
         if speaks_first {
@@ -53,8 +52,9 @@ fn a_host_that_has_rebooted_takes_no_datagram_from_before() {
             assert!(world.send(server, &packet).is_some());
         }
         world.receive(earlier);
+        world.settle();
         assert!(world.arrival().is_none(), "{index} {delay} {speaks_first}");
-        assert_eq!(world.drops(DropReason::TooOld), 1);
+        assert_eq!(world.drops(DropReason::Replayed), 1);
         let packet = world.packet(client, "10.0.0.6:82", Kind::Udp);
         assert!(world.send(client, &packet).is_some(), "{index} {delay} {speaks_first}");
     }
@@ -71,10 +71,11 @@ fn a_host_that_has_rebooted_takes_no_earlier_datagram_whenever_it_comes() {
         (0..2).for_each(|_| assert!(world.client_speaks(&connection)));
         let earlier = std::mem::take(&mut world.capture);
         world.wait(100);
-        world.hosts[1].lost_windows = Some(LostWindows { since: world.now, has_run_before: true });
+        world.hosts[1].sessions = Default::default();
         world.restart(1, Disk::Blank);
         world.wait(delay);
         earlier.into_iter().for_each(|datagram| world.receive(datagram));
+        world.settle();
         world.arrival().is_some()
     };
     let taken: Vec<_> = [60_000, 131_072, 10 * 131_072].into_iter().filter(is_taken).collect();
@@ -95,12 +96,12 @@ fn a_host_that_has_rebooted_takes_no_state_message_from_before() {
         let passed_on = world.capture[0].clone();
         assert!(!passed_on.is_data() && passed_on.to == 1);
         if has_rebooted {
-            let lost = LostWindows { since: world.now, has_run_before: true };
-            world.hosts[1].lost_windows = Some(lost);
+            world.hosts[1].sessions = Default::default();
             world.restart(1, Disk::Blank);
         }
         world.wait(2_500);
         world.receive(passed_on);
+        world.settle();
         assert!(world.arrival().is_none(), "{has_rebooted}");
     }
 }
@@ -189,7 +190,7 @@ proptest! {
             let (mut header, mut payload) = sample.open();
             changes.into_iter().for_each(|(at, byte)| *at.get_mut(&mut payload) = byte);
             header.sequence += 1000 * (index as u64 + 1);
-            let bytes = meshgate_testkit::seal(&header, to, sample.to >= HOSTS, &payload);
+            let bytes = meshgate_testkit::reseal(&sample.bytes, &header, to, &payload);
             world.receive(Datagram { bytes, ..*sample });
         }
         world.hosts.iter_mut().for_each(|node| node.outputs.0.clear());

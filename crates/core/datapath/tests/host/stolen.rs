@@ -62,10 +62,7 @@ fn all_works(world: &mut World, [client, server]: [ObjectRef; 2]) -> bool {
 /// Sends a packet under the keys of agent `from`, with a sequence that is higher than any before.
 fn send(world: &mut World, (from, to): (usize, usize), header: Header, payload: &[u8]) {
     let sequence = 1 << 50 | world.capture.len() as u64;
-    let header = Header { sender: host_ref(from).id, sequence, ..header };
-    let bytes = seal(&header, host_ref(to).id, from.max(to) >= HOSTS, payload);
-    world.capture.push(Datagram { from, to, bytes: bytes.clone() });
-    world.receive(Datagram { from, to, bytes });
+    world.forge((from, to), Header { sequence, ..header }, payload);
     world.settle();
 }
 

@@ -1,5 +1,7 @@
 //! One worker's end of all the tunnels.
 
+use std::time::Duration;
+
 use meshgate_model::HostId;
 
 use super::{BadTunnel, Header, PairKeys, Peers, Sealed, TenantKeys, dealer::derive};
@@ -36,9 +38,9 @@ pub struct Outgoing<'a> {
 impl Endpoint {
     /// `seed` must be random, and different at each start. The wire shows only a hash of it.
     pub fn new(peers: Peers, cached_keys: usize, seed: u64) -> Self {
-        let salt = u128::from_le_bytes(derive(&[&seed.to_le_bytes(), b"meshgate salt"]).0) as u32;
+        let seed = u128::from_le_bytes(derive(&[&seed.to_le_bytes(), b"meshgate salt"]).0) as u64;
         Self {
-            peers: peers.with_salt(salt),
+            peers: peers.with_seed(seed),
             keys: PairKeys::new(cached_keys),
             datagram: Vec::new(),
         }
@@ -52,9 +54,10 @@ impl Endpoint {
         tenant: &TenantKeys,
         header: &Header,
         clear: &'a [u8],
+        now: Duration,
     ) -> Result<Outgoing<'a>, BadTunnel> {
         let key = self.keys.sending((header.sender, to.id), tenant, to.is_gateway)?;
-        let (lane, salt, sequence) = self.peers.next_nonce(to.id);
+        let (lane, salt, sequence) = self.peers.next_nonce(to.id, now);
         self.datagram.clear();
         Header { lane, sequence, ..*header }.seal(key, salt, clear, &mut self.datagram);
         Ok(Outgoing { datagram: &self.datagram, clear })

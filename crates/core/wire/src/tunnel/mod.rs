@@ -23,7 +23,8 @@
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
 //! | `cipher` | the AEAD |
-//! | `peers` | nonces for sending, and replay windows for receiving |
+//! | `peers` | the table of sessions |
+//! | `session` | nonces for sending, replay windows for receiving, and the challenge that opens those |
 //! | `timestamps` | a packet's age |
 
 mod cipher;
@@ -31,6 +32,9 @@ mod dealer;
 mod endpoint;
 mod keys;
 mod peers;
+mod session;
+#[cfg(test)]
+mod session_tests;
 mod timestamps;
 
 use std::net::SocketAddrV4;
@@ -39,8 +43,9 @@ pub use dealer::{Dealer, for_gateways};
 pub use endpoint::{Endpoint, Outgoing, Recipient};
 pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
-pub use peers::{Peers, sequence_lead};
-pub use timestamps::{LostWindows, PathSample, Timestamps};
+pub use peers::{Peers, Refusal, Reply};
+pub use session::{Handshake, sequence_lead};
+pub use timestamps::{PathSample, Timestamps};
 
 use crate::packet::{ETHERNET_BYTES, IPV4_BYTES, UDP_BYTES};
 
@@ -60,7 +65,7 @@ pub const MAX_PAYLOAD_BYTES: usize = u16::MAX as usize - IPV4_BYTES - UDP_BYTES 
 /// [`Kind::Data`], so a socket filter or a switch can tell the two apart.
 pub const CONTROL_BIT: (usize, u8) = (1, 0x80);
 
-/// How many workers of one agent can send at once, each with its own sequences.
+/// How many lanes there are. Each worker of an agent sends on one of the upper half, with its own sequences.
 pub const LANES: u8 = 16;
 
 /// The first byte's top bits. Equipment that takes the port for Geneve's sees a version that it does not know.
@@ -92,11 +97,20 @@ pub enum Kind {
     Resync,
     /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
     Timestamp,
+    /// A [`Handshake`], for the lane that is in place of the destination port. [`Peers::accept`] deals with these too.
+    Handshake,
 }
 
 impl Kind {
-    const ALL: [Self; 6] =
-        [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync, Self::Timestamp];
+    const ALL: [Self; 7] = [
+        Self::Data,
+        Self::State,
+        Self::Probe,
+        Self::ProbeReply,
+        Self::Resync,
+        Self::Timestamp,
+        Self::Handshake,
+    ];
 
     /// The top half of the second byte.
     fn to_bits(self) -> u8 {
@@ -260,6 +274,7 @@ pub fn is_control(datagram: &[u8]) -> bool {
 pub struct Sealed {
     claimed: Header,
     key: KeyId,
+    salt: u32,
 }
 
 impl Sealed {
@@ -296,12 +311,17 @@ impl Sealed {
         };
         let is_outside = bytes[1] & OUTSIDE_KEY != 0;
         let key = KeyId { fleet: bytes[2] >> 6, tenant: bytes[2] >> 4 & 0b11, is_outside };
-        Ok(Self { claimed, key })
+        Ok(Self { claimed, key, salt: (u64_at(SALT_AT) >> 32) as u32 })
     }
 
     /// What it says of itself. Good for finding the key, and for no decision.
     pub fn claimed(&self) -> &Header {
         &self.claimed
+    }
+
+    /// That of its session.
+    pub fn salt(&self) -> u32 {
+        self.salt
     }
 
     /// The key that it names.

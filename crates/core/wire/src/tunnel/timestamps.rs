@@ -64,39 +64,6 @@ impl Timestamps {
     }
 }
 
-/// The start of an agent that has lost its replay windows, and so cannot tell a second copy of any earlier packet.
-#[derive(Clone, Copy, Debug)]
-pub struct LostWindows {
-    /// When it started.
-    pub since: Duration,
-    /// Its disk shows that it has run before. Otherwise this is most likely its first start.
-    pub has_run_before: bool,
-}
-
-impl LostWindows {
-    /// For how long the underlay may still hold a copy of a packet.
-    const QUIET_TIME: Duration = Duration::from_secs(3);
-
-    pub(super) fn is_quiet(self, now: Duration) -> bool {
-        self.has_run_before && now < self.since + Self::QUIET_TIME
-    }
-
-    /// Whether a packet may have been sealed before the start. Once its sender has been sent a timestamp,
-    /// its packets prove their age.
-    pub(super) fn may_predate(
-        self,
-        stamps: Timestamps,
-        sample: PathSample,
-        came: Duration,
-    ) -> bool {
-        let uptime = came.saturating_sub(self.since);
-        match sample.round_trip {
-            Some(round_trip) => round_trip > uptime,
-            None => stamps.echo != NO_ECHO || self.is_quiet(came),
-        }
-    }
-}
-
 /// What one packet shows of the path to its sender and back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PathSample {
@@ -106,14 +73,12 @@ pub struct PathSample {
     pub is_recent: bool,
     /// No other packet of that sender's has come in this second.
     pub is_first_this_second: bool,
-    /// See [`LostWindows`].
-    pub may_predate_start: bool,
 }
 
 impl PathSample {
-    /// Whether the packet may have been on the network for seconds, or have been accepted before a reboot.
+    /// Whether the packet may have been on the network for seconds.
     pub fn is_too_old(&self) -> bool {
-        self.round_trip > Some(MAX_ROUND_TRIP) || self.may_predate_start
+        self.round_trip > Some(MAX_ROUND_TRIP)
     }
 }
 
@@ -169,12 +134,7 @@ impl PeerClock {
             }
             self.heard.set(second(came) | if is_kept || is_quick { WAS_QUICK } else { 0 });
         }
-        PathSample {
-            round_trip,
-            is_recent: stamps.is_echo_recent,
-            is_first_this_second,
-            may_predate_start: false,
-        }
+        PathSample { round_trip, is_recent: stamps.is_echo_recent, is_first_this_second }
     }
 
     /// `None` if the peer has not been heard for so long that its clock is unknown.

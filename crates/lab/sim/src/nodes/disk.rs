@@ -1,17 +1,9 @@
 //! What outlives an agent's process: its data folder, which faults replace, and its rollback
 //! guards.
 
-use std::{
-    mem,
-    ops::{Deref, DerefMut},
-    sync::Arc,
-};
-
 use meshgate_datapath::gateway::RestoreNote;
 use meshgate_sync::follow::log::RollbackGuard;
-use meshgate_testkit::{GatewayFiles, HostFiles};
-use meshgate_wire::tunnel::Peers;
-use parking_lot::Mutex;
+use meshgate_testkit::{GatewayFiles, HostFiles, SessionFile};
 use rand::{Rng, rngs::SmallRng};
 
 use super::config_disk::ConfigDisk;
@@ -25,7 +17,6 @@ const GUARD_BYTES: usize = 18 * (32 << 10);
 const FENCE_BYTES: usize = 32 << 10;
 /// Room for 2,047 flows.
 const RECORD_BYTES: usize = 128 << 10;
-const PEER_SLOTS: usize = 16;
 
 /// A copy of a data folder.
 #[derive(Clone, Default)]
@@ -43,21 +34,20 @@ pub struct Disk {
     pub restore_note: RestoreNote,
     /// A gateway has none.
     flows: Option<HostFiles>,
-    peers: Arc<Mutex<Vec<u8>>>,
+    pub sessions: SessionFile,
     /// A host has none.
     gateway: Option<GatewayFiles>,
 }
 
 impl Disk {
     pub fn blank() -> Self {
-        let peers = Arc::new(Mutex::new(vec![0; PEER_SLOTS * Peers::SLOT_BYTES]));
         Self {
             log: Vec::new(),
             config: ConfigDisk::default(),
             log_guard: None,
             restore_note: RestoreNote::default(),
             flows: None,
-            peers,
+            sessions: SessionFile::default(),
             gateway: None,
         }
     }
@@ -70,13 +60,6 @@ impl Disk {
     pub fn gateway_files(&mut self, is_cramped: bool) -> &GatewayFiles {
         let bytes = if is_cramped { CRAMPED_TABLE_BYTES } else { RECORD_BYTES };
         self.gateway.get_or_insert_with(|| GatewayFiles::new(FENCE_BYTES, bytes))
-    }
-
-    pub fn peers(&self, floor: u64) -> Peers {
-        Peers::new(
-            PeersMapping { bytes: self.peers.lock().clone(), home: self.peers.clone() },
-            floor,
-        )
     }
 
     pub fn copy(&self) -> Files {
@@ -108,12 +91,12 @@ impl Disk {
     }
 
     pub fn lose_peers(&mut self) {
-        self.peers.lock().fill(0);
+        self.sessions = SessionFile::default();
     }
 
-    /// Replay windows stay, or the underlay's own duplicates would count against the agent.
     pub fn lose_guards(&mut self) {
         (self.log_guard, self.gateway) = (None, None);
+        self.lose_peers();
         self.flows.iter().for_each(HostFiles::lose_guard);
     }
 }
@@ -130,31 +113,5 @@ impl Files {
             *word = older.table.get(at).copied().unwrap_or(0);
         }
         self
-    }
-}
-
-/// Stands in for a shared mapping: the bytes go back to the disk when their process ends.
-struct PeersMapping {
-    bytes: Vec<u8>,
-    home: Arc<Mutex<Vec<u8>>>,
-}
-
-impl Deref for PeersMapping {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl DerefMut for PeersMapping {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes
-    }
-}
-
-impl Drop for PeersMapping {
-    fn drop(&mut self) {
-        *self.home.lock() = mem::take(&mut self.bytes);
     }
 }

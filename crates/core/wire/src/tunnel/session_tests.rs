@@ -1,0 +1,230 @@
+//! Tables that speak with each other, over a network that records everything.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use meshgate_model::{HostId, SplitMix};
+
+use super::{Header, Kind, Peers, Refusal, Reply, sequence_lead};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+struct Packet {
+    header: Header,
+    salt: u32,
+    payload: Vec<u8>,
+}
+
+struct Agent {
+    id: HostId,
+    peers: Peers,
+    now: Duration,
+}
+
+impl Agent {
+    fn new(id: u64, slots: usize, floor: u64, seed: u64) -> Self {
+        let peers = Peers::in_memory(slots, floor).with_seed(seed << 32 ^ id);
+        Self { id: HostId(id), peers, now: SECOND }
+    }
+
+    fn seal(&mut self, to: HostId, reply: Reply) -> Packet {
+        let (lane, salt, sequence) = self.peers.next_nonce(to, self.now);
+        let header = Header { sender: self.id, lane, sequence, ..reply.header };
+        Packet { header, salt, payload: reply.payload().to_vec() }
+    }
+
+    fn data(&mut self, to: &Self) -> Packet {
+        self.seal(to.id, Header::default().into())
+    }
+
+    fn offer(&mut self, packet: &Packet) -> (Result<(), Refusal>, Option<Packet>) {
+        let (Packet { header, salt, payload }, mut reply) = (packet, None);
+        let verdict = self.peers.accept((header, *salt, payload), self.now, &mut reply);
+        (verdict, reply.map(|reply| self.seal(header.sender, reply)))
+    }
+
+    /// Whether it takes the packet, once it and the sender have said all that they have to.
+    fn takes(&mut self, packet: &Packet, sender: &mut Self) -> bool {
+        let (verdict, mut reply) = self.offer(packet);
+        while let Some(packet) = reply {
+            reply = sender.offer(&packet).1.and_then(|it| self.offer(&it).1);
+        }
+        verdict.is_ok() || verdict == Err(Refusal::Unproved) && self.offer(packet).0.is_ok()
+    }
+
+    fn hears(&mut self, sender: &mut Self) -> bool {
+        self.takes(&sender.data(self), sender)
+    }
+}
+
+fn pair() -> (Agent, Agent) {
+    (Agent::new(1, 4, 0, 0), Agent::new(2, 4, 0, 0))
+}
+
+#[test]
+fn each_sequence_is_accepted_once_in_any_order_within_the_window() {
+    let (mut sender, mut receiver) = pair();
+    assert!(receiver.hears(&mut sender));
+    let packets: Vec<_> = (0..102).map(|_| sender.data(&receiver)).collect();
+    let mut accept = |at: usize| receiver.offer(&packets[at]).0.is_ok();
+    assert_eq!([100, 98, 101, 99, 38].map(&mut accept), [true; 5]);
+    assert_eq!([100, 98, 101, 99, 38, 37].map(&mut accept), [false; 6]);
+}
+
+#[test]
+fn a_control_packet_may_overtake_any_number_of_data_packets() {
+    let (mut sender, mut receiver) = pair();
+    let data: Vec<_> = (0..200).map(|_| sender.data(&receiver)).collect();
+    let probe = sender.seal(receiver.id, Header { kind: Kind::Probe, ..Header::default() }.into());
+    assert!(receiver.takes(&probe, &mut sender) && !receiver.takes(&probe, &mut sender));
+    assert!(data.iter().all(|packet| receiver.offer(packet).0.is_ok()));
+}
+
+#[test]
+fn a_sender_that_starts_too_low_loses_one_packet_and_goes_on_above() {
+    for earlier in [1 << 44, (1 << 59) - 256] {
+        let (mut sender, mut receiver) = (Agent::new(1, 4, earlier, 0), pair().1);
+        let old = sender.data(&receiver);
+        assert!(receiver.takes(&old, &mut sender));
+        sender = Agent::new(1, 4, 0, 1);
+        assert!(!receiver.hears(&mut sender));
+        let next = sender.data(&receiver);
+        assert!(receiver.takes(&next, &mut sender) && !receiver.takes(&old, &mut sender));
+        assert!(sequence_lead(next.header.sequence, old.header.sequence) > 0);
+    }
+}
+
+#[test]
+fn a_reboot_costs_a_packet_only_to_a_sender_that_has_just_spoken() {
+    for (silence, is_first_taken) in [(SECOND, false), (3 * SECOND, true)] {
+        let (mut sender, mut receiver) = pair();
+        assert!(receiver.hears(&mut sender));
+        (receiver, sender.now) = (Agent::new(2, 4, 0, 1), sender.now + silence);
+        assert_eq!(
+            [receiver.hears(&mut sender), receiver.hears(&mut sender)],
+            [is_first_taken, true]
+        );
+    }
+}
+
+#[test]
+fn an_answer_that_is_lost_costs_no_packet() {
+    let (mut sender, mut receiver) = pair();
+    let first = sender.data(&receiver);
+    _ = sender.offer(&receiver.offer(&first).1.unwrap());
+    assert!(receiver.hears(&mut sender) && receiver.takes(&first, &mut sender));
+}
+
+#[test]
+fn each_lane_has_its_own_session() {
+    let ((mut first, mut receiver), mut second) = (pair(), Agent::new(1, 4, 1 << 40, 1));
+    second.peers = second.peers.on_lane(1);
+    for _ in 0..2 {
+        assert!(receiver.hears(&mut second) && receiver.hears(&mut first));
+    }
+}
+
+#[test]
+fn what_an_older_release_took_is_refused_after_its_upgrade() {
+    let (mut sender, mut receiver) = pair();
+    let taken_without_challenge = sender.data(&receiver);
+    receiver.peers = receiver.peers.started_at(2 * SECOND);
+    (sender.now, receiver.now) = (3 * SECOND, 3 * SECOND);
+    assert!(!receiver.takes(&taken_without_challenge, &mut sender) && receiver.hears(&mut sender));
+}
+
+#[test]
+fn a_sender_of_an_older_release_is_heard_once_it_has_skipped_ahead() {
+    let header = |sequence| Header { sender: HostId(1), sequence, ..Header::default() };
+    let (mut sent, mut recorded) = (1 << 40, Vec::new());
+    for boot in 0..20 {
+        let mut receiver = Agent::new(2, 4, 0, boot);
+        let mut offer = |(salt, sequence): (u32, u64), sent: &mut u64| {
+            let (verdict, reply) =
+                receiver.offer(&Packet { header: header(sequence), salt, payload: Vec::new() });
+            if let Some(Packet { header, .. }) = reply {
+                assert_eq!((header.kind, header.destination.port.0), (Kind::Resync, 0));
+                *sent = header.version.0.max(*sent);
+            }
+            verdict.is_ok()
+        };
+        // The sender restarts, and has another salt.
+        for salt in [2 * boot as u32, 2 * boot as u32 + 1] {
+            let taken = [0; 3].map(|_| {
+                sent += 1;
+                recorded.push((salt, sent));
+                offer((salt, sent), &mut sent)
+            });
+            assert_eq!(taken, [false, true, true]);
+            assert!(!recorded.iter().any(|&packet| offer(packet, &mut sent)));
+        }
+    }
+}
+
+/// Agents reboot with clocks that start again, restart, fall silent, and evict each other from tables that are
+/// too small. Any packet that was ever sent may come at any time.
+#[test]
+fn no_packet_is_taken_twice_and_no_nonce_is_used_twice() {
+    for seed in 0..200 {
+        let mut random = SplitMix::new(seed);
+        let mut below = |limit: usize| random.next_u64() as usize % limit;
+        let slots = 1 + seed as usize % 3;
+        let mut agents = [1, 2, 3].map(|id| Agent::new(id, slots, 0, 0));
+        let (mut recorded, mut taken) = (Vec::<(usize, Packet)>::new(), BTreeSet::new());
+        for step in 1..2_000 {
+            let (at, other) = (below(3), 1 + below(2));
+            match below(100) {
+                0 => agents[at] = Agent::new(at as u64 + 1, slots, below(2_000) as u64, step),
+                1 => {
+                    let peers = std::mem::replace(&mut agents[at].peers, Peers::in_memory(1, 0));
+                    agents[at].peers = peers.with_seed(step << 32);
+                }
+                2 => agents[at].now += SECOND,
+                3..25 => {
+                    let to = (at + other) % 3;
+                    let header =
+                        Header { kind: [Kind::Data, Kind::State][below(2)], ..Header::default() };
+                    recorded.push((to, agents[at].seal(HostId(to as u64 + 1), header.into())));
+                }
+                _ if recorded.is_empty() => {}
+                _ => {
+                    let back = below([3, 20, 2_000][at].min(recorded.len()));
+                    let index = recorded.len() - 1 - back;
+                    let (to, packet) = recorded[index].clone();
+                    let (verdict, reply) = agents[to].offer(&packet);
+                    if verdict.is_ok() && matches!(packet.header.kind, Kind::Data | Kind::State) {
+                        assert!(taken.insert(index), "seed {seed}, step {step}");
+                    }
+                    recorded.extend(reply.map(|it| (packet.header.sender.0 as usize - 1, it)));
+                }
+            }
+        }
+        let nonces =
+            recorded.iter().map(|(to, it)| (to, it.header.sender, it.salt, it.header.sequence));
+        assert_eq!(BTreeSet::from_iter(nonces).len(), recorded.len(), "seed {seed}");
+        assert!(slots == 1 || taken.len() > 10, "seed {seed} took only {}", taken.len());
+    }
+}
+
+/// How many of 4,000 hosts a gateway must challenge again, after it has heard `newcomers`.
+fn sessions_lost_to(newcomers: impl Iterator<Item = Agent>) -> usize {
+    let mut gateway = Agent::new(1, 16_384, 0, 0);
+    let mut hosts: Vec<_> = (4..4_004).map(|id| Agent::new(id, 1, 0, 0)).collect();
+    assert!(hosts.iter_mut().all(|host| gateway.hears(host)));
+    newcomers.for_each(|mut agent| assert!(gateway.hears(&mut agent)));
+    let packets: Vec<_> = hosts.iter_mut().map(|host| host.data(&gateway)).collect();
+    packets.iter().filter(|packet| gateway.offer(packet).0.is_err()).count()
+}
+
+#[test]
+fn a_host_that_is_enrolled_after_a_restore_takes_no_other_hosts_window() {
+    let epochs = 526_000..526_200_u64;
+    assert_eq!(sessions_lost_to(epochs.map(|epoch| Agent::new(epoch << 40 | 1, 1, 0, 0))), 0);
+}
+
+#[test]
+fn a_stolen_hosts_lanes_take_no_other_hosts_window() {
+    let on_lane =
+        |lane| Agent { peers: Peers::in_memory(4, 0).on_lane(lane), ..Agent::new(4, 1, 0, 0) };
+    assert_eq!(sessions_lost_to((1..8).map(on_lane)), 0);
+}
