@@ -58,10 +58,11 @@ fn focused_seeds_give_no_wrong_answer() {
 }
 
 #[test]
-fn no_nonce_repeats_when_clocks_and_sequences_are_lost() {
+fn no_nonce_repeats_and_no_replay_arrives_when_clocks_and_sequences_are_lost() {
     for seed in 0..40 {
         let violation = meshgate_sim::run_with_lost_clocks(seed).err();
-        let violation = violation.filter(|it| matches!(it.check, "nonce" | "panic"));
+        let violation =
+            violation.filter(|it| matches!(it.check, "nonce" | "duplicate" | "loop" | "panic"));
         assert_eq!(violation, None, "seed {seed}");
     }
 }

@@ -198,3 +198,46 @@ proptest! {
         world.count("flows");
     }
 }
+
+#[test]
+fn a_gateway_that_has_rebooted_sends_no_datagram_of_a_one_way_stream_out_again() {
+    for restarts in 1..=2 {
+        let mut world = World::new();
+        let vm = world.vm(0, "10.0.0.5");
+        let packet = world.packet(vm, SERVER, Kind::Udp);
+        (0..3).for_each(|_| assert!(world.send(vm, &packet).is_some()));
+        let recorded = [world.handshakes.clone(), world.capture.clone()].concat();
+        world.gateways.iter_mut().for_each(|it| it.sessions = Default::default());
+        for _ in 0..restarts {
+            world.wait(4_000);
+            let now = world.now;
+            world.gateways.iter_mut().for_each(|it| it.restart(now));
+        }
+        for loses_handshakes in [true, false] {
+            world.loses_handshakes = loses_handshakes;
+            recorded.iter().for_each(|datagram| world.receive(datagram.clone()));
+            world.settle();
+            assert!(world.arrival().is_none());
+        }
+        assert!(world.send(vm, &packet).is_some());
+    }
+}
+
+#[test]
+fn first_packets_wait_for_one_handshake_and_keep_their_order() {
+    let mut world = World::new();
+    let (client, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    let packet = world.packet(client, "10.0.0.6:80", Kind::Udp);
+    world.handshakes.clear();
+    assert!(world.send(client, &packet).is_some() && world.send(client, &packet).is_some());
+    assert_eq!(world.handshakes.len(), 3);
+
+    world.wait(3_000);
+    world.loses_handshakes = true;
+    for number in 0..200 {
+        assert!(world.send(client, &packet.clone().with_data([number])).is_none());
+    }
+    world.loses_handshakes = false;
+    world.inject(client, &packet.with_data([200]).bytes());
+    assert!(world.arrived.iter().map(|it| *it.2.last().unwrap()).eq(0..=200));
+}

@@ -128,8 +128,8 @@ fn each_lane_has_its_own_session() {
 fn what_an_older_release_took_is_refused_after_its_upgrade() {
     let (mut sender, mut receiver) = pair();
     let taken_without_challenge = sender.data(&receiver);
-    receiver.peers = receiver.peers.started_at(2 * SECOND);
-    (sender.now, receiver.now) = (3 * SECOND, 3 * SECOND);
+    receiver.peers = receiver.peers.started_at(SECOND * 3 / 2);
+    (sender.now, receiver.now) = (2 * SECOND, 2 * SECOND);
     assert!(!receiver.takes(&taken_without_challenge, &mut sender) && receiver.hears(&mut sender));
 }
 

@@ -38,6 +38,8 @@ pub struct Network {
     /// When the last stream message, and the last undelayed datagram, arrives between each pair.
     tails: BTreeMap<(Node, Node, bool), Now>,
     stalled: Vec<Envelope>,
+    /// What someone on the underlay has kept: the sender, the receiver and the datagram.
+    recorded: Vec<(Node, Node, Message)>,
 }
 
 impl Network {
@@ -51,6 +53,22 @@ impl Network {
             self.faults.remove(at);
         }
         std::mem::take(&mut self.stalled)
+    }
+
+    pub fn record(&mut self, Envelope { from, to, message, .. }: &Envelope) {
+        if matches!(message, Message::Tunnel(..)) {
+            self.recorded.push((*from, *to, message.clone()));
+        }
+    }
+
+    /// Everything that `agent` was ever sent comes again, in order, beginning at once or a little later.
+    pub fn replay(&self, agent: Node, io: &mut Io) -> Vec<(Now, Envelope)> {
+        let longest = io.random.among([1, 300, 4_000]);
+        let at = io.now + io.random.millis(0..longest);
+        let again = |(from, to, message): (Node, Node, Message)| {
+            (at, Envelope { from, to, life: 0, message, stalled_at: None })
+        };
+        self.recorded.iter().filter(|it| it.1 == agent).cloned().map(again).collect()
     }
 
     /// When each copy of a message arrives.
