@@ -239,5 +239,6 @@ fn first_packets_wait_for_one_handshake_and_keep_their_order() {
     }
     world.loses_handshakes = false;
     world.inject(client, &packet.with_data([200]).bytes());
+    world.settle();
     assert!(world.arrived.iter().map(|it| *it.2.last().unwrap()).eq(0..=200));
 }
