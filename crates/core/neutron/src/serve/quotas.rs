@@ -13,9 +13,18 @@ use crate::{
     state::{Kind, Quota, QuotaOverrides, Totals},
 };
 
+/// No quota and no admin can make a tenant larger. Relays send none of over 192 MiB, and what they
+/// send is a part of what is stored.
+const MAX_TENANT_BYTES: usize = 160 << 20;
+
 /// Refuses a write that added to something of which the tenant now has too much.
 /// An admin is exempt: it could raise the limit anyway. Public addresses are counted as they are claimed.
 pub fn enforce(caller: &Caller, before: Totals, edit: &Edit<'_>) -> Result<()> {
+    if edit.stored_bytes() > before.stored_bytes.max(MAX_TENANT_BYTES as _) {
+        let message =
+            "Quota exceeded for resources: ['store_mib']. No project can have over 160 MiB.";
+        return Err(Error::conflict("OverQuota", message));
+    }
     if caller.is_admin() {
         return Ok(());
     }

@@ -44,6 +44,16 @@ fn tags_count_against_a_quota_of_bytes() {
 }
 
 #[test]
+fn not_even_an_admin_makes_a_project_too_large_for_the_relays() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let networks = json!({"networks": vec![json!({"project_id": "a", "tags": tags()}); 50]});
+    let create = |_| rig.run(0, write("admin", "POST", "networks", networks.clone(), None));
+    let refusal = (0..300).map(create).find(|it| it.position.is_none());
+    assert!(message(&refusal.unwrap()).contains("160 MiB"));
+    assert!((159 * MIB..=160 * MIB).contains(&stored_bytes(&rig, "a")));
+}
+
+#[test]
 fn a_filling_store_stops_large_tenants_then_members_then_admins_but_never_a_move_or_a_deletion() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("small");

@@ -1,0 +1,12 @@
+# R12: a tenant of over 192 MiB was withdrawn from its hosts in silence
+
+**How it showed.** Found by reading. An admin could make one, being exempt from quotas.
+
+**Cause.** Relays withhold a tenant that might not fit in one message, and the API knew no such limit.
+
+**Fix.** The API refuses any request that takes a project beyond 160 MiB, with 409, also an admin's. Deleting still
+works. A project that was over 192 MiB before the upgrade stays withheld until it is smaller.
+
+**Test.** `not_even_an_admin_makes_a_project_too_large_for_the_relays`.
+
+**Cost.** A `store_mib` above 160 has no effect, and a project at that size cannot add bindings either.
