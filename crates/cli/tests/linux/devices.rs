@@ -27,7 +27,7 @@ fn start_on_link_side(cloud: &mut Cloud) {
     cloud.restart_with("host-1", |word| if word == "--taps" { "--taps=link" } else { word });
 }
 
-fn restart_on_link_side(cloud: &mut Cloud) {
+pub fn restart_on_link_side(cloud: &mut Cloud) {
     cloud.kill("host-1");
     start_on_link_side(cloud);
 }

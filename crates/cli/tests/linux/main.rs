@@ -10,6 +10,7 @@
 
 mod addresses;
 mod borders;
+mod bystanders;
 mod cloud;
 mod control_thread;
 mod devices;

@@ -56,7 +56,8 @@ impl Filters {
         let _ = self.devices.send((device, ifindex));
     }
 
-    pub fn failures(&self) -> u64 {
-        self.failures.load(Relaxed)
+    /// How often one could not be installed.
+    pub fn failures(&self) -> Arc<AtomicU64> {
+        self.failures.clone()
     }
 }

@@ -5,6 +5,7 @@
 //! that is used again can never lead to the earlier port.
 
 mod filter;
+mod finder;
 mod history;
 mod mark;
 mod owners;
@@ -13,21 +14,29 @@ mod writer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
-    io,
+    io, mem,
     num::NonZeroU32,
-    sync::mpsc::{self, Sender},
-    thread,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use anyhow::Context;
 use meshgate_model::ObjectRef;
 use meshgate_sys::links::{Link, LinkEvent, Links};
-use meshgate_wire::{offload::Framing, stream::Device};
+use meshgate_wire::stream::Device;
 use mio::Registry;
 
-use self::{filter::Filters, mark::Marks, owners::Owners, search::Search, writer::Writer};
+use self::{
+    filter::Filters,
+    finder::{Answer, Finder, Job},
+    mark::Marks,
+    owners::Owners,
+    search::{Found, Search, Wanted},
+    writer::Writer,
+};
 use super::{Losses, Source};
 use crate::{Args, args::TapSide, clock, folders::LastStart};
 
@@ -38,10 +47,22 @@ const RETRY_SHARE: u32 = 10;
 const MIN_RETRY: Duration = Duration::from_millis(5);
 const MAX_RETRY: Duration = Duration::from_secs(1);
 
+/// How many events are kept during a search. Beyond that the kernel is asked again afterwards.
+const MAX_EVENTS: usize = 4096;
+
 pub struct Taps {
-    search: Search,
+    finder: Finder,
+    answers: Vec<Answer>,
+    /// While a search is under way: the events since, which may be news of the devices that it finds.
+    searching: Option<Vec<LinkEvent>>,
+    has_ever_searched: bool,
+    events_seen: u64,
+    /// The devices that are not read until it is known which guest they lead to, once for each question.
+    unidentified: Vec<usize>,
+    marks: Marks,
+    filter_failures: Arc<AtomicU64>,
     registry: Registry,
-    links: Links,
+    links: Arc<Links>,
     /// By a number that is never used again, so a late event cannot name another port's device.
     devices: BTreeMap<usize, (ObjectRef, super::Device)>,
     numbers: BTreeMap<ObjectRef, usize>,
@@ -49,6 +70,8 @@ pub struct Taps {
     states: BTreeMap<ObjectRef, Device>,
     /// Set when one of those changes, for the owner to clear.
     pub changed: bool,
+    /// A port has come since the last search began, and since the last one that has ended began.
+    has_new_port: bool,
     has_yet_to_search: bool,
     next_number: usize,
     missing: BTreeSet<ObjectRef>,
@@ -60,8 +83,6 @@ pub struct Taps {
     searching_since: Duration,
     next_search: Duration,
     writer: Writer,
-    /// Closing a packet socket waits for the kernel for tens of milliseconds, so another thread does it.
-    to_close: Sender<super::Device>,
 }
 
 impl Taps {
@@ -75,12 +96,19 @@ impl Taps {
         Source::Links.watch(&links, registry)?;
         let filters = Filters::start().context("cannot open a netlink socket")?;
         let marks = Marks::start().context("cannot start a thread")?;
-        let (to_close, closing) = mpsc::channel();
-        let closer = thread::Builder::new().name("device-closer".into());
-        closer.spawn(move || closing.iter().for_each(drop)).context("cannot start a thread")?;
+        let (filter_failures, links) = (filters.failures(), Arc::new(links));
+        let search = Search::new(side, args.tap_namespaces.clone(), last_start, filters);
         Ok(Self {
-            to_close,
-            search: Search::new(side, args.tap_namespaces.clone(), last_start, (filters, marks)),
+            finder: Finder::start(search, links.clone(), registry)
+                .context("cannot start a thread")?,
+            answers: Vec::new(),
+            searching: None,
+            has_ever_searched: false,
+            events_seen: 0,
+            unidentified: Vec::new(),
+            marks,
+            filter_failures,
+            has_new_port: false,
             registry: registry.try_clone()?,
             links,
             devices: BTreeMap::new(),
@@ -104,34 +132,42 @@ impl Taps {
             self.missing.remove(&port);
             self.detach(port);
         } else if !self.numbers.contains_key(&port) && self.missing.insert(port) {
-            self.has_yet_to_search = true;
+            (self.has_new_port, self.has_yet_to_search) = (true, true);
             self.search_soon(now);
         }
     }
 
-    /// Some device has come, gone or changed.
+    /// Some device has come, gone or changed, or the finder has answered.
     pub fn on_link_event(&mut self, now: Duration) {
+        self.answers.extend(self.finder.answers());
         while let Some(event) = self.links.next_event() {
-            for state in self.states.values_mut().filter(|state| state.ifindex != 0) {
-                let link = match event {
-                    LinkEvent::Changed(link) => Some(link),
-                    LinkEvent::Overflow => self.links.query(&state.port.tap_name()),
-                };
-                if let Some(Link { ifindex, carrier }) = link
-                    && ifindex == state.ifindex
-                    && carrier != state.carrier
-                {
-                    tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
-                    *state = Device { carrier, since: clock::unix_seconds(), ..*state };
-                    self.changed = true;
-                    if !carrier && self.behind_hypervisors.contains(&state.port) {
-                        let device = search::after_carrier_loss(&state.port.tap_name(), ifindex);
-                        self.plugged.push((state.port, device));
-                    }
-                }
+            self.events_seen += 1;
+            match &mut self.searching {
+                Some(events) if events.len() >= MAX_EVENTS => *events = vec![LinkEvent::Overflow],
+                Some(events) => events.push(event),
+                None => {}
+            }
+            self.take_event(event, |_| true);
+            self.next_search = self.next_search.min(now + MIN_RETRY);
+        }
+    }
+
+    fn take_event(&mut self, event: LinkEvent, concerns: impl Fn(&ObjectRef) -> bool) {
+        let states = self.states.values_mut().filter(|it| it.ifindex != 0 && concerns(&it.port));
+        let LinkEvent::Changed(Link { ifindex, carrier }) = event else {
+            let names = states.map(|state| state.port.tap_name()).collect();
+            return self.finder.ask(Job::Query(names, self.events_seen));
+        };
+        for state in states.filter(|state| state.ifindex == ifindex && state.carrier != carrier) {
+            tracing::info!(device = state.port.tap_name(), carrier, "carrier changed");
+            *state = Device { carrier, since: clock::unix_seconds(), ..*state };
+            self.changed = true;
+            let is_closed = !carrier && self.behind_hypervisors.contains(&state.port);
+            if let Some(&number) = self.numbers.get(&state.port).filter(|_| is_closed) {
+                self.unidentified.push(number);
+                self.finder.ask(Job::Identify(number, state.port, ifindex));
             }
         }
-        self.next_search = self.next_search.min(now + MIN_RETRY);
     }
 
     /// A port's device failed. Another may be made under the same name.
@@ -143,26 +179,77 @@ impl Taps {
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
-        match self.plugged.is_empty() {
-            true => (!self.missing.is_empty()).then_some(self.next_search),
+        match self.plugged.is_empty() && self.answers.is_empty() {
+            true => {
+                (!self.missing.is_empty() && self.searching.is_none()).then_some(self.next_search)
+            }
             false => Some(Duration::ZERO),
         }
     }
 
     pub fn on_timer(&mut self, now: Duration) {
-        if self.missing.is_empty() || now < self.next_search {
+        mem::take(&mut self.answers).into_iter().for_each(|answer| self.take_answer(answer));
+        if self.missing.is_empty() || self.searching.is_some() || now < self.next_search {
             return;
         }
-        self.has_yet_to_search = false;
-        let (attached, missing) = (self.numbers.keys().copied(), self.missing.iter().copied());
-        let mut wanted = self.owners.wanted(attached, missing, meshgate_sys::tun::index);
-        for (port, file, side, device) in self.search.run(&mut wanted) {
-            self.behind_hypervisors.extend((side == TapSide::Link).then_some(port));
-            self.plugged.push((port, device));
-            self.attach(port, file);
-        }
+        let wanted = self.wanted();
+        self.finder.ask(Job::Search(wanted));
+        (self.searching, self.has_new_port) = (Some(Vec::new()), false);
         let lasted = now.saturating_sub(self.searching_since);
         self.next_search = now + (lasted / RETRY_SHARE).clamp(MIN_RETRY, MAX_RETRY);
+        // After a restart packets wait in the tunnel's socket, and would be lost without their devices.
+        if !mem::replace(&mut self.has_ever_searched, true)
+            && let Some(answer) = self.finder.wait_for_answer()
+        {
+            self.take_answer(answer);
+        }
+    }
+
+    fn wanted(&mut self) -> Wanted {
+        let (attached, missing) = (self.numbers.keys().copied(), self.missing.iter().copied());
+        self.owners.wanted(attached, missing, meshgate_sys::tun::index)
+    }
+
+    fn take_answer(&mut self, answer: Answer) {
+        match answer {
+            Answer::Found(all) => {
+                self.has_yet_to_search = self.has_new_port;
+                // Ports may have come and gone meanwhile.
+                let wanted = if all.is_empty() { Wanted::new() } else { self.wanted() };
+                let mut ports = BTreeSet::new();
+                for (found, link) in all {
+                    if wanted.get(&found.port.tap_name()) == Some(&found.port) {
+                        ports.insert(found.port);
+                        self.attach(found, link);
+                    } else {
+                        self.finder.close(found.file);
+                    }
+                }
+                for event in self.searching.take().into_iter().flatten() {
+                    self.take_event(event, |port| ports.contains(port));
+                }
+            }
+            Answer::Identified(number, device) => {
+                self.unidentified.extract_if(.., |it| *it == number).next();
+                if let Some((port, file)) = self.devices.get(&number) {
+                    self.plugged.push((*port, device));
+                    let _ = Source::Device(number).watch_again(&*file.file, &self.registry);
+                }
+            }
+            Answer::Links(_, seen) if seen != self.events_seen => {
+                self.take_event(LinkEvent::Overflow, |_| true);
+            }
+            Answer::Links(links, _) => {
+                links
+                    .into_iter()
+                    .for_each(|link| self.take_event(LinkEvent::Changed(link), |_| true));
+            }
+        }
+    }
+
+    /// The file of a device that is attached, and may be read.
+    pub fn readable(&self, number: usize) -> Option<&super::Device> {
+        self.devices.get(&number).filter(|_| !self.unidentified.contains(&number)).map(|it| &it.1)
     }
 
     /// The port and the file of a device that is still attached.
@@ -171,7 +258,7 @@ impl Taps {
     }
 
     pub fn mark(&self, port: ObjectRef, device: NonZeroU32) {
-        self.search.marks.write(port, device);
+        self.marks.write(port, device);
     }
 
     /// `None` if the port has no device.
@@ -196,7 +283,7 @@ impl Taps {
 
     /// How often it could not keep a device's frames from the host's kernel.
     pub fn filter_failures(&self) -> u64 {
-        self.search.filters.failures()
+        self.filter_failures.load(Relaxed)
     }
 
     pub fn losses(&self) -> Losses {
@@ -207,30 +294,34 @@ impl Taps {
         (self.searching_since, self.next_search) = (at, at);
     }
 
-    fn attach(&mut self, port: ObjectRef, file: File) {
+    fn attach(&mut self, Found { port, file, side, device, handle }: Found, link: Option<Link>) {
         let number = self.next_number;
         self.next_number += 1;
-        if let Err(error) = Source::Device(number).watch(&file, &self.registry) {
+        if let Err(error) = Source::Device(number).watch(&*file.file, &self.registry) {
+            self.finder.close(file);
             return tracing::warn!(device = port.tap_name(), %error, "cannot watch a device");
         }
         tracing::info!(device = port.tap_name(), port = %port.uuid(), "attached");
+        self.behind_hypervisors.extend((side == TapSide::Link).then_some(port));
+        self.plugged.push((port, device));
+        handle.into_iter().for_each(|handle| self.marks.attach(port, handle));
         self.missing.remove(&port);
         self.numbers.insert(port, number);
         // The kernel says nothing of a device in another namespace, so its carrier is assumed.
         let elsewhere = Link { ifindex: 0, carrier: true };
-        let Link { ifindex, carrier } = self.links.query(&port.tap_name()).unwrap_or(elsewhere);
+        let Link { ifindex, carrier } = link.unwrap_or(elsewhere);
         self.owners.on_attach(port, ifindex);
         let since = clock::unix_seconds();
         self.states.insert(port, Device { port, ifindex, carrier, since, ..Device::default() });
         self.changed = true;
-        self.devices.insert(number, (port, super::Device::new(file, Framing::Ethernet)));
+        self.devices.insert(number, (port, file));
     }
 
     fn detach(&mut self, port: ObjectRef) {
-        self.search.marks.detach(port);
+        self.marks.detach(port);
         if let Some(number) = self.numbers.remove(&port) {
             if let Some((_, device)) = self.devices.remove(&number) {
-                let _ = self.to_close.send(device);
+                self.finder.close(device);
             }
             self.states.remove(&port);
             self.behind_hypervisors.remove(&port);

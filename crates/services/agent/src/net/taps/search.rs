@@ -17,17 +17,21 @@ use meshgate_sys::{
     links::FrameCounts,
     tun::{self, Kind},
 };
+use meshgate_wire::offload::Framing;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::{
     filter::Filters,
     history::History,
-    mark::{self, Marks},
+    mark::{self, Handle},
 };
 use crate::{
     args::TapSide,
     folders::LastStart,
-    net::routes::{Kernel, Link},
+    net::{
+        self,
+        routes::{Kernel, Link},
+    },
 };
 
 pub(super) struct Search {
@@ -35,28 +39,34 @@ pub(super) struct Search {
     namespaces: Option<PathBuf>,
     /// Of the devices in the agent's own namespace.
     history: History,
-    pub filters: Filters,
-    pub marks: Marks,
+    filters: Filters,
     /// So that a lasting problem is logged once, and not at each search.
     last_problem: Option<ErrorKind>,
 }
 
-type Wanted = BTreeMap<String, ObjectRef>;
-type Found = Vec<(ObjectRef, File, TapSide, Device)>;
+pub(super) type Wanted = BTreeMap<String, ObjectRef>;
+
+pub(super) struct Found {
+    pub port: ObjectRef,
+    pub file: net::Device,
+    pub side: TapSide,
+    pub device: Device,
+    pub handle: Option<Handle>,
+}
 
 impl Search {
     pub fn new(
         side: TapSide,
         namespaces: Option<PathBuf>,
         last_start: LastStart,
-        (filters, marks): (Filters, Marks),
+        filters: Filters,
     ) -> Self {
         let history = History::start(last_start);
-        Self { side, namespaces, history, filters, marks, last_problem: None }
+        Self { side, namespaces, history, filters, last_problem: None }
     }
 
     /// Attaches to as many of these as it can. Those that do not exist stay `wanted`.
-    pub fn run(&mut self, wanted: &mut Wanted) -> Found {
+    pub fn run(&mut self, wanted: &mut Wanted) -> Vec<Found> {
         let mut found = Vec::new();
         self.here(true, wanted, &mut found);
         if let Some(folder) = self.namespaces.clone().filter(|_| !wanted.is_empty()) {
@@ -69,7 +79,7 @@ impl Search {
         found
     }
 
-    fn elsewhere(&mut self, folder: &Path, wanted: &mut Wanted, found: &mut Found) {
+    fn elsewhere(&mut self, folder: &Path, wanted: &mut Wanted, found: &mut Vec<Found>) {
         let enter = |path| -> io::Result<()> {
             let kind = Some(LinkNameSpaceType::Network);
             Ok(move_into_link_name_space(File::open(path)?.as_fd(), kind)?)
@@ -84,7 +94,7 @@ impl Search {
         }
     }
 
-    fn here(&mut self, is_own_namespace: bool, wanted: &mut Wanted, found: &mut Found) {
+    fn here(&mut self, is_own_namespace: bool, wanted: &mut Wanted, found: &mut Vec<Found>) {
         let mut attached = Vec::new();
         wanted.retain(|name, port| match self.attach(name) {
             Ok(file) => file.map(|file| attached.push((*port, file))).is_none(),
@@ -113,13 +123,13 @@ impl Search {
                 }
                 TapSide::File => counts.sent == 0,
             });
-            if let Some(kernel) = &kernel {
-                self.marks.attach(port, (kernel.clone(), ifindex));
-            }
+            let handle = kernel.clone().map(|kernel| (kernel, ifindex));
             if side == TapSide::Link && is_own_namespace {
                 self.filters.add(name, ifindex);
             }
-            found.push((port, file, side, Device { id, is_unused, is_marked }));
+            let (file, device) =
+                (net::Device::new(file, Framing::Ethernet), Device { id, is_unused, is_marked });
+            found.push(Found { port, file, side, device, handle });
         }
     }
 

@@ -1,0 +1,121 @@
+//! The threads that open and close devices.
+//!
+//! Almost any question about a device waits for the kernel's one lock on all of them, and closing a
+//! packet socket takes tens of milliseconds. The packet thread must wait for neither.
+
+use std::{
+    io,
+    os::unix::net::UnixDatagram,
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender},
+    },
+    thread,
+    time::Duration,
+};
+
+use meshgate_model::ObjectRef;
+use meshgate_sys::{
+    Keeper,
+    links::{Link, Links},
+};
+use mio::Registry;
+
+use super::search::{self, Found, Search, Wanted};
+use crate::{
+    args::TapSide,
+    net::{Device, Source},
+};
+
+pub(super) enum Job {
+    Search(Wanted),
+    /// The device of this number and interface index has been closed by its hypervisor.
+    Identify(usize, ObjectRef, u32),
+    /// Events have been lost. It carries how many had been seen.
+    Query(Vec<String>, u64),
+}
+
+pub(super) enum Answer {
+    /// Each with its state, if it is in the agent's own namespace.
+    Found(Vec<(Found, Option<Link>)>),
+    Identified(usize, meshgate_datapath::Device),
+    Links(Vec<Link>, u64),
+}
+
+pub(super) struct Finder {
+    jobs: Sender<Job>,
+    answers: Receiver<Answer>,
+    /// Readable, as [`Source::Links`], after each answer.
+    doorbell: UnixDatagram,
+    to_close: Sender<Device>,
+}
+
+impl Finder {
+    pub fn start(mut search: Search, links: Arc<Links>, registry: &Registry) -> io::Result<Self> {
+        let keeper = Keeper::open().inspect_err(|error| {
+            tracing::info!(%error, "no io_uring; with many devices a restart takes seconds");
+        });
+        let keeper = keeper.ok().map(Arc::new);
+        let (doorbell, bell) = UnixDatagram::pair()?;
+        doorbell.set_nonblocking(true).and(bell.set_nonblocking(true))?;
+        Source::Links.watch(&doorbell, registry)?;
+        let ((jobs, queued), (answer, answers)) = (mpsc::channel(), mpsc::channel());
+        let to_close = start_closer(keeper.clone())?;
+        let mut work = move |job| match job {
+            Job::Search(mut wanted) => {
+                let found = search.run(&mut wanted).into_iter().map(|found| {
+                    if let Some(keeper) = keeper.as_ref().filter(|_| found.side == TapSide::Link) {
+                        keeper.keep(&found.file.file);
+                    }
+                    let link = links.query(&found.port.tap_name());
+                    (found, link)
+                });
+                Answer::Found(found.collect())
+            }
+            Job::Identify(number, port, ifindex) => {
+                Answer::Identified(number, search::after_carrier_loss(&port.tap_name(), ifindex))
+            }
+            Job::Query(names, seen) => {
+                Answer::Links(names.iter().filter_map(|name| links.query(name)).collect(), seen)
+            }
+        };
+        thread::Builder::new().name("device-finder".into()).spawn(move || {
+            for job in queued {
+                let _ = answer.send(work(job));
+                let _ = bell.send(&[0]);
+            }
+        })?;
+        Ok(Self { jobs, answers, doorbell, to_close })
+    }
+
+    pub fn ask(&self, job: Job) {
+        let _ = self.jobs.send(job);
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = Answer> {
+        while self.doorbell.recv(&mut [0]).is_ok() {}
+        self.answers.try_iter()
+    }
+
+    pub fn wait_for_answer(&self) -> Option<Answer> {
+        self.answers.recv().ok()
+    }
+
+    pub fn close(&self, device: Device) {
+        let _ = self.to_close.send(device);
+    }
+}
+
+fn start_closer(keeper: Option<Arc<Keeper>>) -> io::Result<Sender<Device>> {
+    let (to_close, closing) = mpsc::channel::<Device>();
+    thread::Builder::new().name("device-closer".into()).spawn(move || {
+        for Device { file, .. } in closing {
+            // The packet thread may hold it until the end of its turn, and must not be the last to.
+            while Arc::strong_count(&file) > 1 {
+                thread::sleep(Duration::from_millis(1));
+            }
+            keeper.iter().for_each(|keeper| keeper.release(&file));
+        }
+    })?;
+    Ok(to_close)
+}
