@@ -9,10 +9,12 @@ use meshgate_channel::Channel;
 use meshgate_model::{Format, Formats};
 use meshgate_pki::Peer;
 use meshgate_sync::{fanout::StreamId, timing::Now};
-use meshgate_wire::stream::{FromAgent, FromApi, MAX_UP_BYTES, take_message};
+use meshgate_wire::stream::{
+    FromAgent, FromApi, MAX_GATEWAY_HELLO_BYTES, MAX_UP_BYTES, take_message,
+};
 use mio::{Registry, Token};
 
-/// A stream is closed after this long without a first message, or without taking what it was sent.
+/// A stream is closed after this long without a first message, or without taking any of what it was sent.
 pub(crate) const STUCK: Duration = Duration::from_secs(15);
 
 /// While this much waits for slow subscribers, no new agent is sent its first batch.
@@ -44,16 +46,27 @@ impl Stream {
         self.peer.name()
     }
 
+    /// The longest message that it may send next. A gateway's hello lists every tenant.
+    pub fn max_bytes(&self, is_gateway: impl FnOnce(&str) -> bool) -> usize {
+        let is_agent = matches!(self.peer, Peer::Agent(_));
+        let is_long = is_agent && self.format.is_none() && is_gateway(self.name());
+        if is_long { MAX_GATEWAY_HELLO_BYTES } else { MAX_UP_BYTES }
+    }
+
     fn is_standby(&self) -> bool {
         self.may_stand_by && self.format.is_none()
     }
 
     /// The message after the `used` bytes of the inbox, which it adds to.
-    pub fn next_message(&mut self, used: &mut usize) -> io::Result<Option<Message>> {
+    pub fn next_message(
+        &mut self,
+        used: &mut usize,
+        max_bytes: usize,
+    ) -> io::Result<Option<Message>> {
         let unread = &self.channel.inbox()[*used..];
         let taken = match self.peer {
-            Peer::Agent(_) => take(unread, Message::Agent)?,
-            Peer::Control(_) => take(unread, Message::Api)?,
+            Peer::Agent(_) => take(unread, max_bytes, Message::Agent)?,
+            Peer::Control(_) => take(unread, max_bytes, Message::Api)?,
             Peer::Reader(_) => return Err(io::Error::other("its certificate is for the store")),
         };
         let Some((message, length)) = taken else { return Ok(None) };
@@ -93,9 +106,10 @@ impl Stream {
 
 fn take<T: for<'a> meshgate_schema::Message<'a>>(
     bytes: &[u8],
+    max_bytes: usize,
     wrap: fn(T) -> Message,
 ) -> io::Result<Option<(Message, usize)>> {
-    let taken = take_message(bytes, MAX_UP_BYTES).map_err(io::Error::other)?;
+    let taken = take_message(bytes, max_bytes).map_err(io::Error::other)?;
     Ok(taken.map(|(message, length)| (wrap(message), length)))
 }
 
@@ -174,7 +188,11 @@ impl Streams {
     ) -> io::Result<bool> {
         let stream = self.open.get_mut(&id).ok_or(io::ErrorKind::NotConnected)?;
         self.backlog_bytes -= stream.channel.backlog_bytes();
+        let unsent = stream.channel.unsent_bytes();
         let result = write(&mut stream.channel);
+        if stream.channel.unsent_bytes() < unsent {
+            stream.waiting_since = None;
+        }
         self.backlog_bytes += stream.channel.backlog_bytes();
         let blocked = stream.channel.is_blocked();
         let is_mute = stream.format.is_none() && !stream.may_stand_by;
@@ -200,3 +218,7 @@ impl Streams {
         self.open.iter().filter(|(_, stream)| stuck(stream)).map(|(id, _)| *id).collect()
     }
 }
+
+#[cfg(test)]
+#[path = "streams_tests.rs"]
+mod tests;

@@ -51,6 +51,11 @@ impl Fanout {
         self.catalog.has_revoked(name, retirements).then(|| format!("{name} {RETIRED}"))
     }
 
+    /// Whether a gateway is enrolled under this name.
+    pub fn is_gateway(&self, name: &str) -> bool {
+        self.catalog.enrolled(name).is_some_and(|(_, role)| role == HostRole::Gateway)
+    }
+
     /// A stream ended.
     pub fn close(&mut self, stream: StreamId) {
         let Some(subscriber) = self.subscribers.remove(&stream) else { return };

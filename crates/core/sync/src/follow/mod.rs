@@ -4,6 +4,7 @@
 mod attempts;
 mod copy;
 mod devices;
+mod echoes;
 mod follower;
 pub mod log;
 mod probes;
@@ -12,6 +13,7 @@ mod selector;
 
 pub use copy::{LogCopy, LogEnd, Step};
 pub use devices::DeviceReport;
+pub use echoes::Echoes;
 pub use follower::{Follower, Rejected};
 pub use rivals::{Offer, Rivals, ends_race};
 pub use selector::{Action, Reason, RelaySelector};

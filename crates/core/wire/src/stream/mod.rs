@@ -26,6 +26,9 @@ pub const MAX_DOWN_BYTES: usize = 256 << 20;
 /// The longest message to a relay.
 pub const MAX_UP_BYTES: usize = 4 << 20;
 
+/// The same for a gateway's hello, which takes about 20 bytes for each tenant that there has ever been.
+pub const MAX_GATEWAY_HELLO_BYTES: usize = 128 << 20;
+
 /// The bytes of a message's length.
 pub const PREFIX_BYTES: usize = 4;
 
