@@ -21,6 +21,7 @@ mod health;
 mod migration;
 mod namespace;
 mod nat;
+mod offloads;
 mod overload;
 mod qemu;
 mod reboots;

@@ -57,6 +57,12 @@ impl Stats {
         self.events[counter as usize]
     }
 
+    /// How many packets have been sent on, to anywhere.
+    pub fn outputs(&self) -> u64 {
+        let counters = [Counter::VmSent, Counter::TunnelSent, Counter::Inbound, Counter::Outbound];
+        counters.into_iter().map(|counter| self.get(counter)).sum()
+    }
+
     pub(crate) fn count(&mut self, counter: Counter) {
         self.events[counter as usize] += 1;
     }

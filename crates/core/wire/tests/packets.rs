@@ -166,3 +166,33 @@ fn impossible_packets_are_refused() {
     assert_eq!(Ipv4::parse([&[0x45, 1], &good[2..]].concat()).err(), Some(BadPacket::Checksum));
     assert_eq!(Ipv4::parse(error_about(&good[..27])).err(), Some(BadPacket::Truncated));
 }
+
+/// TCP in VXLAN, as a guest's kernel would send it if its device did nothing for it.
+fn in_vxlan(data: &[u8], offset: u32, number: u16, is_ipv6: bool) -> Vec<u8> {
+    let link = PacketBuilder::ethernet2([2; 6], [4; 6]);
+    let header = |source, destination| {
+        let header =
+            Ipv4Header { source, destination, identification: number, ..Default::default() };
+        IpHeaders::Ipv4(header, Default::default())
+    };
+    let inner =
+        if is_ipv6 { link.ipv6([1; 16], [2; 16], 64) } else { link.ip(header([1; 4], [2; 4])) };
+    let (mut payload, mut packet) = (vec![8, 0, 0, 0, 0, 0, 5, 0], Vec::new());
+    inner.tcp(1, 2, 100 + offset, 1_000).ack(2).write(&mut payload, data).unwrap();
+    let outer = PacketBuilder::ip(header([10, 0, 0, 1], [10, 0, 0, 2]));
+    outer.udp(7, 4_789).write(&mut packet, &payload).unwrap();
+    packet
+}
+
+#[test]
+fn tcp_in_a_guests_tunnel_is_cut_by_its_inner_header() {
+    let data: Vec<u8> = (0..2_500).map(|it| it as u8).collect();
+    for (is_ipv6, gso, tcp_at) in [(false, 1, 70_u16), (true, 4, 90)] {
+        let words = [0, 1_000, tcp_at, 16].map(u16::to_ne_bytes);
+        let mut read = [&[1, gso], words.as_flattened(), &in_vxlan(&data, 0, 0, is_ipv6)].concat();
+        let mut pieces = Vec::new();
+        expand(&mut read, Framing::Ip, &mut Vec::new(), |one| pieces.push(one.to_vec())).unwrap();
+        let piece = |(n, data)| in_vxlan(data, u32::from(n) * 1_000, n, is_ipv6);
+        assert_eq!(pieces, (0..).zip(data.chunks(1_000)).map(piece).collect::<Vec<_>>());
+    }
+}

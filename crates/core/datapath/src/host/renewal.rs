@@ -1,6 +1,8 @@
 //! Keeps the gateways' record of a flow alive for as long as packets from the outside keep the flow.
 
-use meshgate_model::{HostRef, ObjectRef};
+use std::collections::BTreeMap;
+
+use meshgate_model::{HostRef, ObjectRef, TenantId};
 use meshgate_wire::{packet::Transport, tunnel::Header};
 
 use super::{
@@ -13,9 +15,57 @@ use crate::{
     conntrack::{Flow, FlowTable, Found, NatKind, PortIndex, Renewal, Side},
     migration::Message,
     pipeline::CtState,
-    recovery::Translation,
-    time::Time,
+    recovery::{Translation, TranslationKey},
+    time::{Millis, Time},
 };
+
+/// Renewals skip the fair queue, and a stranger's packets can cause them. So a host asks for at most
+/// [`MAX_RENEWALS`] in this time. A tenant may ask for as many as are left, and for new flows half of that.
+const BUDGET_PERIOD: Millis = Millis(500);
+const MAX_RENEWALS: usize = 8_192;
+
+/// A flow's renewal is not asked for again this soon, unless it has been answered.
+const REPEAT_GAP: Millis = Millis(50);
+
+/// The renewals of the present period.
+#[derive(Default)]
+pub struct Renewals {
+    period_ends: Time,
+    total: usize,
+    by_tenant: BTreeMap<TenantId, usize>,
+    unanswered: BTreeMap<(ObjectRef, TranslationKey), Time>,
+}
+
+impl Renewals {
+    #[inline]
+    pub fn expire(&mut self, now: Time) {
+        if self.total > 0 && now >= self.period_ends {
+            *self = Self::default();
+        }
+    }
+
+    pub fn begin(&mut self, port: ObjectRef, flow: TranslationKey, now: Time) {
+        if self.total == 0 {
+            self.period_ends = now + BUDGET_PERIOD;
+        }
+        self.total += 1;
+        *self.by_tenant.entry(port.tenant).or_default() += 1;
+        self.unanswered.insert((port, flow), now);
+    }
+
+    pub fn end(&mut self, port: ObjectRef, flow: TranslationKey) {
+        self.unanswered.remove(&(port, flow));
+    }
+
+    fn is_under_way(&self, port: ObjectRef, flow: TranslationKey, now: Time) -> bool {
+        self.unanswered.get(&(port, flow)).is_some_and(|&asked| now < asked + REPEAT_GAP)
+    }
+
+    fn has_room(&self, tenant: TenantId, is_new: bool) -> bool {
+        let own = self.by_tenant.get(&tenant).copied().unwrap_or_default();
+        self.total + own * if is_new { 3 } else { 1 } < MAX_RENEWALS
+    }
+}
 
 /// Asks for a renewal if this inbound packet makes one due. Returns a verdict if the packet must wait
 /// for the answer.
@@ -40,12 +90,21 @@ pub fn request(
         return None;
     }
     let translation = Translation::of(&flow)?;
-    // The gateway that brought the packet is alive, and the usual one is known to hear this host.
-    let sender = host.config.fleet.gateways.get(&header.sender);
-    let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
-    let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
-    let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
-    effects.extend(sender.into_iter().chain(usual).map(send));
+    let is_new = matches!(ct_state, CtState::New(_));
+    let has_room = host.renewals.has_room(port.tenant, is_new);
+    if is_new && !has_room {
+        // It would count as recorded, and no gateway would know of it.
+        return Some(DropReason::Overloaded.into());
+    }
+    if is_new || has_room && !host.renewals.is_under_way(port, translation.key, host.now) {
+        effects.push(SideEffect::Renewing(port, translation.key));
+        // The gateway that brought the packet is alive, and the usual one is known to hear this host.
+        let sender = host.config.fleet.gateways.get(&header.sender);
+        let sender = sender.map(|&tunnel| HostRef { id: header.sender, tunnel });
+        let usual = host.gateways.peek(host.now).filter(|&it| Some(it) != sender);
+        let send = |to| SideEffect::Send(to, port, Message::Renew(translation, host.now));
+        effects.extend(sender.into_iter().chain(usual).map(send));
+    }
     // A floating IP gives a forgotten flow the same translation again.
     let must_wait = renewal == Renewal::Overdue && flow.nat != Some(NatKind::Floating);
     must_wait.then_some(Verdict::Defer(

@@ -187,3 +187,16 @@ fn a_segment_is_not_sent_again_within_one_round_trip() {
     });
     assert_eq!(Vec::from_iter(passed), [1_000, 1_600]);
 }
+
+#[test]
+fn shedding_ends_on_a_long_path_that_has_no_queue_and_begins_again_with_one() {
+    for (idle_ms, has_stall) in [(50, true), (95, true), (110, false)] {
+        let (mut agent, packet, mut shed) = (Congestion::new(1), datagram(1, 0), [0; 12]);
+        for ms in (0..120_000).step_by(10) {
+            let is_queued = has_stall && ms < 3_000 || ms >= 110_000;
+            note(&mut agent, 1, if is_queued { 300 } else { idle_ms }, false, ms);
+            shed[ms as usize / 10_000] += u64::from(sheds(&mut agent, 1, &packet, Some(ms), ms));
+        }
+        assert!(shed[3..11] == [0; 8] && shed[11] > 500, "{idle_ms} ms: {shed:?}");
+    }
+}

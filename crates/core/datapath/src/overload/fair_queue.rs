@@ -14,8 +14,15 @@ use meshgate_model::{Id, ObjectRef, TenantId};
 /// Each turn's CPU time, in nanoseconds.
 const QUANTUM: i64 = 50_000;
 
-/// A packet that seems to have cost more was interrupted, which is not its tenant's fault.
+/// A packet that seems to have cost more than this, and than that for each packet that it has caused,
+/// was interrupted. That is not its tenant's fault.
 const MAX_COST: Duration = Duration::from_millis(1);
+const MAX_COST_PER_OUTPUT: Duration = Duration::from_micros(20);
+
+/// What to charge for a packet that took this long, and caused that many `outputs`.
+pub fn chargeable(elapsed: Duration, outputs: u64) -> Duration {
+    elapsed.min(MAX_COST + MAX_COST_PER_OUTPUT * outputs.min(u16::MAX.into()) as u32)
+}
 
 /// For all tenants together. A packet is refused once its tenant's bytes and its port's add up to what
 /// is still free (Choudhury and Hahne's dynamic threshold). So one port gets a third, and there is
@@ -51,10 +58,8 @@ impl<T> FairQueue<T> {
 
     /// Whether a port has packets waiting.
     pub fn holds(&self, owner: ObjectRef) -> bool {
-        self.tenants
-            .members
-            .get(&owner.tenant)
-            .is_some_and(|it| it.queue.members.contains_key(&owner.id))
+        let tenant = self.tenants.members.get(&owner.tenant);
+        tenant.and_then(|it| it.queue.members.get(&owner.id)).is_some_and(|port| port.bytes > 0)
     }
 
     /// Whether a port may have one more packet waiting.
@@ -82,6 +87,10 @@ impl<T> FairQueue<T> {
             })
         });
         self.bytes -= served.map_or(0, |served| served.bytes);
+        if self.is_empty() {
+            self.tenants.members.clear();
+            self.tenants.order.clear();
+        }
         served.is_some()
     }
 
@@ -96,7 +105,7 @@ struct Served {
     cost: Duration,
 }
 
-/// One level of deficit round robin. A member is in it for as long as it has bytes waiting.
+/// One level of deficit round robin. A member is in it for as long as it has bytes waiting, or is in debt.
 struct Round<K, Q> {
     members: BTreeMap<K, Member<Q>>,
     /// It is the turn of the first.
@@ -138,10 +147,15 @@ impl<K: Copy + Ord, Q: Default> Round<K, Q> {
                 self.order.rotate_left(1);
                 continue;
             }
-            let served = serve(&mut member.queue)?;
-            member.credit -= served.cost.min(MAX_COST).as_nanos() as i64;
-            member.bytes -= served.bytes;
             if member.bytes == 0 {
+                entry.remove();
+                self.order.pop_front();
+                continue;
+            }
+            let served = serve(&mut member.queue)?;
+            member.credit -= served.cost.as_nanos() as i64;
+            member.bytes -= served.bytes;
+            if member.bytes == 0 && member.credit > 0 {
                 entry.remove();
                 self.order.pop_front();
             }
@@ -179,6 +193,22 @@ mod tests {
             });
         }
         assert_eq!(used.map(|micros| (micros + 500) / 1_000), [10, 10, 10, 30, 30]);
+    }
+
+    #[test]
+    fn a_tenant_pays_for_a_costly_packet_although_its_queue_is_then_empty() {
+        let (mut queue, mut used) = (FairQueue::default(), [0, 0]);
+        (0..100_000).for_each(|_| queue.push(port(2, 1), 1, &[]));
+        while used[1] < 50_000 {
+            if !queue.holds(port(1, 1)) {
+                queue.push(port(1, 1), 0, &[]);
+            }
+            queue.serve_one(|Queued { context: index, .. }| {
+                used[index] += [1_000, 2][index];
+                Duration::from_micros([1_000, 2][index])
+            });
+        }
+        assert!(used[0] <= used[1] + 1_000, "{used:?}");
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! What one tenant's packets can make its host do.
+
+use meshgate_model::{Floating, Forward, ObjectRef};
+
+use crate::world::*;
+
+fn forward(world: &mut World, vm: ObjectRef, public: &str) {
+    let private = world.cloud.address(vm).into();
+    let via = Floating { router: ROUTER, public: ip(public).into(), private };
+    let ports = (500, 500);
+    let forward = Forward { via, protocol: 17, public_ports: ports, private_ports: ports };
+    world.edit(|cloud| cloud.detail(vm).forwards.push(forward));
+}
+
+#[test]
+fn one_small_fragment_releases_a_bounded_amount_of_work() {
+    let mut world = World::new();
+    // The API no longer takes such an MTU, but a network may have it from before.
+    world.edit(|cloud| cloud.add_network(0, 1, 68));
+    let (sender, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.1.5"));
+    let mut packet = world.packet(sender, "10.0.1.5:7", Kind::Udp);
+    (packet.data, packet.may_split) = (vec![0; 60_000], true);
+    let pieces = packet.pieces(30_008);
+    (0..25).for_each(|_| world.inject(sender, &pieces[1]));
+    world.inject(sender, &pieces[0]);
+    world.settle();
+    let sent = world.count("tunnel_sent");
+    assert!((1..2_000).contains(&sent), "{sent} pieces");
+}
+
+#[test]
+fn a_flood_at_a_forwarded_port_causes_few_renewals_and_leaves_room_for_another_tenants() {
+    let mut world = World::with_table(16 << 20);
+    let [victim, bystander] = [0, 1].map(|it| world.edit(|cloud| cloud.boot(it, 0, "10.0.0.5")));
+    forward(&mut world, victim, "198.19.0.1");
+    let stream = world.connect(bystander, "203.0.113.9:7", UDP).unwrap();
+    world.wait(25_000);
+    for port in 1..=30_000 {
+        let from = format!("203.0.113.7:{port}").parse().unwrap();
+        let packet = Packet::new(from, "198.19.0.1:500".parse().unwrap(), Kind::Udp);
+        world.send(Party::Outside, &packet);
+        world.capture.clear();
+    }
+    assert!(world.count("record_renewals_sent") < 10_000);
+    assert!(world.server_speaks(&stream));
+}
+
+#[test]
+fn a_flow_has_one_renewal_under_way() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let stream = world.connect(vm, "203.0.113.9:7", UDP).unwrap();
+    world.wait(25_000);
+    (0..100).for_each(|_| world.inject(Party::Outside, &stream.response.bytes()));
+    world.settle();
+    assert_eq!(world.arrived.len(), 100);
+    assert!(world.count("record_renewals_sent") <= 2);
+}

@@ -1,0 +1,12 @@
+# D3: an outsider's flood filled the control sockets
+
+**How it showed.** At 190,000 datagrams a second to a forwarded port, another tenant on that host lost 18 to 52% of its inbound UDP.
+
+**Cause.** Each packet that opened a flow, or found its record old, sent `Renew` to one or two gateways. Those messages skip the fair queue, and had no limit.
+
+**Fix.** A flow has one renewal under way. A host has a budget for them, of which a tenant gets as many as are left. A new flow that gets none is dropped,
+since no gateway would know of it. The budget is each host's, so a flood at dozens of hosts at once can still load a gateway.
+
+**Test.** `a_flood_at_a_forwarded_port_causes_few_renewals_and_leaves_room_for_another_tenants`, `a_flow_has_one_renewal_under_way`.
+
+**Cost.** A tenant's forwarded UDP ports on one host take about 4,000 new flows a second.
