@@ -65,6 +65,8 @@ pub enum Command {
     Backup(meshgate_store::BackupArgs),
     /// Put a backup into a running store, as a new epoch that every host follows
     Restore(meshgate_store::RestoreArgs),
+    /// Have every host follow what the store holds now, although it has lost changes or is empty
+    NewEpoch(meshgate_store::NewEpochArgs),
     /// Start a store member that is held back; if its disk is old, saved writes can be lost
     #[command(alias = "vouch")]
     ForceStart(meshgate_store::ForceStartArgs),
@@ -106,6 +108,7 @@ impl Command {
             Self::HashPassword => operator::hash_password::run()?.into(),
             Self::Backup(args) => meshgate_store::backup(args).await?.into(),
             Self::Restore(args) => meshgate_store::restore(args).await?.into(),
+            Self::NewEpoch(args) => meshgate_store::new_epoch(args).await?.into(),
             Self::ForceStart(args) => meshgate_store::force_start(args).await?.into(),
             Self::Store(args) => meshgate_store::run(args).await?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),

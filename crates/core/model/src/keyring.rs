@@ -4,7 +4,7 @@ use std::fmt;
 
 use meshgate_schema::{Schema, Unknown};
 
-use crate::HostId;
+use crate::{Epoch, HostId, Version};
 
 /// 128 bits that never appear in a log.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Schema)]
@@ -31,9 +31,50 @@ pub struct Keyring {
     /// How many agents have ever been retired. Only the fleet's keyring counts them.
     #[schema(4)]
     pub retirements: u64,
+    /// For agents to hand back, should the store lose this keyring. A first key needs none.
+    #[schema(5)]
+    pub receipt: Option<Receipt>,
+    /// Set once it has been through a restore.
+    #[schema(6)]
+    pub restored: Option<Restored>,
+    /// Tells this life of the store from another that has the same epoch. Only the fleet's keyring has one.
+    #[schema(7)]
+    pub mark: u64,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
+}
+
+/// A keyring, and with the fleet's the latest retirements, sealed under [`Head::escrow`](crate::Head::escrow).
+/// An agent can neither read one nor make one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
+#[schema(closed)]
+pub struct Receipt {
+    /// The tenant's version that wrote it.
+    #[schema(1)]
+    pub written: Version,
+    /// A nonce, a tag and the ciphertext.
+    #[schema(2)]
+    pub sealed: Vec<u8>,
+}
+
+/// What a keyring has from before the store's epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Restored {
+    /// It has taken in the receipts of earlier epochs up to this.
+    #[schema(1)]
+    pub knows: Version,
+    /// The number of its newest key from then. A rotation is due until it has a newer one.
+    #[schema(2)]
+    pub key: u32,
+}
+
+impl Restored {
+    /// Whether a receipt may hold something that the store has lost. `epoch` is the store's.
+    pub fn lacks(self, receipt: &Receipt, epoch: Epoch) -> bool {
+        receipt.written > self.knows && receipt.written.epoch() < epoch
+    }
 }
 
 /// One key of a [`Keyring`].
@@ -75,5 +116,16 @@ impl Keyring {
     pub fn new(secret: Secret, made_at: u64) -> Self {
         let key = Key { number: 0, material: KeyMaterial::Whole(secret), retired: Vec::new() };
         Self { keys: vec![key], made_at, ..Self::default() }
+    }
+
+    /// Notes that its keys are from an earlier epoch, and that it `knows` the receipts up to there.
+    pub fn set_restored(&mut self, knows: Version) {
+        let knows = knows.max(self.restored.unwrap_or_default().knows);
+        self.restored = Some(Restored { knows, key: self.keys.last().map_or(0, |key| key.number) });
+    }
+
+    /// Whether all its keys are from before a restore, so that agents that the store has forgotten have them.
+    pub fn predates_restore(&self) -> bool {
+        self.restored.is_some_and(|it| self.keys.last().is_some_and(|key| key.number == it.key))
     }
 }

@@ -57,7 +57,7 @@ pub async fn run(
     publisher: watch::Sender<Published>,
     health: Health,
 ) -> anyhow::Result<()> {
-    let mut feed = engine.store.follow();
+    let mut feed = engine.store.follow_as_witness();
     let (mut ticks, mut rounds) = (every(TICK), every(UPKEEP_TIME));
     let mut follower = Follower {
         cache: StoreCache::new(&engine.settings),

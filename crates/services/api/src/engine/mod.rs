@@ -149,9 +149,8 @@ impl Engine {
 
     /// Why this server cannot follow the store, although the store answers.
     pub fn why_unreadable(&self) -> Option<String> {
-        self.store
-            .undecodable()
-            .map(|error| format!("this API server cannot read the store: {error}"))
+        let undecodable = |error| format!("this API server cannot read the store: {error}");
+        self.store.undecodable().map(undecodable).or_else(|| self.store.why_closed())
     }
 
     /// A view with every write that was acknowledged, by any server, before this call.
@@ -165,7 +164,7 @@ impl Engine {
         };
         timeout(READ_TIME, confirmed).await.ok().flatten().ok_or_else(|| {
             let message = "The store has no majority or cannot be reached. Try again later.";
-            Error::unavailable(message)
+            Error::unavailable(self.why_unreadable().as_deref().unwrap_or(message))
         })
     }
 

@@ -1,14 +1,18 @@
-//! `meshgate backup` and `meshgate restore`.
+//! `meshgate backup`, and the ways in which a new epoch begins.
 
+mod claim;
 mod file;
+mod numbering;
 mod restore;
+mod staging;
+pub(crate) mod tending;
 
 use std::path::PathBuf;
 
 use anyhow::Context;
 use meshgate_model::Snapshot;
 
-pub use self::restore::{RestoreArgs, restore};
+pub use self::restore::{NewEpochArgs, RestoreArgs, new_epoch, restore};
 use crate::{Store, StoreArgs};
 
 /// Saves the whole store, as of one moment, to a file. Writes go on meanwhile.

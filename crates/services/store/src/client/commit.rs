@@ -1,5 +1,6 @@
 //! Saving a transaction, and finding out what became of it when an answer is lost.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use meshgate_model::{
@@ -37,6 +38,10 @@ impl Client {
             Ok(txn) => txn,
             Err(outcome) => return outcome,
         };
+        // Its guards could hold by chance in a history that it was not decided on.
+        if self.has_gone_back.load(Ordering::Relaxed) {
+            return Outcome::Conflict;
+        }
         let lately = self.confirmed_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
         if !lately && !matches!(timeout(READ_FIRST_TIMEOUT, self.epoch_key()).await, Ok(Ok(_))) {
             return Outcome::Refused(Refusal::NoMajority);

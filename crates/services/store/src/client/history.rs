@@ -6,7 +6,7 @@ use meshgate_model::{
     Change, Commit, DecodeError, Revision, Snapshot, TenantId, Version, decode_stored,
 };
 
-use super::keys::{EpochKey, EpochKeys, Key, Keys, decode_head};
+use super::keys::{Closure, EpochKey, EpochKeys, Key, Keys, decode_head};
 use crate::etcd::kv::Event;
 
 /// Why a feed cannot go on from where it is.
@@ -22,9 +22,11 @@ pub(super) enum Break {
     TenantGap(TenantId),
     #[error(
         "the store has lost changes that it once held, so it is ignored; \
-         `meshgate restore` starts a new epoch that everything follows"
+         `meshgate restore` or `meshgate new-epoch` starts an epoch that everything follows"
     )]
     WentBack,
+    #[error(transparent)]
+    Closed(Closure),
     #[error(transparent)]
     Undecodable(#[from] DecodeError),
 }
@@ -66,6 +68,9 @@ impl History {
             return if ours { Err(Break::Gap) } else { Ok(None) };
         };
         let epoch_key = EpochKey::decode(&epoch_key.entry)?;
+        if let Some(why) = epoch_key.closure {
+            return Err(Break::Closed(why));
+        }
         if epoch_key.revision.epoch() != self.revision().epoch() {
             return Err(Break::NewEpoch);
         }

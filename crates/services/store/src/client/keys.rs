@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! tip                          the epoch key; put by every transaction
-//! restoring                    which restore may write the next epoch
+//! restoring                    which restore may write the next epoch, and its step
 //! e/EPOCH/t/TENANT             the tenant's head; put once for each version
 //! e/EPOCH/t/TENANT/ID          a record
 //! e/EPOCH/s/NAME               a global key
@@ -49,6 +49,17 @@ impl Keys {
         format!("{}restoring", self.prefix).into()
     }
 
+    /// The keys of every epoch.
+    pub fn epochs(&self) -> Span {
+        folder(&format!("{}e/", self.prefix))
+    }
+
+    /// The epoch that a key within [`epochs`](Self::epochs) belongs to.
+    pub fn epoch_of(&self, key: &[u8]) -> Option<Epoch> {
+        let digits = key.strip_prefix(&self.epochs().0[..])?.get(..6)?;
+        u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok().map(Epoch)
+    }
+
     pub fn epoch(&self, epoch: Epoch) -> EpochKeys {
         EpochKeys { prefix: format!("{}e/{:06x}/", self.prefix, epoch.0) }
     }
@@ -74,6 +85,11 @@ impl EpochKeys {
 
     pub fn head(&self, tenant: TenantId) -> Bytes {
         format!("{}t/{:016x}", self.prefix, tenant.0).into()
+    }
+
+    /// A tenant's head and records.
+    pub fn tenant(&self, tenant: TenantId) -> Span {
+        (self.head(tenant), self.head(TenantId(tenant.0 + 1)))
     }
 
     pub fn record(&self, tenant: TenantId, id: Id) -> Bytes {
@@ -119,6 +135,24 @@ pub(crate) struct EpochKey {
     pub revision: Revision,
     /// How many transactions there have been.
     pub count: u64,
+    pub closure: Option<Closure>,
+}
+
+/// Why nobody may read or write the store until a new epoch has begun. It follows the epoch in the epoch
+/// key's value, so every writer's guard fails, and an older release cannot read the store either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Closure {
+    /// An operator has accepted what the store holds, and the supervisors begin that epoch.
+    #[error(
+        "the store is beginning a new epoch, as after a forced start; if that lasts, read the log of its leader"
+    )]
+    Forced,
+    /// A server has seen more, in this epoch.
+    #[error(
+        "the store has lost changes that it once held, and is closed; run `meshgate restore --replace`, \
+         or `meshgate new-epoch` to go on with what it holds"
+    )]
+    WentBack(Epoch),
 }
 
 impl EpochKey {
@@ -126,10 +160,39 @@ impl EpochKey {
         epoch.0.to_string().into()
     }
 
+    pub fn value_with(self, closure: Option<Closure>) -> Bytes {
+        let own = self.revision.epoch().0;
+        match closure {
+            None => Self::value(Epoch(own)),
+            Some(Closure::Forced) => format!("{own} forced").into(),
+            Some(Closure::WentBack(seen)) => format!("{own} went-back {}", seen.0).into(),
+        }
+    }
+
     pub fn decode(entry: &KeyValue) -> Result<Self, DecodeError> {
-        let epoch = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
-        let epoch = Epoch(epoch.ok_or(DecodeError::Damaged)?);
-        Ok(Self { revision: Revision::new(epoch, entry.mod_revision), count: entry.puts })
+        let text = str::from_utf8(&entry.value).map_err(|_| DecodeError::Damaged)?;
+        let epoch = |digits: &str| digits.parse().map(Epoch).map_err(|_| DecodeError::Damaged);
+        let (own, closure) = match text.split(' ').collect::<Vec<_>>()[..] {
+            [own] => (own, None),
+            [own, "forced"] => (own, Some(Closure::Forced)),
+            [own, "went-back", seen] => (own, Some(Closure::WentBack(epoch(seen)?))),
+            _ => return Err(DecodeError::Damaged),
+        };
+        let revision = Revision::new(epoch(own)?, entry.mod_revision);
+        Ok(Self { revision, count: entry.puts, closure })
+    }
+
+    /// Whether nothing has ever been written.
+    pub fn is_blank(self) -> bool {
+        self.count == 1 && self.revision.epoch() == Epoch(0)
+    }
+
+    /// The highest epoch that is known to have been used.
+    pub fn highest_epoch(self) -> Epoch {
+        match self.closure {
+            Some(Closure::WentBack(seen)) => seen.max(self.revision.epoch()),
+            _ => self.revision.epoch(),
+        }
     }
 }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meshgate_model::{Change, DecodeError, Epoch, Snapshot, decode_stored};
+use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId, decode_stored};
 use tokio::time::Instant;
 
-use super::keys::{EpochKey, EpochKeys, Key, Span, decode_head};
+use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head};
 use super::{Client, TIMEOUT, Unavailable};
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
 
@@ -14,6 +14,7 @@ const PAGE_KEYS: u64 = 10_000;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// More would take the leader's cores from writes when many readers start at once.
 const PARALLEL_PAGES: usize = 4;
+const PARALLEL_KEYS: usize = 64;
 
 /// The epoch key's value, and a revision of etcd at which it had that value.
 #[derive(Clone, Copy)]
@@ -23,8 +24,23 @@ pub(crate) struct TipRead {
 }
 
 impl Client {
-    /// The first reader of a new store creates its epoch key.
+    /// Fails while the store is closed.
     pub async fn epoch_key(&self) -> Result<TipRead, Unavailable> {
+        let read = self.tip().await?;
+        *self.closure.lock() = read.epoch_key.closure;
+        read.epoch_key.closure.map_or(Ok(read), |why| Err(Unavailable(why.to_string())))
+    }
+
+    /// Closes the store, unless it has left the epoch of `tip`, or has been closed since.
+    pub async fn close(&self, tip: EpochKey, why: Closure) -> Result<(), Unavailable> {
+        let key = self.keys.epoch_key();
+        let guards = vec![Compare::holds(key.clone(), tip.value_with(tip.closure))];
+        let writes = vec![Op::put(key, tip.value_with(Some(why)))];
+        self.router.retry(Txn { guards, writes }, Instant::now() + TIMEOUT).await.map(drop)
+    }
+
+    /// The epoch key, even of a closed store. The first reader of a new store creates it.
+    pub async fn tip(&self) -> Result<TipRead, Unavailable> {
         let began = Instant::now();
         let deadline = began + TIMEOUT;
         loop {
@@ -56,6 +72,26 @@ impl Client {
             entries.iter().try_for_each(|entry| add(&mut snapshot, &keys, entry))?;
         }
         Ok(snapshot)
+    }
+
+    /// The whole fleet, and the keyrings of these tenants, each as it is now.
+    pub async fn read_kept(&self, epoch: Epoch, tenants: &[Change]) -> anyhow::Result<Vec<Change>> {
+        let (keys, mut fleet) = (self.keys.epoch(epoch), Snapshot::default());
+        let at = self.tip().await?.etcd_revision;
+        for entry in self.read_span(keys.tenant(TenantId::FLEET), at).await? {
+            add(&mut fleet, &keys, &entry)?;
+        }
+        let keyring = async |tenant| {
+            let read = Range::key(keys.record(tenant, Id::SECRET));
+            let found = self.router.retry(read, Instant::now() + PAGE_TIMEOUT).await?.found;
+            let record = found.first().map(|entry| decode_stored(&entry.value)).transpose()?;
+            let records = record.map(|record| (Id::SECRET, Some(record))).into_iter().collect();
+            anyhow::Ok(Change { tenant, records, ..Change::default() })
+        };
+        let ids = tenants.iter().map(|it| it.tenant).filter(|&id| id != TenantId::FLEET);
+        let reads: Vec<_> = ids.map(|id| keyring(id)).collect();
+        let keyrings: Vec<_> = stream::iter(reads).buffered(PARALLEL_KEYS).try_collect().await?;
+        Ok([fleet.tenants, keyrings].concat())
     }
 
     async fn read_span(&self, span: Span, revision: u64) -> Result<Vec<KeyValue>, Unavailable> {

@@ -32,9 +32,8 @@ pub async fn force_start(args: ForceStartArgs) -> anyhow::Result<()> {
     answer.map_err(|reason| anyhow!("not starting {}: {reason}", args.member))?;
     println!("{} is starting on its disk.", args.member);
     println!(
-        "If that disk lacks changes that hosts have seen, they will ignore the store. To make them \
-         follow it, run `meshgate backup` and then `meshgate restore --replace`{}.",
-        if args.alone { "; after --alone, always do" } else { "" }
+        "The store then begins a new epoch by itself, which every host follows. What that disk lacks \
+         is undone on them, and no public address is granted until all have rested."
     );
     Ok(())
 }

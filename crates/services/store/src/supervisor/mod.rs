@@ -11,6 +11,7 @@ mod config;
 mod data;
 mod decision;
 mod election;
+mod epochs;
 mod force_start;
 mod guard;
 mod maintenance;
@@ -91,6 +92,7 @@ impl EtcdRunner {
             .serve(supervisor.metrics.registry(), supervisor.health.clone())
             .await?;
         tokio::spawn(peers::serve(listener, supervisor.clone()));
+        tokio::spawn(epochs::tend(supervisor.clone()));
         Ok(Self { supervisor, guard, etcd: None })
     }
 
@@ -132,6 +134,7 @@ impl EtcdRunner {
         let supervisor = &*self.supervisor;
         tracing::info!("starting etcd {launch}");
         supervisor.set_stage(Stage::Started);
+        epochs::note_start(supervisor, launch).context("cannot write to --dir")?;
         supervisor.forced.send_replace(None);
         supervisor.metrics.starts.inc();
         self.guard.reseal(&supervisor.data.lock()).context("cannot write to --dir")?;

@@ -1,0 +1,233 @@
+//! Beginning an epoch: write it under its own keys, read it back, and move the epoch key there in one write.
+
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meshgate_model::restore::{kept_part, merge};
+use meshgate_model::{
+    Change, DecodeError, Epoch, Head, KEY_OVERHEAD_BYTES, Snapshot, TenantId, Version,
+    encode_stored,
+};
+use prost::Message;
+use tokio::time::{Instant, sleep};
+
+use super::claim::{Claim, TAKEN_OVER, delete};
+use super::numbering::{Choice, Known, LEAD_KEY, Rule, choose};
+use crate::client::keys::{EpochKey, EpochKeys, Token, encode_head};
+use crate::etcd::kv::{Compare, Op, Range};
+
+/// Within the default limits of an etcd that Meshgate does not run.
+const BATCH_WRITES: usize = 120;
+const BATCH_BYTES: usize = 1 << 20;
+const PARALLEL_BATCHES: usize = 16;
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the supervisors may take to free what has been deleted.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(30);
+const ROOM_POLL: Duration = Duration::from_millis(250);
+/// How often the switch is tried, if hosts are enrolled or retired just before each.
+const MAX_SWITCHES: usize = 16;
+const DIFFERS: &str = "what was written differs from the backup; try again";
+
+/// What the new epoch takes the place of.
+#[derive(Clone, Copy)]
+pub(super) struct Terms {
+    /// The epoch key as it was when the operator gave the word.
+    pub old: EpochKey,
+    /// Whether writes since then may be discarded.
+    pub replace: bool,
+    pub rule: Rule,
+}
+
+/// Makes `snapshot` the store's contents, and returns its epoch. The `claim` must be held.
+pub(super) async fn begin_epoch(
+    claim: &Claim<'_>,
+    mut snapshot: Snapshot,
+    terms: Terms,
+    on_wait: impl FnOnce(Duration),
+) -> anyhow::Result<Epoch> {
+    let (client, old) = (claim.client, terms.old.revision.epoch());
+    // Only now can no other restore move the epoch key, so only now is this check final.
+    ensure!(client.tip().await?.epoch_key.revision.epoch() == old, "another restore has run");
+    let Choice { epoch, opens_at, .. } = number(claim, &mut snapshot, terms).await?;
+    claim.sweep().await?;
+    ensure!(claim.step(Vec::new(), Vec::new()).await?, TAKEN_OVER);
+
+    let (keys, mark) = (client.keys.epoch(epoch), rand::random());
+    let backed_up = kept_part(&snapshot.tenants);
+    let (live, _) = in_use(claim, old, &backed_up).await?;
+    snapshot.tenants = merge(snapshot.tenants, &live, epoch, mark);
+    let globals = snapshot.globals.iter().map(|(name, it)| Op::put(keys.global(name), it.clone()));
+    let puts = puts(&snapshot.tenants, &keys, epoch, |_| true);
+    let puts: Vec<_> = puts.chain(globals.map(|put| (None, put))).collect();
+    await_room(claim, puts.iter().map(|(_, put)| put.encoded_len() + KEY_OVERHEAD_BYTES).sum())
+        .await?;
+    write(claim, puts).await?;
+    let staged = client.read_epoch(epoch, client.tip().await?.etcd_revision).await?;
+    ensure!(staged.globals == snapshot.globals, DIFFERS);
+    ensure!(have_same_records(&staged.tenants, &snapshot.tenants), DIFFERS);
+
+    if let Some(wait) = opens_at.and_then(|at| at.duration_since(SystemTime::now()).ok()) {
+        on_wait(wait);
+        sleep(wait).await;
+    }
+    let mut staged = kept_part(&staged.tenants);
+    for _ in 0..MAX_SWITCHES {
+        // Hosts may have been retired meanwhile, and keys replaced.
+        let (live, fleet_unchanged) = in_use(claim, old, &backed_up).await?;
+        let kept = merge(backed_up.clone(), &live, epoch, mark);
+        if !have_same_records(&staged, &kept) {
+            staged = rewrite_kept(claim, epoch, kept).await?;
+        }
+        if switch(claim, terms, epoch, fleet_unchanged).await? {
+            return Ok(epoch);
+        }
+    }
+    bail!("hosts keep being enrolled or retired; try again when that has stopped")
+}
+
+/// Chooses the epoch, and notes its lead in `snapshot`.
+async fn number(claim: &Claim<'_>, snapshot: &mut Snapshot, terms: Terms) -> anyhow::Result<Choice> {
+    let (client, old) = (claim.client, terms.old);
+    let read = Range::key(client.keys.epoch(old.revision.epoch()).global(LEAD_KEY));
+    let live = client.router.retry(read, Instant::now() + READ_TIMEOUT).await?.found;
+    let backed_up = snapshot.globals.extract_if(.., |(name, _)| name == LEAD_KEY);
+    let leads = backed_up.map(|(_, value)| value).chain(live.iter().map(|it| it.value.to_vec()));
+    let lead = leads.filter_map(|text| String::from_utf8(text).ok()?.parse().ok()).max();
+    let highest = old.highest_epoch().max(snapshot.revision.epoch());
+    let is_wiped = old.highest_epoch() < snapshot.revision.epoch();
+    let known = Known { highest, lead: lead.unwrap_or(0), is_wiped };
+    let choice = choose(terms.rule, known, SystemTime::now())?;
+    if choice.lead > 0 {
+        snapshot.globals.push((LEAD_KEY.into(), choice.lead.to_string().into()));
+        snapshot.globals.sort();
+    }
+    Ok(choice)
+}
+
+/// The live fleet and the keyrings of these tenants, and a guard that holds until the fleet changes.
+async fn in_use(
+    claim: &Claim<'_>,
+    old: Epoch,
+    tenants: &[Change],
+) -> anyhow::Result<(Vec<Change>, Compare)> {
+    let (client, head) = (claim.client, claim.client.keys.epoch(old).head(TenantId::FLEET));
+    let read = client.router.retry(Range::key(head.clone()), Instant::now() + READ_TIMEOUT).await?;
+    let unchanged = Compare::put_times(head, read.found.first().map_or(0, |it| it.puts));
+    match client.read_kept(old, tenants).await {
+        // A restore is the way out of a store that cannot be read. The agents hand their keys back.
+        Err(error) if error.is::<DecodeError>() => {
+            tracing::warn!("the live hosts and keys cannot be kept: {error}");
+            Ok((Vec::new(), unchanged))
+        }
+        live => Ok((live?, unchanged)),
+    }
+}
+
+async fn rewrite_kept(
+    claim: &Claim<'_>,
+    epoch: Epoch,
+    kept: Vec<Change>,
+) -> anyhow::Result<Vec<Change>> {
+    let keys = claim.client.keys.epoch(epoch);
+    ensure!(claim.step(Vec::new(), vec![delete(keys.tenant(TenantId::FLEET))]).await?, TAKEN_OVER);
+    write(claim, puts(&kept, &keys, epoch, |id| id == TenantId::FLEET).collect()).await?;
+    ensure!(have_same_records(&claim.client.read_kept(epoch, &kept).await?, &kept), DIFFERS);
+    Ok(kept)
+}
+
+/// Returns false if only the fleet's guard has failed.
+async fn switch(
+    claim: &Claim<'_>,
+    Terms { old, replace, .. }: Terms,
+    new: Epoch,
+    fleet_unchanged: Compare,
+) -> anyhow::Result<bool> {
+    const UNKNOWN: &str = "the restore may or may not have taken effect";
+    let (client, key) = (claim.client, claim.client.keys.epoch_key());
+    let tip = client.tip().await?.epoch_key;
+    ensure!(tip.revision.epoch() == old.revision.epoch(), TAKEN_OVER);
+    ensure!(tip.highest_epoch() < new, "epoch {} has been used; try again", tip.highest_epoch().0);
+    ensure!(
+        replace || tip.count == old.count,
+        "the store was written meanwhile; add --replace to discard that"
+    );
+    // The claim keeps the epoch as it is.
+    let mut guards = vec![fleet_unchanged];
+    guards.extend((!replace).then(|| Compare::put_times(key.clone(), old.count)));
+    if claim.step(guards, vec![Op::put(key, EpochKey::value(new))]).await.context(UNKNOWN)? {
+        return Ok(true);
+    }
+    // This also ends the chances of a copy of that request.
+    let is_held = claim.step(Vec::new(), Vec::new()).await.context(UNKNOWN)?;
+    ensure!(is_held, "{TAKEN_OVER}; `meshgate status` shows the store's epoch");
+    Ok(false)
+}
+
+/// The old epoch stays until the new one is whole, so both must fit.
+async fn await_room(claim: &Claim<'_>, bytes: usize) -> anyhow::Result<()> {
+    let deadline = Instant::now() + ROOM_TIMEOUT;
+    loop {
+        let status = claim.client.router.status().filter(|it| it.quota_bytes > 0);
+        let needed = status.map(|it| (it.used_bytes + bytes as u64, it.quota_bytes));
+        let Some((needed, _)) = needed.filter(|(needed, quota)| needed > quota) else {
+            return Ok(());
+        };
+        ensure!(
+            Instant::now() < deadline,
+            "the store has no room for a second epoch; restart its members with --quota-mib above {}",
+            (needed >> 20) + 1
+        );
+        sleep(ROOM_POLL).await;
+    }
+}
+
+/// A write, and its guard if it must be applied exactly once, as a head must.
+type Put = (Option<Compare>, Op);
+
+fn puts<'a>(
+    tenants: &'a [Change],
+    keys: &'a EpochKeys,
+    epoch: Epoch,
+    with_head: fn(TenantId) -> bool,
+) -> impl Iterator<Item = Put> + 'a {
+    tenants.iter().flat_map(move |all| {
+        let head = with_head(all.tenant).then(|| {
+            let head = Head { version: Version::new(epoch, 1), ..all.head.clone() };
+            let key = keys.head(all.tenant);
+            (Some(Compare::absent(key.clone())), Op::put(key, encode_head(&head, Token::default())))
+        });
+        let records = all.records.iter().filter_map(|(id, record)| {
+            Some((None, Op::put(keys.record(all.tenant, *id), encode_stored(record.as_ref()?))))
+        });
+        head.into_iter().chain(records)
+    })
+}
+
+/// A guard that fails is no error here, as a retry fails the one that its first try passed. Read it back.
+async fn write(claim: &Claim<'_>, puts: Vec<Put>) -> anyhow::Result<()> {
+    let mut batches: Vec<(Vec<Compare>, Vec<Op>)> = Vec::new();
+    let mut bytes = 0;
+    for (guard, put) in puts {
+        bytes += put.encoded_len();
+        match batches.last_mut() {
+            Some((guards, batch)) if batch.len() < BATCH_WRITES && bytes <= BATCH_BYTES => {
+                guards.extend(guard);
+                batch.push(put);
+            }
+            _ => {
+                bytes = put.encoded_len();
+                batches.push((guard.into_iter().collect(), vec![put]));
+            }
+        }
+    }
+    let writes: Vec<_> = batches.into_iter().map(|(guards, all)| claim.write(guards, all)).collect();
+    stream::iter(writes).buffer_unordered(PARALLEL_BATCHES).try_collect::<Vec<_>>().await?;
+    ensure!(claim.step(Vec::new(), Vec::new()).await?, TAKEN_OVER);
+    Ok(())
+}
+
+fn have_same_records(these: &[Change], those: &[Change]) -> bool {
+    these.len() == those.len()
+        && these.iter().zip(those).all(|(a, b)| (a.tenant, &a.records) == (b.tenant, &b.records))
+}

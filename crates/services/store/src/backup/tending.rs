@@ -1,0 +1,103 @@
+//! What the supervisors do about epochs: begin one after a forced start, and clean up after a restore that
+//! was killed.
+
+use std::time::Duration;
+
+use meshgate_model::TenantId;
+use tokio::time::Instant;
+
+use super::claim::{self, Claim};
+use super::numbering::Rule;
+use super::restore::carry_over;
+use crate::Store;
+use crate::client::keys::Closure;
+use crate::etcd::kv::Range;
+
+/// A claim that has not been written for this long is taken from its restore, which then fails.
+const ABANDONED_AFTER: Duration = Duration::from_secs(15);
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Looks after the keys under one prefix.
+pub(crate) struct Tender {
+    store: Store,
+    /// How often the claim had been put, and since when that has been so.
+    claim_seen: Option<(u64, Instant)>,
+}
+
+impl Tender {
+    pub fn new(store: Store) -> Self {
+        Self { store, claim_seen: None }
+    }
+
+    /// Closes the store after a forced start. A disk that an operator calls current begins an epoch only
+    /// if agents are enrolled, since only they could silently hold another history.
+    pub async fn close(&self, is_alone: bool) -> anyhow::Result<()> {
+        let client = &*self.store.client;
+        let tip = client.tip().await?.epoch_key;
+        let fleet = Range::key(client.keys.epoch(tip.revision.epoch()).head(TenantId::FLEET));
+        let fleet = client.router.retry(fleet, Instant::now() + READ_TIMEOUT).await?.found;
+        // A server that had seen a later epoch has closed it for an operator, who must name one.
+        let is_behind = tip.highest_epoch() > tip.revision.epoch();
+        if (is_alone || !fleet.is_empty()) && !tip.is_blank() && !is_behind {
+            client.close(tip, Closure::Forced).await?;
+            let now = client.tip().await?.epoch_key;
+            let has_moved_on = now.revision.epoch() > tip.revision.epoch();
+            anyhow::ensure!(has_moved_on || now.closure == Some(Closure::Forced), "not closed yet");
+        }
+        Ok(())
+    }
+
+    /// For the leader to call now and then.
+    pub async fn tend(&mut self) -> anyhow::Result<()> {
+        let client = &*self.store.client;
+        let seen = claim::read(client).await?;
+        let since = self.claim_seen.filter(|(puts, _)| *puts == seen.puts);
+        let (_, since) = *self.claim_seen.insert(since.unwrap_or((seen.puts, Instant::now())));
+        let is_held = !seen.value.is_empty();
+        if is_held && since.elapsed() < ABANDONED_AFTER {
+            return Ok(());
+        }
+        let is_forced = client.tip().await?.epoch_key.closure == Some(Closure::Forced);
+        let claim = Claim::new(client);
+        if !(is_held || is_forced) || !claim.take_from(&seen).await? {
+            return Ok(());
+        }
+        let work = async {
+            let begun = async {
+                let wait = |wait| tracing::info!(?wait, "waiting for the new epoch's minute");
+                let epoch = carry_over(&claim, Rule::Soonest, wait).await?;
+                tracing::warn!(epoch = epoch.0, "the store goes on in a new epoch");
+                anyhow::Ok(())
+            };
+            let begun = if is_forced { begun.await } else { Ok(()) };
+            begun.and(claim.release().await)
+        };
+        tokio::select! {
+            result = work => result,
+            never = claim.keep_alive() => match never {},
+        }
+    }
+}
+
+/// Every `--store-prefix` that is in use. It reads a few keys of each, and skips the epochs.
+pub(crate) async fn prefixes(store: &Store) -> anyhow::Result<Vec<String>> {
+    let (mut prefixes, mut from) = (Vec::new(), vec![0]);
+    loop {
+        let next = Range { key: from.into(), end: vec![0].into(), limit: 1, revision: 0 };
+        let found = store.client.router.retry(next, Instant::now() + READ_TIMEOUT).await?.found;
+        let Some(entry) = found.first() else { return Ok(prefixes) };
+        let key = String::from_utf8_lossy(&entry.key);
+        let is_epoch = |&(at, _): &(usize, &str)| {
+            let digits = key.as_bytes().get(at + 3..at + 10).and_then(|it| it.strip_suffix(b"/"));
+            digits.is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit))
+        };
+        from = match key.match_indices("/e/").find(is_epoch) {
+            Some((at, _)) => format!("{}/e0", &key[..at]).into_bytes(),
+            None => {
+                prefixes.extend(key.strip_suffix("/tip").map(str::to_owned));
+                Vec::new()
+            }
+        };
+        from = from.max([&entry.key[..], &[0]].concat());
+    }
+}

@@ -1,0 +1,91 @@
+//! A forced start may lose saved writes, so it ends the store's epoch. `backup/tending.rs` does the work.
+//!
+//! etcd serves for a moment before the store is closed. What is saved then is kept, and the new epoch puts
+//! right whatever an agent was told.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::process::Launch;
+use super::state::Supervisor;
+use crate::backup::tending::{Tender, prefixes};
+use crate::{Store, StoreArgs};
+
+/// A file in `--dir` that outlasts the supervisor, from a forced start until the store has been closed.
+const FORCED: &str = "forced";
+const FORCED_ALONE: &str = "forced-alone";
+const FORCED_POLL: Duration = Duration::from_millis(20);
+const IDLE_POLL: Duration = Duration::from_millis(250);
+
+/// Call it before etcd starts, and while the operator's word is still set.
+pub(super) fn note_start(supervisor: &Supervisor, launch: &Launch) -> io::Result<()> {
+    let name = match launch {
+        Launch::Alone => FORCED_ALONE,
+        Launch::Resume if supervisor.forced.borrow().is_some() => FORCED,
+        _ => return Ok(()),
+    };
+    let dir = &supervisor.config.args.dir;
+    File::create(dir.join(name))?;
+    File::open(dir)?.sync_all()
+}
+
+/// Runs for as long as the supervisor does.
+pub(super) async fn tend(supervisor: Arc<Supervisor>) {
+    let (mut tenders, mut said) = (Tenders::default(), String::new());
+    loop {
+        let file = |name| Some(supervisor.config.args.dir.join(name)).filter(|it| it.exists());
+        let forced = file(FORCED_ALONE).or_else(|| file(FORCED));
+        let pause = if forced.is_some() { FORCED_POLL } else { IDLE_POLL };
+        let status = supervisor.status.borrow().clone().filter(|it| it.is_serving());
+        if status.is_some_and(|it| forced.is_some() || it.is_leader()) {
+            match tenders.round(&supervisor, forced).await.map_err(|error| format!("{error:#}")) {
+                Err(error) if error != said => {
+                    tracing::warn!("cannot look after the store's epochs: {error}");
+                    said = error;
+                }
+                _ => {}
+            }
+        }
+        sleep(pause).await;
+    }
+}
+
+#[derive(Default)]
+struct Tenders {
+    store: Option<Store>,
+    by_prefix: BTreeMap<String, Tender>,
+}
+
+impl Tenders {
+    async fn round(&mut self, own: &Supervisor, forced: Option<PathBuf>) -> anyhow::Result<()> {
+        let args = |store_prefix: &str| StoreArgs {
+            store: vec![own.config.local().to_string()],
+            store_credentials: Some(own.config.args.credentials.clone()),
+            store_prefix: store_prefix.into(),
+        };
+        let store = match &self.store {
+            Some(store) => store,
+            None => self.store.insert(Store::connect(&args("")).await?),
+        };
+        for prefix in prefixes(store).await? {
+            let tender = match self.by_prefix.entry(prefix) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let store = Store::connect(&args(entry.key())).await?;
+                    entry.insert(Tender::new(store))
+                }
+            };
+            match &forced {
+                Some(file) => tender.close(file.ends_with(FORCED_ALONE)).await?,
+                None => tender.tend().await?,
+            }
+        }
+        Ok(forced.map_or(Ok(()), fs::remove_file)?)
+    }
+}
