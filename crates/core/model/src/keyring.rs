@@ -34,7 +34,7 @@ pub struct Keyring {
     /// For agents to hand back, should the store lose this keyring. A first key needs none.
     #[schema(5)]
     pub receipt: Option<Receipt>,
-    /// Set once it has been through a restore.
+    /// Set from a restore until agents send under a key that was made since.
     #[schema(6)]
     pub restored: Option<Restored>,
     /// Tells this life of the store from another that has the same epoch. Only the fleet's keyring has one.

@@ -199,6 +199,11 @@ impl Edit<'_> {
         own.map(|id| self.object_ref(id)).chain(others.filter(|port| port.tenant != self.id()))
     }
 
+    /// Gives the fleet the key that seals its receipts. It is saved with the next change.
+    pub fn set_escrow(&mut self, escrow: Secret) {
+        self.draft.tenant.head.escrow = Some(escrow);
+    }
+
     /// Writes a resource, new or not.
     pub fn put(&mut self, id: Id, resource: impl Into<Resource>) {
         let resource = resource.into();

@@ -171,6 +171,13 @@ impl Link {
                     self.engine.write_unattended(write);
                 }
             }
+            ToApi::Receipts { receipts } => {
+                let view = self.engine.latest().unwrap_or_default();
+                for (tenant, receipt) in receipts.into_iter().filter(|it| view.lacks(it.0, &it.1)) {
+                    let work = Work::TakeBack(tenant, receipt);
+                    self.engine.write_unattended(Write { work, key: None, limited: false });
+                }
+            }
             ToApi::Lags { id, .. } | ToApi::Answer { id, .. } => {
                 if let Some(asker) = askers.remove(&id) {
                     let _ = asker.send(message);

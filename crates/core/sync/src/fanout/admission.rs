@@ -80,10 +80,12 @@ impl Fanout {
         if revision < self.catalog.revision {
             return;
         }
-        let before =
-            std::mem::replace(&mut self.catalog, Catalog::from_snapshot(revision, tenants))
-                .revision;
+        let old = std::mem::replace(&mut self.catalog, Catalog::from_snapshot(revision, tenants));
+        let before = old.revision;
         self.expel_removed();
+        if before.epoch() < revision.epoch() {
+            self.begin_epoch(&old);
+        }
         self.followers.clear();
         for stream in self.by_host.values().copied().collect::<Vec<_>>() {
             self.subscribe(stream, Backlog { after: before, since: now }, now);
@@ -102,6 +104,8 @@ impl Fanout {
         if self.catalog.has_revoked(&subscriber.name, subscriber.retirements) {
             return self.refuse(stream, RETIRED);
         }
+        self.note_if_ahead(stream, now);
+        let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
         let Some((host, role)) = self.catalog.enrolled(&subscriber.name) else {
             if self.fresh_at > Some(subscriber.opened + ENROLMENT_GRACE) {
                 self.refuse(stream, "is not enrolled; run `meshgate enrol` for it");
@@ -112,10 +116,14 @@ impl Fanout {
         if self.catalog.revision < subscriber.floor || awaits_leader {
             return;
         }
-        let known = |id| self.catalog.tenants.get(id).map(|tenant| tenant.version);
-        if subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held)) {
-            let why = "holds config that this store never had; restore the store, or empty the agent's --dir";
-            return self.refuse(stream, why);
+        if Self::is_of_another_life(&self.catalog, subscriber) {
+            // Once the leader has confirmed this copy, the API servers have been told of it too.
+            if self.fresh_at > Some(subscriber.opened) {
+                let why = "holds config that this store never had; restore the store, run \
+                           `meshgate new-epoch`, or empty the agent's --dir";
+                self.refuse(stream, why);
+            }
+            return;
         }
         subscriber.identity = Some((host, role));
         let backlog = Backlog { after: subscriber.floor, since: now };
@@ -130,6 +138,7 @@ impl Fanout {
         if role == HostRole::Gateway {
             self.gateways.insert(stream);
         }
+        self.review_receipts(stream);
         self.subscribe(stream, backlog, now);
     }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Formats, Revision, TenantId, Trust, Version};
+use meshgate_model::{Formats, Id, Keyring, Object, Receipt, Revision, TenantId, Trust, Version};
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, UpdateKind};
 
 use super::log::{RollbackGuard, Stage};
@@ -29,6 +29,9 @@ pub struct Follower {
     held: BTreeMap<TenantId, Version>,
     /// The ids of each tenant's objects.
     objects: BTreeMap<TenantId, IdSet>,
+    /// Those of its keyrings, and the mark of the fleet's.
+    receipts: BTreeMap<TenantId, Receipt>,
+    mark: u64,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
@@ -105,7 +108,14 @@ impl Follower {
     fn hello_listing(&self, objects: Vec<(TenantId, IdSet)>, uptime: Duration) -> FromAgent {
         let held = self.held.iter().map(|(tenant, version)| (*tenant, *version)).collect();
         let unconfirmed_ms = (!self.is_confirmed).then(|| whole_ms(uptime));
-        let resume = Resume { revision: self.floor(), held, objects, unconfirmed_ms };
+        let mut bytes = 0;
+        let receipts = self.receipts.iter().take_while(|(_, receipt)| {
+            bytes += size_of::<Receipt>() + receipt.sealed.len();
+            bytes <= MAX_UP_BYTES / 4
+        });
+        let receipts = receipts.map(|(tenant, receipt)| (*tenant, receipt.clone())).collect();
+        let (revision, mark) = (self.floor(), self.mark);
+        let resume = Resume { revision, held, objects, unconfirmed_ms, mark, receipts };
         FromAgent::Hello { formats: Formats::SUPPORTED, resume }
     }
 
@@ -138,12 +148,28 @@ impl Follower {
             if !matches!(update.kind, UpdateKind::Delta(_)) {
                 self.held.remove(&update.tenant);
                 self.objects.remove(&update.tenant);
+                self.receipts.remove(&update.tenant);
             }
             if update.kind != UpdateKind::Leave {
                 self.held.insert(update.tenant, update.version);
                 let ids = self.objects.entry(update.tenant).or_default();
-                update.entries().for_each(|entry| ids.set(entry.id, !entry.is_delete()));
+                let mut keyring = None;
+                for entry in update.entries() {
+                    ids.set(entry.id, !entry.is_delete());
+                    keyring = Some(entry).filter(|it| it.id == Id::SECRET).or(keyring);
+                }
+                if let Some(Ok(Some(Object::Keyring(keyring)))) = keyring.map(|it| it.object()) {
+                    self.note_keyring(update.tenant, keyring);
+                }
             }
+        }
+    }
+
+    fn note_keyring(&mut self, tenant: TenantId, keyring: Keyring) {
+        self.receipts.remove(&tenant);
+        self.receipts.extend(keyring.receipt.map(|receipt| (tenant, receipt)));
+        if tenant == TenantId::FLEET {
+            self.mark = keyring.mark;
         }
     }
 }

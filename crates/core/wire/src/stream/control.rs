@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{Format, Formats, HostId, RangeRequest, Revision, TenantId};
+use meshgate_model::{Epoch, Format, Formats, HostId, RangeRequest, Receipt, Revision, TenantId};
 use meshgate_schema::Schema;
 
 use super::{Devices, Warnings};
@@ -73,6 +73,13 @@ pub enum ToApi {
         #[schema(2)]
         body: Option<String>,
     },
+    /// Keyrings that a restore has lost, as agents have handed them back. They are repeated if need be.
+    #[schema(5)]
+    Receipts {
+        /// Each with its tenant.
+        #[schema(1)]
+        receipts: Vec<(TenantId, Receipt)>,
+    },
     /// A message from a newer release, which may be ignored.
     #[schema(unknown)]
     Unknown,
@@ -113,6 +120,9 @@ pub struct Progress {
     /// holds only up to the revision given.
     #[schema(10)]
     pub awaited: BTreeMap<TenantId, Revision>,
+    /// A few agents that are not served, because they hold a history that the store lacks; and its epoch.
+    #[schema(11)]
+    pub ahead: Vec<(String, Epoch)>,
 }
 
 /// How far one agent has got.

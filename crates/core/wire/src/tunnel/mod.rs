@@ -22,6 +22,7 @@
 //! | `endpoint` | seals and opens an agent's packets, with all of the below |
 //! | `dealer` | what a relay gives each agent of a keyring |
 //! | `keys` | how an agent gets from that to a packet's key |
+//! | `escrow` | seals the keyrings that agents hand back after a restore |
 //! | `cipher` | the AEAD |
 //! | `peers` | the table of sessions |
 //! | `session` | nonces for sending, replay windows for receiving, and the challenge that opens those |
@@ -30,6 +31,7 @@
 mod cipher;
 mod dealer;
 mod endpoint;
+mod escrow;
 mod keys;
 mod peers;
 mod session;
@@ -41,6 +43,7 @@ use std::net::SocketAddrV4;
 
 pub use dealer::{Dealer, for_gateways};
 pub use endpoint::{Endpoint, Outgoing, Recipient};
+pub use escrow::Escrow;
 pub use keys::{KeyId, PacketKey, PairKeys, TenantKeys};
 use meshgate_model::{Generation, HostId, Id, TenantId, Version};
 pub use peers::{Peers, Refusal, Reply};

@@ -46,6 +46,7 @@ struct State {
     stage: KeyStage,
     made_at: u64,
     has_retired: bool,
+    predates_restore: bool,
     /// A revision with the keyring at this stage, and for how many rounds this server has known that. Only
     /// rounds with a working store and relay count, so no outage uses up the patience.
     revision: Revision,
@@ -70,7 +71,16 @@ impl Rotations {
         {
             let has_retired = keyring.keys.iter().any(|key| !key.retired.is_empty());
             let (stage, made_at) = (KeyStage::of(keyring), keyring.made_at);
-            let state = State { stage, made_at, has_retired, revision, rounds: 0, rested: 0 };
+            let predates_restore = keyring.predates_restore();
+            let state = State {
+                stage,
+                made_at,
+                has_retired,
+                predates_restore,
+                revision,
+                rounds: 0,
+                rested: 0,
+            };
             self.keyrings.insert(change.tenant, state);
         }
     }
@@ -107,6 +117,7 @@ impl Rotations {
             } else {
                 // A key that seems to be from the future was made by a wrong clock, and would last too long.
                 let is_due = state.has_retired
+                    || state.predates_restore
                     || state.made_at < outdated_before
                     || unix_seconds.abs_diff(state.made_at) >= lifetime;
                 begun += usize::from(is_due);

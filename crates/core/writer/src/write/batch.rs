@@ -152,10 +152,16 @@ impl<'a> Batch<'a> {
                 Ok(Response::empty(204))
             }),
             Work::Rotate(_, from) => draft.attempt(context, addresses, |edit| {
-                keys::rotate(edit, *from);
+                keys::rotate(edit, context.view, *from);
                 Ok(Response::empty(204))
             }),
-            Work::Enrol(all) => draft.attempt(context, addresses, |edit| hosts::enrol(edit, all)),
+            Work::TakeBack(_, receipt) => draft.attempt(context, addresses, |edit| {
+                super::receipts::take_back(edit, context.view, receipt);
+                Ok(Response::empty(204))
+            }),
+            Work::Enrol(all) => {
+                draft.attempt(context, addresses, |edit| hosts::enrol(edit, context.view, all))
+            }
             Work::Remove { name, force } => draft.attempt(context, addresses, |edit| {
                 hosts::remove(edit, context.view, name, *force)
             }),

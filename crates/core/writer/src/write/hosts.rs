@@ -1,17 +1,26 @@
 //! The registry of hosts and gateways, which is the tenant `TenantId::FLEET`.
 
-use meshgate_model::{Host, HostId, Id, Object, RetiredName, Version};
+use meshgate_model::{Host, HostId, Id, Keyring, Object, RetiredName, Version};
 use meshgate_neutron::{Edit, Error, Response, state::Key};
 use serde_json::json;
 
-use super::keys;
+use super::keys::{self, keyring_of};
+use super::receipts::{self, Retirement};
 use crate::{View, view::host_named};
 
 const MAX_NAME_BYTES: usize = 253;
 
-pub(super) fn enrol(edit: &mut Edit<'_>, hosts: &[Host]) -> Result<Response, Error> {
-    edit.bootstrap("")?;
-    let mut enrolled = Vec::new();
+/// A name's count of retirements has the epoch above these bits. So a retirement also revokes the
+/// certificates that count retirements which a restore has erased.
+const COUNT_BITS: u32 = 8;
+
+pub(super) fn enrol(edit: &mut Edit<'_>, view: &View, hosts: &[Host]) -> Result<Response, Error> {
+    let is_first = edit.bootstrap("")?;
+    let escrow = receipts::escrow(edit, view).filter(|_| is_first);
+    if let Some((escrow, keyring)) = escrow.zip(keyring_of(edit).cloned()) {
+        edit.put(Id::SECRET, Object::Keyring(Keyring { mark: escrow.mark(), ..keyring }));
+    }
+    let (mut enrolled, mut successions) = (Vec::new(), Vec::new());
     for host in hosts {
         check(host)?;
         let id = match host_named(edit, &host.name) {
@@ -24,6 +33,12 @@ pub(super) fn enrol(edit: &mut Edit<'_>, hosts: &[Host]) -> Result<Response, Err
                     return Err(Error::conflict("OutOfHostIds", message));
                 }
                 edit.put(id, Object::Host(host.clone()));
+                successions.extend(retired(edit, &host.name).map(|(earlier, it)| Retirement {
+                    name: it.name,
+                    times: it.times,
+                    agent: earlier.into(),
+                    successor: Some((id.into(), host.clone())),
+                }));
                 id.0
             }
         };
@@ -32,6 +47,9 @@ pub(super) fn enrol(edit: &mut Edit<'_>, hosts: &[Host]) -> Result<Response, Err
         enrolled.push(json!({
             "id": id, "name": name, "tunnel": tunnel, "role": role, "retirements": retirements,
         }));
+    }
+    if let Some(keyring) = keyring_of(edit).filter(|_| !successions.is_empty()).cloned() {
+        receipts::save(edit, view, keyring, successions);
     }
     Ok(Response::json(200, &json!({"hosts": enrolled})))
 }
@@ -73,11 +91,39 @@ pub(super) fn remove(
         let message = format!("{name} still has {ports} ports. Evacuate it, or add ?force=true.");
         return Err(Error::conflict("HostInUse", message));
     }
-    let (earlier, mut record) =
-        retired(edit, name).map(|(id, it)| (Some(id), it)).unwrap_or_default();
-    earlier.into_iter().for_each(|earlier| edit.remove(earlier));
-    (record.name, record.times) = (name.to_owned(), record.times.saturating_add(1));
-    edit.put(Id(id.0), Object::RetiredName(record));
-    keys::shut_out(edit, id);
+    let before = retired(edit, name).map_or(0, |(_, it)| it.times);
+    let times = before.max(edit.version().epoch().0 << COUNT_BITS).saturating_add(1);
+    put_retired(edit, Id(id.0), name, times);
+    let retirement = Retirement { name: name.to_owned(), times, agent: id, successor: None };
+    keys::shut_out(edit, view, retirement);
     Ok(Response::empty(204))
+}
+
+fn put_retired(edit: &mut Edit<'_>, id: Id, name: &str, times: u32) {
+    let (earlier, record) = retired(edit, name).map(|(id, it)| (Some(id), it)).unwrap_or_default();
+    earlier.into_iter().for_each(|earlier| edit.remove(earlier));
+    edit.put(id, Object::RetiredName(RetiredName { name: name.to_owned(), times, ..record }));
+}
+
+/// Repeats a retirement, and the enrolment after it, if a restore has erased either. Returns the agents
+/// that must then be shut out.
+pub(super) fn repeat(edit: &mut Edit<'_>, lost: &Retirement) -> Option<Vec<HostId>> {
+    let known = retired(edit, &lost.name).map_or(0, |(_, it)| it.times);
+    let mut shut_out = Vec::new();
+    if known < lost.times {
+        let enrolled = host_named(edit, &lost.name).map(|(id, _)| id);
+        let place = enrolled.map_or_else(|| edit.take_id(), |id| Id(id.0));
+        put_retired(edit, place, &lost.name, lost.times);
+        shut_out.extend(enrolled.into_iter().chain([lost.agent]));
+    }
+    let is_free = |(id, _): &&(HostId, Host)| {
+        let is_unused = edit.get::<Object>(Id(id.0)).is_none();
+        known <= lost.times && is_unused && host_named(edit, &lost.name).is_none()
+    };
+    match lost.successor.as_ref().filter(is_free) {
+        Some((id, host)) => edit.put(Id(id.0), Object::Host(host.clone())),
+        None if shut_out.is_empty() => return None,
+        None => {}
+    }
+    Some(shut_out)
 }

@@ -3,8 +3,11 @@
 //! Each step waits until agents have confirmed the one before (`follow/rotations.rs`). So no agent is
 //! sent a packet under a key that it does not have yet, or no longer has.
 
-use meshgate_model::{HostId, Id, Key, KeyMaterial, Keyring, Object, Secret};
+use meshgate_model::{Id, Key, KeyMaterial, Keyring, Object, Secret};
 use meshgate_neutron::{Edit, Tenant};
+
+use super::receipts::{self, Retirement};
+use crate::View;
 
 /// How far a keyring has got. It is never at the same stage twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,7 +38,7 @@ pub(crate) fn keyring_of(tenant: &Tenant) -> Option<&Keyring> {
 }
 
 /// Takes the step after `from`, unless another server has.
-pub(super) fn rotate(edit: &mut Edit<'_>, from: KeyStage) {
+pub(super) fn rotate(edit: &mut Edit<'_>, view: &View, from: KeyStage) {
     let Some(mut keyring) = keyring_of(edit).filter(|it| KeyStage::of(it) == from).cloned() else {
         return;
     };
@@ -45,16 +48,18 @@ pub(super) fn rotate(edit: &mut Edit<'_>, from: KeyStage) {
         keyring.made_at = edit.cloud.now();
     } else if from.sending != from.newest {
         keyring.sending = from.newest;
+        // Every agent has been heard by now, and so has handed back what it had.
+        keyring.restored.take_if(|it| it.key != from.newest);
     } else {
         keyring.keys.retain(|key| key.number == from.newest);
     }
-    edit.put(Id::SECRET, Object::Keyring(keyring));
+    receipts::save(edit, view, keyring, Vec::new());
 }
 
 /// Has every agent refuse this one, for as long as any key lasts that it may have a share of.
-pub(super) fn shut_out(fleet: &mut Edit<'_>, agent: HostId) {
+pub(super) fn shut_out(fleet: &mut Edit<'_>, view: &View, retirement: Retirement) {
     let Some(mut keyring) = keyring_of(fleet).cloned() else { return };
-    keyring.keys.iter_mut().for_each(|key| key.retired.push(agent));
+    keyring.keys.iter_mut().for_each(|key| key.retired.push(retirement.agent));
     keyring.retirements = keyring.retirements.wrapping_add(1);
-    fleet.put(Id::SECRET, Object::Keyring(keyring));
+    receipts::save(fleet, view, keyring, vec![retirement]);
 }

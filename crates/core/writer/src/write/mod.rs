@@ -9,6 +9,7 @@ mod jobs;
 mod keys;
 mod queue;
 mod rates;
+pub(crate) mod receipts;
 mod saved_replies;
 mod scheduler;
 mod window;
@@ -20,7 +21,7 @@ pub use group_commit::GroupCommit;
 pub use jobs::Scope;
 pub use keys::KeyStage;
 pub(crate) use keys::keyring_of;
-use meshgate_model::{Host, HostId, RangeRequest, Revision, TenantId, Version};
+use meshgate_model::{Host, HostId, RangeRequest, Receipt, Revision, TenantId, Version};
 use meshgate_neutron::{Error, Request, Response};
 pub use queue::{Step, WriteQueue};
 pub use saved_replies::IdempotencyKey;
@@ -40,6 +41,8 @@ pub enum Work {
     Reclaim(TenantId),
     /// Takes the next step in the rotation of a tenant's or the fleet's keys, if they are at this stage.
     Rotate(TenantId, KeyStage),
+    /// Takes back the keys and retirements that an agent has kept, if a restore has lost them.
+    TakeBack(TenantId, Receipt),
     /// Adds hosts and gateways to the fleet. Those that are there already stay as they are.
     Enrol(Vec<Host>),
     /// Takes a host or gateway out of the fleet, and has the others refuse it.
@@ -57,7 +60,7 @@ impl Work {
         match self {
             Self::Request(request) => request.target().tenant,
             Self::Ranges(_, ask) => ask.port.tenant,
-            Self::Reclaim(tenant) | Self::Rotate(tenant, _) => *tenant,
+            Self::Reclaim(tenant) | Self::Rotate(tenant, _) | Self::TakeBack(tenant, _) => *tenant,
             Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
         }
     }

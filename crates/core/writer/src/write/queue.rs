@@ -245,7 +245,10 @@ impl<T> WriteQueue<T> {
             }
             // A host repeats its request, so it needs no more than what it has seen itself.
             let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
-                || matches!(job.write.work, Work::Reclaim(_) | Work::Rotate(..));
+                || matches!(
+                    job.write.work,
+                    Work::Reclaim(_) | Work::Rotate(..) | Work::TakeBack(..)
+                );
             let decision = batch.decide(&job.write, job.confirmed || seen);
             let (Decision::Made(response)
             | Decision::Unconfirmed(response)

@@ -63,7 +63,7 @@ pub(super) async fn begin_epoch(
     await_room(claim, puts.iter().map(|(_, put)| put.encoded_len() + KEY_OVERHEAD_BYTES).sum())
         .await?;
     write(claim, puts).await?;
-    let staged = client.read_epoch(epoch, client.tip().await?.etcd_revision).await?;
+    let staged = client.read_epoch(epoch, 0).await?;
     ensure!(staged.globals == snapshot.globals, DIFFERS);
     ensure!(have_same_records(&staged.tenants, &snapshot.tenants), DIFFERS);
 
@@ -87,7 +87,11 @@ pub(super) async fn begin_epoch(
 }
 
 /// Chooses the epoch, and notes its lead in `snapshot`.
-async fn number(claim: &Claim<'_>, snapshot: &mut Snapshot, terms: Terms) -> anyhow::Result<Choice> {
+async fn number(
+    claim: &Claim<'_>,
+    snapshot: &mut Snapshot,
+    terms: Terms,
+) -> anyhow::Result<Choice> {
     let (client, old) = (claim.client, terms.old);
     let read = Range::key(client.keys.epoch(old.revision.epoch()).global(LEAD_KEY));
     let live = client.router.retry(read, Instant::now() + READ_TIMEOUT).await?.found;
@@ -221,7 +225,8 @@ async fn write(claim: &Claim<'_>, puts: Vec<Put>) -> anyhow::Result<()> {
             }
         }
     }
-    let writes: Vec<_> = batches.into_iter().map(|(guards, all)| claim.write(guards, all)).collect();
+    let writes: Vec<_> =
+        batches.into_iter().map(|(guards, all)| claim.write(guards, all)).collect();
     stream::iter(writes).buffer_unordered(PARALLEL_BATCHES).try_collect::<Vec<_>>().await?;
     ensure!(claim.step(Vec::new(), Vec::new()).await?, TAKEN_OVER);
     Ok(())

@@ -89,7 +89,7 @@ impl Client {
             anyhow::Ok(Change { tenant, records, ..Change::default() })
         };
         let ids = tenants.iter().map(|it| it.tenant).filter(|&id| id != TenantId::FLEET);
-        let reads: Vec<_> = ids.map(|id| keyring(id)).collect();
+        let reads: Vec<_> = ids.map(keyring).collect();
         let keyrings: Vec<_> = stream::iter(reads).buffered(PARALLEL_KEYS).try_collect().await?;
         Ok([fleet.tenants, keyrings].concat())
     }

@@ -117,6 +117,8 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
     } else if status.stale_ms.is_none_or(|stale| stale > MAX_LAG_MS) {
         let text = "the store has no majority: writes are refused, and hosts keep forwarding";
         problems.push(text.to_owned());
+    } else {
+        problems.extend(view.lost_history());
     }
     let pool = view.pool_usage();
     if pool.size > 0 && pool.unavailable >= pool.size {

@@ -1,0 +1,121 @@
+//! What agents remember and the store does not.
+//!
+//! An agent that holds a history that the store lacks is not served, and the API servers are told of it.
+//! After a restore it is served again, but first it hands back the keys and retirements that were lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use meshgate_model::{Epoch, Receipt, TenantId};
+
+use super::{Fanout, StreamId, catalog::Catalog, subscriber::Subscriber};
+use crate::timing::Now;
+
+/// How many agents that are ahead are named, and for how long after each was last seen.
+const MAX_AHEAD: usize = 5;
+const AHEAD_LIFE: Duration = Duration::from_secs(30);
+
+/// How often an agent's receipts are sent to an API server, and how long apart.
+const MAX_TRIES: u32 = 20;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// For how many of an epoch's first tries agents wait. Receipts that are not taken by then may never be.
+const HOLDING_TRIES: u32 = 10;
+/// The rest wait for the next try.
+const MAX_RETURNED_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct LostHistory {
+    ahead: BTreeMap<String, (Epoch, Now)>,
+    /// The streams with receipts that the store lacks, and how often those have been sent.
+    returning: BTreeMap<StreamId, u32>,
+    tries: u32,
+    next_try: Now,
+}
+
+impl Fanout {
+    /// Whether an agent's versions come from another life of the store than this one's, in the same epoch.
+    pub(super) fn is_of_another_life(catalog: &Catalog, subscriber: &Subscriber) -> bool {
+        let known = |id| catalog.tenants.get(id).map(|tenant| tenant.version);
+        let epoch = subscriber.held.get(&TenantId::FLEET).map(|version| version.epoch());
+        let is_marked = subscriber.mark != 0 && epoch == Some(catalog.revision.epoch());
+        (is_marked && subscriber.mark != catalog.mark)
+            || subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held))
+    }
+
+    /// Notes a waiting agent that is ahead of what the leader has confirmed since it said hello.
+    pub(super) fn note_if_ahead(&mut self, stream: StreamId, now: Now) {
+        let Some(subscriber) = self.subscribers.get(&stream) else { return };
+        let is_ahead = subscriber.floor > self.catalog.revision
+            || Self::is_of_another_life(&self.catalog, subscriber)
+            || (self.catalog.is_blank() && !subscriber.held.is_empty());
+        let ahead = &mut self.lost.ahead;
+        ahead.retain(|_, (_, seen)| now < *seen + AHEAD_LIFE);
+        let has_room = ahead.len() < MAX_AHEAD || ahead.contains_key(&subscriber.name);
+        if is_ahead && has_room && self.fresh_at > Some(subscriber.opened) {
+            ahead.insert(subscriber.name.clone(), (subscriber.floor.epoch(), now));
+        }
+    }
+
+    pub(super) fn agents_ahead(&self, now: Now) -> Vec<(String, Epoch)> {
+        let lately = self.lost.ahead.iter().filter(|(_, (_, seen))| now < *seen + AHEAD_LIFE);
+        lately.map(|(name, (epoch, _))| (name.clone(), *epoch)).collect()
+    }
+
+    /// The agents that this relay served have what it held, and say no new hello.
+    pub(super) fn begin_epoch(&mut self, before: &Catalog) {
+        self.lost = LostHistory::default();
+        for stream in self.by_host.values().copied().collect::<Vec<_>>() {
+            let Some(subscriber) = self.subscribers.get_mut(&stream) else { continue };
+            let held = subscriber.held.keys().filter_map(|id| before.receipts.get_key_value(id));
+            let lost = held.filter(|(id, receipt)| self.catalog.lacks(**id, receipt));
+            subscriber.receipts.extend(lost.map(|(id, receipt)| (*id, receipt.clone())));
+            self.review_receipts(stream);
+        }
+    }
+
+    /// For an agent that is being served. It keeps its config for as long as its keys are newer than the
+    /// store's, or it could no longer speak with agents that hear no relay.
+    pub(super) fn review_receipts(&mut self, stream: StreamId) {
+        let Some(subscriber) = self.subscribers.get_mut(&stream) else {
+            self.lost.returning.remove(&stream);
+            return;
+        };
+        self.lost.ahead.remove(&subscriber.name);
+        let may_retry = *self.lost.returning.entry(stream).or_default() < MAX_TRIES;
+        subscriber.receipts.retain(|(id, receipt)| may_retry && self.catalog.lacks(*id, receipt));
+        subscriber.is_held = !subscriber.receipts.is_empty() && self.lost.tries < HOLDING_TRIES;
+        if subscriber.receipts.is_empty() {
+            subscriber.receipts = Vec::new();
+            self.lost.returning.remove(&stream);
+        }
+    }
+
+    pub(super) fn review_all_receipts(&mut self) {
+        for stream in self.lost.returning.keys().copied().collect::<Vec<_>>() {
+            self.review_receipts(stream);
+        }
+    }
+
+    /// The receipts to send to an API server now. Call it only while there is one.
+    pub fn take_receipts(&mut self, now: Now) -> Vec<(TenantId, Receipt)> {
+        if self.lost.returning.is_empty() || now < self.lost.next_try {
+            return Vec::new();
+        }
+        self.lost.next_try = now + RETRY_PAUSE;
+        self.lost.tries = self.lost.tries.saturating_add(1);
+        let (mut all, mut bytes) = (BTreeSet::new(), 0);
+        for (stream, tries) in &mut self.lost.returning {
+            if let Some(subscriber) = self.subscribers.get(stream)
+                && bytes < MAX_RETURNED_BYTES
+            {
+                *tries += 1;
+                let new = subscriber.receipts.iter().filter(|&it| all.insert(it));
+                bytes += new.map(|(_, it)| size_of::<Receipt>() + it.sealed.len()).sum::<usize>();
+            }
+        }
+        // The fleet's first, and of each tenant the newest, which makes the others needless.
+        let mut all: Vec<_> = all.into_iter().cloned().collect();
+        all.sort_by_key(|(tenant, receipt)| (*tenant, std::cmp::Reverse(receipt.written)));
+        all
+    }
+}

@@ -1,0 +1,114 @@
+//! Every change to a keyring leaves a receipt with the agents. If the store is then lost, and restored from
+//! an older backup, they hand those back. So keys stay in use, and stolen hosts stay out.
+
+use meshgate_model::{
+    Host, HostId, Id, KeyMaterial, Keyring, Object, Receipt, TenantId, decode_stored, encode_stored,
+};
+use meshgate_neutron::Edit;
+use meshgate_schema::Schema;
+use meshgate_wire::tunnel::Escrow;
+
+use super::{hosts, keys::keyring_of};
+use crate::View;
+
+/// How many retirements the fleet's receipt holds. Earlier ones are dropped, being in the backups by then.
+const MAX_RETIREMENTS: usize = 256;
+
+/// What a [`Receipt`] seals.
+#[derive(Clone, Debug, Default, Schema)]
+#[schema(skip_unknown)]
+pub(crate) struct Contents {
+    #[schema(1)]
+    keyring: Keyring,
+    /// The latest last, and each name once.
+    #[schema(2)]
+    retirements: Vec<Retirement>,
+}
+
+/// The last time that a name was retired.
+#[derive(Clone, Debug, Default, Schema)]
+#[schema(skip_unknown)]
+pub(super) struct Retirement {
+    #[schema(1)]
+    pub name: String,
+    #[schema(2)]
+    pub times: u32,
+    #[schema(3)]
+    pub agent: HostId,
+    /// The machine that has been enrolled under that name since.
+    #[schema(4)]
+    pub successor: Option<(HostId, Host)>,
+}
+
+impl View {
+    /// Whether a receipt is genuine, and holds something that a restore has lost.
+    pub fn lacks(&self, tenant: TenantId, receipt: &Receipt) -> bool {
+        let restored = self.tenant(tenant).and_then(keyring_of).and_then(|it| it.restored);
+        restored.is_some_and(|it| it.lacks(receipt, self.revision.epoch()))
+            && open(self.escrow(), tenant, receipt).is_some()
+    }
+
+    fn escrow(&self) -> Option<Escrow> {
+        self.tenant(TenantId::FLEET)?.head().escrow.map(Escrow)
+    }
+}
+
+fn open(escrow: Option<Escrow>, tenant: TenantId, receipt: &Receipt) -> Option<Contents> {
+    decode_stored(&escrow?.open(tenant, receipt)?).ok()
+}
+
+/// A fleet gets its escrow when it is first written by a release that has receipts.
+pub(super) fn escrow(edit: &mut Edit<'_>, view: &View) -> Option<Escrow> {
+    if edit.id() != TenantId::FLEET {
+        return view.escrow();
+    }
+    if edit.head().escrow.is_none()
+        && let KeyMaterial::Whole(key) = keyring_of(edit)?.keys.last()?.material
+    {
+        edit.set_escrow(Escrow::new(key).0);
+    }
+    edit.head().escrow.map(Escrow)
+}
+
+/// Writes a keyring with a new receipt, which has the retirements of its last and the `news`.
+pub(super) fn save(edit: &mut Edit<'_>, view: &View, mut keyring: Keyring, news: Vec<Retirement>) {
+    let (escrow, tenant) = (escrow(edit, view), edit.id());
+    let last = keyring.receipt.take().and_then(|receipt| open(escrow, tenant, &receipt));
+    let mut retirements = last.unwrap_or_default().retirements;
+    retirements.retain(|old| news.iter().all(|new| new.name != old.name));
+    retirements.extend(news);
+    retirements.drain(..retirements.len().saturating_sub(MAX_RETIREMENTS));
+    let contents = encode_stored(&Contents { keyring: keyring.clone(), retirements });
+    keyring.receipt = escrow.map(|escrow| escrow.seal(tenant, edit.version(), contents));
+    edit.put(Id::SECRET, Object::Keyring(keyring));
+}
+
+/// Takes back what a receipt holds, if a restore has lost it. The keys are then rotated anew.
+pub(super) fn take_back(edit: &mut Edit<'_>, view: &View, receipt: &Receipt) {
+    let is_lost =
+        |it: &&Keyring| it.restored.is_some_and(|it| it.lacks(receipt, edit.version().epoch()));
+    let Some(own) = keyring_of(edit).filter(is_lost).cloned() else { return };
+    let Some(lost) = open(escrow(edit, view), edit.id(), receipt) else { return };
+    let mut keyring = Keyring {
+        retirements: own.retirements.max(lost.keyring.retirements),
+        receipt: own.receipt,
+        restored: own.restored,
+        mark: own.mark,
+        ..lost.keyring
+    };
+    keyring.set_restored(receipt.written);
+    let mut shut_out: Vec<_> = own.keys.into_iter().flat_map(|key| key.retired).collect();
+    let mut news = Vec::new();
+    for retirement in lost.retirements {
+        if let Some(agents) = hosts::repeat(edit, &retirement) {
+            shut_out.extend(agents);
+            news.push(retirement);
+        }
+    }
+    for key in &mut keyring.keys {
+        key.retired.extend(&shut_out);
+        key.retired.sort_unstable();
+        key.retired.dedup();
+    }
+    save(edit, view, keyring, news);
+}
