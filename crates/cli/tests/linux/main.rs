@@ -26,6 +26,7 @@ mod overload;
 mod qemu;
 mod reboots;
 mod recovery;
+mod restores;
 mod spoofing;
 mod tcp;
 mod tenant;

@@ -152,7 +152,7 @@ fn bind(cloud: &Cloud, guest: &Guest, host: &str) {
     cloud.call(Request::put(path, &json!({"port": {"binding:host_id": host}})));
 }
 
-fn flag(cloud: &Cloud, process: &str, flag: &str) -> String {
+pub fn flag(cloud: &Cloud, process: &str, flag: &str) -> String {
     let mut words = cloud.process(process)["command"].as_array().unwrap().iter();
     words.find(|word| *word == flag).and(words.next()).unwrap().as_str().unwrap().to_owned()
 }

@@ -25,7 +25,7 @@ const PATTERN: &str = "6d657368676174652d636c656172";
 const AGENTS: [&str; 5] = ["host-0", "host-1", "host-2", "gateway-0", "gateway-1"];
 
 /// An agent's id and keyrings, as a thief would find them on its disk.
-fn steal(cloud: &Cloud, agent: &str) -> Option<(Id, BTreeMap<TenantId, Keyring>)> {
+pub fn steal(cloud: &Cloud, agent: &str) -> Option<(Id, BTreeMap<TenantId, Keyring>)> {
     let log =
         fs::read(Path::new(cloud.process(agent)["data_dir"].as_str()?).join("config.log")).ok()?;
     let replay = Replay::read(&log, RollbackGuard::for_saved_log(agent, &log)?).ok()?;

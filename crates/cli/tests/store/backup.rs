@@ -1,11 +1,16 @@
 //! Backup and restore, as a follower and a writer see them.
 
-use meshgate_model::{Epoch, Outcome, Snapshot, Version};
-use meshgate_store::Feed;
+use std::process::Stdio;
+use std::time::UNIX_EPOCH;
+
+use meshgate_model::{Epoch, Outcome, Snapshot, Transaction, Version};
+use meshgate_store::{Feed, Store, StoreArgs, testing::stored_epochs};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::AsyncReadExt;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
 
-use crate::members::{Members, PATIENCE};
+use crate::members::{Members, PATIENCE, eventually};
 use crate::writer::Writer;
 
 async fn next_reset(feed: &mut Receiver<Feed>) -> Snapshot {
@@ -60,4 +65,63 @@ async fn a_wiped_store_is_not_followed_until_it_is_restored() {
     let after = next_reset(&mut feed).await;
     assert_eq!(after.revision.epoch(), Epoch(1));
     assert_eq!(after.tenants[0].records, before.tenants[0].records);
+}
+
+#[tokio::test]
+async fn an_interrupted_or_killed_restore_leaves_nothing_behind() {
+    let members = Members::started(1).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(5).await;
+    assert!(members.tool(&["backup"]).await.status.success());
+    let store = writer.store.clone();
+    for signal in [Signal::INT, Signal::KILL] {
+        // It must still be waiting for its minute when the signal comes.
+        let second = || UNIX_EPOCH.elapsed().unwrap().as_secs() % 60;
+        eventually("early in a minute", async || second() < 45).await;
+        let mut restore = members.command(&["restore", "--replace"]);
+        let mut restore = restore.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let mut stdout = restore.stdout.take().unwrap();
+        assert_eq!(stdout.read_u8().await.unwrap(), b'W');
+        kill_process(Pid::from_raw(restore.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
+        assert!(!restore.wait().await.unwrap().success());
+        let is_clean = async || stored_epochs(&store).await.unwrap() == [Epoch(0)];
+        assert!(signal == Signal::KILL || is_clean().await);
+        eventually("the supervisor cleans up", is_clean).await;
+        writer.save(1).await;
+        writer.check().await;
+    }
+}
+
+#[tokio::test]
+async fn a_forced_start_on_a_disk_that_lagged_begins_an_epoch_that_feeds_follow() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    writer.save(5).await;
+    let other = StoreArgs { store_prefix: "/other/e/".into(), ..members.args() };
+    let other = Store::connect(&other).await.unwrap();
+    eventually("a write under another prefix", async || {
+        other.revision().await.is_ok()
+            && matches!(other.commit(&Transaction::default()).await, Outcome::Saved(_))
+    })
+    .await;
+    // Until the first member has certainly heard of all that.
+    let alone = StoreArgs { store: vec![members.address(0).to_string()], ..members.args() };
+    let alone = Store::connect(&alone).await.unwrap();
+    eventually("it has caught up", async || alone.revision().await.is_ok()).await;
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+    members.kill(0);
+    writer.save(5).await;
+    let mut feed = writer.store.follow();
+    let before = next_reset(&mut feed).await;
+    members.kill_all();
+    (1..3).for_each(|member| members.wipe(member));
+    members.start(0);
+    eventually("it is forced", async || members.vouch(0, &["--alone"]).await.status.success())
+        .await;
+
+    let after = next_reset(&mut feed).await;
+    assert!(after.revision.epoch() > before.revision.epoch());
+    assert_eq!(after.tenants[0].records, before.tenants[0].records[..5]);
+    let is_new = async || other.revision().await.is_ok_and(|it| it.epoch() > Epoch(0));
+    eventually("the other prefix has a new epoch too", is_new).await;
 }

@@ -194,12 +194,17 @@ impl Members {
 
     /// Runs `meshgate backup` or `restore` on one file.
     pub async fn tool(&self, words: &[&str]) -> Output {
+        self.command(words).output().await.unwrap()
+    }
+
+    pub fn command(&self, words: &[&str]) -> tokio::process::Command {
         let mut command = tokio::process::Command::new(MESHGATE);
         command
             .args(words)
             .arg(self.path("backup"))
             .args(["--store", &self.args().store.join(",")]);
-        command.arg("--store-credentials").arg(self.path("credentials")).output().await.unwrap()
+        command.arg("--store-credentials").arg(self.path("credentials"));
+        command
     }
 }
 

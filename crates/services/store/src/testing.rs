@@ -6,12 +6,13 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meshgate_model::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
+use meshgate_model::{Epoch, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS};
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
+use crate::etcd::kv::Range;
 use crate::{Store, StoreArgs};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -22,6 +23,20 @@ pub fn etcd_binary() -> anyhow::Result<PathBuf> {
     let path = std::env::var_os("MESHGATE_ETCD").map_or(built, PathBuf::from);
     ensure!(path.exists(), "{} is missing; run `make bin/etcd`", path.display());
     Ok(path)
+}
+
+/// The epochs that have keys in the store: its own, and any that a restore has left.
+pub async fn stored_epochs(store: &Store) -> anyhow::Result<Vec<Epoch>> {
+    let (client, mut epochs) = (&store.client, Vec::new());
+    let (key, end) = client.keys.epochs();
+    let mut next = Range { key, end, limit: 1, revision: 0 };
+    let deadline = Instant::now() + START_TIMEOUT;
+    while let Some(entry) = client.router.retry(next.clone(), deadline).await?.found.pop() {
+        let epoch = client.keys.epoch_of(&entry.key).context("a key of no epoch")?;
+        next.key = client.keys.epoch(epoch).everything().1;
+        epochs.push(epoch);
+    }
+    Ok(epochs)
 }
 
 /// One member on loopback, without TLS. Dropping it ends it and removes its data.
@@ -65,6 +80,13 @@ impl Etcd {
     pub fn args(&self) -> StoreArgs {
         let store = vec![self.address.clone()];
         StoreArgs { store, store_credentials: None, store_prefix: "/meshgate/".into() }
+    }
+
+    /// Ends it, and starts it again at the same address with an empty disk.
+    pub async fn wipe(&mut self) -> anyhow::Result<()> {
+        self.child.kill().await?;
+        *self = Self::start_at(&self.address).await?;
+        Ok(())
     }
 
     /// Freezes it. A signal only begins that, so this waits until its last thread has stopped.

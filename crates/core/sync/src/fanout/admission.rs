@@ -117,13 +117,9 @@ impl Fanout {
             return;
         }
         if Self::is_of_another_life(&self.catalog, subscriber) {
-            // Once the leader has confirmed this copy, the API servers have been told of it too.
-            if self.fresh_at > Some(subscriber.opened) {
-                let why = "holds config that this store never had; restore the store, run \
-                           `meshgate new-epoch`, or empty the agent's --dir";
-                self.refuse(stream, why);
-            }
-            return;
+            let why = "holds config that this store never had; restore the store, run \
+                       `meshgate new-epoch`, or empty the agent's --dir";
+            return self.refuse(stream, why);
         }
         subscriber.identity = Some((host, role));
         let backlog = Backlog { after: subscriber.floor, since: now };

@@ -42,16 +42,20 @@ impl Fanout {
             || subscriber.held.iter().any(|(id, held)| known(id).is_some_and(|known| known < *held))
     }
 
-    /// Notes a waiting agent that is ahead of what the leader has confirmed since it said hello.
+    /// Notes a waiting agent that holds a history which the store lacks.
     pub(super) fn note_if_ahead(&mut self, stream: StreamId, now: Now) {
         let Some(subscriber) = self.subscribers.get(&stream) else { return };
-        let is_ahead = subscriber.floor > self.catalog.revision
-            || Self::is_of_another_life(&self.catalog, subscriber)
-            || (self.catalog.is_blank() && !subscriber.held.is_empty());
+        let has_seen_more = subscriber.floor > self.catalog.revision;
+        let is_ahead = if has_seen_more || self.catalog.is_blank() && !subscriber.held.is_empty() {
+            // Otherwise this relay may only be behind.
+            self.fresh_at > Some(subscriber.opened)
+        } else {
+            Self::is_of_another_life(&self.catalog, subscriber)
+        };
         let ahead = &mut self.lost.ahead;
         ahead.retain(|_, (_, seen)| now < *seen + AHEAD_LIFE);
         let has_room = ahead.len() < MAX_AHEAD || ahead.contains_key(&subscriber.name);
-        if is_ahead && has_room && self.fresh_at > Some(subscriber.opened) {
+        if is_ahead && has_room {
             ahead.insert(subscriber.name.clone(), (subscriber.floor.epoch(), now));
         }
     }

@@ -16,8 +16,8 @@ const MAX_RETIREMENTS: usize = 256;
 
 /// What a [`Receipt`] seals.
 #[derive(Clone, Debug, Default, Schema)]
-#[schema(skip_unknown)]
-pub(crate) struct Contents {
+#[schema(closed)]
+pub(crate) struct ReceiptContents {
     #[schema(1)]
     keyring: Keyring,
     /// The latest last, and each name once.
@@ -27,7 +27,7 @@ pub(crate) struct Contents {
 
 /// The last time that a name was retired.
 #[derive(Clone, Debug, Default, Schema)]
-#[schema(skip_unknown)]
+#[schema(closed)]
 pub(super) struct Retirement {
     #[schema(1)]
     pub name: String,
@@ -53,7 +53,7 @@ impl View {
     }
 }
 
-fn open(escrow: Option<Escrow>, tenant: TenantId, receipt: &Receipt) -> Option<Contents> {
+fn open(escrow: Option<Escrow>, tenant: TenantId, receipt: &Receipt) -> Option<ReceiptContents> {
     decode_stored(&escrow?.open(tenant, receipt)?).ok()
 }
 
@@ -78,7 +78,7 @@ pub(super) fn save(edit: &mut Edit<'_>, view: &View, mut keyring: Keyring, news:
     retirements.retain(|old| news.iter().all(|new| new.name != old.name));
     retirements.extend(news);
     retirements.drain(..retirements.len().saturating_sub(MAX_RETIREMENTS));
-    let contents = encode_stored(&Contents { keyring: keyring.clone(), retirements });
+    let contents = encode_stored(&ReceiptContents { keyring: keyring.clone(), retirements });
     keyring.receipt = escrow.map(|escrow| escrow.seal(tenant, edit.version(), contents));
     edit.put(Id::SECRET, Object::Keyring(keyring));
 }

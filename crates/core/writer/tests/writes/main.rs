@@ -10,6 +10,7 @@ mod nova;
 mod outcomes;
 mod ports;
 mod ranges;
+mod restores;
 mod rig;
 mod rotations;
 mod scheduler;

@@ -214,3 +214,15 @@ fn a_dead_server_holds_its_turn_only_briefly() {
     }
     panic!("the loser took no ticket");
 }
+
+#[test]
+fn a_replay_is_as_current_as_a_read() {
+    let mut rig = rig();
+    let made = member(&rig.run(0, network(Some("k"))).response.body);
+    rig.feed(1);
+    rig.call("a", "DELETE", &format!("networks/{}", made["id"].as_str().unwrap()), Value::Null);
+    let number = rig.submit(1, network(Some("k")));
+    assert!(matches!(rig.poll(1)[..], [(_, Step::Confirm)]));
+    rig.queue(1, "a").on_confirmed(None);
+    assert_eq!(rig.finish(1, number).response.status, 503);
+}

@@ -9,25 +9,30 @@ use crate::rig::{GATEWAYS, Rig, plain};
 const DAY: u64 = 24 * 3600;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Agents {
+pub enum Agents {
     Confirm,
     Lag,
     OneAbsent,
     NoRelay,
 }
 
-fn keys(rig: &Rig, tenant: TenantId) -> Keyring {
+pub fn keys(rig: &Rig, tenant: TenantId) -> Keyring {
     let tenant = rig.servers[0].cache.view().tenant(tenant).unwrap();
     let Some(Object::Keyring(keyring)) = tenant.get(Id::SECRET) else { panic!() };
     keyring.clone()
 }
 
-fn fleet_keys(rig: &Rig) -> Keyring {
+pub fn fleet_keys(rig: &Rig) -> Keyring {
     keys(rig, TenantId::FLEET)
 }
 
 /// The fleet's key numbers and the one for sending, each time that they change within `rounds`.
-fn watch(rig: &mut Rig, rounds: u64, unix_seconds: u64, agents: Agents) -> Vec<(Vec<u32>, u32)> {
+pub fn watch(
+    rig: &mut Rig,
+    rounds: u64,
+    unix_seconds: u64,
+    agents: Agents,
+) -> Vec<(Vec<u32>, u32)> {
     let (mut seen, revision_before) = (Vec::new(), rig.store.revision);
     let stage = |it: Keyring| (Vec::from_iter(it.keys.iter().map(|key| key.number)), it.sending);
     rig.unix_seconds = unix_seconds;

@@ -52,6 +52,17 @@ impl Store {
         Snapshot { revision: self.revision, tenants: tenants.collect(), globals }
     }
 
+    /// The same as `meshgate restore` does it, over a store that is still `live` or has been wiped.
+    pub fn restored_over(self, live: Option<&Self>) -> Self {
+        let live = restore::kept_part(&live.map(Self::snapshot).unwrap_or_default().tenants);
+        let mut store = self.restored();
+        for it in restore::merge(store.snapshot().tenants, &live, store.revision.epoch(), 1) {
+            let records = it.records.into_iter().map(|(id, record)| (id, record.unwrap()));
+            store.tenants.insert(it.tenant, (it.head, records.collect()));
+        }
+        store
+    }
+
     /// This state as a backup, restored in the next epoch.
     pub fn restored(mut self) -> Self {
         let epoch = Epoch(self.revision.epoch().0 + 1);

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, clippy::panic, reason = "helpers of tests")]
 
 mod callers;
+mod epochs;
 mod fleet;
 mod identity;
 mod site;

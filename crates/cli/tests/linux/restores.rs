@@ -1,0 +1,123 @@
+//! Restores as in life: the backup is many changes old, and since then hosts have been enrolled, one has
+//! been stolen, keys have rotated, and a host has lost its way to the relays.
+
+use std::{fs, process::Command};
+
+use meshgate_client::Request;
+use serde_json::{Value, json};
+
+use crate::{
+    cloud::{Cloud, SERVER},
+    eventually,
+    guest::Guest,
+    recovery::{flag, store_tool},
+    tenant::Tenant,
+    tunnels::steal,
+};
+
+/// Whether it succeeded, and what it said.
+fn meshgate(cloud: &Cloud, line: &str) -> (bool, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+    command.args(line.split(' ')).arg("--dir").arg(cloud.dir.path());
+    let output = command.current_dir(cloud.dir.path()).output().unwrap();
+    (
+        output.status.success(),
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
+    )
+}
+
+fn listed(cloud: &Cloud, path: &str, kind: &str, field: &str) -> Vec<Value> {
+    let all = cloud.call(Request::get(path))[kind].take();
+    all.as_array().unwrap().iter().map(|it| it[field].clone()).collect()
+}
+
+/// Waits until `host-0` no longer has its oldest keys.
+fn await_rotation(cloud: &Cloud) {
+    let oldest = || {
+        let keyrings = steal(cloud, "host-0").map(|it| it.1).filter(|it| it.len() > 1)?;
+        Some(Vec::from_iter(keyrings.values().map(|keyring| keyring.keys[0].number)))
+    };
+    eventually("the tenant is on disk", || oldest().is_some());
+    let before = oldest().unwrap();
+    eventually("every key has been replaced", || {
+        oldest().is_some_and(|now| now.iter().zip(&before).all(|(now, before)| now > before))
+    });
+}
+
+fn wipe_the_control_plane(cloud: &mut Cloud) {
+    let processes = cloud.manifest["processes"].as_array().unwrap().iter();
+    let names = processes.map(|it| it["name"].as_str().unwrap().to_owned());
+    let control: Vec<_> =
+        names.filter(|it| !it.starts_with("host") && !it.starts_with("gateway")).collect();
+    control.iter().for_each(|name| cloud.kill(name));
+    let data = flag(cloud, "store-0", "--dir");
+    fs::File::open(format!("{data}/lock")).unwrap().lock().unwrap();
+    fs::remove_dir_all(data).unwrap();
+    fs::remove_dir_all(flag(cloud, "store-0", "--runtime-dir")).unwrap();
+    control.iter().for_each(|name| cloud.restart(name));
+    eventually("the agents show that the store was wiped", || {
+        meshgate(cloud, "status").1.contains("lacks changes that agents hold")
+    });
+    let (is_served, said) = meshgate(cloud, "trace a b --icmp");
+    assert!(!is_served && said.contains("meshgate restore"), "{said}");
+}
+
+fn restore_an_old_backup(is_wiped: bool) {
+    let Some(mut cloud) = Cloud::start_with(&["--key-lifetime-s=1"]) else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let [honest, unheard, thief] =
+        [0, 1, 2].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}")));
+    let networks = |cloud: &Cloud| listed(cloud, "/v2.0/networks", "networks", "id");
+    let backed_up = networks(&cloud);
+    store_tool(&cloud, &["backup"]);
+
+    (0..20)
+        .for_each(|_| drop(cloud.call(Request::post("/v2.0/networks", &json!({"network": {}})))));
+    await_rotation(&cloud);
+    let relays = flag(&cloud, "host-1", "--relays");
+    cloud.kill("host-1");
+    cloud.restart_with("host-1", |word| if word == relays { "127.0.0.1:1" } else { word });
+    for line in
+        ["enrol host-9 --tunnel 127.0.0.1:9 --out nine", "retire host-9", "retire host-2 --force"]
+    {
+        assert!(meshgate(&cloud, line).0, "{line}");
+    }
+    cloud.settle();
+    let reaches = |from: &Guest, to| from.try_run(&format!("ping -n -c 1 -w 1 {to}")).is_ok();
+    eventually("the host without relays is back", || reaches(&honest, unheard.address()));
+
+    if is_wiped {
+        wipe_the_control_plane(&mut cloud);
+        store_tool(&cloud, &["restore", "--epoch=7"]);
+    } else {
+        store_tool(&cloud, &["restore", "--epoch=7", "--replace"]);
+    }
+    eventually("the others follow the new epoch", || {
+        let applied = listed(&cloud, "/meshgate/v1/hosts", "hosts", "applied");
+        applied.len() == 4
+            && applied.iter().filter(|it| it.as_u64().unwrap() >> 40 == 7).count() == 3
+    });
+    assert_eq!(networks(&cloud), backed_up);
+    let mut names = listed(&cloud, "/meshgate/v1/hosts", "hosts", "name");
+    names.retain(|name| name.as_str().unwrap().starts_with("host"));
+    assert_eq!(names, ["host-0", "host-1"]);
+    honest.ping(unheard.address(), "");
+    assert!(!reaches(&thief, honest.address()) && !reaches(&thief, SERVER));
+
+    cloud.kill("host-1");
+    cloud.restart("host-1");
+    eventually("all is well", || meshgate(&cloud, "status").1.contains("2 of 2 hosts connected"));
+    cloud.settle();
+    unheard.ping(honest.address(), "");
+    assert!(!reaches(&thief, honest.address()) && !reaches(&thief, unheard.address()));
+}
+
+#[test]
+fn an_old_backup_over_a_live_store_lets_no_thief_back_and_cuts_no_host_off() {
+    restore_an_old_backup(false);
+}
+
+#[test]
+fn an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off() {
+    restore_an_old_backup(true);
+}

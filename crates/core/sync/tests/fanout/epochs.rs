@@ -1,0 +1,74 @@
+//! Agents that remember what the store does not.
+
+use meshgate_model::*;
+use meshgate_sync::fanout::{Fanout, Presence};
+
+use crate::rig::Rig;
+
+const FLEET: TenantId = TenantId::FLEET;
+
+fn put_keyring(rig: &mut Rig, keyring: Keyring) {
+    rig.write(FLEET, 0, Some(Object::Keyring(keyring)));
+    rig.pass(400);
+}
+
+fn ahead(rig: &Rig) -> Vec<(String, Epoch)> {
+    rig.fanout.progress(&mut Presence::default(), rig.now).ahead
+}
+
+#[test]
+fn an_agent_of_another_life_of_the_store_is_refused_and_named_although_its_numbers_fit() {
+    let rig = &mut Rig::new(2);
+    put_keyring(rig, Keyring { mark: 1, ..Keyring::default() });
+    rig.disconnect(2);
+    put_keyring(rig, Keyring { mark: 2, ..Keyring::default() });
+    rig.connect(2);
+    rig.pass(400);
+    assert!(rig.agents[&2].refused && rig.current(FLEET) == [1]);
+    assert_eq!(ahead(rig), [("2".into(), Epoch(0))]);
+}
+
+#[test]
+fn agents_show_that_an_empty_store_was_wiped() {
+    let rig = &mut Rig::new(2);
+    (rig.store, rig.revision) = (Default::default(), Revision(2));
+    rig.restart_relay();
+    rig.pass(400);
+    assert_eq!(ahead(rig), []);
+    rig.connect(2);
+    rig.pass(400);
+    assert_eq!(ahead(rig), [("2".into(), Epoch(0))]);
+}
+
+#[test]
+fn an_agent_keeps_its_keys_until_a_restored_store_has_taken_them_back() {
+    for (relay_restarts, is_taken) in [(false, true), (true, true), (true, false)] {
+        let rig = &mut Rig::new(2);
+        let receipt = Receipt { written: Version(9), sealed: vec![1] };
+        put_keyring(rig, Keyring { receipt: Some(receipt.clone()), ..Keyring::default() });
+        let mut restored = Keyring::default();
+        restored.set_restored(Version::ZERO);
+        rig.store.get_mut(&FLEET).unwrap().insert(Id::SECRET, Object::Keyring(restored.clone()));
+        rig.revision = Revision::new(Epoch(1), 1);
+        rig.versions.insert(FLEET, Version::new(Epoch(1), 1));
+        if relay_restarts {
+            rig.fanout = Fanout::default();
+            (1..=2).for_each(|n| rig.connect(n));
+        }
+        rig.reload();
+        rig.pass(10_000);
+        assert_eq!(rig.current(FLEET), [0; 0]);
+        assert_eq!(rig.fanout.take_receipts(rig.now), [(FLEET, receipt.clone())]);
+        if is_taken {
+            restored.set_restored(receipt.written);
+            put_keyring(rig, restored);
+            rig.pass(600);
+            assert_eq!(rig.fanout.take_receipts(rig.now), []);
+        }
+        for _ in (0..10).filter(|_| !is_taken) {
+            rig.fanout.take_receipts(rig.now);
+            rig.pass(600);
+        }
+        assert_eq!(rig.current(FLEET), [1, 2]);
+    }
+}

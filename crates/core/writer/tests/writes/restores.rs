@@ -1,0 +1,103 @@
+//! A restore winds back no retirement and no key in use, whether the store is live or was wiped.
+
+use meshgate_model::{Host, HostRole, Keyring, Receipt, TenantId};
+use meshgate_writer::Work;
+
+use crate::rig::{Rig, member, plain};
+use crate::rotations::{Agents, fleet_keys, keys, watch};
+
+fn retire(rig: &mut Rig, name: &str) {
+    let answer = rig.run(0, plain(Work::Remove { name: name.into(), force: true }));
+    assert_eq!(answer.response.status, 204);
+    rig.feed(0);
+}
+
+/// Returns the count of retirements that its certificate gets.
+fn enrol(rig: &mut Rig, name: &str) -> u64 {
+    let (tunnel, unknown) = (([127, 0, 0, 9], 9).into(), Default::default());
+    let host = Host { name: name.into(), tunnel, role: HostRole::Host, unknown };
+    let answer = rig.run(0, plain(Work::Enrol(vec![host])));
+    rig.feed(0);
+    member(&answer.response.body)[0]["retirements"].as_u64().unwrap()
+}
+
+fn names(rig: &Rig) -> Vec<String> {
+    rig.servers[0].cache.view().hosts().map(|(_, host)| host.name.clone()).collect()
+}
+
+fn hand_back(rig: &mut Rig, tenant: TenantId, receipt: &Receipt) {
+    rig.run(0, plain(Work::TakeBack(tenant, receipt.clone())));
+    rig.feed(0);
+}
+
+#[test]
+fn keys_in_use_and_retirements_outlast_a_restore_and_a_rotation_follows() {
+    for is_wiped in [false, true] {
+        let rig = &mut Rig::new("198.18.0.0/24");
+        let (backup, tenants) =
+            (rig.store.clone(), [TenantId::FLEET, TenantId::of_project("admin")]);
+        retire(rig, "host-0");
+        (0..3).for_each(|_| _ = watch(rig, 100, 60, Agents::Confirm));
+        retire(rig, "host-1");
+        enrol(rig, "host-1");
+        enrol(rig, "stolen");
+        let (successor, thief) = (rig.agent("host-1"), rig.agent("stolen"));
+        retire(rig, "stolen");
+        let in_use = tenants.map(|tenant| keys(rig, tenant));
+
+        rig.store = backup.restored_over(Some(&rig.store).filter(|_| !is_wiped));
+        rig.feed(0);
+        for (tenant, keyring) in tenants.into_iter().zip(&in_use).filter(|_| is_wiped) {
+            hand_back(rig, tenant, keyring.receipt.as_ref().unwrap());
+        }
+        let secrets = |it: &Keyring| {
+            (it.sending, Vec::from_iter(it.keys.iter().map(|it| it.material.clone())))
+        };
+        for (tenant, keyring) in tenants.into_iter().zip(&in_use) {
+            assert_eq!(secrets(&keys(rig, tenant)), secrets(keyring), "wiped: {is_wiped}");
+        }
+        assert_eq!(names(rig), ["gateway-0", "gateway-1", "host-1"]);
+        assert_eq!(rig.agent("host-1"), successor);
+        assert!(fleet_keys(rig).keys.iter().all(|key| key.retired.contains(&thief)));
+        assert_eq!([enrol(rig, "host-0"), enrol(rig, "stolen")], [1, 1]);
+    }
+}
+
+#[test]
+fn a_restore_starts_one_rotation_of_every_key() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.store = rig.store.clone().restored_over(None);
+    (0..3).for_each(|_| _ = watch(rig, 100, 0, Agents::Confirm));
+    for keyring in [fleet_keys(rig), keys(rig, TenantId::of_project("admin"))] {
+        assert_eq!((keyring.keys.len(), keyring.sending, keyring.restored), (1, 1, None));
+    }
+}
+
+#[test]
+fn a_receipt_that_is_forged_or_older_changes_nothing() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone();
+    retire(rig, "host-0");
+    let older = fleet_keys(rig).receipt.unwrap();
+    watch(rig, 100, 0, Agents::Confirm);
+    let newer = fleet_keys(rig).receipt.unwrap();
+    rig.store = backup.restored_over(None);
+    hand_back(rig, TenantId::FLEET, &Receipt { written: newer.written, ..older.clone() });
+    hand_back(rig, TenantId::of_project("admin"), &newer);
+    assert!(rig.store.log.is_empty());
+    hand_back(rig, TenantId::FLEET, &newer);
+    hand_back(rig, TenantId::FLEET, &older);
+    assert_eq!((rig.store.log.len(), fleet_keys(rig).sending), (1, 1));
+}
+
+#[test]
+fn a_retirement_revokes_a_certificate_that_counts_one_which_the_store_never_learnt_of_again() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone();
+    retire(rig, "host-0");
+    let stolen = enrol(rig, "host-0");
+    rig.store = backup.restored_over(None);
+    rig.feed(0);
+    retire(rig, "host-0");
+    assert!(enrol(rig, "host-0") > stolen);
+}

@@ -1,0 +1,53 @@
+//! What servers answer when the store's history has been broken.
+
+use meshgate_store::{NewEpochArgs, new_epoch};
+use serde_json::json;
+
+use crate::site::{Site, until};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_server_answers_from_a_store_that_went_back_until_a_new_epoch() {
+    let mut site = Site::new().await;
+    let witness = site.server(&[]).await;
+    for _ in 0..3 {
+        witness.create("a", "network", json!({"name": "lost"})).await;
+    }
+    assert_eq!(witness.networks_named("lost").await, 3);
+    site.etcd.wipe().await.unwrap();
+    assert_eq!(witness.get("a", "/v2.0/networks").await.status, 503);
+
+    let unaware = site.server(&[]).await;
+    unaware.create("a", "network", json!({"name": "kept"})).await;
+    until(async || unaware.get("a", "/v2.0/networks").await.status == 503).await;
+    let restarted = site.listening_server(&[]).await;
+    for api in [&witness, &unaware, &restarted] {
+        let write = api.post("a", "/v2.0/networks", json!({"network": {}})).await;
+        let read = api.get("a", "/v2.0/networks").await;
+        assert_eq!([write.status, read.status], [503; 2]);
+        assert!(read.body.to_string().contains("meshgate new-epoch"), "{read:?}");
+    }
+
+    new_epoch(NewEpochArgs { epoch: Some(1), store: site.etcd.args() }).await.unwrap();
+    for api in [&witness, &unaware, &restarted] {
+        until(async || api.get("a", "/v2.0/networks").await.status == 200).await;
+        assert_eq!([api.networks_named("lost").await, api.networks_named("kept").await], [0, 1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host() {
+    let site = Site::new().await;
+    let api = site.listening_server(&["--relays", "127.0.0.1:1"]).await;
+    let port = "/v2.0/ports/00000000-0000-8000-8000-000000000001";
+    let update = api.request("nova", reqwest::Method::PUT, port).json(&json!({"port": {}}));
+    let statuses = [
+        api.get("admin", "/v2.0/ports").await.status,
+        api.get("nova", port).await.status,
+        crate::site::send(update).await.status,
+        api.post("a", "/v2.0/networks", json!({"network": {}})).await.status,
+    ];
+    assert_eq!(statuses, [503; 4]);
+    let hosts = json!({"hosts": [{"name": "h", "tunnel": "10.0.0.1:6081", "role": "host"}]});
+    assert_eq!(api.post("admin", "/meshgate/v1/hosts", hosts).await.status, 200);
+    assert_eq!(api.get("nova", "/v2.0/ports").await.status, 200);
+}
