@@ -122,7 +122,7 @@ impl Command {
 pub fn print_completion(shell: clap_complete::Shell, mut commands: clap::Command) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut commands, "meshgate", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    Ok(operator::output::unless_reader_left(std::io::stdout().write_all(&script))?)
 }
 
 #[cfg(test)]

@@ -4,6 +4,8 @@ use std::process::ExitCode;
 
 use meshgate_client::StatusCode;
 
+use crate::operator::output::one_line;
+
 /// The part of `--help` that explains [`Exit`].
 pub const HELP: &str = "\
 Exit codes:
@@ -50,18 +52,24 @@ pub fn report(result: anyhow::Result<Exit>) -> Exit {
         Ok(exit) => return exit,
         Err(error) => error,
     };
-    // Whoever read our output, such as `head`, has all that they wanted.
-    if error
-        .downcast_ref::<std::io::Error>()
-        .is_some_and(|e| e.kind() == std::io::ErrorKind::BrokenPipe)
-    {
-        return Exit::Success;
-    }
-    eprintln!("error: {error:#}");
+    // It may quote a tenant's text.
+    let lines: Vec<_> = format!("{error:#}").lines().map(one_line).collect();
+    eprintln!("error: {}", lines.join("\n"));
     match error.downcast_ref() {
         Some(Unknown(_) | Refused { status: StatusCode::SERVICE_UNAVAILABLE, .. }) => {
             Exit::Unavailable
         }
         _ => Exit::Error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_broken_socket_is_no_success() {
+        let broken = std::io::Error::from(std::io::ErrorKind::BrokenPipe);
+        assert_eq!(report(Err(broken.into())), Exit::Error);
     }
 }

@@ -10,7 +10,7 @@ use meshgate_client::{Client, Port};
 use meshgate_wire::admin::{Answer, CapturedFrame, Query};
 use meshgate_wire::pcap;
 
-use super::output::count;
+use super::output::{count, one_line, unless_reader_left};
 use super::{Connection, lookup, parse_seconds};
 
 const EXAMPLES: &str = "\
@@ -46,7 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     let port = lookup::port(&client, &args.port).await?;
     let host = lookup::host_of(&port)?;
     let mut file = Recording::create(args.write, args.count.unwrap_or(usize::MAX))?;
-    eprintln!("Capturing {} on {host}.", port.label());
+    eprintln!("Capturing {} on {host}.", one_line(&port.label()));
     tokio::select! {
         ended = follow(&client, port, &mut file) => ended?,
         () = tokio::time::sleep(args.seconds.unwrap_or(Duration::MAX)) => {}
@@ -85,6 +85,7 @@ async fn follow(client: &Client, mut port: Port, file: &mut Recording) -> Result
 
 struct Recording {
     out: Box<dyn Write>,
+    is_stdout: bool,
     wanted: usize,
     written: usize,
     missed: u64,
@@ -92,7 +93,8 @@ struct Recording {
 
 impl Recording {
     fn create(path: Option<PathBuf>, wanted: usize) -> Result<Self> {
-        let mut out: Box<dyn Write> = if let Some(path) = path {
+        let is_stdout = path.is_none();
+        let out: Box<dyn Write> = if let Some(path) = path {
             Box::new(
                 File::create(&path).with_context(|| format!("cannot write {}", path.display()))?,
             )
@@ -103,9 +105,9 @@ impl Recording {
             );
             Box::new(io::stdout())
         };
-        out.write_all(&pcap::file_header(pcap::LinkType::Ethernet))?;
-        out.flush()?;
-        Ok(Self { out, wanted, written: 0, missed: 0 })
+        let mut recording = Self { out, is_stdout, wanted, written: 0, missed: 0 };
+        recording.put(&pcap::file_header(pcap::LinkType::Ethernet))?;
+        Ok(recording)
     }
 
     fn write(&mut self, frames: &[CapturedFrame]) -> io::Result<()> {
@@ -115,7 +117,14 @@ impl Recording {
             bytes.extend(&frame.bytes);
             self.written += 1;
         }
-        self.out.write_all(&bytes)?;
-        self.out.flush()
+        self.put(&bytes)
+    }
+
+    fn put(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let written = self.out.write_all(bytes).and_then(|()| self.out.flush());
+        if written.is_err() {
+            self.wanted = self.written;
+        }
+        if self.is_stdout { unless_reader_left(written) } else { written }
     }
 }

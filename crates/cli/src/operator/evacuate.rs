@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
 use meshgate_client::{Client, Error, StatusCode};
 use meshgate_model::HostRole;
-use meshgate_wire::operator::Agent;
+use meshgate_wire::operator::{Agent, Hosts};
 use serde::Serialize;
 use uuid::Uuid;
 
@@ -18,7 +18,8 @@ const EXAMPLES: &str = "\
 This moves ports, not VMs: each gets a prepared binding on another host, which is then activated.
 A VM that stays behind is cut off. So if any port is Nova's (device_owner compute:*), nothing is
 moved; use `openstack server migrate` or `openstack server evacuate`, which move both.
-It exits with 1 if a port could not be moved. Running it again finishes the job.
+It exits with 1 if a port could not be moved, or is being moved to one of these hosts.
+Running it again finishes the job.
 
 Examples:
   meshgate evacuate host-7
@@ -35,7 +36,7 @@ pub struct Args {
     /// The hosts to empty. A `*` at the end stands for any rest of a name
     #[arg(value_name = "HOST", required_unless_present = "rack", conflicts_with = "rack")]
     hosts: Vec<String>,
-    /// Empty this rack, from 0, where hosts were enrolled rack by rack
+    /// Empty this rack, from 0, where hosts were enrolled rack by rack and none before it was retired
     #[arg(long, value_name = "N")]
     rack: Option<usize>,
     /// The size of a rack
@@ -72,8 +73,9 @@ struct Move {
 
 pub async fn run(args: Args) -> Result<bool> {
     let (client, began) = (args.connection.client()?, Instant::now());
-    let mut moves = plan(&client, &args).await?;
+    let (sources, mut moves) = plan(&client, &args).await?;
     if args.dry_run {
+        moves.extend(incoming(&client, &sources).await?);
         args.output.print(&moves, |moves| listing(moves.iter()))?;
         return Ok(true);
     }
@@ -86,6 +88,7 @@ pub async fn run(args: Args) -> Result<bool> {
     };
     stream::iter(&mut moves).for_each_concurrent(usize::from(args.parallel), carry_out).await;
     bar.finish_and_clear();
+    moves.extend(incoming(&client, &sources).await?);
     let failed: Vec<_> = moves.iter().filter(|one| one.error.is_some()).collect();
     args.output.print(&moves, |moves| {
         let (moved, all) = (moves.len() - failed.len(), count(moves.len(), "port"));
@@ -96,6 +99,20 @@ pub async fn run(args: Args) -> Result<bool> {
     Ok(failed.is_empty())
 }
 
+/// The moves to these hosts that somebody has prepared. Only they can know how each should end.
+async fn incoming(client: &Client, hosts: &[Agent]) -> Result<Vec<Move>> {
+    let mut moves = Vec::new();
+    for prepared in client.hosts().await?.prepared {
+        let Some(host) = hosts.iter().find(|host| host.id == prepared.to) else { continue };
+        let (port, to) = (client.port(prepared.port).await?, host.name.clone());
+        let error =
+            Some(format!("it is prepared to move to {to}; finish that, or delete that binding"));
+        let (from, nova) = (port.host().unwrap_or_default().to_owned(), port.is_novas());
+        moves.push(Move { port: port.id, name: port.name, from, to, nova, error });
+    }
+    Ok(moves)
+}
+
 fn refusal(novas: usize) -> String {
     format!(
         "Nova owns {}, and moving a port without its VM cuts the VM off. Move the servers with \
@@ -104,13 +121,20 @@ fn refusal(novas: usize) -> String {
     )
 }
 
-async fn plan(client: &Client, args: &Args) -> Result<Vec<Move>> {
-    let mut hosts = client.agents().await?;
+/// The hosts to empty, and the moves that do it.
+async fn plan(client: &Client, args: &Args) -> Result<(Vec<Agent>, Vec<Move>)> {
+    let Hosts { mut hosts, first_after_gap, .. } = client.hosts().await?;
     hosts.retain(|agent| agent.role == HostRole::Host);
     let sources = match args.rack {
         Some(rack) => {
             let members = hosts.chunks(args.hosts_per_rack.into()).nth(rack);
-            members.with_context(|| format!("there is no rack {rack}"))?.iter().collect()
+            let members = members.with_context(|| format!("there is no rack {rack}"))?;
+            ensure!(
+                first_after_gap.is_none_or(|first| members.iter().all(|host| host.id < first)),
+                "nothing was moved: since a retirement or a restore, counting hosts no longer \
+                 finds rack {rack}; name its hosts, as in 'rack{rack}-*'"
+            );
+            members.iter().collect()
         }
         None => matching(&hosts, &args.hosts)?,
     };
@@ -121,7 +145,7 @@ async fn plan(client: &Client, args: &Args) -> Result<Vec<Move>> {
     ensure!(!targets.is_empty(), "no other host is connected, so there is nowhere to move to");
 
     let (mut moves, mut targets) = (Vec::new(), targets.iter().cycle());
-    for source in sources {
+    for source in &sources {
         let ports = client.ports_with("binding:host_id", &source.name).await?;
         moves.extend(ports.into_iter().zip(&mut targets).map(|(port, target)| Move {
             port: port.id,
@@ -132,7 +156,7 @@ async fn plan(client: &Client, args: &Args) -> Result<Vec<Move>> {
             error: None,
         }));
     }
-    Ok(moves)
+    Ok((sources.into_iter().cloned().collect(), moves))
 }
 
 fn matching<'a>(hosts: &'a [Agent], patterns: &[String]) -> Result<Vec<&'a Agent>> {

@@ -3,7 +3,7 @@
 use anyhow::{Result, bail};
 use meshgate_wire::admin::{Answer, Flows, Query};
 
-use super::output::{Output, count, protocol, table};
+use super::output::{Output, count, one_line, protocol, table};
 use super::{Connection, lookup};
 
 const EXAMPLES: &str = "\
@@ -35,7 +35,8 @@ pub async fn run(args: Args) -> Result<()> {
     let Answer::Flows(flows) = lookup::ask(&client, host, &query).await? else {
         bail!("{host} did not answer with flows")
     };
-    args.output.print(&flows, |flows| render(flows, &format!("{} on {host}", port.label())))
+    args.output
+        .print(&flows, |flows| render(flows, &format!("{} on {host}", one_line(&port.label()))))
 }
 
 fn render(Flows { total, flows }: &Flows, port: &str) -> String {

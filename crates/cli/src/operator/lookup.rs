@@ -6,6 +6,8 @@ use meshgate_wire::admin::{Answer, Query};
 use serde_json::Value;
 use uuid::Uuid;
 
+use super::output::one_line;
+
 /// The port with this id, or the only one with this name.
 pub async fn port(client: &Client, name_or_id: &str) -> Result<Port> {
     if let Ok(id) = name_or_id.parse() {
@@ -26,7 +28,7 @@ pub async fn port(client: &Client, name_or_id: &str) -> Result<Port> {
 
 /// The host that a port is bound to.
 pub fn host_of(port: &Port) -> Result<&str> {
-    let name = port.label();
+    let name = one_line(&port.label());
     port.host().with_context(|| format!("{name} is on no host; see `openstack port set --host`"))
 }
 
@@ -35,7 +37,7 @@ pub async fn rule_in_words(client: &Client, id: Uuid) -> Option<String> {
     let rule = read_once(client, "security_group_rule", &id.to_string()).await?;
     let group = async |field: &str| {
         let group = read_once(client, "security_group", rule[field].as_str()?).await?;
-        Some(format!("group {}", group["name"].as_str()?))
+        Some(format!("group {}", one_line(group["name"].as_str()?)))
     };
     let (owner, remote_group) = (group("security_group_id").await?, group("remote_group_id").await);
     let remote =

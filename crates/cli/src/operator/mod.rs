@@ -7,7 +7,7 @@ pub mod evacuate;
 pub mod flows;
 pub mod hash_password;
 pub mod lookup;
-mod output;
+pub(crate) mod output;
 pub mod retire;
 pub mod status;
 pub mod trace;

@@ -1,6 +1,6 @@
 //! Tables for people, JSON for scripts.
 
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
@@ -16,10 +16,31 @@ pub struct Output {
 impl Output {
     pub fn print<T: Serialize>(&self, value: &T, as_text: impl FnOnce(&T) -> String) -> Result<()> {
         let text = if self.json { serde_json::to_string_pretty(value)? } else { as_text(value) };
-        // Tenants choose names, which must not command the operator's terminal.
-        let text = text.replace(|c: char| c.is_control() && c != '\n', "?");
-        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+        // JSON's own escapes keep the value as it is.
+        let harmless = |c: char| match commands_terminal(c) && c != '\n' {
+            true if self.json => format!("\\u{:04x}", u32::from(c)),
+            true => "?".to_owned(),
+            false => c.to_string(),
+        };
+        let text: String = text.trim_end().chars().map(harmless).collect();
+        Ok(unless_reader_left(writeln!(io::stdout(), "{text}"))?)
     }
+}
+
+/// For a write to standard output. If its reader, such as `head`, has all that it wanted, the
+/// command still ends as it would have.
+pub fn unless_reader_left(written: io::Result<()>) -> io::Result<()> {
+    written.or_else(|error| if error.kind() == ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
+}
+
+/// A tenant's text, so that it can neither command the operator's terminal nor forge a line.
+pub fn one_line(text: &str) -> String {
+    text.replace(commands_terminal, "?")
+}
+
+/// A control character, or one that breaks a line or turns its direction.
+fn commands_terminal(c: char) -> bool {
+    c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 /// Aligned columns with no borders, which `grep` and `awk` can work on.
@@ -27,6 +48,7 @@ pub fn table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    let rows = rows.into_iter().map(|row| row.map(|cell| one_line(&cell)));
     let mut table = Table::new();
     table.load_preset(presets::NOTHING).set_header(header).add_rows(rows);
     table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));

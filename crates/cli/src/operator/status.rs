@@ -3,13 +3,16 @@
 use std::cmp::Reverse;
 
 use anyhow::Result;
+use futures_util::future::join_all;
+use meshgate_client::{Client, Error};
 use meshgate_wire::operator::{Agent, MemberStatus, Relay, Status, Upgrade};
 
 use super::Connection;
 use super::output::{Output, count, table};
 
 const EXAMPLES: &str = "\
-It exits with 1 if anything is wrong. Revisions are written EPOCH.NUMBER.
+It asks every API server that it is given, and exits with 1 if anything is wrong.
+Revisions are written EPOCH.NUMBER.
 
 Examples:
   meshgate status --dir /tmp/cloud
@@ -32,9 +35,33 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<bool> {
-    let status = args.connection.client()?.status().await?;
+    let status = ask_every_server(&args.connection.client()?).await?;
     args.output.print(&status, |status| render(status, args.all))?;
     Ok(status.problems.is_empty())
+}
+
+/// No server knows of the others, so one that is dead or cut off shows only to who asks it.
+async fn ask_every_server(client: &Client) -> Result<Status> {
+    let ask = || join_all((0..client.urls().len()).map(|server| client.status_at(server)));
+    let mut answers = ask().await;
+    let mut status = match answers.iter().flatten().next() {
+        Some(status) => status.clone(),
+        None => {
+            let status = client.status().await?;
+            answers = ask().await;
+            status
+        }
+    };
+    let is_well = status.problems.is_empty();
+    for (url, answer) in client.urls().iter().zip(answers) {
+        let problem = match answer {
+            Ok(other) => other.problems.into_iter().next().filter(|_| is_well),
+            Err(Error::Unknown(_)) => Some("it does not answer".to_owned()),
+            Err(error) => Some(error.to_string()),
+        };
+        status.problems.extend(problem.map(|problem| format!("API server {url}: {problem}")));
+    }
+    Ok(status)
 }
 
 fn render(status: &Status, all: bool) -> String {

@@ -68,7 +68,7 @@ impl Cloud {
         self.dir.path()
     }
 
-    fn command(&self, line: &str) -> Command {
+    pub fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
         command
             .args(line.split_whitespace())

@@ -6,6 +6,7 @@ mod alerts;
 mod cloud;
 mod earlier_release;
 mod faults;
+mod honesty;
 mod lifecycle;
 mod newer_release;
 mod scheduling;

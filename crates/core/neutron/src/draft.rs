@@ -1,6 +1,6 @@
 //! Many writes to one tenant, which become one stored change.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use meshgate_model::{
     Change, Epoch, Format, Head, Id, Keyring, Object, ObjectRef, Record, Secret, TenantId, Version,
@@ -21,6 +21,8 @@ pub struct Draft {
     /// The undo log: what each of `touched` held before. A clone of the tenant would do as well, but
     /// would make every write copy its path through every map.
     replaced: Vec<Option<Arc<Entry>>>,
+    /// What the write in hand has put in that log. It needs only the first of each.
+    logged: BTreeSet<Id>,
 }
 
 /// A [`Draft`] as it once was.
@@ -35,7 +37,8 @@ pub struct Savepoint {
 impl Draft {
     /// Starts from `tenant`, in the store's present `epoch`.
     pub fn begin(tenant: Tenant, epoch: Epoch) -> Self {
-        Self { before: tenant.clone(), tenant, epoch, touched: Vec::new(), replaced: Vec::new() }
+        let (touched, replaced, logged) = Default::default();
+        Self { before: tenant.clone(), tenant, epoch, touched, replaced, logged }
     }
 
     /// The tenant with the writes so far.
@@ -48,9 +51,15 @@ impl Draft {
         self.before.head.version.next(self.epoch)
     }
 
-    /// The ids written so far, in order. One that was written again is listed again.
+    /// The ids written so far, in order. One that a later write changed again is listed again.
     pub fn touched(&self) -> &[Id] {
         &self.touched
+    }
+
+    /// What [`touched`](Self::touched) ids held before their writes, from position `from` on.
+    pub fn replaced(&self, from: usize) -> impl Iterator<Item = (Id, &Resource)> {
+        let log = self.touched[from..].iter().zip(&self.replaced[from..]);
+        log.filter_map(|(&id, entry)| Some((id, entry.as_deref()?.resource())))
     }
 
     /// Carries out a write whose [`Request::target`] is this tenant.
@@ -72,6 +81,7 @@ impl Draft {
         work: impl FnOnce(&mut Edit<'_>) -> Result<T, E>,
     ) -> Result<T, E> {
         let savepoint = self.savepoint();
+        self.logged.clear();
         let result = work(&mut Edit { draft: self, cloud, claims });
         if result.is_err() {
             self.roll_back(savepoint);
@@ -102,8 +112,11 @@ impl Draft {
     }
 
     fn set(&mut self, id: Id, resource: Option<Resource>) {
-        self.replaced.push(self.tenant.replace(id, resource.map(Entry::new)));
-        self.touched.push(id);
+        let old = self.tenant.replace(id, resource.map(Entry::new));
+        if self.logged.insert(id) {
+            self.replaced.push(old);
+            self.touched.push(id);
+        }
     }
 
     /// The tenant as it will be once the change is stored, and that change, if there is any.

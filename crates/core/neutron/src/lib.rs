@@ -18,9 +18,12 @@ pub mod ranges;
 mod resources;
 mod serve;
 pub mod state;
+mod steps;
 
 pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet};
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
+pub use resources::ports::bindings::rebind;
 pub use serve::{Request, Target, is_costly, read};
 pub use state::{Quotas, Resource, Tenant};
+pub use steps::Steps;

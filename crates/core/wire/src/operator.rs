@@ -139,6 +139,21 @@ pub struct Agent {
 pub struct Hosts {
     /// Hosts and gateways, oldest first.
     pub hosts: Vec<Agent>,
+    /// From this one on, counting them no longer gives the order of enrolment: an earlier one has gone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_after_gap: Option<HostId>,
+    /// With `?prepared=true`: the moves that are prepared and not yet activated.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub prepared: Vec<PreparedMove>,
+}
+
+/// A port's prepared binding.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PreparedMove {
+    /// Which.
+    pub port: uuid::Uuid,
+    /// The host that it is to move to.
+    pub to: HostId,
 }
 
 /// `GET /wait`. The status is 200 whether or not the wait succeeded.

@@ -23,6 +23,11 @@ impl<K: Ord> Shares<K> {
         self.held.get(user).copied().unwrap_or_default()
     }
 
+    /// What there is to share.
+    pub fn capacity(&self) -> usize {
+        self.capacity
+    }
+
     /// What all users hold.
     pub fn total(&self) -> usize {
         self.total

@@ -22,6 +22,16 @@ impl Client {
         Ok(self.call(Request::get("/meshgate/v1/hosts")).await?.json::<Hosts>()?.hosts)
     }
 
+    /// The same, with the moves that are prepared.
+    pub async fn hosts(&self) -> Result<Hosts, Error> {
+        self.call(Request::get("/meshgate/v1/hosts?prepared=true")).await?.json()
+    }
+
+    /// What server number `server` says of the state of every part, at the first attempt.
+    pub async fn status_at(&self, server: usize) -> Result<Status, Error> {
+        self.attempt(server, &Request::get("/meshgate/v1/status")).await.into_result()?.json()
+    }
+
     /// Waits until every connected agent has applied `revision`, or else all that is saved now.
     pub async fn wait(
         &self,

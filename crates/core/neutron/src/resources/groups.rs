@@ -1,5 +1,7 @@
 //! Security groups.
 
+use std::collections::BTreeSet;
+
 use meshgate_model::{Direction, Format, Id, Remote};
 use serde_json::{Value, json};
 
@@ -85,10 +87,10 @@ fn delete(edit: &mut Edit<'_>, id: Id, caller: &Caller) -> Result<()> {
     }
     // As in Neutron, other groups lose their rules about this one.
     let rules = edit.find::<Rule>(Key::RemoteGroup(id)).chain(edit.naming(id));
-    for (rule, group) in rules.map(|(id, rule)| (id, rule.object.group)).collect::<Vec<_>>() {
-        edit.remove(rule);
-        edit.touch(group);
-    }
+    let (rules, groups): (Vec<_>, BTreeSet<_>) =
+        rules.map(|(id, rule)| (id, rule.object.group)).unzip();
+    rules.into_iter().for_each(|rule| edit.remove(rule));
+    groups.into_iter().for_each(|group| edit.touch(group));
     edit.remove(id);
     Ok(())
 }

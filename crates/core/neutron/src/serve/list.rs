@@ -28,6 +28,9 @@ const NEIGHBOURS: [&str; 5] = ["id", "network_id", "security_group_id", "port_id
 const MEMBERS_PAGE_BYTES: usize = 64 << 20;
 const ADMINS_PAGE_BYTES: usize = 256 << 20;
 
+/// Filtering a row by so many values costs about as much as showing it.
+const TERMS_PER_WEIGHT: usize = 32;
+
 /// One resource that passed the filters, with its place in the default order.
 type Row = (ObjectRef, Value);
 
@@ -81,10 +84,13 @@ pub fn cost(
     };
     let is_sorted = !reader.request.query.all("sort_key").is_empty();
     let Some(tenants) = tenants.filter(|_| !is_sorted) else { return most };
+    // Each term is compared with each row, and may be with each of its tags or addresses.
+    let values = reader.request.query.iter().flat_map(|(_, values)| values);
+    let terms: usize = values.map(|value| value.split(',').count()).sum();
     let mut total = 0;
     for tenant in &tenants {
         for id in ids(reader, of, tenant, under, most) {
-            total += weight(tenant, id, most);
+            total += weight(tenant, id, most) * (1 + terms / TERMS_PER_WEIGHT);
             if total >= most {
                 return most;
             }

@@ -94,10 +94,12 @@ impl Request {
     }
 
     /// Whether it joins a router to a subnet or to the outside, or parts them. That touches every
-    /// port behind the router.
+    /// port behind the router. So may deleting what many others belong to.
     pub fn is_far_reaching(&self) -> bool {
         let router = self.body.get("router");
+        let has_dependants = |kind| !matches!(kind, Kind::Port | Kind::Rule | Kind::PortForwarding);
         matches!(self.route, Route::Part(_, Part::AddInterface | Part::RemoveInterface))
+            || matches!(&self.route, Route::Item(it, _) if self.is_delete() && has_dependants(it.collection.kind))
             || router.is_some_and(|router| router.get("external_gateway_info").is_some())
     }
 
@@ -223,6 +225,7 @@ mod tests {
         assert!(parse("PUT", "/v2.0/routers/1/add_router_interface.json", "{}").is_far_reaching());
         let escaped = r#"{"router": {"\u0065xternal_gateway_info": null}}"#;
         assert!(parse("PUT", "/v2.0/routers/1", escaped).is_far_reaching());
+        assert!(parse("DELETE", "/v2.0/security-groups/1", "").is_far_reaching());
         assert!(!parse("PUT", "/v2.0/routers/1", r#"{"router": {}}"#).is_far_reaching());
     }
 }

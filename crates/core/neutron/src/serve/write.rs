@@ -11,7 +11,7 @@ use super::{
     tags,
 };
 use crate::{
-    Edit, Error, Response, Tenant,
+    Edit, Error, Response, Steps, Tenant,
     http::{Field, Fields, Result, excerpt, to_json},
     resources::{
         Call, Collection, View,
@@ -21,6 +21,9 @@ use crate::{
     },
     state::{Common, Kind},
 };
+
+/// A member's bulk request is given up after this much work. 10,000 ordinary ports take a fifth of it.
+const MAX_BULK_STEPS: usize = 2_500_000;
 
 impl Request {
     pub(crate) fn write(&self, edit: &mut Edit<'_>) -> Result<Response> {
@@ -83,7 +86,12 @@ impl Request {
         edit.require_format(of.since, of.plural, &self.caller)?;
         let (items, bulk) = self.new_resources(of)?;
         let before = edit.totals();
+        let steps = Steps::from_now();
         let create = |fields| {
+            if steps.taken() > MAX_BULK_STEPS && !self.caller.is_admin() {
+                let message = "This request takes too much work, and changed nothing. Split it up.";
+                return Err(Error::new(413, "ChangeTooLarge", message));
+            }
             let id = self.create(edit, of, Call { caller: &self.caller, fields, under })?;
             // Now as well as at the end, so that a request far over its quota costs little.
             quotas::enforce(&self.caller, before, edit).map(|()| id)

@@ -12,6 +12,7 @@ pub const DEFAULT_GROUP: &str = "default";
 
 /// The ids of the first default group and its two rules.
 pub const IDS: [Id; 3] = [Id(1), Id(2), LAST_ID];
+/// The highest id that no tenant hands out, not even the fleet.
 pub const LAST_ID: Id = Id(3);
 
 /// A group whose members may call anyone, and be called by each other.

@@ -30,6 +30,8 @@ pub enum Key {
     InterfaceOn(Id),
     /// The subnet of this network, or of this subnet pool, that starts at this address.
     SubnetAt(Id, IpAddr),
+    /// The subnets of this network that have a free address in a pool.
+    WithRoom(Id),
     /// The ports with this digest of a `device_id`.
     Device(u64),
     /// The ports with this [`tap_number`](model::ObjectRef::tap_number).

@@ -10,6 +10,7 @@ mod tenant;
 mod topology;
 mod types;
 
+pub use bootstrap::LAST_ID as LAST_BOOTSTRAP_ID;
 pub use index::Key;
 pub(crate) use nat_space::{BLOCK_PORTS, Blocks};
 pub(crate) use quotas::Quota;

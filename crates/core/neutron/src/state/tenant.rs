@@ -9,11 +9,15 @@ use meshgate_model::{
 use uuid::Uuid;
 
 use super::{
-    Key, Kind, Resource, Stored,
+    Key, Kind, Resource, Stored, Subnet,
     index::{self, Keys},
     nat_space::NatSpace,
     runs::Runs,
 };
+use crate::steps;
+
+/// Copying and encoding so much of a resource is one step.
+const BYTES_PER_STEP: usize = 32;
 
 /// One tenant at one version.
 ///
@@ -49,8 +53,13 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
+    pub fn resource(&self) -> &Resource {
+        &self.resource
+    }
+
     pub fn new(resource: Resource) -> Arc<Self> {
         let stored_bytes = KEY_OVERHEAD_BYTES + encode_stored(&resource.to_record()).len();
+        steps::take(stored_bytes / BYTES_PER_STEP);
         Arc::new(Self { resource, stored_bytes })
     }
 }
@@ -108,6 +117,7 @@ impl Tenant {
 
     /// Whatever it holds under `id`.
     pub fn resource(&self, id: Id) -> Option<&Resource> {
+        steps::take(1);
         self.resources.get(&id).map(|entry| &entry.resource)
     }
 
@@ -161,7 +171,9 @@ impl Tenant {
         &self,
         keys: RangeInclusive<Key>,
     ) -> impl DoubleEndedIterator<Item = (Key, Id)> + '_ {
-        self.index.range((*keys.start(), Id(0))..=(*keys.end(), Id(u64::MAX))).copied()
+        steps::take(2);
+        let entries = self.index.range((*keys.start(), Id(0))..=(*keys.end(), Id(u64::MAX)));
+        entries.copied().inspect(|_| steps::take(1))
     }
 
     /// The `T`s that `key` finds, oldest first.
@@ -189,6 +201,7 @@ impl Tenant {
 
     /// The lowest address number, from `from` up, that no port has on `subnet`.
     pub(crate) fn first_free(&self, subnet: Id, from: u32) -> Option<u32> {
+        steps::take(1);
         self.used_addresses.first_free(subnet, from)
     }
 
@@ -206,13 +219,32 @@ impl Tenant {
         };
         self.stored_bytes -= old.as_ref().map_or(0, |old| old.stored_bytes);
         let old_keys = old.as_ref().map_or_else(Keys::new, keys_of);
+        steps::take(old_keys.len() + new_keys.len() + old_keys.len() * new_keys.len() / 16);
         for &key in old_keys.iter().filter(|key| !new_keys.contains(key)) {
             self.unlist(key, id);
         }
         for &key in new_keys.iter().filter(|key| !old_keys.contains(key)) {
             self.list(key, id);
         }
+        if let Some(Resource::Subnet(subnet)) = old.as_deref().map(Entry::resource) {
+            self.index.remove(&(Key::WithRoom(subnet.object.network), id));
+        }
+        self.note_room(id);
         old
+    }
+
+    /// Brings [`Key::WithRoom`] up to date, if `id` is a subnet.
+    fn note_room(&mut self, id: Id) {
+        let Some(subnet) = self.get::<Subnet>(id) else { return };
+        let has_room = subnet.pools.iter().any(|pool| {
+            self.first_free(id, pool.start.into()).is_some_and(|free| free <= pool.end.into())
+        });
+        let entry = (Key::WithRoom(subnet.object.network), id);
+        match (has_room, self.index.contains(&entry)) {
+            (true, false) => drop(self.index.insert(entry)),
+            (false, true) => drop(self.index.remove(&entry)),
+            _ => {}
+        }
     }
 
     fn list(&mut self, key: Key, id: Id) {
@@ -228,6 +260,7 @@ impl Tenant {
             Key::NatAddress(router, address) => self.nat_space.add_further(router, id, address),
             Key::Address(subnet, IpAddr::V4(address)) => {
                 self.used_addresses.insert(subnet, address.into());
+                self.note_room(subnet);
             }
             _ => {}
         }
@@ -246,6 +279,7 @@ impl Tenant {
             // A stored change may list an address's new owner before its old one.
             Key::Address(subnet, IpAddr::V4(address)) if self.ids(key).next().is_none() => {
                 self.used_addresses.remove(subnet, address.into());
+                self.note_room(subnet);
             }
             _ => {}
         }

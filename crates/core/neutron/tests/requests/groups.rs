@@ -69,3 +69,21 @@ fn a_group_takes_the_rules_about_it_along() {
     api.delete(&format!("security-groups/{web}"));
     api.refused(&format!("GET security-group-rules/{rule}"), json!(null), 404, "NotFound");
 }
+
+#[test]
+fn a_write_keeps_one_old_copy_of_what_it_edits_many_times() {
+    use meshgate_neutron::{Caller, Draft, Request, Role};
+    let mut api = Api::new();
+    let group = api.create("security_group", json!({}));
+    let rule = |n| json!({"security_group_id": group, "direction": "ingress", "protocol": n});
+    let body = json!({"security_group_rules": (1..=100).map(rule).collect::<Vec<_>>()}).to_string();
+    let caller = Caller { project: "alice".into(), role: Role::Member };
+    let mut draft = Draft::begin(
+        api.cloud.tenants[&meshgate_model::TenantId::of_project("alice")].clone(),
+        Default::default(),
+    );
+    let request =
+        Request::parse(caller, "POST", "/v2.0/security-group-rules", "", body.as_bytes(), None);
+    assert_eq!(draft.write(&request.unwrap(), &api.cloud, &mut api.addresses).status, 201);
+    assert_eq!(draft.replaced(0).count(), 1);
+}

@@ -133,3 +133,20 @@ fn a_repeated_filter_does_not_make_a_large_list_look_small() {
         assert!(is_costly(&request.unwrap(), &api.cloud), "{filter}");
     }
 }
+
+#[test]
+fn a_list_with_hundreds_of_filters_is_costly() {
+    use meshgate_neutron::{Caller, Request, Role, is_costly};
+    let mut api = Api::new();
+    let network = api.create("network", json!({}));
+    api.ok("POST ports", json!({"ports": vec![json!({"network_id": network}); 50]}));
+    let is_costly = |filters| {
+        let caller = Caller { project: "alice".into(), role: Role::Member };
+        let query = "fixed_ips=ip_address_substr=7&".repeat(filters);
+        is_costly(
+            &Request::parse(caller, "GET", "/v2.0/ports", &query, &[], None).unwrap(),
+            &api.cloud,
+        )
+    };
+    assert!(!is_costly(3) && is_costly(250));
+}

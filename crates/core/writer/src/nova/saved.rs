@@ -5,8 +5,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Change, GlobalWrite, Id, ObjectRef, Transaction, Version};
-use meshgate_neutron::{Tenant, state::Port};
+use meshgate_model::{
+    Change, GlobalWrite, Id, KEY_OVERHEAD_BYTES, ObjectRef, TenantId, Transaction, Version,
+};
+use meshgate_neutron::{Resource, Tenant, state::Port};
 use meshgate_schema::Schema;
 use uuid::Uuid;
 
@@ -15,8 +17,10 @@ use crate::{View, global::GlobalKey};
 
 /// An event that no server has delivered by then is deleted, as all are in a cloud without Nova.
 const KEEP_TIME: Duration = Duration::from_secs(3600);
-/// A tenant's events beyond this many are deleted unsent.
+/// A tenant's events beyond this many are not saved, or else deleted unsent.
 const MAX_PER_TENANT: usize = 10_000;
+/// With its key of two UUIDs.
+const EVENT_BYTES: usize = KEY_OVERHEAD_BYTES + 100;
 /// How many events one transaction deletes.
 const MAX_DELETED: usize = 1000;
 
@@ -36,33 +40,58 @@ pub(crate) struct SavedEvent {
     pub writer: u64,
 }
 
-/// The events that a change causes, as far as its tenant has room for them.
-pub(crate) fn caused_by(
-    change: &Change,
-    before: &Tenant,
-    after: &Tenant,
-    view: &View,
-) -> Vec<GlobalWrite> {
-    let event = |&(id, _): &(_, _)| {
-        let old = before.get::<Port>(id)?;
-        let server = server_of(old)?;
-        let name = match after.get::<Port>(id) {
-            None => EventName::Deleted,
-            Some(new) if server_of(new) == Some(server) && cached(new) != cached(old) => {
-                EventName::Changed
-            }
-            Some(_) => return None,
-        };
-        let saved = SavedEvent { name, version: change.head.version, writer: change.head.writer };
-        Some(GlobalKey::NovaEvent((before.object_ref(id), server)).holding(Some(&saved)))
+/// What a write that replaced `old` has to tell Nova. It is asked for each write, since a batch may
+/// give a port its server and then delete it.
+pub(crate) fn caused_by(id: Id, old: &Resource, after: &Tenant) -> Option<(SavedKey, EventName)> {
+    let Resource::Port(old) = old else { return None };
+    let server = server_of(old)?;
+    let name = match after.get::<Port>(id) {
+        None => EventName::Deleted,
+        Some(new) if server_of(new) == Some(server) && cached(new) != cached(old) => {
+            EventName::Changed
+        }
+        Some(_) => return None,
     };
-    let mut events: Vec<_> = change.records.iter().filter_map(event).collect();
-    if !events.is_empty() {
-        let key = |id, server| (before.object_ref(Id(id)), server);
-        let own = view.nova_events.range(key(0, Uuid::nil())..=key(u64::MAX, Uuid::max()));
-        events.truncate(MAX_PER_TENANT - own.take(MAX_PER_TENANT).count());
-    }
-    events
+    Some(((after.object_ref(id), server), name))
+}
+
+/// The writes that save a change's events, as far as its tenant has room for them.
+pub(crate) fn save(
+    events: BTreeMap<SavedKey, EventName>,
+    change: &Change,
+    view: &View,
+) -> impl Iterator<Item = GlobalWrite> {
+    let mut count = count_of(change.tenant, view);
+    let fits = move |(key, _): &(SavedKey, _)| {
+        count += 1;
+        count <= MAX_PER_TENANT || view.nova_events.contains_key(key)
+    };
+    events.into_iter().filter(fits).map(|(key, name)| {
+        let saved = SavedEvent { name, version: change.head.version, writer: change.head.writer };
+        GlobalKey::NovaEvent(key).holding(Some(&saved))
+    })
+}
+
+fn count_of(tenant: TenantId, view: &View) -> usize {
+    view.nova_event_counts.get(&tenant).copied().unwrap_or_default()
+}
+
+/// The room that a tenant's events take in the store.
+pub(crate) fn bytes_of(tenant: TenantId, view: &View) -> usize {
+    count_of(tenant, view) * EVENT_BYTES
+}
+
+/// Takes in an event that was saved or deleted.
+pub(crate) fn observe(view: &mut View, key: SavedKey, event: Option<SavedEvent>, now: Duration) {
+    let old = match event {
+        Some(event) => view.nova_events.insert(key, (event, now)),
+        None => view.nova_events.remove(&key),
+    };
+    let tenant = key.0.tenant;
+    match count_of(tenant, view) + usize::from(event.is_some()) - usize::from(old.is_some()) {
+        0 => view.nova_event_counts.remove(&tenant),
+        count => view.nova_event_counts.insert(tenant, count),
+    };
 }
 
 /// What Nova caches of a port, and does not change itself.
@@ -71,15 +100,19 @@ fn cached(port: &Port) -> impl PartialEq {
     (object.mac, object.up, &object.fixed_ips, object.detail.as_ref().map(|d| &d.floating))
 }
 
-/// Deletes the events that have waited for too long, or that are over their tenant's limit.
-pub(crate) fn sweep(view: &View, now: Duration) -> Option<Transaction> {
+/// Deletes the events that have waited for too long, and those that are over their tenant's limit.
+/// They go apart: one that is rewritten fails its transaction, and must not keep the old ones alive.
+pub(crate) fn sweep(view: &View, now: Duration) -> impl Iterator<Item = Transaction> {
+    let events = || view.nova_events.iter();
     let mut counts = BTreeMap::<_, usize>::new();
-    let excess = view.nova_events.iter().filter(|((port, _), (_, seen))| {
+    let excess = events().filter(|((port, _), _)| {
         let count = counts.entry(port.tenant).or_default();
         *count += 1;
-        *count > MAX_PER_TENANT || *seen + KEEP_TIME <= now
+        *count > MAX_PER_TENANT
     });
-    deletion(view, excess.map(|(key, (saved, _))| (key, saved)))
+    let expired = events().filter(|(_, (_, seen))| *seen + KEEP_TIME <= now);
+    let expired = deletion(view, expired.map(|(key, (saved, _))| (key, saved)));
+    expired.into_iter().chain(deletion(view, excess.map(|(key, (saved, _))| (key, saved))))
 }
 
 fn deletion<'a>(

@@ -1,16 +1,22 @@
 //! Many writes to one tenant, decided in a row, which share one transaction.
 
-use std::{collections::BTreeSet, net::Ipv4Addr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::Ipv4Addr,
+};
 
 use imbl::OrdMap;
 use meshgate_model::{Change, Head, Id, TenantId, Transaction};
-use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, state::Port};
+use meshgate_neutron::{Draft, Resource, Response, Tenant, ranges, rebind, state::Port};
 
 use super::{Answer, Work, Write, addresses::Addresses, cost, hosts, keys, rates::Usage};
 use crate::{
     RequestContext,
     global::{Claim, GlobalKey, SavedReply},
-    nova::saved,
+    nova::{
+        EventName,
+        saved::{self, SavedKey},
+    },
 };
 
 /// A batch takes no further write once it has this many records or bytes, so that it stays quick to save.
@@ -26,6 +32,7 @@ pub(super) struct Batch<'a> {
     draft: Draft,
     addresses: Addresses<'a>,
     saved_replies: Vec<SavedReply>,
+    events: BTreeMap<SavedKey, EventName>,
     /// An id that is written again counts again.
     bytes: usize,
     /// What members' writes have touched, and what their saved replies take.
@@ -66,6 +73,7 @@ impl<'a> Batch<'a> {
             draft,
             addresses,
             saved_replies: Vec::new(),
+            events: BTreeMap::new(),
             bytes: 0,
             limited: BTreeSet::new(),
             limited_reply_bytes: 0,
@@ -113,6 +121,8 @@ impl<'a> Batch<'a> {
             return Decision::NoRoom(refusal);
         }
         let saved_reply = write.key.as_ref().map(|key| key.saved_reply(&response));
+        let event = |(id, old)| saved::caused_by(id, old, self.draft.tenant());
+        self.events.extend(self.draft.replaced(touched).filter_map(event));
         let written = &self.draft.touched()[touched..];
         self.bytes +=
             written.iter().map(|&id| self.draft.tenant().bytes_to_write(id)).sum::<usize>();
@@ -136,7 +146,8 @@ impl<'a> Batch<'a> {
                 "This project has used too many Idempotency-Keys in the last minutes. Slow down.",
             ));
         }
-        Ok(view.space.admit_member(self.draft.tenant().stored_bytes() + reply_bytes)?)
+        let beside = reply_bytes + saved::bytes_of(self.base.id(), view);
+        Ok(view.space.admit_member(self.draft.tenant().stored_bytes() + beside)?)
     }
 
     fn carry_out(&mut self, work: &Work) -> Response {
@@ -151,6 +162,17 @@ impl<'a> Batch<'a> {
                 ranges::reclaim(edit, FULL_RECORDS / 2);
                 Ok(Response::empty(204))
             }),
+            Work::Rebind(_) => {
+                let stranded = context.view.stranded_ports(draft.tenant());
+                for id in stranded.map(|(id, _)| id).collect::<Vec<_>>() {
+                    // One that is refused stays stranded, and `status` says so.
+                    let _ = draft.attempt(context, addresses, |edit| rebind(edit, id));
+                    if draft.touched().len() >= FULL_RECORDS {
+                        break;
+                    }
+                }
+                Ok(Response::empty(204))
+            }
             Work::Rotate(_, from) => draft.attempt(context, addresses, |edit| {
                 keys::rotate(edit, context.view, *from);
                 Ok(Response::empty(204))
@@ -178,6 +200,7 @@ impl<'a> Batch<'a> {
             draft,
             addresses,
             saved_replies,
+            events,
             limited,
             limited_reply_bytes,
             ..
@@ -201,7 +224,7 @@ impl<'a> Batch<'a> {
                 .globals
                 .push(GlobalKey::SavedReplies(id, version).holding(Some(&saved_replies)));
         }
-        transaction.globals.extend(saved::caused_by(&change, &base, &tenant, context.view));
+        transaction.globals.extend(saved::save(events, &change, context.view));
         if places_a_port(&tenant, &change) {
             // The host may have been removed since the view was taken.
             transaction.unchanged.push((TenantId::FLEET, context.view.version(TenantId::FLEET)));

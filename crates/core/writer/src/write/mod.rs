@@ -7,6 +7,7 @@ mod group_commit;
 mod hosts;
 mod jobs;
 mod keys;
+mod pace;
 mod queue;
 mod rates;
 pub(crate) mod receipts;
@@ -39,6 +40,8 @@ pub enum Work {
     Ranges(HostId, RangeRequest),
     /// Frees the NAT ranges whose rest is over, and releases the addresses that this empties.
     Reclaim(TenantId),
+    /// Binds the ports of retired hosts to the hosts that have those names now.
+    Rebind(TenantId),
     /// Takes the next step in the rotation of a tenant's or the fleet's keys, if they are at this stage.
     Rotate(TenantId, KeyStage),
     /// Takes back the keys and retirements that an agent has kept, if a restore has lost them.
@@ -60,7 +63,10 @@ impl Work {
         match self {
             Self::Request(request) => request.target().tenant,
             Self::Ranges(_, ask) => ask.port.tenant,
-            Self::Reclaim(tenant) | Self::Rotate(tenant, _) | Self::TakeBack(tenant, _) => *tenant,
+            Self::Reclaim(tenant)
+            | Self::Rebind(tenant)
+            | Self::Rotate(tenant, _)
+            | Self::TakeBack(tenant, _) => *tenant,
             Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
         }
     }

@@ -4,12 +4,13 @@ use std::{net::Ipv4Addr, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use meshgate_model::{Outcome, Refusal, Revision, TenantId, Transaction, Version};
-use meshgate_neutron::{Error, Response, Tenant};
+use meshgate_neutron::{Error, Response, Steps, Tenant};
 
 use super::{
     ANSWER_TIME, Answer, Position, Scope, Work, Write,
     batch::{Batch, Decision, Finished},
     jobs::{Job, Jobs},
+    pace::Pace,
     rates::Rates,
 };
 use crate::{
@@ -40,6 +41,7 @@ pub enum Step {
 pub struct WriteQueue<T> {
     tenant: TenantId,
     rates: Rates,
+    pace: Pace,
     /// The latest time that it was told.
     now: Duration,
     queue: Jobs<T>,
@@ -96,6 +98,7 @@ impl<T> WriteQueue<T> {
         Self {
             tenant,
             rates: Rates::default(),
+            pace: Pace::default(),
             now: Duration::ZERO,
             queue: Jobs::new(),
             in_flight: None,
@@ -138,7 +141,17 @@ impl<T> WriteQueue<T> {
 
     /// For how long an idle queue must be kept, because it remembers what its tenant has used.
     pub fn time_to_forget(&self, now: Duration) -> Duration {
-        self.rates.time_to_forget(now)
+        self.rates.time_to_forget(now).max(self.pace.costly_for(now))
+    }
+
+    /// Whether its writes have lately been costly to decide, however small they looked.
+    pub fn is_costly(&self) -> bool {
+        !self.pace.costly_for(self.now).is_zero()
+    }
+
+    /// Whether the last poll stopped only to let others run. If so, poll again soon.
+    pub fn has_paused(&self) -> bool {
+        self.pace.is_cut_short && self.in_flight.is_none() && !self.queue.is_empty()
     }
 
     /// Whether it has nothing to do or to wait for.
@@ -164,6 +177,7 @@ impl<T> WriteQueue<T> {
 
     fn next_batch(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
         let view = context.view;
+        self.pace.is_cut_short = false;
         self.catch_up(view);
         if self.queue.is_empty() || self.conflict.is_some() {
             return None;
@@ -216,7 +230,7 @@ impl<T> WriteQueue<T> {
         Step::Announce(Transaction { basis: view.revision, globals, ..Transaction::default() })
     }
 
-    /// Decides queued jobs until they make a transaction, or run out.
+    /// Decides queued jobs until they make a transaction, run out, or have taken a turn's work.
     fn decide(&mut self, scope: Scope, context: RequestContext<'_>) -> Option<Step> {
         debug_assert!(self.in_flight.is_none() && self.conflict.is_none());
         let tenant = context.view.tenant(self.tenant).cloned();
@@ -227,7 +241,11 @@ impl<T> WriteQueue<T> {
             .map_or(context.view.revision, |unobserved| unobserved.revision);
         let mut batch = Batch::new(context, tenant.unwrap_or_else(|| Tenant::new(self.tenant)));
         let mut jobs: Vec<(Job<T>, Response)> = Vec::new();
-        while let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs)) {
+        let turn = Steps::from_now();
+        while self.pace.allows(turn.taken(), self.now)
+            && let Some(job) = self.queue.pop_front_if(scope, |job| fits(job, &batch, &jobs))
+        {
+            let steps = Steps::from_now();
             // Again, because the writes ahead of it may have run up a debt.
             if let Err(refusal) = self.check_debt(&job.write) {
                 self.answer(job, refusal);
@@ -239,7 +257,7 @@ impl<T> WriteQueue<T> {
                     self.awaiting_read.push((Check::Wanted, job));
                     continue;
                 }
-                self.charge_reply(&job.write, &answer.response, batch.tenant());
+                self.charge(&job.write, steps, &answer.response, batch.tenant());
                 self.answer(job, answer);
                 continue;
             }
@@ -247,13 +265,13 @@ impl<T> WriteQueue<T> {
             let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
                 || matches!(
                     job.write.work,
-                    Work::Reclaim(_) | Work::Rotate(..) | Work::TakeBack(..)
+                    Work::Reclaim(_) | Work::Rebind(_) | Work::Rotate(..) | Work::TakeBack(..)
                 );
             let decision = batch.decide(&job.write, job.confirmed || seen);
             let (Decision::Made(response)
             | Decision::Unconfirmed(response)
             | Decision::NoRoom(Answer { response, .. })) = &decision;
-            self.charge_reply(&job.write, response, batch.tenant());
+            self.charge(&job.write, steps, response, batch.tenant());
             match decision {
                 Decision::NoRoom(refusal) => self.answer(job, refusal),
                 Decision::Unconfirmed(_) => self.awaiting_read.push((Check::Wanted, job)),
@@ -280,8 +298,9 @@ impl<T> WriteQueue<T> {
     }
 
     /// A reply costs as much to make if `fields` or a refusal then leaves most of it out.
-    fn charge_reply(&mut self, write: &Write, response: &Response, tenant: &Tenant) {
+    fn charge(&mut self, write: &Write, steps: Steps, response: &Response, tenant: &Tenant) {
         if let (true, Work::Request(request)) = (write.limited, &write.work) {
+            self.rates.charge_steps(steps.taken(), self.now);
             let bytes = response.body.len().max(request.shown_bytes(tenant, usize::MAX));
             self.rates.charge_reply(bytes, self.now);
         }

@@ -22,12 +22,19 @@ const MIN_HOSTS: usize = 512;
 /// A write that changes nothing can still have a reply of megabytes.
 const REPLY_BYTES_PER_SECOND: usize = 32 << 20;
 
+/// The work of deciding writes, refused ones too: about a quarter of a core.
+const STEPS_PER_SECOND: usize = 1_500_000;
+const STEPS_BURST: Duration = Duration::from_secs(2);
+/// An ordinary write takes fewer, and the limit on requests covers those.
+const FREE_STEPS: usize = 256;
+
 #[derive(Debug, Default)]
 pub(super) struct Rates {
     requests: TokenBucket,
     stored: TokenBucket,
     sent: TokenBucket,
     replies: TokenBucket,
+    steps: TokenBucket,
 }
 
 /// What the members' writes in one transaction come to.
@@ -54,6 +61,7 @@ impl Rates {
             (!is_delete, &self.stored, STORED_BURST, "put too many bytes into the store"),
             (!is_delete, &self.sent, SENT_BURST, "send too many bytes to its hosts"),
             (true, &self.replies, REPLY_BURST, "have too large replies"),
+            (true, &self.steps, STEPS_BURST, "take too much work"),
         ];
         for (applies, bucket, burst, what) in debts {
             if let Some(wait) = bucket.time_to_fill(now).checked_sub(burst).filter(|_| applies) {
@@ -75,9 +83,13 @@ impl Rates {
         self.replies.charge(bytes, REPLY_BYTES_PER_SECOND, now);
     }
 
+    pub fn charge_steps(&mut self, steps: usize, now: Duration) {
+        self.steps.charge(steps.saturating_sub(FREE_STEPS), STEPS_PER_SECOND, now);
+    }
+
     /// How long it is until all that was used is forgotten.
     pub fn time_to_forget(&self, now: Duration) -> Duration {
-        let all = [self.requests, self.stored, self.sent, self.replies];
+        let all = [self.requests, self.stored, self.sent, self.replies, self.steps];
         all.iter().map(|bucket| bucket.time_to_fill(now)).max().unwrap_or_default()
     }
 }

@@ -42,6 +42,14 @@ impl IdempotencyKey {
         }
     }
 
+    /// The same, on a request with this query. `fields` only shapes the reply, and `force=false` is the default.
+    pub fn with_query(self, query: &str) -> Self {
+        let matters = |it: &&str| !(["", "force=false"].contains(it) || it.starts_with("fields="));
+        let add =
+            |request: [u8; 8], it: &str| (digest(&[&request, it.as_bytes()]) as u64).to_le_bytes();
+        Self { request: query.split('&').filter(matters).fold(self.request, add), ..self }
+    }
+
     pub(super) fn saved_reply(&self, response: &Response) -> SavedReply {
         let named = (response.body.len() > MAX_WHOLE_BYTES).then(|| ids_in(&response.body));
         let whole =

@@ -15,3 +15,5 @@ mod rig;
 mod rotations;
 mod scheduler;
 mod store;
+mod stranded;
+mod work;

@@ -267,3 +267,15 @@ fn a_tenant_cannot_save_more_events_than_its_limit() {
     }
     assert!(vm.saved_events() <= 11_000, "{} are saved", vm.saved_events());
 }
+
+#[test]
+fn a_port_that_gets_its_server_and_is_deleted_in_one_batch_saves_its_event() {
+    let mut vm = Vm::bound();
+    let network = vm.rig.create("b", "network", json!({}));
+    let path = format!("ports/{}", vm.rig.create("b", "port", json!({"network_id": network})));
+    let server = json!({"port": {"device_id": SERVER, "device_owner": "compute:x"}});
+    vm.rig.submit(0, write("b", "PUT", &path, server, None));
+    vm.rig.call("b", "DELETE", &path, Value::Null);
+    vm.rig.feed(0);
+    assert_eq!(vm.saved_events(), 1);
+}

@@ -7,9 +7,10 @@ use std::{
 
 use axum::http::request::Parts;
 use meshgate_neutron::{Error, Role};
-use meshgate_writer::{Answer, Write};
+use meshgate_writer::{Answer, Work, Write};
+use serde_json::json;
 
-use super::{Server, connections::Connection};
+use super::{Server, body::Upload, connections::Connection};
 use crate::{
     audit::{Entry, Event},
     engine::Effort,
@@ -40,7 +41,15 @@ impl Server {
     }
 
     /// Who is named by `X-Auth-Token`, or by HTTP basic authentication.
-    pub(super) async fn authenticate(&self, parts: &Parts) -> Result<Principal, Error> {
+    pub(super) async fn authenticate(
+        &self,
+        parts: &Parts,
+        upload: &mut Upload,
+    ) -> Result<Principal, Error> {
+        upload.during(Some(&self.strangers_room), self.identify(parts)).await
+    }
+
+    async fn identify(&self, parts: &Parts) -> Result<Principal, Error> {
         let principal = match Credentials::of(&parts.headers) {
             None => None,
             Some(Credentials::Password { name, password }) => {
@@ -111,7 +120,10 @@ impl Server {
         held: impl Send + 'static,
     ) -> Answer {
         let (server, connection) = (self.clone(), connection_of(parts).cloned());
-        let entry = self.entry(Event::Write, parts).by(principal);
+        let mut entry = self.entry(Event::Write, parts).by(principal);
+        if matches!(write.work, Work::Remove { force: true, .. }) {
+            entry = entry.asking(json!({"force": true}));
+        }
         let logged = tokio::spawn(async move {
             let on_busy = || connection.iter().for_each(|connection| connection.mark_busy());
             let answer = server.engine.write(write, effort, on_busy).await;

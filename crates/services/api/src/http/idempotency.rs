@@ -17,5 +17,6 @@ pub fn idempotency_key(
         return Err(Error::invalid("Idempotency-Key", rule));
     }
     let (method, path) = (parts.method.as_str(), parts.uri.path());
-    Ok(Some(IdempotencyKey::new(key.as_bytes(), caller, method, path, body)))
+    let key = IdempotencyKey::new(key.as_bytes(), caller, method, path, body);
+    Ok(Some(key.with_query(parts.uri.query().unwrap_or_default())))
 }

@@ -11,6 +11,10 @@ use parking_lot::Mutex;
 
 pub const SMALL_BYTES: usize = 16 << 10;
 
+/// A project may hold this much, a list of about 800 ports, whatever the others hold. These floors
+/// may come to as much again as the account.
+const FLOOR_BYTES: usize = 1 << 20;
+
 type Account = Arc<Mutex<Shares<String>>>;
 
 /// Admins have an account apart, so that no number of members can keep Nova from its replies.
@@ -36,7 +40,10 @@ impl Memory {
         let account = if caller.role == Role::Admin { &self.admins } else { &self.members };
         let mut shares = account.lock();
         // Twice, so that the project holds no more than is free afterwards.
-        if !shares.has_room(&caller.project, 2 * bytes) {
+        let is_share = shares.has_room(&caller.project, 2 * bytes);
+        let is_floor = shares.held_by(&caller.project) + bytes <= FLOOR_BYTES
+            && shares.total() + bytes <= 2 * shares.capacity();
+        if !is_share && !is_floor {
             let message = "This project has too many large requests or unread replies under way. \
                            Finish those first, or ask for less with `limit` and `fields`.";
             return Err(Error::new(429, "TooManyRequests", message));
@@ -75,4 +82,20 @@ pub fn parsed_bytes(json: &[u8]) -> usize {
         _ => 2,
     };
     json.iter().map(cost).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_project_keeps_its_floor_while_a_hundred_others_take_all_they_can() {
+        let memory = Memory::new(512 << 20);
+        let member = |n: u32| Caller { project: n.to_string(), role: Role::Member };
+        let sizes = |n| (15..30).rev().map(move |bits| (member(n), 1 << bits));
+        let held: Vec<_> = (0..100).flat_map(sizes).map(|(it, n)| memory.reserve(&it, n)).collect();
+        assert!(memory.reserve(&member(100), FLOOR_BYTES).is_ok());
+        assert!(memory.reserve(&member(100), 2 * FLOOR_BYTES).is_err());
+        drop(held);
+    }
 }

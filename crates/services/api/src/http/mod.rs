@@ -22,6 +22,7 @@ pub use connections::Connections;
 pub use lanes::Lanes;
 pub use listener::{bind, listen, serve};
 use meshgate_neutron::Error;
+use tokio::sync::Semaphore;
 
 use self::{lanes::RequestRates, memory::Memory, reply::Reply};
 use crate::{
@@ -32,6 +33,9 @@ use crate::{
 /// How many large requests one project's members may have under way.
 const LARGE_REQUESTS: usize = 4;
 
+/// What the bodies of all requests may take together while their callers are not yet known.
+const STRANGERS_BYTES: usize = 64 << 20;
+
 /// What every handler shares.
 pub struct Server {
     args: Args,
@@ -40,6 +44,7 @@ pub struct Server {
     links: Links,
     audit: Arc<Audit>,
     memory: Memory,
+    strangers_room: Semaphore,
     request_rates: RequestRates,
     /// By project. Admins are apart, so that Nova never waits behind members.
     members_reads: Background<String>,
@@ -57,6 +62,7 @@ impl Server {
     ) -> Self {
         Self {
             memory: Memory::new((args.clients.client_memory_mib as usize) << 20),
+            strangers_room: Semaphore::new(STRANGERS_BYTES),
             request_rates: RequestRates::default(),
             members_reads: Background::default(),
             admins_reads: Background::default(),

@@ -6,12 +6,16 @@
 
 use std::{
     net::{IpAddr, Ipv6Addr},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
 use meshgate_neutron::Error;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until, timeout},
+};
 
 use super::{User, users::fingerprint};
 use crate::{background::Background, gate::Gate};
@@ -19,8 +23,11 @@ use crate::{background::Background, gate::Gate};
 /// It is counted from the start of the attempt, so it also hides whether the name exists.
 const FAILURE_TIME: Duration = Duration::from_millis(100);
 const MAX_WAIT: Duration = Duration::from_secs(30);
+/// How many attempts may wait for longer than one failure takes. Further ones get 429.
+const MAX_WAITING: usize = 512;
 
 pub struct Logins {
+    waiting: Semaphore,
     turns: Gate<(IpAddr, Vec<u8>)>,
     hashing: Arc<Background<IpAddr>>,
 }
@@ -34,7 +41,7 @@ pub struct Attempt {
 
 impl Default for Logins {
     fn default() -> Self {
-        Self { turns: Gate::new(1), hashing: Arc::default() }
+        Self { waiting: Semaphore::new(MAX_WAITING), turns: Gate::new(1), hashing: Arc::default() }
     }
 }
 
@@ -51,8 +58,20 @@ impl Logins {
             Error::new(429, "TooManyRequests", message)
         };
         let site = site_of(attempt.source);
-        let turn = timeout(MAX_WAIT, self.turns.enter((site, fingerprint(name)))).await;
-        let (turn, hashing) = (turn.map_err(|_| busy())?, self.hashing.clone());
+        let mut entering = pin!(self.turns.enter((site, fingerprint(name))));
+        let turn = match timeout(FAILURE_TIME, &mut entering).await {
+            Ok(turn) => turn,
+            Err(_) => {
+                let _waiting = self.waiting.try_acquire().map_err(|_| busy())?;
+                timeout(MAX_WAIT, entering).await.map_err(|_| busy())?
+            }
+        };
+        // At once, so that its body is never among the strangers'.
+        let mut known = attempt.users.iter().take_while(|user| !user.verifier.is_slow());
+        if let Some(user) = known.find(|it| it.verifier.accepts(&attempt.password)) {
+            return Ok(Some(user.clone()));
+        }
+        let hashing = self.hashing.clone();
         // In a task of its own, or a guesser could hang up on all but a quick answer.
         let judged = tokio::spawn(async move {
             let (began, Attempt { password, users, .. }) = (Instant::now(), attempt);
@@ -75,5 +94,24 @@ pub fn site_of(source: IpAddr) -> IpAddr {
     match source {
         IpAddr::V4(_) => source,
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::{StreamExt, stream::FuturesUnordered};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_so_many_attempts_wait() {
+        let logins = Logins::default();
+        let attempt =
+            || Attempt { source: [192, 0, 2, 1].into(), password: "no".into(), users: vec![] };
+        let guesses: FuturesUnordered<_> =
+            (0..MAX_WAITING + 100).map(|_| logins.check("nobody", attempt(), || ())).collect();
+        // They are judged one by one, so those without room are answered first.
+        let first: Vec<_> = guesses.take(100).collect().await;
+        assert!(first.iter().filter(|answer| answer.is_err()).count() > 50);
     }
 }

@@ -196,3 +196,34 @@ async fn an_admin_can_add_a_rule_to_the_default_group_of_a_project_that_never_wr
         json!({"security_group_id": groups["security_groups"][0]["id"], "direction": "ingress"});
     api.create("nova", "security_group_rule", rule).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_stands_for_its_query_too() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let host = json!({"hosts": [{"name": "h", "tunnel": "127.0.0.1:1", "role": "host"}]});
+    api.post("admin", "/meshgate/v1/hosts", host).await;
+    let network = api.create("a", "network", json!({})).await;
+    api.create("admin", "port", json!({"network_id": network, "binding:host_id": "h"})).await;
+    for (key, force, status) in
+        [("1", false, 409), ("1", true, 422), ("2", true, 204), ("2", true, 204)]
+    {
+        let path = format!("/meshgate/v1/hosts/h?force={force}");
+        let request = api.request("admin", Method::DELETE, &path).header("Idempotency-Key", key);
+        assert_eq!(send(request).await.status, status);
+    }
+    until(async || site.audit().iter().any(|entry| entry["query"]["force"] == true)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_body_is_read_while_its_login_waits() {
+    let site = Site::new().await;
+    let api = site.server(&[]).await;
+    let body = json!({"networks": vec![json!({"name": "x".repeat(200)}); 100]});
+    let post = |password| {
+        let request = api.request("", Method::POST, "/v2.0/networks").json(&body);
+        send(request.basic_auth("ann", Some(password)))
+    };
+    let replies = tokio::join!(post("no"), post("no"), post("pw"));
+    assert_eq!([replies.0.status, replies.1.status, replies.2.status], [401, 401, 201]);
+}

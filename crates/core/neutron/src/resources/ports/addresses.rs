@@ -60,11 +60,11 @@ pub fn free_mac(edit: &Edit<'_>, network: Id) -> Result<Mac> {
 
 /// An address on the network's oldest subnet that has one, or none if it has no subnets.
 pub(super) fn any_address(tenant: &Tenant, network: Id) -> Result<Option<FixedIp>> {
-    let mut subnets = tenant.naming::<Subnet>(network).peekable();
-    if subnets.peek().is_none() {
+    if tenant.naming::<Subnet>(network).next().is_none() {
         return Ok(None);
     }
-    let found = subnets.find_map(|(subnet, _)| lowest_free(tenant, subnet, &[]));
+    let found =
+        tenant.ids(Key::WithRoom(network)).find_map(|subnet| lowest_free(tenant, subnet, &[]));
     found.map(Some).ok_or_else(|| exhausted(tenant, "on network", network))
 }
 

@@ -43,6 +43,19 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
     show_one(edit, id, &name)
 }
 
+/// Binds a port of a retired host to the host that has that name now. A move that is under way is left to finish.
+pub fn rebind(edit: &mut Edit<'_>, id: Id) -> Result<()> {
+    let mut port: Port = edit.copy(id)?;
+    let name = port.active.host.clone();
+    if let Some(host) = edit.cloud.host(&name).filter(|_| port.object.prepared.is_none()) {
+        placement::bind(edit, &mut port, name, host);
+        placement::require_own_device_name(edit, id, &port)?;
+        settle(edit, id, port);
+        edit.touch(id);
+    }
+    Ok(())
+}
+
 pub fn update(edit: &mut Edit<'_>, id: Id, host: &str, fields: Fields<'_>) -> Result<Value> {
     let fields = fields.only(&["vnic_type", "profile"])?;
     fields.optional("vnic_type", placement::check_vnic_type)?;

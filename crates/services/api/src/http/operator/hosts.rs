@@ -1,61 +1,72 @@
 //! Enrolling, listing, removing and questioning hosts.
 
-use axum::{Json, body::Body};
+use axum::Json;
 use meshgate_model::Host;
-use meshgate_neutron::{Error, Response};
-use meshgate_wire::operator::Hosts;
-use meshgate_writer::{IdempotencyKey, Work, Write};
+use meshgate_neutron::{Error, Response, Tenant, state::Port};
+use meshgate_wire::operator::{Hosts, PreparedMove};
+use meshgate_writer::{IdempotencyKey, View, Work, Write};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::Operator;
 use crate::{
     audit::Event,
-    engine::Effort,
-    http::{
-        Reply,
-        body::{MAX_BODY_BYTES, read_body},
-    },
+    engine::{Effort, with_effort},
+    http::{Reply, body::MAX_BODY_BYTES},
 };
 
 const MAX_QUERY_BYTES: usize = 64 << 10;
 
-pub(super) async fn list(Operator { server, .. }: Operator) -> Result<Json<Hosts>, Reply> {
+pub(super) async fn list(operator: Operator) -> Result<Json<Hosts>, Reply> {
+    let (is_asked, server) = (operator.parameter("prepared")? == Some(true), operator.server);
     let view = server.engine.current().await?;
-    Ok(Json(Hosts { hosts: server.agents(&view).await }))
+    let prepared = is_asked.then(|| with_effort(Effort::Heavy, || prepared_moves(&view)));
+    Ok(Json(Hosts {
+        hosts: server.agents(&view).await,
+        first_after_gap: view.first_host_after_gap(),
+        prepared: prepared.unwrap_or_default(),
+    }))
 }
 
-pub(super) async fn enrol(operator: Operator, body: Body) -> Result<Reply, Reply> {
+fn prepared_moves(view: &View) -> Vec<PreparedMove> {
+    let describe = |tenant: &Tenant, id, port: &Port| {
+        Some(PreparedMove { to: port.object.prepared?.host.id, port: tenant.uuid(id) })
+    };
+    let ports = view.tenants().flat_map(|tenant| tenant.all().map(move |port| (tenant, port)));
+    ports.filter_map(|(tenant, (id, port))| describe(tenant, id, port)).collect()
+}
+
+pub(super) async fn enrol(mut operator: Operator) -> Result<Reply, Reply> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Enrolment {
         hosts: Vec<Host>,
     }
-    let body = read_body(body, MAX_BODY_BYTES).await?;
+    let body = operator.upload.finish(MAX_BODY_BYTES).await?;
     let Enrolment { hosts } =
         serde_json::from_slice(&body).map_err(|e| Error::invalid("hosts", e))?;
     // Enrolling twice is enrolling once, so it needs no key.
-    Ok(write(&operator, Work::Enrol(hosts), None).await)
+    Ok(write(operator, Work::Enrol(hosts), None).await)
 }
 
 pub(super) async fn remove(operator: Operator) -> Result<Reply, Reply> {
     let force = operator.parameter("force")?.unwrap_or(false);
     // Whether it has ports is a question about other tenants, and the transaction's conditions do not cover them.
     operator.server.engine.current().await?;
-    Ok(write(&operator, Work::Remove { name: operator.host.clone(), force }, operator.key.clone())
-        .await)
+    let (work, key) = (Work::Remove { name: operator.host.clone(), force }, operator.key.clone());
+    Ok(write(operator, work, key).await)
 }
 
-async fn write(operator: &Operator, work: Work, key: Option<IdempotencyKey>) -> Reply {
+async fn write(operator: Operator, work: Work, key: Option<IdempotencyKey>) -> Reply {
     let Operator { server, parts, principal, .. } = operator;
     let write = Write { work, key, limited: false };
-    Reply(server.write(write, Effort::Heavy, parts, principal, ()).await, None)
+    Reply(server.write(write, Effort::Heavy, &parts, &principal, ()).await, None)
 }
 
 /// It needs no store majority: an outage is when it is wanted most.
-pub(super) async fn query(operator: Operator, body: Body) -> Result<Reply, Reply> {
+pub(super) async fn query(mut operator: Operator) -> Result<Reply, Reply> {
+    let body = operator.upload.finish(MAX_QUERY_BYTES).await?;
     let Operator { server, host, parts, principal, .. } = &operator;
-    let body = read_body(body, MAX_QUERY_BYTES).await?;
     let asked: Value =
         serde_json::from_slice(&body).map_err(|_| Error::bad_request("The body must be JSON."))?;
     // The agent is sent what was logged, so that the two cannot read one text in two ways.

@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use axum::{
     Router,
-    extract::{FromRequestParts, RawPathParams},
+    extract::{FromRequest, FromRequestParts, RawPathParams, Request},
     http::request::Parts,
     routing::{delete, get, post},
 };
@@ -17,7 +17,7 @@ use meshgate_neutron::Error;
 use meshgate_wire::{operator::Agent, stream::HostLag};
 use meshgate_writer::{IdempotencyKey, View};
 
-use super::{Reply, Server, idempotency::idempotency_key};
+use super::{Reply, Server, body::Upload, idempotency::idempotency_key};
 use crate::{audit::Event, identity::Principal};
 
 pub fn routes() -> Router<Arc<Server>> {
@@ -39,13 +39,16 @@ struct Operator {
     query: HashMap<String, String>,
     /// For a request without a body.
     key: Option<IdempotencyKey>,
+    upload: Upload,
 }
 
-impl FromRequestParts<Arc<Server>> for Operator {
+impl FromRequest<Arc<Server>> for Operator {
     type Rejection = Reply;
 
-    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Reply> {
-        let principal = server.authenticate(parts).await?;
+    async fn from_request(request: Request, server: &Arc<Server>) -> Result<Self, Reply> {
+        let (mut parts, body) = request.into_parts();
+        let (parts, mut upload) = (&mut parts, Upload::new(body));
+        let principal = server.authenticate(parts, &mut upload).await?;
         if !principal.is_operator {
             server.audit.log(server.entry(Event::Denied, parts).by(&principal));
             let needs =
@@ -58,7 +61,7 @@ impl FromRequestParts<Arc<Server>> for Operator {
         let query = form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes());
         let key = idempotency_key(parts, &principal.caller, &[])?;
         let (query, parts) = (query.into_owned().collect(), parts.clone());
-        Ok(Self { server: server.clone(), principal, parts, key, host, query })
+        Ok(Self { server: server.clone(), principal, parts, key, host, query, upload })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The state of the whole system, as this server sees it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use axum::Json;
 use futures_util::future::join_all;
@@ -63,6 +63,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     };
     status.problems = problems(&status, &view, engine.why_unreadable());
     status.problems.extend(overdue);
+    status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
     Json(status)
 }
 
@@ -91,6 +92,16 @@ fn overdue_devices(ports: &[PortWithoutDevice]) -> Option<String> {
         1 => Some(format!("1 port has no device on its host, and carries nothing: {advice}")),
         n => Some(format!("{n} ports have no device on their hosts, and carry nothing: {advice}")),
     }
+}
+
+fn stranded_ports(view: &View) -> Option<String> {
+    let of = |tenant| view.stranded_ports(tenant).map(|(_, port)| port.active.host.as_str());
+    let hosts: Vec<_> = view.tenants().flat_map(of).collect();
+    let names: Vec<_> = BTreeSet::from_iter(&hosts).into_iter().take(MAX_NAMES).copied().collect();
+    let advice = "move those VMs, or enrol the name again";
+    let (ports, names) = (hosts.len(), names.join(", "));
+    (ports > 0)
+        .then(|| format!("ports on retired hosts carry nothing ({ports}, on {names}): {advice}"))
 }
 
 async fn ask_health(links: &Links, gateway: &mut Agent) {

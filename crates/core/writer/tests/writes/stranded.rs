@@ -1,0 +1,25 @@
+//! Ports whose host has been retired.
+
+use meshgate_model::{Host, TenantId};
+use meshgate_writer::Work;
+
+use crate::rig::*;
+
+#[test]
+fn a_retired_hosts_ports_are_stranded_until_its_name_is_enrolled_again() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    rig.vm(&network);
+    let stranded = |rig: &mut Rig| {
+        rig.keep_up();
+        let view = rig.servers[0].cache.view();
+        view.stranded_ports(view.tenant(TenantId::of_project("a")).unwrap()).count()
+    };
+    assert_eq!(stranded(&mut rig), 0);
+    let host: Host = rig.servers[0].cache.view().host("host-0").unwrap().1.clone();
+    rig.run(0, plain(Work::Remove { name: host.name.clone(), force: true }));
+    assert_eq!(stranded(&mut rig), 1);
+    rig.run(0, plain(Work::Enrol(vec![host])));
+    assert_eq!(stranded(&mut rig), 0);
+    assert_eq!(rig.get("admin", "ports")[1]["binding:host_id"], "host-0");
+}

@@ -1,0 +1,120 @@
+//! The work of deciding one tenant's writes, counted in steps.
+
+use meshgate_neutron::Steps;
+use meshgate_writer::*;
+use serde_json::{Value, json};
+
+use crate::rig::*;
+
+fn steps_of<T>(work: impl FnOnce() -> T) -> (usize, T) {
+    let steps = Steps::from_now();
+    let result = work();
+    (steps.taken(), result)
+}
+
+fn bulk(kind: &str, items: impl IntoIterator<Item = Value>) -> Write {
+    write("a", "POST", kind, json!({kind: Value::from_iter(items)}), None)
+}
+
+/// A group that takes 51 KB, all of which is copied for each new rule.
+fn large_group(rig: &mut Rig) -> String {
+    let tags: Vec<_> = (0..50).map(|n| format!("{n}{}", "😀".repeat(250))).collect();
+    rig.create("a", "security_group", json!({"tags": tags}))
+}
+
+fn rules(group: &str, count: u16) -> impl Iterator<Item = Value> {
+    (1..=count).map(move |n| {
+        json!({
+            "security_group_id": group, "direction": "ingress",
+            "protocol": "tcp", "port_range_min": n, "port_range_max": n,
+        })
+    })
+}
+
+#[test]
+fn a_new_port_costs_no_more_behind_thousands_of_full_pools() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let network = rig.create("a", "network", json!({}));
+    let mut last = String::new();
+    for n in 0..40 {
+        let addresses: Vec<_> = (1..=32).map(|k| format!("10.0.{n}.{}", 2 * k)).collect();
+        let pools: Vec<_> = addresses.iter().map(|it| json!({"start": it, "end": it})).collect();
+        let subnet = json!({"network_id": network, "ip_version": 4, "cidr": format!("10.0.{n}.0/24"), "allocation_pools": pools});
+        rig.create("a", "subnet", subnet);
+        let ips: Vec<_> = addresses.iter().map(|it| json!({"ip_address": it})).collect();
+        last = rig.create("a", "port", json!({"network_id": network, "fixed_ips": ips}));
+    }
+    rig.create(
+        "a",
+        "subnet",
+        json!({"network_id": network, "ip_version": 4, "cidr": "10.9.0.0/24"}),
+    );
+    let address = |rig: &mut Rig| {
+        let port = rig.call("a", "POST", "ports", json!({"port": {"network_id": network}}));
+        port["fixed_ips"][0]["ip_address"].clone()
+    };
+    let (steps, first) = steps_of(|| address(&mut rig));
+    assert!(first == "10.9.0.2" && steps < 500, "{first} took {steps} steps");
+    rig.call("a", "DELETE", &format!("ports/{last}"), Value::Null);
+    assert_eq!(address(&mut rig), "10.0.39.2");
+}
+
+#[test]
+fn refused_writes_count_as_work_and_keep_no_move_waiting() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (network, _) = rig.routed_network("a");
+    let (vm, group) = (rig.vm(&network), large_group(&mut rig));
+    rig.feed(0);
+    let refused = || bulk("security_group_rules", rules(&group, 200).chain([json!({})]));
+    let numbers: Vec<_> = (0..100).map(|_| rig.submit(0, refused())).collect();
+    // It stops after the first, so a move that comes now goes before the second.
+    let (steps, asked) = steps_of(|| rig.poll(0));
+    assert!(steps < 1_000_000, "one poll took {steps} steps");
+    assert!(rig.queue(0, "a").has_paused() && rig.queue(0, "a").is_costly());
+    rig.execute(0, asked);
+    let to = json!({"port": {"binding:host_id": "host-1"}});
+    let (steps, moved) =
+        steps_of(|| rig.run(0, write("admin", "PUT", &format!("ports/{vm}"), to, None)));
+    assert!(moved.response.status == 200 && steps < 2_000_000, "{steps} steps");
+
+    let statuses = numbers.iter().map(|&number| rig.finish(0, number).response.status);
+    assert!(statuses.filter(|&status| status == 429).count() > 80);
+    rig.create("b", "network", json!({}));
+    rig.pass(1000);
+    rig.create("a", "network", json!({}));
+}
+
+#[test]
+fn a_bulk_request_is_given_up_when_it_takes_too_much_work_but_no_ordinary_one_is() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let group = large_group(&mut rig);
+    let (steps, costly) =
+        steps_of(|| rig.run(0, bulk("security_group_rules", rules(&group, 9000))));
+    assert!([413, 429].contains(&costly.response.status) && steps < 6_000_000, "{steps} steps");
+
+    rig.pass(5000);
+    let (network, _) = rig.routed_network("a");
+    let ports = bulk("ports", vec![json!({"network_id": network}); 9999]);
+    rig.submit(0, ports);
+    let (steps, asked) = steps_of(|| rig.poll(0));
+    assert!(matches!(asked[..], [(_, Step::Commit(_))]));
+    assert!(steps < 1_000_000, "{steps} steps");
+}
+
+#[test]
+fn deleting_a_group_edits_each_group_that_names_it_once() {
+    let mut rig = Rig::new("198.18.0.0/24");
+    let (named, large) = (rig.create("a", "security_group", json!({})), large_group(&mut rig));
+    let naming = |mut rule: Value| {
+        rule["remote_group_id"] = json!(named);
+        rule
+    };
+    assert_eq!(
+        rig.run(0, bulk("security_group_rules", rules(&large, 500).map(naming))).response.status,
+        201
+    );
+    rig.feed(0);
+    let path = format!("security-groups/{named}");
+    let (steps, _) = steps_of(|| rig.call("a", "DELETE", &path, Value::Null));
+    assert!(steps < 50_000, "{steps} steps");
+}
