@@ -7,32 +7,32 @@ use std::collections::BTreeMap;
 
 use meshgate_model::ObjectRef;
 
-/// Devices that have gone are forgotten once so many names are known.
-const MIN_KEPT: usize = 1024;
+/// Beyond this many, the device with the lowest index, and so the oldest, is forgotten.
+const MAX_DEVICES: usize = 16_384;
 
 #[derive(Default)]
 pub(super) struct Owners {
     /// The interface index that a name last had, and its port, unless there were two.
     devices: BTreeMap<String, (u32, Option<ObjectRef>)>,
-    kept: usize,
 }
 
 impl Owners {
     pub fn on_attach(&mut self, port: ObjectRef, ifindex: u32) {
         self.devices.insert(port.tap_name(), (ifindex, Some(port)));
+        if self.devices.len() > MAX_DEVICES {
+            let oldest = self.devices.iter().min_by_key(|(_, (ifindex, _))| ifindex);
+            oldest.map(|(name, _)| name.clone()).and_then(|name| self.devices.remove(&name));
+        }
     }
 
-    /// Those of the `missing` ports that may take the device of their name.
+    /// Those of the `missing` ports that may take the device of their name. `index_of` can block, and
+    /// is asked only about a name that two ports have had.
     pub fn wanted(
         &mut self,
         attached: impl Iterator<Item = ObjectRef>,
         missing: impl Iterator<Item = ObjectRef>,
         index_of: impl Fn(&str) -> Option<u32>,
     ) -> BTreeMap<String, ObjectRef> {
-        if self.devices.len() > MIN_KEPT.max(2 * self.kept) {
-            self.devices.retain(|name, (ifindex, _)| index_of(name) == Some(*ifindex));
-            self.kept = self.devices.len();
-        }
         let mut ports: BTreeMap<_, _> = attached.map(|port| (port.tap_name(), None)).collect();
         for port in missing {
             ports.entry(port.tap_name()).and_modify(|only| *only = None).or_insert(Some(port));
