@@ -1,5 +1,7 @@
 # Letting a store member reboot while another is dead
 
+**Undone.** The notes that this entry describes could lose writes, and are gone: see [S4](S4-old-disk.md) and [S5](S5-blind-spots.md).
+
 ## The problem
 
 Kill one member of three for good, and reboot one of the others with its disk intact. Writes stopped

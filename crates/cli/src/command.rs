@@ -73,6 +73,9 @@ pub enum Command {
 
     /// Run a member of the store
     Store(meshgate_store::Args),
+    /// Write a store member's rollback guard when its etcd ends; `store` runs it
+    #[command(hide = true)]
+    StoreGuard(meshgate_store::GuardArgs),
     /// Run an API server
     Api(Box<meshgate_api::Args>),
     /// Run a relay
@@ -111,6 +114,7 @@ impl Command {
             Self::NewEpoch(args) => meshgate_store::new_epoch(args).await?.into(),
             Self::ForceStart(args) => meshgate_store::force_start(args).await?.into(),
             Self::Store(args) => meshgate_store::run(args).await?.into(),
+            Self::StoreGuard(args) => meshgate_store::write_guard(&args)?.into(),
             Self::Api(args) => meshgate_api::run(*args).await?.into(),
             Self::Relay(args) => meshgate_relay::run(args).await?.into(),
             Self::Completion { shell } => print_completion(shell, Cli::command())?.into(),

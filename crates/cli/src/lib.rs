@@ -23,7 +23,8 @@ pub fn main() -> Exit {
         return exit::report(Err(error));
     }
     let cli = command::Cli::parse();
-    run(&cli.log, cli.command.run())
+    let threads = matches!(cli.command, command::Command::StoreGuard(_)).then_some(1);
+    run_on(threads, &cli.log, cli.command.run())
 }
 
 /// Runs one command to its end, and prints its error if it fails.

@@ -240,20 +240,28 @@ def gateway_with_old_disk(lab):
 
 
 def _member_stays_dead(lab, dead):
+    """A rebooted disk may be old, and a dead member may hold what it has lost. So it must wait."""
     victims = lab.random.sample(lab.members, len(lab.members))
-    with lab.powered_off(*victims[:dead]):
-        time.sleep(5)
-        for rebooted in (victims[-1:], victims[-2:-1], victims[dead:]):
+    for rebooted in (victims[-1:], victims[-2:-1], victims[dead:]):
+        with lab.powered_off(*victims[:dead]):
+            lab.expect("writes go on beside a dead member", [None], 5)
             lab.reboot(*rebooted)
-            lab.expect("writes resume within 5 s of a reboot beside a dead member", [None], 5)
+            time.sleep(3)
+            for member in rebooted:
+                status, text = ask(member)
+                advice = status, f"meshgate force-start --member {member.address}" in text
+                claim = "a reboot beside a dead member waits, and says how to go on"
+                lab.read(claim, member.name, list(advice), [503, True])
+        lab.expect("writes resume within 5 s of the dead member's return", [None], 5)
+        lab.heal()
 
 
-@scenario(45)
+@scenario(75)
 def dead_member(lab):
     _member_stays_dead(lab, 1)
 
 
-@scenario(45, members=5)
+@scenario(75, members=5)
 def two_dead_members(lab):
     _member_stays_dead(lab, 2)
 

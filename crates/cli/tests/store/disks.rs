@@ -1,7 +1,5 @@
 //! Members that come back with their own disk, an old one or an empty one.
 
-use std::time::Duration;
-
 use meshgate_model::Transaction;
 use tokio::task::JoinSet;
 
@@ -123,15 +121,13 @@ async fn an_operator_can_vouch_when_a_member_is_gone_for_good() {
 
 #[tokio::test]
 async fn two_wiped_members_found_no_new_cluster_and_the_last_disk_can_rebuild_it() {
-    let mut members = Members::started(3).await;
+    let mut members = Members::new(3);
+    // The last write is then only in the log, where etcd notes its commit with the next one.
+    members.env = vec![("ETCD_BACKEND_BATCH_INTERVAL", "1h")];
+    members.start_all().await;
     let mut writer = Writer::new(&members).await;
     writer.save(3).await;
     let last = members.leader().await;
-    // etcd notes a commit on disk with the next write, and keeps only what it has noted.
-    let mut padding = writer.next();
-    padding.changes.clear();
-    writer.store.commit(&padding).await;
-    tokio::time::sleep(Duration::from_millis(100)).await;
     members.kill_all();
     let wiped = [(last + 1) % 3, (last + 2) % 3];
     wiped.iter().for_each(|&member| members.wipe(member));

@@ -5,6 +5,7 @@
 mod access;
 mod backup;
 mod disks;
+mod identities;
 mod members;
 mod outages;
 mod reboots;

@@ -32,6 +32,8 @@ pub struct Members {
     pub flags: Vec<String>,
     /// Settings for every etcd.
     pub env: Vec<(&'static str, &'static str)>,
+    /// The program that supervisors are started with from now on.
+    pub etcd: PathBuf,
     loopback: Loopback,
     dir: TempDir,
 }
@@ -41,7 +43,8 @@ impl Members {
     pub fn new(count: usize) -> Self {
         let (dir, loopback) = (tempfile::tempdir().unwrap(), Loopback::any().unwrap());
         let supervisors = (0..count).map(|_| None).collect();
-        let members = Self { supervisors, flags: Vec::new(), env: Vec::new(), loopback, dir };
+        let (flags, env, etcd) = (Vec::new(), Vec::new(), etcd_binary().unwrap());
+        let members = Self { supervisors, flags, env, etcd, loopback, dir };
         let authority = Authority::store(&Secret::new("test")).unwrap();
         let issued = authority.issue_control("store", &[members.address(0).ip().to_string()]);
         issued.unwrap().save(members.path("credentials")).unwrap();
@@ -90,7 +93,7 @@ impl Members {
         command.arg("--dir").arg(self.file("data", member));
         command.arg("--runtime-dir").arg(self.file("runtime", member));
         command.arg("--credentials").arg(self.path("credentials"));
-        command.arg("--etcd").arg(etcd_binary().unwrap()).args(&self.flags);
+        command.arg("--etcd").arg(&self.etcd).args(&self.flags);
         command.envs(self.env.clone()).env("RUST_LOG", "info").stderr(log).process_group(0);
         self.supervisors[member] =
             Some(meshgate_sys::die_with_parent(&mut command).spawn().unwrap());
@@ -158,6 +161,43 @@ impl Members {
         fs::remove_dir_all(self.file("runtime", member)).unwrap();
     }
 
+    pub fn power_off(&mut self, member: usize) {
+        self.kill(member);
+        self.lose_guard(member);
+        self.clear_log(member);
+    }
+
+    /// Supervisors that start from now on get an etcd that does nothing until the result is dropped.
+    pub fn hold_new_etcds(&mut self) -> tempfile::NamedTempFile {
+        let gate = tempfile::NamedTempFile::new_in(self.dir.path()).unwrap();
+        let (gate_path, etcd) = (gate.path().display(), self.etcd.display());
+        let script = format!(
+            "#!/bin/sh\nwhile [ $1 != --version -a -e {gate_path} ]; do sleep 0.02; done\nexec {etcd} \"$@\"\n"
+        );
+        fs::write(self.path("held-etcd.sh"), script).unwrap();
+        // By another process: a file that this one has open for writing cannot be run.
+        self.etcd = self.path("held-etcd");
+        let mut install = Command::new("install");
+        assert!(install.arg(self.path("held-etcd.sh")).arg(&self.etcd).status().unwrap().success());
+        gate
+    }
+
+    /// Moves a stopped member's disk and rollback guard out of the way, unchanged.
+    pub fn put_away(&self, member: usize) {
+        for kind in ["data", "runtime"] {
+            fs::rename(self.file(kind, member), self.file(&format!("away-{kind}"), member))
+                .unwrap();
+        }
+    }
+
+    pub fn bring_back(&self, member: usize) {
+        for kind in ["data", "runtime"] {
+            fs::remove_dir_all(self.file(kind, member)).unwrap();
+            fs::rename(self.file(&format!("away-{kind}"), member), self.file(kind, member))
+                .unwrap();
+        }
+    }
+
     pub fn wipe(&self, member: usize) {
         fs::remove_dir_all(self.file("data", member)).unwrap();
     }
@@ -165,8 +205,17 @@ impl Members {
     /// Copies the disk of a running member.
     pub fn copy_disk(&self, member: usize) {
         self.signal(member, Signal::STOP);
-        copy(self.file("data", member), self.file("copy", member));
+        self.copy_stopped_disk(member);
         self.signal(member, Signal::CONT);
+    }
+
+    pub fn copy_stopped_disk(&self, member: usize) {
+        copy(self.file("data", member), self.file("copy", member));
+    }
+
+    /// Puts back etcd's files in place and touches no other, much as a snapshot of the disk would.
+    pub fn roll_etcd_back(&self, member: usize) {
+        copy(self.file("copy", member).join("etcd"), self.file("data", member).join("etcd"));
     }
 
     /// Overwrites the files in place, which is the hardest way to notice.
@@ -208,7 +257,7 @@ impl Members {
     }
 }
 
-fn copy(from: PathBuf, to: PathBuf) {
+pub fn copy(from: PathBuf, to: PathBuf) {
     assert!(Command::new("cp").arg("-aT").arg(from).arg(to).status().unwrap().success());
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use meshgate_model::{Id, Outcome, Refusal};
-use meshgate_store::Feed;
+use meshgate_store::{Feed, Store};
 use rustix::process::Signal;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
@@ -158,4 +158,20 @@ async fn the_supervisors_replace_a_failed_leader_but_not_one_whose_supervisor_al
     writer.save(1).await;
     assert_eq!(elections(&members), 2);
     writer.check().await;
+}
+
+#[tokio::test]
+async fn an_emptied_store_that_is_idle_does_not_go_on_reading_as_full() {
+    let mut members = Members::new(1);
+    members.flags = vec!["--quota-mib=16".into()];
+    members.start_all().await;
+    let mut writer = Writer::new(&members).await;
+    writer.record_bytes = 1_000_000;
+    writer.save(10).await;
+    let is_half_full = |store: &Store| store.size().map(|it| it.used_bytes > it.quota_bytes / 2);
+    eventually("it is half full", async || is_half_full(&writer.store) == Some(true)).await;
+    let mut deletion = writer.next();
+    deletion.changes[0].records = (1..=writer.saved).map(|id| (Id(id), None)).collect();
+    assert!(matches!(writer.store.commit(&deletion).await, Outcome::Saved(_)));
+    eventually("there is room again", async || is_half_full(&writer.store) == Some(false)).await;
 }

@@ -1,15 +1,16 @@
-//! Members that reboot while another has long been dead.
+//! Members that reboot, or are rolled back, while another has failed.
 
+use meshgate_testkit::expect_failure;
 use rustix::process::Signal;
 
-use crate::members::Members;
+use crate::members::{Members, eventually};
 use crate::writer::Writer;
 
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
 
-/// Kills the members in `dead`, and returns once the others have noted that on their disks.
+/// Kills the members in `dead`, and returns once the others have noticed.
 async fn degraded(count: usize, dead: &[usize]) -> (Members, Writer) {
     let mut members = Members::started(count).await;
     let mut writer = Writer::new(&members).await;
@@ -24,21 +25,38 @@ async fn degraded(count: usize, dead: &[usize]) -> (Members, Writer) {
     (members, writer)
 }
 
-fn power_off(members: &mut Members, member: usize) {
-    members.kill(member);
-    members.lose_guard(member);
-    members.clear_log(member);
+/// Checks that a member which was just started waits, and names the command that would end that.
+async fn is_held_back(members: &Members, member: usize, writer: &Writer) {
+    let advice = format!("meshgate force-start --member {}", members.address(member));
+    eventually("the member decides", async || {
+        let log = members.log(member);
+        assert!(!log.contains("starting etcd"), "it started on a disk that may be old");
+        log.contains(&advice)
+    })
+    .await;
+    assert!(writer.store.revision().await.is_err());
+    assert!(!members.log(member).contains("starting etcd"));
 }
 
+/// To the others this looks just like the rollback in the next test.
 #[tokio::test]
-async fn each_survivor_may_reboot_and_so_may_both() {
+async fn a_reboot_beside_a_dead_member_waits_for_it_or_for_an_operator_and_loses_nothing() {
     let (mut members, mut writer) = degraded(3, &[C]).await;
-    for rebooted in [&[A][..], &[B], &[A, B]] {
-        rebooted.iter().for_each(|&member| power_off(&mut members, member));
+    for rebooted in [&[A][..], &[A, B]] {
+        rebooted.iter().for_each(|&member| members.power_off(member));
         rebooted.iter().for_each(|&member| members.start(member));
+        for &member in rebooted {
+            is_held_back(&members, member, &writer).await;
+        }
+        for &member in rebooted {
+            assert!(members.vouch(member, &[]).await.status.success());
+        }
         writer.save(2).await;
         writer.check().await;
     }
+    members.power_off(B);
+    members.start(B);
+    is_held_back(&members, B, &writer).await;
     members.start_all().await;
     members.kill(A);
     writer.save(1).await;
@@ -46,32 +64,116 @@ async fn each_survivor_may_reboot_and_so_may_both() {
 }
 
 #[tokio::test]
-async fn one_of_five_may_reboot_while_two_are_dead() {
+async fn one_of_five_that_reboots_while_two_are_dead_waits_for_one_of_them() {
     let (mut members, mut writer) = degraded(5, &[3, 4]).await;
-    power_off(&mut members, B);
+    members.power_off(B);
     members.start(B);
+    is_held_back(&members, B, &writer).await;
+    members.start(3);
+    members.serving(&[A, B, C, 3]).await;
     writer.save(1).await;
     writer.check().await;
 }
 
 /// While A is frozen, C comes back and saves writes with B. Then C dies again, and B returns with
-/// a copy of its disk that agrees with all that A remembers. Only C has those writes.
-#[tokio::test]
-async fn a_copy_from_before_the_dead_member_came_back_does_not_start() {
+/// a disk that agrees with all that A remembers. Only C has those writes.
+async fn rollback_to_before_the_dead_member_came_back(roll_back: impl Fn(&Members)) {
     let (mut members, mut writer) = degraded(3, &[C]).await;
     members.signal(A, Signal::STOP);
     members.copy_disk(B);
+    // So that it changes none of its own files, which a snapshot would bring back too.
+    members.signal_supervisor(B, Signal::STOP);
     members.start(C);
     writer.save(3).await;
     members.kill(C);
-    power_off(&mut members, B);
-    members.put_copy_back(B);
+    members.power_off(B);
+    roll_back(&members);
     members.signal(A, Signal::CONT);
     members.start(B);
+    is_held_back(&members, B, &writer).await;
     members.says(B, "waiting for m2 to start").await;
-    assert!(writer.store.revision().await.is_err());
-    assert!(!members.log(B).contains("starting etcd"));
     members.start_all().await;
     writer.save(1).await;
+    writer.check().await;
+}
+
+#[tokio::test]
+async fn a_copy_from_before_the_dead_member_came_back_does_not_start() {
+    rollback_to_before_the_dead_member_came_back(|members| members.put_copy_back(B)).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_from_before_the_dead_member_came_back_does_not_start() {
+    rollback_to_before_the_dead_member_came_back(|members| members.roll_etcd_back(B)).await;
+}
+
+#[tokio::test]
+async fn a_rollback_to_when_the_supervisor_froze_does_not_start() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.copy_disk(B);
+    members.signal_supervisor(B, Signal::STOP);
+    writer.save(3).await;
+    members.kill_all();
+    members.roll_etcd_back(B);
+    members.clear_log(B);
+    members.start(B);
+    members.start(C);
+    is_held_back(&members, B, &writer).await;
+    members.start_all().await;
+    writer.check().await;
+}
+
+/// B's disk and all that its machine remembered go back together, as with a snapshot of a running
+/// virtual machine. To B and C that is the same as if B had been paused.
+#[tokio::test]
+async fn a_machine_that_is_rolled_back_with_its_memory_loses_nothing() {
+    let (mut members, mut writer) = degraded(3, &[C]).await;
+    members.kill_all();
+    members.put_away(B);
+    // The life that will be undone: B goes on from a copy, with the same identity.
+    let (original, copy) = (members.path("away-data-1"), members.path("data-1"));
+    crate::members::copy(original, copy);
+    members.start(A);
+    members.start(B);
+    members.says(B, "force-start").await;
+    assert!(members.vouch(B, &[]).await.status.success());
+    writer.save(3).await;
+    members.kill_all();
+    members.bring_back(B);
+    members.start(B);
+    members.start(C);
+    members.serving(&[B, C]).await;
+    let held = writer.held().await;
+    expect_failure("S5", || assert_eq!(held.len() as u64, writer.saved));
+}
+
+#[tokio::test]
+async fn a_rebooted_member_keeps_its_vote_so_that_another_may_die_while_it_catches_up() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    members.power_off(A);
+    writer.save(3).await;
+    let gate = members.hold_new_etcds();
+    members.start(A);
+    members.says(A, "starting etcd").await;
+    members.kill(B);
+    drop(gate);
+    writer.save(1).await;
+    members.serving(&[A, C]).await;
+    writer.check().await;
+}
+
+#[tokio::test]
+async fn a_leader_that_hangs_does_not_hold_up_a_reboot() {
+    let mut members = Members::started(3).await;
+    let mut writer = Writer::new(&members).await;
+    let hung = members.leader().await;
+    members.signal(hung, Signal::STOP);
+    members.signal_supervisor(hung, Signal::CONT);
+    writer.save(3).await;
+    members.power_off((hung + 1) % 3);
+    members.start((hung + 1) % 3);
+    writer.save(1).await;
+    members.serving(&[A, B, C]).await;
     writer.check().await;
 }

@@ -48,13 +48,17 @@ impl Writer {
         }
     }
 
-    pub async fn check(&self) {
+    /// The records that the store has.
+    pub async fn held(&self) -> Vec<u64> {
         let mut held = Vec::new();
         eventually("a snapshot", async || {
             self.store.snapshot().await.map(|snapshot| held = snapshot.tenants).is_ok()
         })
         .await;
-        let ids = held.iter().flat_map(|tenant| &tenant.records).map(|(id, _)| id.0);
-        assert_eq!(ids.collect::<Vec<_>>(), (1..=self.saved).collect::<Vec<_>>());
+        held.iter().flat_map(|tenant| &tenant.records).map(|(id, _)| id.0).collect()
+    }
+
+    pub async fn check(&self) {
+        assert_eq!(self.held().await, (1..=self.saved).collect::<Vec<_>>());
     }
 }

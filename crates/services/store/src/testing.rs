@@ -12,7 +12,9 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
-use crate::etcd::kv::Range;
+use crate::etcd::Connection;
+use crate::etcd::kv::{Compact, Range};
+use crate::etcd::membership::GetStatus;
 use crate::{Store, StoreArgs};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -87,6 +89,13 @@ impl Etcd {
         self.child.kill().await?;
         *self = Self::start_at(&self.address).await?;
         Ok(())
+    }
+
+    /// Drops all history, as the supervisors do when the store is nearly full.
+    pub async fn compact(&self) -> anyhow::Result<()> {
+        let connection = Connection::open(&self.address, &None).await?;
+        let revision = connection.call(GetStatus {}).await?.header.revision;
+        Ok(connection.call(Compact { revision, physical: true }).await.map(drop)?)
     }
 
     /// Freezes it. A signal only begins that, so this waits until its last thread has stopped.

@@ -13,6 +13,7 @@ use meshgate_store::testing::Etcd;
 use meshgate_store::{Feed, Store, StoreArgs};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
 
 fn change(tenant: u64, version: u64, ids: std::ops::Range<u64>) -> Change {
@@ -158,4 +159,71 @@ async fn a_write_whose_answer_is_lost_is_found_to_be_saved_once() {
     let revision = save(&store, &only(change(1, 1, 0..50))).await;
     assert!(!lose.load(Ordering::SeqCst));
     assert_eq!(store.revision().await, Ok(revision));
+}
+
+/// Passes everything on, but holds up the first long answer until `release` is notified.
+async fn stalling_proxy(
+    listener: TcpListener,
+    target: String,
+    stalled: Arc<Notify>,
+    release: Arc<Notify>,
+) {
+    let is_spent = Arc::new(AtomicBool::new(false));
+    loop {
+        let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
+        let (mut from_server, mut to_server) =
+            TcpStream::connect(&target).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+        let (stalled, release, is_spent) = (stalled.clone(), release.clone(), is_spent.clone());
+        tokio::spawn(async move {
+            let passed =
+                tokio::io::copy(&mut (&mut from_server).take(50_000), &mut to_client).await?;
+            if passed == 50_000 && !is_spent.swap(true, Ordering::SeqCst) {
+                stalled.notify_one();
+                release.notified().await;
+            }
+            tokio::io::copy(&mut from_server, &mut to_client).await
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_needs_no_history_and_is_of_one_moment() {
+    let etcd = Etcd::start().await.unwrap();
+    let store = Store::connect(&etcd.args()).await.unwrap();
+    let (last, globals) = (1 << 57, |name: &str, value| vec![(name.to_owned(), value)]);
+    let first =
+        Transaction { globals: globals("gone", Some(vec![1])), ..only(change(1, 1, 0..12_000)) };
+    save(&store, &first).await;
+    save(&store, &only(change(last, 1, 0..3))).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let slow = StoreArgs { store: vec![listener.local_addr().unwrap().to_string()], ..etcd.args() };
+    let (stalled, release) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
+    tokio::spawn(stalling_proxy(
+        listener,
+        etcd.args().store.remove(0),
+        stalled.clone(),
+        release.clone(),
+    ));
+    let slow = Store::connect(&slow).await.unwrap();
+
+    // In the middle of the first page: keys before it, in it and after it change, and history goes.
+    let meanwhile = async {
+        stalled.notified().await;
+        let mut changes =
+            vec![change(0, 1, 0..2), change(1, 2, 11_999..12_005), change(last, 2, 5..6)];
+        changes[1].records.extend([(Id(7), None), (Id(11_000), None)]);
+        changes[2].records.push((Id(1), None));
+        let globals = [globals("gone", None), globals("new", Some(vec![2]))].concat();
+        save(&store, &Transaction { changes, globals, ..Transaction::default() }).await;
+        let mut feed = store.follow();
+        feed.recv().await;
+        save(&store, &only(change(last, 3, 6..7))).await;
+        // By now every watch has been given the first change.
+        next_commits(&mut feed).await;
+        etcd.compact().await.unwrap();
+        release.notify_one();
+    };
+    let (read, ()) = tokio::join!(slow.snapshot(), meanwhile);
+    assert!(read.unwrap() == store.snapshot().await.unwrap());
 }

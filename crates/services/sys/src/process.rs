@@ -21,6 +21,22 @@ pub fn die_with_parent(command: &mut Command) -> &mut Command {
     unsafe { command.pre_exec(arm) }
 }
 
+/// Runs the command as nobody's child, in a session of its own, so that it survives whatever ends
+/// this process with its group or its children. The `Child` that `spawn` gives has ended already.
+pub fn outlive_parent(command: &mut Command) -> &mut Command {
+    let detach = || {
+        // SAFETY: this process has one thread, and the copy goes straight on to `exec`.
+        if crate::check(unsafe { libc::fork() })? > 0 {
+            // SAFETY: it ends the process without running any of its code.
+            unsafe { libc::_exit(0) }
+        }
+        // SAFETY: it takes no argument.
+        crate::check(unsafe { libc::setsid() }).map(drop)
+    };
+    // SAFETY: the closure makes only calls that are safe after a fork, and allocates nothing.
+    unsafe { command.pre_exec(detach) }
+}
+
 /// From now on this thread, and what it spawns, waits for a core on waking instead of seizing one.
 pub fn wake_without_preempting() -> io::Result<()> {
     set_scheduler(libc::SCHED_BATCH, 0)

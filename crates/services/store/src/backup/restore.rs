@@ -93,7 +93,7 @@ pub(super) async fn carry_over(
     ensure!(read.epoch_key.closure.is_some(), "another restore has run");
     // Nobody writes a closed epoch, so closing it again is all that can happen to it.
     let terms = Terms { old: read.epoch_key, replace: true, rule };
-    begin_epoch(claim, claim.client.snapshot(read).await?, terms, on_wait).await
+    begin_epoch(claim, claim.client.snapshot(read).await?.0, terms, on_wait).await
 }
 
 fn say_waiting(wait: Duration) {

@@ -63,7 +63,7 @@ pub(super) async fn begin_epoch(
     await_room(claim, puts.iter().map(|(_, put)| put.encoded_len() + KEY_OVERHEAD_BYTES).sum())
         .await?;
     write(claim, puts).await?;
-    let staged = client.read_epoch(epoch, 0).await?;
+    let staged = client.read_epoch(epoch).await?;
     ensure!(staged.globals == snapshot.globals, DIFFERS);
     ensure!(have_same_records(&staged.tenants, &snapshot.tenants), DIFFERS);
 

@@ -7,6 +7,7 @@ use meshgate_model::{Change, DecodeError, Epoch, Id, Snapshot, TenantId, decode_
 use tokio::time::Instant;
 
 use super::keys::{Closure, EpochKey, EpochKeys, Key, Span, decode_head};
+use super::line::Line;
 use super::{Client, TIMEOUT, Unavailable};
 use crate::etcd::kv::{Compare, KeyValue, Op, Range, Txn};
 
@@ -57,28 +58,18 @@ impl Client {
         }
     }
 
-    pub async fn snapshot(&self, at: TipRead) -> anyhow::Result<Snapshot> {
-        let contents = self.read_epoch(at.epoch_key.revision.epoch(), at.etcd_revision).await?;
-        Ok(Snapshot { revision: at.epoch_key.revision, ..contents })
-    }
-
-    pub async fn read_epoch(&self, epoch: Epoch, etcd_revision: u64) -> anyhow::Result<Snapshot> {
-        let keys = self.keys.epoch(epoch);
-        let mut snapshot = Snapshot::default();
-        let mut slices = stream::iter(keys.slices())
-            .map(|slice| self.read_span(slice, etcd_revision))
-            .buffered(PARALLEL_PAGES);
-        while let Some(entries) = slices.try_next().await? {
-            entries.iter().try_for_each(|entry| add(&mut snapshot, &keys, entry))?;
-        }
-        Ok(snapshot)
+    /// An epoch that nobody else writes.
+    pub async fn read_epoch(&self, epoch: Epoch) -> anyhow::Result<Snapshot> {
+        let line = Line::open(&self.router).await?;
+        line.unless_silent(read_pages(&line, &self.keys.epoch(epoch))).await
     }
 
     /// The whole fleet, and the keyrings of these tenants, each as it is now.
     pub async fn read_kept(&self, epoch: Epoch, tenants: &[Change]) -> anyhow::Result<Vec<Change>> {
         let (keys, mut fleet) = (self.keys.epoch(epoch), Snapshot::default());
         let at = self.tip().await?.etcd_revision;
-        for entry in self.read_span(keys.tenant(TenantId::FLEET), at).await? {
+        let line = Line::open(&self.router).await?;
+        for entry in line.unless_silent(read_span(&line, keys.tenant(TenantId::FLEET), at)).await? {
             add(&mut fleet, &keys, &entry)?;
         }
         let keyring = async |tenant| {
@@ -93,23 +84,38 @@ impl Client {
         let keyrings: Vec<_> = stream::iter(reads).buffered(PARALLEL_KEYS).try_collect().await?;
         Ok([fleet.tenants, keyrings].concat())
     }
+}
 
-    async fn read_span(&self, span: Span, revision: u64) -> Result<Vec<KeyValue>, Unavailable> {
-        let mut page = Range { key: span.0, end: span.1, limit: PAGE_KEYS, revision };
-        let mut entries = Vec::new();
-        loop {
-            let read = self.router.retry(page.clone(), Instant::now() + PAGE_TIMEOUT).await?;
-            entries.extend(read.found);
-            match entries.last() {
-                Some(last) if read.more => page.key = [&last.key[..], &[0]].concat().into(),
-                _ => return Ok(entries),
-            }
+/// Every key of an epoch, each as it was at some moment.
+pub(super) async fn read_pages(line: &Line<'_>, keys: &EpochKeys) -> anyhow::Result<Snapshot> {
+    let mut snapshot = Snapshot::default();
+    let mut slices =
+        stream::iter(keys.slices()).map(|slice| read_span(line, slice, 0)).buffered(PARALLEL_PAGES);
+    while let Some(entries) = slices.try_next().await? {
+        entries.iter().try_for_each(|entry| add(&mut snapshot, keys, entry))?;
+    }
+    Ok(snapshot)
+}
+
+async fn read_span(line: &Line<'_>, span: Span, revision: u64) -> anyhow::Result<Vec<KeyValue>> {
+    let mut page = Range { key: span.0, end: span.1, limit: PAGE_KEYS, revision };
+    let mut entries = Vec::new();
+    loop {
+        let read = line.read(page.clone()).await?;
+        entries.extend(read.found);
+        match entries.last() {
+            Some(last) if read.more => page.key = [&last.key[..], &[0]].concat().into(),
+            _ => return Ok(entries),
         }
     }
 }
 
 /// Entries come in key order, so a tenant's head comes just before its records.
-fn add(snapshot: &mut Snapshot, keys: &EpochKeys, entry: &KeyValue) -> Result<(), DecodeError> {
+pub(super) fn add(
+    snapshot: &mut Snapshot,
+    keys: &EpochKeys,
+    entry: &KeyValue,
+) -> Result<(), DecodeError> {
     match keys.parse(&entry.key) {
         Some(Key::Head(tenant)) => {
             let (head, _) = decode_head(&entry.value)?;

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::etcd::membership::{GetStatus, Status};
+use crate::etcd::membership::{GetStatus, ListMembers, Status};
 use crate::etcd::{Call, CallError, ConnectError, Connection, Tls, check_release};
 
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,6 +20,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A member that takes longer to give its status is left.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
+/// A member that takes longer to confirm a read is shown as not healthy.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call that takes longer sets off probes.
 const SUSPECT_AFTER: Duration = Duration::from_millis(150);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -115,6 +117,10 @@ impl Router {
         Some(Route { connection: connection.clone(), choice })
     }
 
+    pub fn address_of(&self, route: &Route) -> (&str, &Tls) {
+        (&self.addresses[route.choice.index], &self.tls)
+    }
+
     /// The latest status of the member in use.
     pub fn status(&self) -> Option<Status> {
         let probes = self.probes.borrow();
@@ -185,7 +191,17 @@ impl Router {
     pub async fn members(&self) -> Vec<MemberStatus> {
         let known = self.probes.borrow().clone();
         let ask = async |(address, last): (&String, Probe)| {
-            describe(address, &probe(address, &self.tls, last).await)
+            let probe = probe(address, &self.tls, last).await;
+            let mut member = describe(address, &probe);
+            // One whose disk hangs goes on naming its last leader, which may be itself.
+            if let (Probe::Up(connection, _), true) = (&probe, member.healthy) {
+                let read = connection.call(ListMembers { linearizable: true });
+                if !matches!(timeout(READ_TIMEOUT, read).await, Ok(Ok(_))) {
+                    (member.healthy, member.leader) = (false, false);
+                    member.problem = Some("names a leader but answers no read".into());
+                }
+            }
+            member
         };
         join_all(self.addresses.iter().zip(known).map(ask)).await
     }

@@ -101,14 +101,24 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub async fn open(address: &str, tls: &Tls) -> Result<Self, ConnectError> {
+        Self::open_over(dial(address).await?, address, tls).await
+    }
+
+    /// The same over a stream that leads to `address`.
+    pub async fn open_over(
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        address: &str,
+        tls: &Tls,
+    ) -> Result<Self, ConnectError> {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let origin = format!("{scheme}://{address}").parse().map_err(io::Error::other)?;
         let (sender, open) = match tls {
-            None => handshake(dial(address).await?).await?,
+            None => handshake(stream).await?,
             Some(config) => {
                 let mut config = ClientConfig::clone(config);
                 config.alpn_protocols = vec![b"h2".to_vec()];
-                handshake(dial_tls(address, Arc::new(config)).await?).await?
+                let connector = TlsConnector::from(Arc::new(config));
+                handshake(connector.connect(server_name(address)?, stream).await?).await?
             }
         };
         Ok(Self { sender, origin, open })
@@ -168,14 +178,17 @@ async fn dial(address: &str) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// The certificate must name the address's host, as etcd's own clients demand.
 pub(crate) async fn dial_tls(
     address: &str,
     config: Arc<ClientConfig>,
 ) -> io::Result<TlsStream<TcpStream>> {
+    TlsConnector::from(config).connect(server_name(address)?, dial(address).await?).await
+}
+
+/// The certificate must name the address's host, as etcd's own clients demand.
+fn server_name(address: &str) -> io::Result<ServerName<'static>> {
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
-    let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    TlsConnector::from(config).connect(name, dial(address).await?).await
+    ServerName::try_from(host.to_owned()).map_err(io::Error::other)
 }
 
 async fn handshake(

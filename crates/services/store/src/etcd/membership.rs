@@ -64,6 +64,19 @@ impl Call for RemoveMember {
 }
 
 #[derive(Clone, Message)]
+pub(crate) struct UpdateMember {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
+    #[prost(string, repeated, tag = "2")]
+    pub peer_urls: Vec<String>,
+}
+
+impl Call for UpdateMember {
+    const PATH: &'static str = "/etcdserverpb.Cluster/MemberUpdate";
+    type Response = Done;
+}
+
+#[derive(Clone, Message)]
 pub(crate) struct PromoteMember {
     #[prost(uint64, tag = "1")]
     pub id: u64,
@@ -123,6 +136,39 @@ impl Call for GetStatus {
     const PATH: &'static str = "/etcdserverpb.Maintenance/Status";
     const NEEDS_LEADER: bool = false;
     type Response = Status;
+}
+
+/// Hashes every key and value of one member's database.
+#[derive(Clone, Message)]
+pub(crate) struct GetHash {
+    /// Zero hashes the latest.
+    #[prost(uint64, tag = "1")]
+    pub revision: u64,
+}
+
+#[derive(Clone, Message)]
+pub(crate) struct Hash {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    #[prost(uint32, tag = "2")]
+    pub hash: u32,
+    /// -1 if it has never compacted.
+    #[prost(int64, tag = "3")]
+    pub compact_revision: i64,
+    /// Zero before etcd 3.6.
+    #[prost(uint64, tag = "4")]
+    hash_revision: u64,
+}
+
+impl Hash {
+    pub fn revision(&self) -> u64 {
+        if self.hash_revision == 0 { self.header.revision } else { self.hash_revision }
+    }
+}
+
+impl Call for GetHash {
+    const PATH: &'static str = "/etcdserverpb.Maintenance/HashKV";
+    type Response = Hash;
 }
 
 /// gRPC's own health check. Unlike a status, it waits for no lock of the database.

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::config::Config;
-use super::decision::{Decision, Disk, Situation, Stage, Wait, decide};
+use super::advice;
+use super::decision::{Decision, Situation, Stage, decide, founding_token};
 use super::peers::gather;
 use super::process::Launch;
-use super::quorum::outvoted;
-use super::rejoin::{find_majority, rejoin};
+use super::rejoin::{find_majority, may_resume, replace, resume};
 use super::state::{ForceStart, Supervisor};
 
 /// Polls start quick, so that all founders start before two of them elect a leader.
@@ -18,12 +17,17 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A new etcd asks its peers a question, and waits a second for each that is starting too.
 const FOUNDER_SPACING: Duration = Duration::from_millis(100);
 /// In election timeouts.
-const STALLED_AFTER: u32 = 10;
+pub(super) const STALLED_AFTER: u32 = 10;
 /// How long a disk on which etcd keeps exiting is left alone. It may only have been full.
 const FAILING_REST: Duration = Duration::from_secs(10);
+/// After this long, the member that has the turn to be replaced is taken to be stuck.
+const TURN_PATIENCE: Duration = Duration::from_secs(5);
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A disk that is `failing` is replaced if the others have a majority.
 pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
     let election = Duration::from_millis(supervisor.config.args.election_timeout_ms);
+    await_disk(supervisor).await;
     let began = Instant::now();
     let mut all_reported_at = None;
     loop {
@@ -32,8 +36,7 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
         let forced = *supervisor.forced.borrow();
         let reports = gather(supervisor).await;
         let majority = find_majority(supervisor, &reports).await;
-        let complete =
-            reports.iter().all(Option::is_some) || outvoted(supervisor.config.me, &reports);
+        let complete = reports.iter().all(Option::is_some);
         let leaderless = reports.iter().flatten().all(|report| report.stage != Stage::Led);
         all_reported_at =
             (complete && leaderless).then(|| all_reported_at.unwrap_or_else(Instant::now));
@@ -44,12 +47,21 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
             forced: forced.is_some(),
             stalled: all_reported_at.is_some_and(|at| at.elapsed() > election * STALLED_AFTER),
         };
+        let (config, reports) = (&supervisor.config, &situation.reports);
         let launch = match (decide(&situation), majority) {
-            (Decision::Wait(wait), _) => Err(explain(&supervisor.config, &wait, &situation)),
-            (_, Some(majority)) => rejoin(supervisor, majority)
-                .await
-                .map_err(|error| format!("cannot rejoin: {error:#}")),
-            (_, None) if forced == Some(ForceStart::Alone) => Ok(Launch::Alone),
+            (_, Some(majority)) => {
+                let launch = if !failing && may_resume(supervisor, &majority) {
+                    resume(supervisor, &majority).await
+                } else {
+                    replace(supervisor, &majority, reports, began.elapsed() < TURN_PATIENCE).await
+                };
+                launch.map_err(|error| format!("cannot rejoin: {error:#}"))
+            }
+            (Decision::Start, None) if forced == Some(ForceStart::Alone) => Ok(Launch::Alone),
+            _ if supervisor.data.lock().must_start_alone() => {
+                Err(advice::interrupted_alone(config))
+            }
+            (Decision::Wait(wait), _) => Err(advice::held_back(config, &wait, reports)),
             (decision, None) => claim(supervisor, situation, decision).await,
         };
         match launch {
@@ -61,6 +73,26 @@ pub(super) async fn admit(supervisor: &Supervisor, failing: bool) -> Launch {
     }
 }
 
+/// Returns once the disk takes a write. Until then the others must not count on this member.
+async fn await_disk(supervisor: &Supervisor) {
+    loop {
+        let files = supervisor.files.clone();
+        let mut write = tokio::task::spawn_blocking(move || files.try_writing());
+        let problem = match timeout(DISK_PATIENCE, &mut write).await {
+            Ok(Ok(Err(error))) => format!("cannot write to --dir: {error}"),
+            Ok(_) => return,
+            Err(_) => "the disk of --dir hangs".into(),
+        };
+        supervisor.set_stage(Stage::Failing);
+        supervisor.say(Some(problem));
+        if write.is_finished() {
+            sleep(DISK_PATIENCE).await;
+        } else if let Ok(Ok(())) = write.await {
+            return;
+        }
+    }
+}
+
 /// Announces the start and then looks again. Of two supervisors that decided at once on reports that
 /// were out of date, at least one sees the other.
 async fn claim(
@@ -69,10 +101,7 @@ async fn claim(
     decision: Decision,
 ) -> Result<Launch, String> {
     supervisor.set_stage(Stage::Started);
-    // A founding that was interrupted goes on under its token, whichever member still has that.
-    let reports = || before.reports.iter().flatten();
-    let first = reports().find(|it| it.disk != Disk::Empty).or(reports().next());
-    let token = first.map_or(0, |first| first.token);
+    let token = founding_token(&before.reports);
     if decide(&Situation { reports: gather(supervisor).await, ..before }) != decision {
         return Err("waiting for the members' reports to settle".into());
     }
@@ -81,47 +110,7 @@ async fn claim(
     }
     sleep(FOUNDER_SPACING * supervisor.config.me as u32).await;
     let mut data = supervisor.data.lock();
-    let cleared = data.set_aside().and_then(|()| data.set_token(token));
+    let cleared =
+        data.set_aside().and_then(|()| data.set_trial(None)).and_then(|()| data.set_token(token));
     cleared.map(|()| Launch::Found(token)).map_err(|error| format!("cannot clear --dir: {error}"))
-}
-
-fn explain(config: &Config, wait: &Wait, situation: &Situation) -> String {
-    let members = &config.args.members;
-    let force_start = |member: usize| {
-        let credentials = config.args.credentials.display();
-        format!(
-            "meshgate force-start --member {} --credentials {credentials}",
-            members[member].address
-        )
-    };
-    let last = |member: usize| situation.reports[member]?.disk.log_end();
-    let override_hint = match last(config.me) {
-        Some(_) => {
-            format!("; if you know that this disk is current, run `{}`", force_start(config.me))
-        }
-        None => String::new(),
-    };
-    match wait {
-        Wait::Reports(silent) => {
-            let names: Vec<_> = silent.iter().map(|&member| &members[member].name[..]).collect();
-            format!(
-                "this disk may be old or empty and there is no majority; \
-                 waiting for {} to start and report{override_hint}",
-                names.join(" and ")
-            )
-        }
-        Wait::Majority => {
-            format!("waiting for the other members to form a majority{override_hint}")
-        }
-        Wait::Operator => {
-            let best =
-                (0..members.len()).filter(|&it| last(it).is_some()).max_by_key(|&it| last(it));
-            let rebuild = best.map(|best| format!("`{} --alone`, or ", force_start(best)));
-            format!(
-                "most disks are empty or damaged, so saved writes may be lost; bring the disks back, \
-                 or run {}empty every member and `meshgate restore` a backup",
-                rebuild.unwrap_or_default()
-            )
-        }
-    }
 }

@@ -1,58 +1,133 @@
 //! A member's data folder.
 //!
 //! ```text
-//! etcd/      etcd's own data
-//! learner    there for as long as this member certainly has no vote
-//! promoting  there while it may or may not have one
-//! token      names the store that this member would found
-//! quorum     which members were out of touch; see `quorum`
-//! seal       rewritten at each start; see the rollback guard
-//! lock       held by the supervisor and by its etcd
+//! etcd/                etcd's own data
+//! etcd/member/owner    the name of the member that it belongs to
+//! etcd/member/damaged  there once its database was found to differ from the others'
+//! etcd/member/alone    there from `force-start --alone` until the member serves
+//! learner              there while the member catches up, and serves no client; see `Trial`
+//! promoting            there while it may or may not have a vote
+//! token                names the store that this member is founding
+//! seal                 rewritten at each start; see the rollback guard
+//! seal.stamp           shows, after a reboot too, whether the seal is a copy
+//! lock                 held by the supervisor, its etcd, and the process that writes the guard
 //! ```
 
 use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::decision::Disk;
-use super::quorum::LastQuorum;
+use super::decision::{Disk, Log};
 use super::wal::Wal;
 
-const WAL_DIR: &str = "etcd/member/wal";
-/// How long the etcd of a supervisor that was just killed may take to die.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const OWNER: &str = "etcd/member/owner";
+const DAMAGED: &str = "etcd/member/damaged";
+const ALONE: &str = "etcd/member/alone";
+const LEARNER: &str = "learner";
+const PROMOTING: &str = "promoting";
+const TOKEN: &str = "token";
+const KEEPS_VOTE: &str = "keeps its vote\n";
+/// How long the etcd of a supervisor that was just killed may take to die, and its guard to be written.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A file's inode number and change time. They survive a reboot, and no copying tool can set them.
 pub(super) type Stamp = (u64, i64, i64);
 
-/// The file `quorum`. It names the files that it was written beside.
-#[derive(Serialize, Deserialize)]
-struct SavedQuorum {
-    seal: Stamp,
-    /// Of a file that is rewritten with each record, so that no file-level restore brings one back.
-    #[serde(default)]
-    own_seal: Stamp,
-    wal_inode: u64,
-    /// The name and inode of the log's last segment. `rsync` keeps folders and replaces files.
-    #[serde(default)]
-    segment: (String, u64),
-    record: LastQuorum,
+/// Why a member serves no client yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Trial {
+    /// It has a new identity, and certainly no vote.
+    Learner,
+    /// It has kept its identity and its vote, but its database is not checked; see `check`.
+    Probation,
+}
+
+/// Where things are in the folder.
+#[derive(Clone)]
+pub(super) struct Files(PathBuf);
+
+impl Files {
+    pub fn new(root: &Path) -> Self {
+        Self(root.into())
+    }
+
+    pub fn root(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn etcd(&self) -> PathBuf {
+        self.0.join("etcd")
+    }
+
+    pub fn wal(&self) -> PathBuf {
+        self.0.join("etcd/member/wal")
+    }
+
+    pub fn database(&self) -> PathBuf {
+        self.0.join("etcd/member/snap/db")
+    }
+
+    pub fn seal(&self) -> PathBuf {
+        self.0.join("seal")
+    }
+
+    /// The size of the database, with that of one that is arriving.
+    pub fn database_bytes(&self) -> u64 {
+        bytes_in(&self.0.join("etcd/member/snap"))
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.database_bytes() + bytes_in(&self.wal())
+    }
+
+    /// Blocks for as long as the disk hangs.
+    pub fn try_writing(&self) -> io::Result<()> {
+        File::create(self.0.join("lock"))?.sync_all()
+    }
+
+    fn has(&self, name: &str) -> bool {
+        self.0.join(name).exists()
+    }
+
+    fn read(&self, name: &str) -> Option<String> {
+        fs::read_to_string(self.0.join(name)).ok()
+    }
+
+    /// Writes or removes a file for good, and never leaves part of it.
+    fn set(&self, name: &str, text: Option<&str>) -> io::Result<()> {
+        if self.read(name).as_deref() == text {
+            return Ok(());
+        }
+        let (path, draft) = (self.0.join(name), self.0.join("draft"));
+        let folder = path.parent().unwrap_or(&self.0);
+        if let Some(text) = text {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            fs::write(&draft, text)?;
+            File::open(&draft)?.sync_all()?;
+            fs::rename(draft, &path)?;
+        } else {
+            fs::remove_file(&path)?;
+        }
+        File::open(folder)?.sync_all()
+    }
 }
 
 pub(super) struct DataDir {
-    root: PathBuf,
-    lock: File,
+    pub files: Files,
     pub wal: Wal,
+    name: String,
+    lock: File,
+    fresh_token: u64,
 }
 
 impl DataDir {
-    pub async fn open(root: &Path) -> anyhow::Result<Self> {
+    /// The folder of the member called `name`.
+    pub async fn open(root: &Path, name: &str) -> anyhow::Result<Self> {
         let create = DirBuilder::new().recursive(true).mode(0o700).create(root);
         let lock = create
             .and_then(|()| File::create(root.join("lock")))
@@ -62,7 +137,11 @@ impl DataDir {
             ensure!(Instant::now() < deadline, "another member is using {}", root.display());
             sleep(Duration::from_millis(10)).await;
         }
-        Ok(Self { root: root.into(), lock, wal: wal_in(root) })
+        let files = Files::new(root);
+        // Release 0.1.0's note of unreachable members. After a downgrade it would be out of date.
+        files.set("quorum", None).context("cannot write to --dir")?;
+        let (wal, fresh_token) = (Wal::new(files.wal()), rand::random());
+        Ok(Self { files, wal, name: name.into(), lock, fresh_token })
     }
 
     /// A process that is given this keeps the folder locked until it ends.
@@ -70,163 +149,171 @@ impl DataDir {
         self.lock.try_clone()
     }
 
-    pub fn etcd_dir(&self) -> PathBuf {
-        self.root.join("etcd")
-    }
-
-    pub fn seal(&self) -> PathBuf {
-        self.root.join("seal")
-    }
-
-    pub fn seal_stamp(&self) -> io::Result<Stamp> {
-        stamp(&self.seal())
-    }
-
-    /// Gives the seal a new stamp, so that copies made before now no longer match it.
+    /// Claims the data for this member, and gives the seal a stamp that no earlier copy has.
     pub fn reseal(&self) -> io::Result<()> {
-        let record = self.last_quorum();
-        File::create(self.seal())?.sync_all()?;
-        record.map_or(Ok(()), |record| self.save_last_quorum(record))
+        self.files.set(OWNER, Some(&self.name))?;
+        File::create(self.files.seal())?.sync_all()?;
+        self.files.set("seal.stamp", Some(&format!("{:?}", stamp(&self.files.seal())?)))
     }
 
-    /// `None` if there is no record, or if this folder is a copy of the one that it was saved in.
-    pub fn last_quorum(&self) -> Option<LastQuorum> {
-        let saved: SavedQuorum =
-            serde_json::from_slice(&fs::read(self.root.join("quorum")).ok()?).ok()?;
-        let found = (self.seal_stamp().ok()?, self.wal_inode().ok()?);
-        let (name, inode) = &saved.segment;
-        // A record from before these two fields counts until the next start writes it again.
-        let has_files = saved.own_seal == Stamp::default()
-            || stamp(&self.root.join("quorum.seal")).ok()? == saved.own_seal
-                && self.segment_inode(name).ok()? == *inode;
-        (has_files && found == (saved.seal, saved.wal_inode)).then_some(saved.record)
-    }
-
-    /// If this fails, no record is left: an outdated one could let a member start too early.
-    pub fn save_last_quorum(&self, record: LastQuorum) -> io::Result<()> {
-        let (path, draft) = (self.root.join("quorum"), self.root.join("quorum.draft"));
-        let save = || {
-            let own_seal = self.root.join("quorum.seal");
-            let flags = |it: LastQuorum| it.0.map(|peer| peer.unreachable);
-            if !own_seal.exists() || self.last_quorum().map(flags) != Some(flags(record)) {
-                File::create(&own_seal)?.sync_all()?;
-            }
-            let (seal, own_seal) = (self.seal_stamp()?, stamp(&own_seal)?);
-            let name = self.wal.mark().segment.clone();
-            let segment = (name.clone(), self.segment_inode(&name)?);
-            let saved =
-                SavedQuorum { seal, own_seal, wal_inode: self.wal_inode()?, segment, record };
-            let mut file = File::create(&draft)?;
-            file.write_all(&serde_json::to_vec(&saved)?)?;
-            file.sync_all()?;
-            fs::rename(&draft, &path)
-        };
-        let saved = save().inspect_err(|_| drop(fs::remove_file(&path)));
-        saved.and(File::open(&self.root)?.sync_all())
-    }
-
-    fn wal_inode(&self) -> io::Result<u64> {
-        Ok(fs::metadata(self.root.join(WAL_DIR))?.ino())
-    }
-
-    fn segment_inode(&self, name: &str) -> io::Result<u64> {
-        Ok(fs::metadata(self.root.join(WAL_DIR).join(name))?.ino())
+    /// Whether no copying tool seems to have touched the files. That is a hint, and no proof: a
+    /// snapshot of the whole disk passes.
+    pub fn looks_original(&self) -> bool {
+        let found = stamp(&self.files.seal()).ok().map(|seal| format!("{seal:?}"));
+        found.is_some()
+            && found == self.files.read("seal.stamp")
+            && is_as_written(&self.wal.path(self.wal.mark()))
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let space = rustix::fs::statvfs(&self.root)?;
+        let space = rustix::fs::statvfs(self.files.root())?;
         Ok(space.f_bavail * space.f_frsize)
     }
 
     /// What the folder holds right now.
     pub fn inspect(&mut self) -> Disk {
         let log = self.wal.catch_up();
+        let is_anothers = self.files.read(OWNER).is_some_and(|owner| owner != self.name);
         match log {
-            _ if self.root.join("learner").exists() => Disk::Learner,
+            _ if self.trial() == Some(Trial::Learner) => Disk::Learner,
             Ok(None) => Disk::Empty,
+            _ if is_anothers || self.files.has(DAMAGED) => Disk::Damaged,
             Ok(Some(log)) if log.last.index > 0 => Disk::Voter(log),
+            // A founder that was killed before its first entry.
+            Ok(Some(Log { term: 0, .. })) if self.wal.is_newborn() => Disk::Empty,
             _ => Disk::Damaged,
         }
     }
 
     /// Forgets what was read, in case the files were changed while etcd was not running.
     pub fn reread(&mut self) {
-        self.wal = wal_in(&self.root);
+        self.wal = Wal::new(self.files.wal());
     }
 
-    pub fn set_learner(&self, learner: bool) -> io::Result<()> {
-        let path = self.root.join("learner");
-        if learner {
-            File::create(path)?;
-        } else {
-            ignore_missing(fs::remove_file(path))?;
-        }
-        File::open(&self.root)?.sync_all()
+    pub fn trial(&self) -> Option<Trial> {
+        let text = self.files.read(LEARNER)?;
+        Some(if text == KEEPS_VOTE { Trial::Probation } else { Trial::Learner })
+    }
+
+    pub fn set_trial(&self, trial: Option<Trial>) -> io::Result<()> {
+        let text = trial.map(|trial| if trial == Trial::Probation { KEEPS_VOTE } else { "" });
+        self.files.set(LEARNER, text)
     }
 
     pub fn is_promoting(&self) -> bool {
-        self.root.join("promoting").exists()
+        self.files.has(PROMOTING)
     }
 
     pub fn set_promoting(&self, promoting: bool) -> io::Result<()> {
-        let path = self.root.join("promoting");
-        if promoting { File::create(path).map(drop) } else { ignore_missing(fs::remove_file(path)) }
+        self.files.set(PROMOTING, promoting.then_some(""))
     }
 
-    /// A random number that stays with this folder.
+    pub fn set_damaged(&self) -> io::Result<()> {
+        self.files.set(DAMAGED, Some(""))
+    }
+
+    /// Marks the whole log as committed, as etcd would otherwise drop its end when it starts alone.
+    /// From then on the disk is good for nothing else.
+    pub fn prepare_to_start_alone(&mut self) -> io::Result<()> {
+        self.files.set(ALONE, Some(""))?;
+        self.wal.commit_all(&self.files.root().join("wal.before-alone"))
+    }
+
+    pub fn must_start_alone(&self) -> bool {
+        self.files.has(ALONE)
+    }
+
+    /// Removes what only a start needs. Call it when the member votes and has a leader.
+    pub fn settle(&mut self) -> io::Result<()> {
+        // The next store that this member founds must be another.
+        self.fresh_token = rand::random();
+        [PROMOTING, ALONE, TOKEN].into_iter().try_for_each(|name| self.files.set(name, None))
+    }
+
+    /// That of an interrupted founding, or else a random number.
     pub fn token(&self) -> u64 {
-        let path = self.root.join("token");
-        let saved = fs::read_to_string(&path).ok().and_then(|text| text.parse().ok());
-        saved.unwrap_or_else(|| {
-            let token: u64 = rand::random();
-            let _ = self.set_token(token);
-            token
-        })
+        self.files.read(TOKEN).and_then(|text| text.parse().ok()).unwrap_or(self.fresh_token)
     }
 
     pub fn set_token(&self, token: u64) -> io::Result<()> {
-        let (path, draft) = (self.root.join("token"), self.root.join("token.draft"));
-        fs::write(&draft, token.to_string())?;
-        File::open(&draft)?.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(&self.root)?.sync_all()
-    }
-
-    fn forget_log(&mut self) -> io::Result<()> {
-        self.reread();
-        ignore_missing(fs::remove_file(self.root.join("quorum")))
+        self.files.set(TOKEN, Some(&token.to_string()))
     }
 
     /// Deletes etcd's data, of which a majority has a better copy.
     pub fn wipe(&mut self) -> io::Result<()> {
-        self.forget_log()?;
-        ignore_missing(fs::remove_dir_all(self.etcd_dir()))
+        self.reread();
+        ignore_missing(fs::remove_dir_all(self.files.etcd()))
     }
 
     /// Moves etcd's data out of the way, as it may be the only copy of something.
     pub fn set_aside(&mut self) -> io::Result<()> {
-        self.forget_log()?;
+        if self.files.used_bytes() == 0 {
+            return self.wipe();
+        }
+        self.reread();
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis();
-        let aside = self.root.join(format!("etcd.set-aside-{now}"));
-        ignore_missing(fs::rename(self.etcd_dir(), &aside).map(|()| {
-            tracing::warn!(
-                "kept unusable data as {}; delete it if it is not needed",
-                aside.display()
-            );
-        }))
+        let aside = self.files.root().join(format!("etcd.set-aside-{now}"));
+        fs::rename(self.files.etcd(), &aside)?;
+        tracing::warn!("kept unusable data as {}; delete it if it is not needed", aside.display());
+        Ok(())
     }
 }
 
-fn stamp(path: &Path) -> io::Result<Stamp> {
+pub(super) fn stamp(path: &Path) -> io::Result<Stamp> {
     let file = fs::metadata(path)?;
     Ok((file.ino(), file.ctime(), file.ctime_nsec()))
 }
 
-fn wal_in(root: &Path) -> Wal {
-    Wal::new(root.join(WAL_DIR))
+/// Whether the last thing done to a file was a write. A tool that restores its time shows here.
+pub(super) fn is_as_written(path: &Path) -> bool {
+    fs::metadata(path)
+        .is_ok_and(|it| (it.mtime(), it.mtime_nsec()) == (it.ctime(), it.ctime_nsec()))
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
 }
 
 pub(super) fn ignore_missing(result: io::Result<()>) -> io::Result<()> {
     result
         .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::supervisor::wal::tests::{FIRST_SEGMENT, segment};
+
+    async fn with_log(root: &Path, name: &str, segment_name: &str, log: &[u8]) -> DataDir {
+        let data = DataDir::open(root, name).await.unwrap();
+        fs::create_dir_all(data.files.wal()).unwrap();
+        fs::write(data.files.wal().join(segment_name), [log, &[0; 4096]].concat()).unwrap();
+        data
+    }
+
+    #[tokio::test]
+    async fn a_log_that_never_had_an_entry_is_an_empty_disk_and_one_that_lost_them_is_not() {
+        let mut ruined = segment([1, 2]);
+        ruined[12] ^= 1;
+        let later = "0000000000000007-0000000000000900.wal";
+        for (name, log, expected) in [
+            (FIRST_SEGMENT, Vec::new(), Disk::Empty),
+            (FIRST_SEGMENT, ruined, Disk::Damaged),
+            (later, Vec::new(), Disk::Damaged),
+        ] {
+            let root = tempfile::tempdir().unwrap();
+            assert_eq!(with_log(root.path(), "a", name, &log).await.inspect(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn another_members_disk_is_damaged() {
+        let root = tempfile::tempdir().unwrap();
+        let mut data = with_log(root.path(), "a", FIRST_SEGMENT, &segment([1])).await;
+        data.reseal().unwrap();
+        assert!(matches!(data.inspect(), Disk::Voter(_)));
+        drop(data);
+        assert_eq!(DataDir::open(root.path(), "b").await.unwrap().inspect(), Disk::Damaged);
+    }
 }

@@ -3,12 +3,13 @@
 //! Raft is safe only if members remember what they acknowledged. With at most a minority of disks
 //! old or empty, every saved write is still on some disk, and so it is in the most advanced log.
 //! So a member whose disk is unverified starts only if no majority could then form without such a log.
+//!
+//! That takes every member's report. A silent one may hold the only copy of a write, and no note on
+//! the others' disks can rule that out, as the note would be rolled back with its disk.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
-
-use super::quorum::{LastQuorum, outvoted};
 
 /// An entry of the Raft log. The order is the one that elections use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub(super) struct Position {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Log {
     pub cluster_id: u64,
+    #[serde(default)]
+    pub member_id: u64,
     /// The latest term that the member took part in. A new cluster's first election is term 2.
     pub term: u64,
     pub last: Position,
@@ -47,7 +50,7 @@ impl Disk {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stage {
     Waiting,
-    /// etcd keeps exiting on this disk.
+    /// etcd does not run, and will not soon: it keeps exiting on this disk, or the disk hangs.
     Failing,
     /// etcd runs, or is about to, and has no leader.
     Started,
@@ -60,8 +63,9 @@ pub(super) enum Stage {
 pub(super) struct Report {
     pub disk: Disk,
     pub stage: Stage,
-    /// `None` if the disk is a copy, or has no such record.
-    pub last_quorum: Option<LastQuorum>,
+    /// Its etcd takes no clients until its database has been checked.
+    #[serde(default)]
+    pub is_on_probation: bool,
     /// It has asked for its vote, and may not have got it.
     #[serde(default)]
     pub is_promoting: bool,
@@ -69,15 +73,6 @@ pub(super) struct Report {
     #[serde(default)]
     pub token: u64,
 }
-
-/// Stands in for the report of a member that no saved write depends on.
-pub(super) const OUTVOTED: Report = Report {
-    disk: Disk::Learner,
-    stage: Stage::Waiting,
-    last_quorum: None,
-    is_promoting: false,
-    token: 0,
-};
 
 /// What the supervisor of a member whose disk is not proved current knows.
 #[derive(Clone, Debug)]
@@ -96,7 +91,7 @@ pub(super) struct Situation {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
-    /// Give up this identity and disk, and come back as a learner.
+    /// Come back with the help of the majority.
     Rejoin,
     /// Take part in the birth of the cluster.
     Found,
@@ -123,8 +118,7 @@ pub(super) fn decide(situation: &Situation) -> Decision {
     if situation.forced && own.is_some_and(|own| matches!(own.disk, Disk::Voter(_))) {
         return Decision::Start;
     }
-    let stand_in = outvoted(*me, reports).then_some(OUTVOTED);
-    let Some(reports) = reports.iter().map(|it| it.or(stand_in)).collect::<Option<Vec<_>>>() else {
+    let Some(reports) = reports.iter().copied().collect::<Option<Vec<_>>>() else {
         let silent = (0..reports.len()).filter(|&member| reports[member].is_none());
         return Decision::Wait(Wait::Reports(silent.collect()));
     };
@@ -141,6 +135,12 @@ pub(super) fn decide(situation: &Situation) -> Decision {
         Some(positions) if may_start(situation, &reports, &positions) => Decision::Start,
         Some(_) => Decision::Wait(Wait::Majority),
     }
+}
+
+/// The token that all founders take. A founding that was interrupted goes on under its own.
+pub(super) fn founding_token(reports: &[Option<Report>]) -> u64 {
+    let reports = || reports.iter().flatten();
+    reports().find(|it| it.disk != Disk::Empty).or(reports().next()).map_or(0, |it| it.token)
 }
 
 pub(super) fn majority(members: usize) -> usize {

@@ -65,7 +65,7 @@ pub(super) async fn watch_leader(supervisor: &Supervisor) -> Infallible {
 /// Runs until the term of `status` is over, unless this member's own etcd fails.
 async fn outlive_leader(supervisor: &Supervisor, status: &Status) -> anyhow::Result<Infallible> {
     let config = &supervisor.config;
-    let own = supervisor.connect(config.local()).await?;
+    let own = supervisor.connect_own().await?;
     let known = own.call(ListMembers { linearizable: false }).await?.members;
     let urls = &known.iter().find(|it| it.id == status.leader).context("no such member")?.peer_urls;
     let leader = config.args.members.iter().position(|it| urls.contains(&it.peer_url()));

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::fs::{self, File};
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 use super::process::Launch;
 use super::state::Supervisor;
 use crate::backup::tending::{Tender, prefixes};
+use crate::etcd::membership::Status;
 use crate::{Store, StoreArgs};
 
 /// A file in `--dir` that outlasts the supervisor, from a forced start until the store has been closed.
@@ -43,7 +45,12 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
         let forced = file(FORCED_ALONE).or_else(|| file(FORCED));
         let pause = if forced.is_some() { FORCED_POLL } else { IDLE_POLL };
         let status = supervisor.status.borrow().clone().filter(|it| it.is_serving());
-        if status.is_some_and(|it| forced.is_some() || it.is_leader()) {
+        if tenders.address.replace(supervisor.own_address()) != Some(supervisor.own_address()) {
+            (tenders.store, tenders.by_prefix) = Default::default();
+        }
+        // A database that is not checked yet must not be copied into a new epoch.
+        let leads = |it: &Status| it.is_leader() && !supervisor.is_on_probation();
+        if status.is_some_and(|it| forced.is_some() || leads(&it)) {
             match tenders.round(&supervisor, forced).await.map_err(|error| format!("{error:#}")) {
                 Err(error) if error != said => {
                     tracing::warn!("cannot look after the store's epochs: {error}");
@@ -58,6 +65,8 @@ pub(super) async fn tend(supervisor: Arc<Supervisor>) {
 
 #[derive(Default)]
 struct Tenders {
+    /// Where etcd took clients when these were connected.
+    address: Option<SocketAddr>,
     store: Option<Store>,
     by_prefix: BTreeMap<String, Tender>,
 }
@@ -65,7 +74,7 @@ struct Tenders {
 impl Tenders {
     async fn round(&mut self, own: &Supervisor, forced: Option<PathBuf>) -> anyhow::Result<()> {
         let args = |store_prefix: &str| StoreArgs {
-            store: vec![own.config.local().to_string()],
+            store: vec![own.own_address().to_string()],
             store_credentials: Some(own.config.args.credentials.clone()),
             store_prefix: store_prefix.into(),
         };

@@ -1,38 +1,69 @@
 //! Proof, kept outside the data, that the data is what this member last wrote.
 //!
-//! A count of starts would miss a copy taken during the last run. So the rollback guard holds two things:
+//! Whatever is noted while etcd runs may be behind its last write, by as long as the one who notes
+//! it was frozen. So the rollback guard is written once, after etcd has ended, by a small process
+//! that outlives both etcd and the supervisor and keeps the folder locked until then. It holds:
 //!
-//! - how far the log was written, which catches any copy but one from the last instant;
-//! - the inodes of the log and of a seal file, and the seal's change time. No copying tool can
-//!   reproduce those, so they catch a copy of any age.
+//! - where the log ends, which catches a rollback below the file system;
+//! - the inodes and change times of the log and of a seal file, which no copying tool can reproduce;
+//! - a checksum of the database, which catches damage.
 //!
 //! It is not synced, so it counts only until the machine reboots.
 
-use std::fs;
-use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::io::{self, PipeReader, Read, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use tokio::io::AsyncReadExt;
 
-use super::data::{DataDir, Stamp, ignore_missing};
-use super::wal::Mark;
+use super::data::{DataDir, Files, Stamp, ignore_missing, is_as_written, stamp};
+use super::wal::{Mark, Wal};
 
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// The log is followed so that little is left to read when etcd ends.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(250);
+/// A larger database would hold up a restart. It is compared with the others' instead.
+const MAX_CHECKSUMMED_BYTES: u64 = 512 << 20;
 
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+/// Writes a member's rollback guard once its standard input ends. The supervisor runs it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct GuardArgs {
+    /// The member's --dir
+    dir: PathBuf,
+    /// The file to write, which must exist
+    file: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
 struct Evidence {
     boot_id: String,
     seal: Stamp,
     segment_inode: u64,
     mark: Mark,
+    /// Release 0.1.0 wrote neither this nor the next.
+    segment: Option<Stamp>,
+    database: Option<u32>,
+}
+
+/// What the rollback guard says of a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Proof {
+    Nothing,
+    /// The log is current, so the member may vote. Its database may be damaged.
+    Log,
+    Everything,
 }
 
 pub(super) struct RollbackGuard {
     path: PathBuf,
     boot_id: String,
-    recorded: Option<Mark>,
+    writer: Option<tokio::process::Child>,
 }
 
 impl RollbackGuard {
@@ -43,101 +74,170 @@ impl RollbackGuard {
             !dir.canonicalize()?.starts_with(data_dir.canonicalize()?),
             "--runtime-dir must be outside --dir, for example under /run"
         );
-        let boot_id =
-            fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))?;
-        Ok(Self { path: dir.join(format!("store-{name}.guard")), boot_id, recorded: None })
+        let path = dir.join(format!("store-{name}.guard"));
+        Ok(Self { path, boot_id: boot_id()?, writer: None })
     }
 
-    /// Whether `data`, freshly inspected, is at least what was last recorded.
-    pub fn proves(&self, data: &DataDir) -> bool {
-        let recorded = fs::read(&self.path).ok();
-        let recorded = recorded.and_then(|bytes| serde_json::from_slice::<Evidence>(&bytes).ok());
-        recorded.is_some_and(|recorded| {
-            *data.wal.mark() >= recorded.mark
-                && self.evidence(data, &recorded.mark).is_ok_and(|found| found == recorded)
-        })
-    }
-
-    /// Sets this run's files apart from any copy made earlier. Call it before starting etcd.
-    pub fn reseal(&mut self, data: &DataDir) -> io::Result<()> {
-        self.forget()?;
-        data.reseal()
-    }
-
-    /// Notes how far the log has come. Call it only for a disk that was allowed to start.
-    pub fn record(&mut self, data: &DataDir) -> io::Result<()> {
-        let mark = data.wal.mark();
-        if mark.segment.is_empty() || self.recorded.as_ref() == Some(mark) {
-            return Ok(());
-        }
-        let draft = self.path.with_extension("draft");
-        let write = || {
-            fs::write(&draft, serde_json::to_vec(&self.evidence(data, mark)?)?)?;
-            fs::rename(&draft, &self.path)
+    /// Compares `data`, freshly inspected, with what etcd left.
+    pub fn proves(&self, data: &DataDir) -> Proof {
+        let Some(recorded) = self.read() else { return Proof::Nothing };
+        let path = data.wal.path(&recorded.mark);
+        let is_same_segment = |found: Stamp| match recorded.segment {
+            Some(segment) => segment == found,
+            None => recorded.segment_inode == found.0 && is_as_written(&path),
         };
-        // A rollback guard that has fallen behind would pass an old disk as current.
-        write().inspect_err(|_| drop(self.forget()))?;
-        self.recorded = Some(mark.clone());
+        let is_current = recorded.boot_id == self.boot_id
+            && recorded.mark == *data.wal.mark()
+            && stamp(&data.files.seal()).is_ok_and(|seal| seal == recorded.seal)
+            && stamp(&path).is_ok_and(is_same_segment);
+        match recorded.database {
+            _ if !is_current => Proof::Nothing,
+            Some(sum) if checksum(&data.files.database()) == Some(sum) => Proof::Everything,
+            _ => Proof::Log,
+        }
+    }
+
+    pub fn is_missing(&self) -> bool {
+        self.read().is_none()
+    }
+
+    fn read(&self) -> Option<Evidence> {
+        serde_json::from_slice(&fs::read(&self.path).ok()?).ok()
+    }
+
+    /// Starts the process that writes the guard when `etcd_output` ends.
+    pub fn arm(&mut self, data: &DataDir, etcd_output: PipeReader) -> io::Result<()> {
+        File::create(&self.path)?;
+        // This very program, even if an upgrade has replaced its file.
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("meshgate").arg("store-guard").arg(data.files.root()).arg(&self.path);
+        command.stdin(etcd_output).stdout(data.share_lock()?).stderr(Stdio::piped());
+        meshgate_sys::outlive_parent(&mut command);
+        self.writer = Some(tokio::process::Command::from(command).spawn()?);
         Ok(())
     }
 
-    pub fn forget(&mut self) -> io::Result<()> {
-        self.recorded = None;
-        ignore_missing(fs::remove_file(&self.path))
+    /// Waits for that process. Call it once etcd has ended.
+    pub async fn written(&mut self) {
+        let Some(mut writer) = self.writer.take() else { return };
+        let mut complaint = String::new();
+        if let Some(errors) = &mut writer.stderr {
+            let _ = errors.read_to_string(&mut complaint).await;
+        }
+        if !complaint.is_empty() {
+            tracing::warn!("no rollback guard, so the next start is slow: {}", complaint.trim());
+        }
     }
 
-    fn evidence(&self, data: &DataDir, mark: &Mark) -> io::Result<Evidence> {
-        Ok(Evidence {
-            boot_id: self.boot_id.clone(),
-            seal: data.seal_stamp()?,
-            segment_inode: fs::metadata(data.wal.path(mark))?.ino(),
-            mark: mark.clone(),
-        })
+    pub fn forget(&self) -> io::Result<()> {
+        ignore_missing(fs::remove_file(&self.path))
+    }
+}
+
+/// The process that [`RollbackGuard::arm`] starts.
+pub fn write_guard(args: &GuardArgs) -> anyhow::Result<()> {
+    let mut file = File::options().write(true).open(&args.file)?;
+    let files = Files::new(&args.dir);
+    let (seal, mut wal) = (stamp(&files.seal())?, Wal::new(files.wal()));
+    let (while_running, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || drop((io::copy(&mut io::stdin(), &mut io::sink()), while_running)));
+    while ended.recv_timeout(FOLLOW_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+        let _ = wal.catch_up();
+    }
+    Ok(file.write_all(&serde_json::to_vec(&evidence(&files, seal, &mut wal)?)?)?)
+}
+
+fn evidence(files: &Files, seal: Stamp, wal: &mut Wal) -> anyhow::Result<Evidence> {
+    wal.catch_up()?.context("etcd left no log")?;
+    let (mark, path) = (wal.mark().clone(), wal.path(wal.mark()));
+    let segment = stamp(&path)?;
+    ensure!(is_as_written(&path), "something other than etcd has changed its log");
+    Ok(Evidence {
+        boot_id: boot_id()?,
+        seal,
+        segment_inode: segment.0,
+        mark,
+        segment: Some(segment),
+        database: checksum(&files.database()),
+    })
+}
+
+fn boot_id() -> anyhow::Result<String> {
+    fs::read_to_string(BOOT_ID).with_context(|| format!("cannot read {BOOT_ID}"))
+}
+
+fn checksum(path: &Path) -> Option<u32> {
+    let mut file = File::open(path).ok()?;
+    if file.metadata().ok()?.len() > MAX_CHECKSUMMED_BYTES {
+        return None;
+    }
+    let (mut sum, mut buffer) = (0, vec![0; 1 << 20]);
+    loop {
+        match file.read(&mut buffer).ok()? {
+            0 => return Some(sum),
+            length => sum = crc32c::crc32c_append(sum, &buffer[..length]),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::supervisor::wal::tests::segment;
 
-    /// Records a log of two entries, lets `tamper` at the log and the seal, and asks for proof.
-    async fn proved_after(tamper: impl Fn(&Path, &Path, &mut RollbackGuard)) -> bool {
+    /// Guards a log of two entries, lets `tamper` at the log and the rest, and asks for proof.
+    async fn proof_after(tamper: impl Fn(&Path, &Files, &mut RollbackGuard)) -> Proof {
         let root = tempfile::tempdir().unwrap();
         let dir = root.path().join("data");
-        let mut data = DataDir::open(&dir).await.unwrap();
+        let mut data = DataDir::open(&dir, "a").await.unwrap();
         let mut guard = RollbackGuard::open(&root.path().join("run"), "a", &dir).unwrap();
-        let log = dir.join("etcd/member/wal/0.wal");
-        fs::create_dir_all(log.parent().unwrap()).unwrap();
-        fs::write(&log, segment([1, 2])).unwrap();
-        guard.reseal(&data).unwrap();
-        data.inspect();
-        guard.record(&data).unwrap();
+        let log = data.files.wal().join("0.wal");
+        for (path, bytes) in [(&log, segment([1, 2])), (&data.files.database(), vec![1])] {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+        data.reseal().unwrap();
+        let evidence = evidence(&data.files, stamp(&data.files.seal()).unwrap(), &mut data.wal);
+        fs::write(&guard.path, serde_json::to_vec(&evidence.unwrap()).unwrap()).unwrap();
         // Change times come from a coarse clock.
         tokio::time::sleep(Duration::from_millis(20)).await;
-        tamper(&log, &data.seal(), &mut guard);
+        tamper(&log, &data.files, &mut guard);
         data.reread();
         data.inspect();
         guard.proves(&data)
     }
 
     #[tokio::test]
-    async fn a_disk_written_past_the_guard_is_current() {
-        assert!(proved_after(|_, _, _| ()).await);
-        assert!(proved_after(|log, _, _| fs::write(log, segment([1, 2, 3])).unwrap()).await);
+    async fn a_disk_as_etcd_left_it_is_current_and_a_changed_database_is_noticed() {
+        assert_eq!(proof_after(|_, _, _| ()).await, Proof::Everything);
+        let flip = |_: &Path, files: &Files, _: &mut _| fs::write(files.database(), [2]).unwrap();
+        assert_eq!(proof_after(flip).await, Proof::Log);
     }
 
     #[tokio::test]
     async fn rollbacks_copies_and_reboots_are_caught() {
-        assert!(!proved_after(|log, _, _| fs::write(log, segment([1])).unwrap()).await);
-        assert!(!proved_after(|_, seal, _| fs::write(seal, []).unwrap()).await);
-        assert!(!proved_after(|_, _, guard| guard.boot_id.push('x')).await);
-        let swap_for_copy = |log: &Path, _: &Path, _: &mut RollbackGuard| {
-            fs::copy(log, log.with_extension("copy")).unwrap();
-            fs::rename(log.with_extension("copy"), log).unwrap();
+        let cases: [fn(&Path, &Files, &mut RollbackGuard); 5] = [
+            |log, _, _| fs::write(log, segment([1])).unwrap(),
+            |log, _, _| fs::write(log, segment([1, 2, 3])).unwrap(),
+            |_, files, _| fs::write(files.seal(), []).unwrap(),
+            |_, _, guard| guard.boot_id.push('x'),
+            |log, _, _| {
+                fs::copy(log, log.with_extension("copy")).unwrap();
+                fs::rename(log.with_extension("copy"), log).unwrap();
+            },
+        ];
+        for (case, tamper) in cases.into_iter().enumerate() {
+            assert_eq!(proof_after(tamper).await, Proof::Nothing, "case {case}");
+        }
+    }
+
+    #[tokio::test]
+    async fn the_guard_of_the_first_release_proves_the_log() {
+        let strip = |_: &Path, _: &Files, guard: &mut RollbackGuard| {
+            let mut fields = serde_json::to_value(guard.read()).unwrap();
+            fields.as_object_mut().unwrap().retain(|it, _| it != "segment" && it != "database");
+            fs::write(&guard.path, fields.to_string()).unwrap();
         };
-        assert!(!proved_after(swap_for_copy).await);
+        assert_eq!(proof_after(strip).await, Proof::Log);
     }
 }

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{access, state::Supervisor};
-use crate::etcd::kv::Compact;
+use crate::etcd::kv::{Compact, Op, Txn};
 use crate::etcd::membership::{Alarm, Defragment, GetStatus, Status};
 use crate::etcd::{CallError, Connection};
 
@@ -21,6 +22,9 @@ const COMPACT_AFTER_REVISIONS: u64 = 100_000;
 const COMPACT_AT_LEAST_EVERY: Duration = Duration::from_secs(600);
 /// The least time between two tries to make room.
 const SQUEEZE_INTERVAL: Duration = Duration::from_secs(10);
+/// etcd counts freed pages as used until later writes, so a store that reads as half full gets one this often.
+const NUDGE_INTERVAL: Duration = Duration::from_secs(2);
+const NUDGE: Bytes = Bytes::from_static(b"/meshgate-supervisors/nudge");
 /// etcd stops if it cannot allocate its next 64 MB of log.
 const LOW_DISK_BYTES: u64 = 256 << 20;
 
@@ -32,6 +36,8 @@ struct Maintenance<'a> {
     /// The least that has been in use since the last compaction.
     least_used_bytes: u64,
     squeezed_at: Option<Instant>,
+    /// The latest revision, and since when.
+    latest: (Instant, u64),
     must_restrict: bool,
 }
 
@@ -43,11 +49,12 @@ pub(super) async fn maintenance(supervisor: &Supervisor) {
         compacted: (Instant::now(), 0),
         least_used_bytes: 0,
         squeezed_at: None,
+        latest: (Instant::now(), 0),
         must_restrict: supervisor.config.credentials.is_store_writer(),
     };
     let quota = supervisor.quota_bytes();
     loop {
-        if let Ok(own) = supervisor.connect(supervisor.config.local()).await {
+        if let Ok(own) = supervisor.connect_own().await {
             while let Ok(Ok(())) = timeout(ROUND_TIMEOUT, maintenance.round(&own)).await {
                 if supervisor.quota_bytes() != quota {
                     return;
@@ -75,6 +82,14 @@ impl Maintenance<'_> {
         if self.must_restrict && status.is_leader() && !status.is_out_of_space() {
             access::restrict(own).await?;
             self.must_restrict = false;
+        }
+        if self.latest.1 != status.header.revision {
+            self.latest = (Instant::now(), status.header.revision);
+        }
+        let is_idle = self.latest.0.elapsed() >= NUDGE_INTERVAL;
+        if is_half_full && is_idle && status.is_leader() && !status.is_out_of_space() {
+            // A failure shows in the next status.
+            let _ = own.call(Txn { guards: Vec::new(), writes: vec![Op::put(NUDGE, "")] }).await;
         }
         let tight = status.is_out_of_space()
             || status.used_bytes > quota / 4 * 3

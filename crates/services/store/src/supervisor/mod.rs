@@ -2,11 +2,13 @@
 //!
 //! A disk that the [`guard`] proves current starts at once. Any other waits in [`admission`]
 //! until [`decision`] lets it start or has it [`rejoin`]. While etcd runs, [`monitor`] and
-//! [`maintenance`] look after it, [`election`] replaces a leader that has failed, and [`quorum`]
-//! notes which members are out of touch.
+//! [`maintenance`] look after it, [`election`] replaces a leader that has failed, [`check`] compares
+//! its database with the others', and [`standing`] ends it if it is of no use.
 
 mod access;
 mod admission;
+mod advice;
+mod check;
 mod config;
 mod data;
 mod decision;
@@ -19,8 +21,8 @@ mod metrics;
 mod monitor;
 mod peers;
 mod process;
-mod quorum;
 mod rejoin;
+mod standing;
 mod state;
 mod wal;
 
@@ -36,18 +38,41 @@ use tokio::time::{Instant, sleep};
 
 pub use self::config::{Args, Member};
 use self::config::{Config, supervisor_address};
-use self::data::DataDir;
-use self::decision::Stage;
+use self::data::{DataDir, Trial};
+use self::decision::{Disk, Stage};
 pub use self::force_start::{ForceStartArgs, force_start};
-use self::guard::RollbackGuard;
+pub use self::guard::{GuardArgs, write_guard};
+use self::guard::{Proof, RollbackGuard};
 use self::process::Launch;
 use self::state::{ForceStart, Supervisor};
 
-const WITNESS_INTERVAL: Duration = Duration::from_millis(50);
 /// This many short runs in a row make the disk count as unverified.
 const MAX_SHORT_RUNS: u32 = 2;
 const SHORT_RUN: Duration = Duration::from_secs(30);
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
+/// Long enough for another member's new etcd to start and ask for its identity.
+const STAND_BACK_FOR: Duration = Duration::from_secs(4);
+
+/// Why a run of etcd ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum End {
+    /// By itself.
+    GaveUp,
+    /// By a signal, an operator's word or a new quota.
+    Restart,
+    /// Its probation is over.
+    Checked,
+    /// Another member has asked for that.
+    StandBack,
+    /// It must go through admission with those that wait.
+    Unproved,
+    /// The same, and it may not even be able to die.
+    Hung,
+    /// Its database differs from the others'.
+    Damaged,
+    /// It must be replaced, for this reason.
+    Useless(&'static str),
+}
 
 /// Runs a member until SIGTERM or SIGINT.
 pub async fn run(args: Args) -> anyhow::Result<()> {
@@ -66,23 +91,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 struct EtcdRunner {
     supervisor: Arc<Supervisor>,
     guard: RollbackGuard,
+    /// Of the disk as it is while etcd does not run.
+    proof: Proof,
     etcd: Option<Child>,
 }
 
 impl EtcdRunner {
     async fn open(config: Config) -> anyhow::Result<Self> {
         let args = &config.args;
-        let mut data = DataDir::open(&args.dir).await?;
+        let mut data = DataDir::open(&args.dir, &args.name).await?;
         let guard = RollbackGuard::open(&args.runtime_dir, &args.name, &args.dir)?;
         process::preflight(&config)?;
         let address = supervisor_address(config.listen());
         let listener = TcpListener::bind(address).await;
         let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
 
-        data.inspect();
         // A member that will start without asking must never be reported as waiting.
-        let is_proved = guard.proves(&data) && !data.is_promoting();
-        let stage = if is_proved { Stage::Started } else { Stage::Waiting };
+        let proof = proof(&guard, &mut data);
+        let stage = if proof == Proof::Nothing { Stage::Waiting } else { Stage::Started };
         let supervisor = Arc::new(Supervisor::new(config, data, stage));
         supervisor.metrics.quota_bytes.set(supervisor.config.quota_bytes().cast_signed());
         supervisor
@@ -93,32 +119,45 @@ impl EtcdRunner {
             .await?;
         tokio::spawn(peers::serve(listener, supervisor.clone()));
         tokio::spawn(epochs::tend(supervisor.clone()));
-        Ok(Self { supervisor, guard, etcd: None })
+        Ok(Self { supervisor, guard, proof, etcd: None })
     }
 
     async fn supervise(&mut self) -> anyhow::Result<Infallible> {
-        let mut proved = *self.supervisor.stage.lock() == Stage::Started;
-        let mut short_runs = 0;
+        let (mut short_runs, mut failing) = (0, false);
         loop {
-            let launch = match *self.supervisor.forced.borrow() {
-                Some(ForceStart::Alone) if proved => Some(Launch::Alone),
-                _ => proved.then_some(Launch::Resume),
-            };
-            let launch = match launch {
-                Some(launch) => launch,
-                None => self.admit(short_runs >= MAX_SHORT_RUNS).await?,
+            let forced = *self.supervisor.forced.borrow();
+            let launch = match forced {
+                _ if self.proof == Proof::Nothing => self.admit(failing).await?,
+                Some(ForceStart::Alone) => Launch::Alone,
+                _ => Launch::Resume,
             };
             let started_at = Instant::now();
-            let gave_up = self.run_etcd(&launch).await?;
-            short_runs =
-                if gave_up && started_at.elapsed() < SHORT_RUN { short_runs + 1 } else { 0 };
-            sleep(RESTART_PAUSE).await;
-            let mut data = self.supervisor.data.lock();
-            data.reread();
-            data.inspect();
-            proved =
-                short_runs < MAX_SHORT_RUNS && self.guard.proves(&data) && !data.is_promoting();
+            let end = self.run_etcd(&launch).await?;
+            let was_short = end == End::GaveUp && started_at.elapsed() < SHORT_RUN;
+            short_runs = if was_short { short_runs + 1 } else { 0 };
+            failing = short_runs >= MAX_SHORT_RUNS || matches!(end, End::Useless(_));
+            match end {
+                End::Checked => {}
+                End::StandBack => sleep(STAND_BACK_FOR).await,
+                _ => sleep(RESTART_PAUSE).await,
+            }
+            self.proof = self.proof_after(end, failing).context("cannot write to --dir")?;
         }
+    }
+
+    fn proof_after(&self, end: End, failing: bool) -> std::io::Result<Proof> {
+        let mut data = self.supervisor.data.lock();
+        let proof = proof(&self.guard, &mut data);
+        Ok(match end {
+            // A member whose guard cannot be written must still get out of probation.
+            End::Checked if proof > Proof::Nothing || self.guard.is_missing() => {
+                data.set_trial(None)?;
+                Proof::Everything
+            }
+            End::Unproved | End::Hung | End::Damaged => Proof::Nothing,
+            _ if failing => Proof::Nothing,
+            _ => proof,
+        })
     }
 
     async fn admit(&mut self, failing: bool) -> anyhow::Result<Launch> {
@@ -129,33 +168,75 @@ impl EtcdRunner {
         Ok(launch)
     }
 
-    /// Returns whether etcd ended by itself, rather than by a signal or an operator's word.
-    async fn run_etcd(&mut self, launch: &Launch) -> anyhow::Result<bool> {
-        let supervisor = &*self.supervisor;
+    async fn run_etcd(&mut self, launch: &Launch) -> anyhow::Result<End> {
+        let supervisor = &*self.supervisor.clone();
         tracing::info!("starting etcd {launch}");
         supervisor.set_stage(Stage::Started);
         epochs::note_start(supervisor, launch).context("cannot write to --dir")?;
         supervisor.forced.send_replace(None);
         supervisor.metrics.starts.inc();
-        self.guard.reseal(&supervisor.data.lock()).context("cannot write to --dir")?;
-        let _ = update_guard(supervisor, &mut self.guard);
-        let etcd = process::start(supervisor, launch);
+        self.guard.forget().context("cannot write to --runtime-dir")?;
+        self.prepare(launch).context("cannot write to --dir")?;
+        let (output, input) = std::io::pipe()?;
+        let etcd = process::start(supervisor, launch, input);
         let etcd = self.etcd.insert(etcd.context("cannot start etcd")?);
+        if let Err(error) = self.guard.arm(&supervisor.data.lock(), output) {
+            tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
+        }
         let mut forced = supervisor.forced.subscribe();
         let alone = async { drop(forced.wait_for(|it| *it == Some(ForceStart::Alone)).await) };
-        let exit = tokio::select! {
-            exit = etcd.wait() => Some(exit?),
-            () = alone => None,
-            never = keep_guard_current(supervisor, &mut self.guard) => match never {},
+        let end = tokio::select! {
+            exit = etcd.wait() => {
+                let exit = exit?;
+                tracing::warn!("etcd ended ({exit})");
+                if exit.code().is_some() { End::GaveUp } else { End::Restart }
+            }
+            () = alone => End::Restart,
+            () = supervisor.stand_back.notified() => End::StandBack,
+            end = check::check(supervisor) => end,
+            end = standing::watch(supervisor) => end,
+            never = standing::log_absences(supervisor) => match never {},
             never = monitor::monitor(supervisor) => match never {},
             never = election::watch_leader(supervisor) => match never {},
-            never = quorum::track(supervisor) => match never {},
-            () = maintenance::maintenance(supervisor) => None,
+            () = maintenance::maintenance(supervisor) => End::Restart,
         };
+        match end {
+            End::Hung => {
+                tracing::warn!("etcd does no work and holds up the others; ending it");
+                // Stuck in its disk it may live on, but it runs no more and so cannot vote.
+                etcd.start_kill()?;
+                supervisor.set_stage(Stage::Failing);
+            }
+            End::Damaged => {
+                tracing::error!("this database differs from the others', so it is damaged");
+                let _ = etcd.start_kill();
+                supervisor.data.lock().set_damaged().context("cannot write to --dir")?;
+            }
+            End::Useless(reason) => tracing::warn!("giving up on this disk: {reason}"),
+            End::StandBack => tracing::info!("stopping etcd while another member joins"),
+            End::Checked => tracing::info!("another member has the same database"),
+            End::GaveUp | End::Restart | End::Unproved => {}
+        }
         self.stop().await;
-        Ok(exit
-            .inspect(|exit| tracing::warn!("etcd ended ({exit})"))
-            .is_some_and(|it| it.code().is_some()))
+        Ok(end)
+    }
+
+    fn prepare(&self, launch: &Launch) -> std::io::Result<()> {
+        let (config, mut data) = (&self.supervisor.config, self.supervisor.data.lock());
+        match launch {
+            Launch::Resume if self.proof < Proof::Everything && config.args.members.len() > 1 => {
+                data.set_trial(Some(Trial::Probation))?;
+            }
+            Launch::Alone => {
+                data.prepare_to_start_alone()?;
+                data.set_trial(None)?;
+            }
+            _ => {}
+        }
+        let on_probation = data.trial() == Some(Trial::Probation);
+        *self.supervisor.private_address.lock() =
+            on_probation.then(|| process::private_address(config)).transpose()?;
+        data.reseal()
     }
 
     async fn stop(&mut self) {
@@ -163,25 +244,16 @@ impl EtcdRunner {
         self.supervisor.say(Some("etcd is not running".into()));
         self.supervisor.observe(None);
         *self.supervisor.leaderless.lock() = None;
+        *self.supervisor.worked_at.lock() = None;
+        *self.supervisor.is_disputed.lock() = false;
         process::stop(&mut etcd).await;
-        let _ = update_guard(&self.supervisor, &mut self.guard);
+        self.guard.written().await;
     }
 }
 
-fn update_guard(supervisor: &Supervisor, guard: &mut RollbackGuard) -> std::io::Result<()> {
-    let mut data = supervisor.data.lock();
-    data.inspect();
-    guard.record(&data)
-}
-
-async fn keep_guard_current(supervisor: &Supervisor, guard: &mut RollbackGuard) -> Infallible {
-    let mut worked = true;
-    loop {
-        sleep(WITNESS_INTERVAL).await;
-        let result = update_guard(supervisor, guard);
-        if let (Err(error), true) = (&result, worked) {
-            tracing::warn!("cannot write the guard, so the next restart will be slow: {error}");
-        }
-        worked = result.is_ok();
-    }
+/// Only a voter's disk starts unasked. A learner's is replaced, as it may have a wrong identity.
+fn proof(guard: &RollbackGuard, data: &mut DataDir) -> Proof {
+    data.reread();
+    let is_voter = matches!(data.inspect(), Disk::Voter(_)) && !data.is_promoting();
+    if is_voter && !data.must_start_alone() { guard.proves(data) } else { Proof::Nothing }
 }

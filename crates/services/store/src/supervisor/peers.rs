@@ -18,12 +18,14 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::client::TlsStream;
 
 use super::config::supervisor_address;
-use super::decision::Report;
+use super::decision::{Report, Stage};
 use super::state::{ForceStart, Supervisor};
 use crate::etcd::dial_tls;
 
 const MAX_LINE_BYTES: u64 = 4096;
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Ends one whose asker has vanished.
+const TUNNEL_LIFETIME: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Ask {
@@ -33,6 +35,10 @@ pub(super) enum Ask {
     ForceStart(ForceStart),
     /// Answered by an `Option<Leaderless>`.
     Leaderless,
+    /// Stop etcd for a moment if it has no leader. Answered by whether it will.
+    StandBack,
+    /// Answered by `()`. From then on the connection leads to the member's etcd.
+    Tunnel,
 }
 
 pub(super) async fn serve(listener: TcpListener, supervisor: Arc<Supervisor>) {
@@ -54,21 +60,38 @@ async fn converse(stream: TcpStream, supervisor: Arc<Supervisor>) -> anyhow::Res
     let is_control = matches!(meshgate_pki::peer(chain), Some(Peer::Control(_)));
     ensure!(is_control, "a relay may ask nothing of a supervisor");
     loop {
-        timeout(EXCHANGE_TIMEOUT, answer(&mut stream, &supervisor)).await??;
+        let ask = timeout(EXCHANGE_TIMEOUT, receive(&mut stream)).await??;
+        timeout(EXCHANGE_TIMEOUT, answer(&ask, &mut stream, &supervisor)).await??;
+        if let Ask::Tunnel = ask {
+            let mut etcd = TcpStream::connect(supervisor.own_address()).await?;
+            etcd.set_nodelay(true)?;
+            timeout(TUNNEL_LIFETIME, tokio::io::copy_bidirectional(&mut stream, &mut etcd))
+                .await??;
+            return Ok(());
+        }
     }
 }
 
 async fn answer(
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ask: &Ask,
+    stream: &mut (impl AsyncWrite + Unpin),
     supervisor: &Supervisor,
 ) -> anyhow::Result<()> {
-    match receive(stream).await? {
+    match ask {
         Ask::Report => send(stream, &supervisor.report()).await,
         Ask::Leaderless => {
             let answer = *supervisor.leaderless.lock();
             send(stream, &answer).await
         }
-        Ask::ForceStart(force_start) => send(stream, &supervisor.force_start(force_start)).await,
+        Ask::ForceStart(force_start) => send(stream, &supervisor.force_start(*force_start)).await,
+        Ask::StandBack => {
+            let is_leaderless = *supervisor.stage.lock() == Stage::Started;
+            if is_leaderless {
+                supervisor.stand_back.notify_waiters();
+            }
+            send(stream, &is_leaderless).await
+        }
+        Ask::Tunnel => send(stream, &()).await,
     }
 }
 
@@ -85,6 +108,14 @@ impl Link {
     pub fn new(member: SocketAddr, credentials: &Credentials) -> Self {
         let address = supervisor_address(member).to_string();
         Self { address, tls: credentials.client_config(), idle: Mutex::default() }
+    }
+
+    /// A stream to the member's etcd, wherever that listens.
+    pub async fn tunnel(&self) -> anyhow::Result<TlsStream<TcpStream>> {
+        let mut stream = dial_tls(&self.address, self.tls.clone()).await?;
+        send(&mut stream, &Ask::Tunnel).await?;
+        receive::<()>(&mut stream).await?;
+        Ok(stream)
     }
 
     /// The question may be sent twice, unless it is this link's first.

@@ -7,11 +7,11 @@ use std::time::Duration;
 use meshgate_telemetry::Health;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
 
 use super::config::{Config, Member};
-use super::data::DataDir;
+use super::data::{DataDir, Files};
 use super::decision::{Disk, Report, Stage};
 use super::election::Leaderless;
 use super::metrics::Metrics;
@@ -20,6 +20,8 @@ use crate::etcd::Connection;
 use crate::etcd::membership::Status;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A member works if a read through it has succeeded this recently.
+const WORKING_FOR: Duration = Duration::from_secs(3);
 
 /// An operator's override, which applies to one start only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,12 +37,21 @@ pub(super) struct Supervisor {
     /// One for each member, in their order.
     pub links: Vec<Link>,
     pub data: Mutex<DataDir>,
+    pub files: Files,
     pub stage: Mutex<Stage>,
     pub forced: watch::Sender<Option<ForceStart>>,
     /// What etcd last said of itself, if it answers.
     pub status: watch::Sender<Option<Status>>,
     /// Set while this member would vote for a new leader at once.
     pub leaderless: Mutex<Option<Leaderless>>,
+    /// Where etcd takes clients while it is on probation.
+    pub private_address: Mutex<Option<SocketAddr>>,
+    /// When a linearizable read through this etcd last succeeded.
+    pub worked_at: Mutex<Option<Instant>>,
+    /// Its database differs from another's, and nobody can tell which is right.
+    pub is_disputed: Mutex<bool>,
+    /// Another member asks that etcd be stopped for a moment.
+    pub stand_back: Notify,
     pub metrics: Metrics,
     pub health: Health,
     said: Mutex<Option<String>>,
@@ -53,11 +64,16 @@ impl Supervisor {
         Self {
             links: config.args.members.iter().map(link).collect(),
             config,
+            files: data.files.clone(),
             data: Mutex::new(data),
             stage: Mutex::new(stage),
             forced: watch::Sender::new(None),
             status: watch::Sender::new(None),
             leaderless: Mutex::default(),
+            private_address: Mutex::default(),
+            worked_at: Mutex::default(),
+            is_disputed: Mutex::default(),
+            stand_back: Notify::new(),
             metrics: Metrics::default(),
             health: Health::default(),
             said: Mutex::default(),
@@ -83,10 +99,18 @@ impl Supervisor {
 
     /// The log is read now: others must not take a running member for less advanced than it is.
     pub fn report(&self) -> Report {
-        let stage = *self.stage.lock();
+        let (stage, is_on_probation) = (*self.stage.lock(), self.is_on_probation());
         let mut data = self.data.lock();
         let (is_promoting, token) = (data.is_promoting(), data.token());
-        Report { stage, disk: data.inspect(), last_quorum: data.last_quorum(), is_promoting, token }
+        Report { stage, disk: data.inspect(), is_on_probation, is_promoting, token }
+    }
+
+    pub fn is_on_probation(&self) -> bool {
+        self.private_address.lock().is_some()
+    }
+
+    pub fn is_working(&self) -> bool {
+        self.worked_at.lock().is_some_and(|at| at.elapsed() < WORKING_FOR)
     }
 
     pub fn observe(&self, status: Option<&Status>) {
@@ -129,6 +153,29 @@ impl Supervisor {
             }
         }
         *said = waiting_for;
+    }
+
+    /// Where this member's etcd takes clients now.
+    pub fn own_address(&self) -> SocketAddr {
+        self.private_address.lock().unwrap_or(self.config.local())
+    }
+
+    pub async fn connect_own(&self) -> anyhow::Result<Connection> {
+        self.connect(self.own_address()).await
+    }
+
+    /// To another member's etcd; through its supervisor if it is on probation.
+    pub async fn connect_other(&self, member: usize) -> anyhow::Result<Connection> {
+        let address = self.config.args.members[member].address;
+        let connect = async {
+            if let Ok(connection) = self.connect(address).await {
+                return Ok(connection);
+            }
+            let (tunnel, tls) =
+                (self.links[member].tunnel().await?, self.config.credentials.client_config());
+            Ok(Connection::open_over(tunnel, &address.to_string(), &Some(tls)).await?)
+        };
+        timeout(CONNECT_TIMEOUT, connect).await?
     }
 
     pub async fn connect(&self, member: SocketAddr) -> anyhow::Result<Connection> {

@@ -5,7 +5,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
-use std::path::PathBuf;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use prost::Message;
@@ -17,6 +18,8 @@ use super::decision::{Log, Position};
 const SEGMENTS_READ_AT_START: usize = 2;
 /// Above any record that etcd's request limit allows.
 const MAX_RECORD_BYTES: u64 = 256 << 20;
+
+const FIRST_SEGMENT: &str = "0000000000000000-0000000000000000.wal";
 
 const METADATA: u64 = 1;
 const ENTRY: u64 = 2;
@@ -36,6 +39,8 @@ struct Record {
 
 #[derive(Message)]
 struct Metadata {
+    #[prost(uint64, tag = "1")]
+    member_id: u64,
     #[prost(uint64, tag = "2")]
     cluster_id: u64,
 }
@@ -52,6 +57,8 @@ struct Entry {
 struct HardState {
     #[prost(uint64, tag = "1")]
     term: u64,
+    #[prost(uint64, tag = "2")]
+    vote: u64,
     #[prost(uint64, tag = "3")]
     commit: u64,
 }
@@ -76,17 +83,50 @@ pub(super) struct Wal {
     mark: Mark,
     crc: u32,
     log: Log,
+    vote: u64,
     /// etcd ignores a snapshot until a commit index that covers it follows.
     snapshot: Option<Position>,
 }
 
 impl Wal {
     pub fn new(dir: PathBuf) -> Self {
-        Self { dir, mark: Mark::default(), crc: 0, log: Log::default(), snapshot: None }
+        Self { dir, mark: Mark::default(), crc: 0, log: Log::default(), vote: 0, snapshot: None }
     }
 
     pub fn mark(&self) -> &Mark {
         &self.mark
+    }
+
+    /// What has been read so far.
+    pub fn log(&self) -> Log {
+        self.log
+    }
+
+    /// Whether what has been read is all that this log ever held.
+    pub fn is_newborn(&self) -> bool {
+        self.mark.segment == FIRST_SEGMENT && self.ends_cleanly().unwrap_or(false)
+    }
+
+    fn ends_cleanly(&self) -> io::Result<bool> {
+        let mut header = [0; 8];
+        File::open(self.path(&self.mark))?.read_at(&mut header, self.mark.offset)?;
+        Ok(header == [0; 8])
+    }
+
+    /// Notes in the log that all its entries are committed. etcd must not be running. A frame that
+    /// does not check out is cut off with all that follows, after a copy to `backup`.
+    pub fn commit_all(&mut self, backup: &Path) -> io::Result<()> {
+        self.catch_up()?;
+        let path = self.path(&self.mark);
+        if !self.ends_cleanly()? {
+            fs::copy(&path, backup)?;
+        }
+        let state = HardState { term: self.log.term, vote: self.vote, commit: self.log.last.index };
+        let file = File::options().write(true).open(path)?;
+        file.set_len(self.mark.offset)?;
+        let mut crc = self.crc;
+        file.write_all_at(&frame(HARD_STATE, state.encode_to_vec(), &mut crc), self.mark.offset)?;
+        file.sync_all()
     }
 
     pub fn path(&self, mark: &Mark) -> PathBuf {
@@ -151,7 +191,10 @@ impl Wal {
     fn apply(&mut self, record: &Record) -> Result<(), prost::DecodeError> {
         let data = &record.data[..];
         match record.kind {
-            METADATA => self.log.cluster_id = Metadata::decode(data)?.cluster_id,
+            METADATA => {
+                let Metadata { member_id, cluster_id } = Metadata::decode(data)?;
+                (self.log.member_id, self.log.cluster_id) = (member_id, cluster_id);
+            }
             ENTRY => {
                 let Entry { term, index } = Entry::decode(data)?;
                 self.log.last = Position { term, index };
@@ -161,8 +204,8 @@ impl Wal {
                 self.snapshot = Some(Position { term, index });
             }
             HARD_STATE => {
-                let HardState { term, commit } = HardState::decode(data)?;
-                self.log.term = term;
+                let HardState { term, vote, commit } = HardState::decode(data)?;
+                (self.log.term, self.vote) = (term, vote);
                 let last = self.log.last;
                 // A member's own snapshots lie within its log. One from the leader replaces it.
                 let snapshot = self.snapshot.take_if(|snapshot| snapshot.index <= commit);
@@ -175,9 +218,19 @@ impl Wal {
     }
 }
 
+fn frame(kind: u64, data: Vec<u8>, crc: &mut u32) -> Vec<u8> {
+    *crc = crc32c::crc32c_append(*crc, &data);
+    let record = Record { kind, crc: *crc, data: data.into() }.encode_to_vec();
+    let padding = record.len().next_multiple_of(8) - record.len();
+    let header = record.len() as u64 | (0x80 | padding as u64) << 56;
+    [&header.to_le_bytes()[..], &record, &vec![0; padding]].concat()
+}
+
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
+
+    pub const FIRST_SEGMENT: &str = super::FIRST_SEGMENT;
 
     /// A segment with these entries, as etcd would write it.
     pub fn segment(indexes: impl IntoIterator<Item = u64>) -> Vec<u8> {
@@ -186,15 +239,8 @@ pub(super) mod tests {
     }
 
     fn frames(records: impl IntoIterator<Item = (u64, Vec<u8>)>) -> Vec<u8> {
-        let (mut bytes, mut crc) = (Vec::new(), 0);
-        for (kind, data) in records {
-            crc = crc32c::crc32c_append(crc, &data);
-            let record = Record { kind, crc, data: data.into() }.encode_to_vec();
-            let padding = record.len().next_multiple_of(8) - record.len();
-            bytes.extend((record.len() as u64 | (0x80 | padding as u64) << 56).to_le_bytes());
-            bytes.extend(record.into_iter().chain(vec![0; padding]));
-        }
-        bytes
+        let mut crc = 0;
+        records.into_iter().flat_map(|(kind, data)| frame(kind, data, &mut crc)).collect()
     }
 
     fn last_index(wal: &mut Wal, bytes: &[u8]) -> u64 {
@@ -221,7 +267,7 @@ pub(super) mod tests {
             let bytes = frames([
                 (ENTRY, Entry { term: 2, index: 9 }.encode_to_vec()),
                 (SNAPSHOT, Snapshot { term: 2, index }.encode_to_vec()),
-                (HARD_STATE, HardState { term: 2, commit }.encode_to_vec()),
+                (HARD_STATE, HardState { term: 2, vote: 0, commit }.encode_to_vec()),
             ]);
             assert_eq!(last_index(&mut Wal::new(dir.path().into()), &bytes), end);
         }

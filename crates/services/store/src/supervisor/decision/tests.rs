@@ -3,11 +3,11 @@ use super::*;
 const EMPTY: Disk = Disk::Empty;
 
 fn log(index: u64) -> Disk {
-    Disk::Voter(Log { cluster_id: 1, term: 2, last: Position { term: 2, index } })
+    Disk::Voter(Log { cluster_id: 1, member_id: 0, term: 2, last: Position { term: 2, index } })
 }
 
 fn report(disk: Disk, stage: Stage) -> Report {
-    Report { disk, stage, ..OUTVOTED }
+    Report { disk, stage, is_on_probation: false, is_promoting: false, token: 0 }
 }
 
 fn waiting(disks: &[Disk]) -> Vec<Option<Report>> {
@@ -61,7 +61,7 @@ fn the_most_advanced_majority_goes_first() {
 #[test]
 fn another_clusters_disk_counts_for_nothing() {
     let last = Position { term: 99, index: 99 };
-    let foreign = Disk::Voter(Log { cluster_id: 2, term: 99, last });
+    let foreign = Disk::Voter(Log { cluster_id: 2, member_id: 0, term: 99, last });
     let expected = [LATER, Decision::Start, Decision::Start];
     assert_eq!(decisions(&waiting(&[foreign, log(3), log(4)])), expected);
 }
@@ -71,6 +71,28 @@ fn nobody_in_doubt_starts_under_a_leader() {
     let mut reports = waiting(&[log(7); 3]);
     reports[2] = Some(report(log(7), Stage::Led));
     assert_eq!(decide(&situation(0, &reports)), LATER);
+}
+
+#[test]
+fn a_learner_that_still_names_a_leader_holds_nobody_back() {
+    let mut reports = waiting(&[log(7); 3]);
+    reports[2] = Some(report(Disk::Learner, Stage::Led));
+    assert_eq!(decide(&situation(0, &reports)), Decision::Start);
+}
+
+#[test]
+fn a_laggard_that_may_have_no_vote_goes_after_one_that_has() {
+    let mut reports = waiting(&[log(8), log(9), log(7)]);
+    reports[0] = reports[0].map(|report| Report { is_promoting: true, ..report });
+    assert_eq!(decisions(&reports), [LATER, Decision::Start, Decision::Start]);
+}
+
+#[test]
+fn an_interrupted_founding_keeps_its_token_although_the_first_member_has_lost_it() {
+    let newborn = Disk::Voter(Log { term: 1, ..Log::default() });
+    let with = |disk, token| Some(Report { token, ..report(disk, Stage::Waiting) });
+    assert_eq!(founding_token(&[with(EMPTY, 1), with(EMPTY, 2), with(EMPTY, 3)]), 1);
+    assert_eq!(founding_token(&[with(EMPTY, 9), with(newborn, 1), with(EMPTY, 3)]), 1);
 }
 
 /// Tries every mix of disks and stages, for three members and for five.

@@ -1,0 +1,131 @@
+//! Reading everything, as of one moment, at any speed.
+//!
+//! A full store keeps only seconds of history, so no revision lasts for a long read. Each page is
+//! therefore read as it is then, while a watch notes every key that changes. Those keys are put right
+//! at the end, and the result is the store as of the last change that the watch gave.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use meshgate_model::{Change, DecodeError, Snapshot};
+
+use super::Client;
+use super::history::Break;
+use super::keys::{EpochKey, EpochKeys, Key};
+use super::line::Line;
+use super::read::{TipRead, add, read_pages};
+use crate::etcd::kv::{Event, KeyValue, Range, Watch};
+
+impl Client {
+    /// The store at some moment after `from` was read, and the epoch key of that moment.
+    pub async fn snapshot(&self, from: TipRead) -> anyhow::Result<(Snapshot, TipRead)> {
+        let line = Line::open(&self.router).await?;
+        line.unless_silent(self.read_and_watch(&line, from)).await
+    }
+
+    async fn read_and_watch(
+        &self,
+        line: &Line<'_>,
+        from: TipRead,
+    ) -> anyhow::Result<(Snapshot, TipRead)> {
+        let keys = self.keys.epoch(from.epoch_key.revision.epoch());
+        let (key, end) = self.keys.everything();
+        let watch = Watch { key, end, start_revision: from.etcd_revision + 1 };
+        let mut answers = line.connection.watch(watch).await?;
+        let mut changes = Changes { tip: from, latest: BTreeMap::new() };
+        let mut next_events = async || {
+            let answer = answers.message().await?.context("the watch ended")?;
+            ensure!(answer.compact_revision == 0 && !answer.canceled, Break::Compacted);
+            Ok(answer.events)
+        };
+        let tip_key = self.keys.epoch_key();
+        let mut pages = pin!(async {
+            let snapshot = read_pages(line, &keys).await?;
+            // No page is newer than this.
+            let read = line.read(Range::key(tip_key.clone())).await?;
+            let epoch_key = EpochKey::decode(read.found.first().context(Break::WentBack)?)?;
+            anyhow::Ok((snapshot, TipRead { epoch_key, etcd_revision: read.header.revision }))
+        });
+        let (mut snapshot, end) = loop {
+            tokio::select! {
+                read = &mut pages => break read?,
+                events = next_events() => changes.note(events?, &keys, &tip_key)?,
+            }
+        };
+        ensure!(end.epoch_key.revision >= from.epoch_key.revision, Break::WentBack);
+        while changes.tip.epoch_key.revision < end.epoch_key.revision {
+            changes.note(next_events().await?, &keys, &tip_key)?;
+        }
+        let etcd_revision = changes.tip.etcd_revision.max(end.etcd_revision);
+        changes.apply(&mut snapshot, &keys)?;
+        Ok((snapshot, TipRead { etcd_revision, ..changes.tip }))
+    }
+}
+
+/// What the watch has given. It holds each key once, so it grows no larger than the store.
+struct Changes {
+    tip: TipRead,
+    latest: BTreeMap<Bytes, Event>,
+}
+
+impl Changes {
+    fn note(&mut self, events: Vec<Event>, keys: &EpochKeys, tip_key: &Bytes) -> Result<(), Break> {
+        for event in events {
+            if event.entry.key == tip_key {
+                let (before, epoch_key) = (self.tip.epoch_key, EpochKey::decode(&event.entry)?);
+                if let Some(why) = epoch_key.closure {
+                    return Err(Break::Closed(why));
+                }
+                if epoch_key.revision.epoch() != before.revision.epoch() {
+                    return Err(Break::NewEpoch);
+                }
+                if epoch_key.count != before.count + 1 {
+                    return Err(Break::Gap);
+                }
+                self.tip = TipRead { epoch_key, etcd_revision: event.entry.mod_revision };
+            } else if keys.parse(&event.entry.key).is_some() {
+                // Copies, which do not keep the whole answer in memory.
+                let [key, value] =
+                    [&event.entry.key, &event.entry.value].map(|it| Bytes::copy_from_slice(it));
+                let entry = KeyValue { key: key.clone(), value, ..event.entry };
+                self.latest.insert(key, Event { entry, deleted: event.deleted });
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&self, snapshot: &mut Snapshot, keys: &EpochKeys) -> Result<(), DecodeError> {
+        snapshot.revision = self.tip.epoch_key.revision;
+        // A transaction that changes a record also writes its tenant's head, so each has one here.
+        let mut newer = Snapshot::default();
+        let mut puts = self.latest.values().filter(|event| !event.deleted);
+        puts.try_for_each(|event| add(&mut newer, keys, &event.entry))?;
+        snapshot.globals.retain(|(name, _)| !self.latest.contains_key(&keys.global(name)));
+        snapshot.globals.extend(newer.globals);
+        snapshot.globals.sort();
+        for mut change in newer.tenants {
+            match snapshot.tenants.binary_search_by_key(&change.tenant, |it| it.tenant) {
+                Ok(at) => {
+                    self.keep_unchanged(&mut snapshot.tenants[at], keys);
+                    change.records.append(&mut snapshot.tenants[at].records);
+                    change.records.sort_by_key(|(id, _)| *id);
+                    snapshot.tenants[at] = change;
+                }
+                Err(at) => snapshot.tenants.insert(at, change),
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_unchanged(&self, read: &mut Change, keys: &EpochKeys) {
+        let later = self.latest.range(keys.head(read.tenant)..).skip(1);
+        let changed = later.map_while(|(key, _)| match keys.parse(key) {
+            Some(Key::Record(tenant, id)) if tenant == read.tenant => Some(id),
+            _ => None,
+        });
+        let changed: Vec<_> = changed.collect();
+        read.records.retain(|(id, _)| changed.binary_search(id).is_err());
+    }
+}

@@ -1,0 +1,79 @@
+//! What `/healthz` and the log tell an operator when a member cannot go on by itself.
+
+use super::config::Config;
+use super::decision::{Disk, Report, Wait, majority};
+
+pub(super) const NO_LEADER: &str = "waiting for a majority to elect a leader; each other member's log or \
+                         /healthz says what it waits for";
+
+fn force_start(config: &Config, member: usize) -> String {
+    let (address, credentials) = (config.args.members[member].address, &config.args.credentials);
+    format!("meshgate force-start --member {address} --credentials {}", credentials.display())
+}
+
+/// The command that rebuilds the store from the most advanced log among the reports.
+fn rebuild(config: &Config, reports: &[Option<Report>]) -> Option<String> {
+    let ends = reports.iter().enumerate().filter_map(|(at, it)| Some(((*it)?.disk.log_end()?, at)));
+    ends.max().map(|(_, best)| format!("`{} --alone`", force_start(config, best)))
+}
+
+/// The end of a sentence about silent members, if those that answer are no majority even by force.
+fn too_few(config: &Config, reports: &[Option<Report>]) -> Option<String> {
+    let answers = || reports.iter().flatten();
+    let voters = answers().filter(|it| matches!(it.disk, Disk::Voter(_)) && !it.is_promoting);
+    let needed = majority(reports.len());
+    let command = rebuild(config, reports)?;
+    (voters.count() < needed && (needed..reports.len()).contains(&answers().count())).then(|| {
+        format!(
+            "; too few of the members that answer have a vote, so if the rest are gone for good, \
+             run {command}"
+        )
+    })
+}
+
+/// For a member that is held back.
+pub(super) fn held_back(config: &Config, wait: &Wait, reports: &[Option<Report>]) -> String {
+    let has_log = reports[config.me].is_some_and(|own| own.disk.log_end().is_some());
+    let vouch = has_log.then(|| {
+        format!("; if you know that this disk is current, run `{}`", force_start(config, config.me))
+    });
+    let hint = too_few(config, reports).or(vouch).unwrap_or_default();
+    match wait {
+        Wait::Reports(silent) => {
+            let names: Vec<_> =
+                silent.iter().map(|&it| &config.args.members[it].name[..]).collect();
+            format!(
+                "this disk may be old or empty and there is no majority; \
+                 waiting for {} to start and report{hint}",
+                names.join(" and ")
+            )
+        }
+        Wait::Majority => format!("waiting for the other members to form a majority{hint}"),
+        Wait::Operator => format!(
+            "most disks are empty or damaged, so saved writes may be lost; bring the disks back, \
+             or run {}empty every member and `meshgate restore` a backup",
+            rebuild(config, reports).map(|it| format!("{it}, or ")).unwrap_or_default()
+        ),
+    }
+}
+
+/// For a member whose etcd runs without a majority.
+pub(super) fn leaderless(config: &Config, reports: &[Option<Report>]) -> String {
+    format!("{NO_LEADER}{}", too_few(config, reports).unwrap_or_default())
+}
+
+pub(super) fn disputed(config: &Config) -> String {
+    format!(
+        "this database differs from another member's, so one of them is damaged; start the other \
+         members, which settle that. If they are gone for good and you trust this disk, stop every \
+         other member and run `{} --alone`",
+        force_start(config, config.me)
+    )
+}
+
+pub(super) fn interrupted_alone(config: &Config) -> String {
+    format!(
+        "a forced start was interrupted; run `{} --alone` again",
+        force_start(config, config.me)
+    )
+}

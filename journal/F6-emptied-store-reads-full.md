@@ -1,0 +1,11 @@
+# F6: an emptied store went on reading as full
+
+**How it showed.** `a_store_full_of_records_lets_them_be_deleted` failed 2 times of 57. After everything was deleted the idle store read 77% full, so members' writes would have been refused for good.
+
+**Cause.** etcd counts the pages that a compaction frees as used until later writes, and refused writes are none.
+
+**Fix.** While the store reads as over half full and is idle, the leader's supervisor writes a key of its own every 2 s.
+
+**Test.** `an_emptied_store_that_is_idle_does_not_go_on_reading_as_full`.
+
+**Cost.** That write, and the compactions that follow it.

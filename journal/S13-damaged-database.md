@@ -1,0 +1,15 @@
+# S13: a damaged database was believed
+
+**How it showed.** One byte changed in a stopped member's database. It started, later led, and the API served the changed record.
+
+**Cause.** etcd has checksums only in its log, and so had the rollback guard.
+
+**Fix.** The guard has a checksum of the database. A member that it does not vouch for starts on probation: it votes, but takes clients on a port that only its supervisor knows, until
+etcd's hash of its keys and values matches another member's. If two others agree against it, it is replaced. A member that serves is compared from time to time.
+
+etcd's own check at start was not enough: it passes when the others are down or have compacted, and stops a sound member beside a damaged one.
+
+**Test.** `a_database_that_is_damaged_at_a_restart_is_never_read`, `a_database_that_is_damaged_in_a_power_failure_is_never_read`,
+`a_database_that_is_damaged_while_it_serves_is_replaced`.
+
+**Cost.** After a reboot etcd starts twice. A restart reads the database twice, up to 512 MiB. Each comparison holds up a member's writes while it hashes.

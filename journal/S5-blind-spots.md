@@ -1,0 +1,25 @@
+# S5: the three blind spots of the supervisor
+
+**How it showed.** Writes were lost to a block snapshot beside a dead member, and to a rollback in place by as long as the supervisor had been frozen.
+A machine that is rolled back with its memory loses them too.
+
+**Cause.** The first is [S4](S4-old-disk.md). For the second, the supervisor wrote the rollback guard every 50 ms while etcd ran, so the guard could be behind by any time.
+
+**Fix.** The guard is written once, after etcd has ended, by a small process that outlives etcd and the supervisor and holds the folder's lock until then.
+If that process dies too there is no guard, and the disk is unverified.
+
+**The third stays open, and cannot be fixed from inside.** In both of these histories C lags, A dies, and B and C are in the same state to the last bit:
+
+1. B is paused at time t, and later goes on.
+2. B is snapshotted at t, saves writes with A, and is rolled back.
+
+In the first B and C hold every write, and must serve, since only a minority has failed. In the second they must not. What we weighed:
+
+- Doubting a jump of the clock, or a new VM generation id. The clock is rolled back too. Either sign comes from the hypervisor after the machine
+  runs again, and etcd votes in that same instant; B may even still lead, and need no vote.
+- Waiting for every member before each election and each write. That survives no crash at all.
+- A witness outside the store. An API server that saw the lost writes does refuse the store, but may be down or restarted, and cannot bring them back.
+
+**Test.** `a_rollback_to_when_the_supervisor_froze_does_not_start`. `a_machine_that_is_rolled_back_with_its_memory_loses_nothing` is expected to fail.
+
+**Cost.** One more process for each member, and `KillMode=process` in the unit. The guard has two more fields. That of 0.1.0 is accepted if the log ends exactly where it says.
