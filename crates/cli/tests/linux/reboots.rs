@@ -10,6 +10,8 @@ use std::{
 };
 
 use meshgate_client::Request;
+use meshgate_model::Revision;
+use meshgate_wire::stream::RelayProbe;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -17,6 +19,7 @@ use crate::{
     cloud::{Cloud, SERVER},
     eventually,
     guest::Guest,
+    recovery::flag,
     tenant::{OPEN_PORT, Tenant, id},
 };
 
@@ -140,6 +143,40 @@ fn connections_go_on_when_every_gateway_reboots_without_the_store() {
     cloud.restart("relay-0");
     restart_relays(&mut cloud);
     reboot_both(&mut cloud, [Log::Kept, Log::Torn]);
+
+    cloud.kill("gateway-1");
+    power_off(&mut cloud, "gateway-0", Log::Kept);
+    cloud.restart("gateway-0");
+    eventually("the last gateway serves", || gauge(&cloud, "gateway-0", "healthy") == 1);
+    echoes(&established);
+}
+
+#[test]
+fn only_the_relays_themselves_can_confirm_config_without_the_store() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    Tenant::new(&cloud, "a").port(&cloud, "10.1.0.10", "host-0");
+    cloud.kill("store-0");
+    power_off(&mut cloud, "host-0", Log::Kept);
+    cloud.restart("host-0");
+    eventually("the relays confirm it", || gauge(&cloud, "host-0", "config_confirmed") == 1);
+
+    cloud.kill("relay-1");
+    power_off(&mut cloud, "host-0", Log::Kept);
+    let forger = UdpSocket::bind(flag(&cloud, "relay-1", "--listen")).unwrap();
+    forger.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    cloud.restart("host-0");
+    let (mut datagram, mut has_config_since) = ([0; 100], None);
+    eventually("it has had two more heartbeats", || {
+        for _ in 0..10 {
+            let Ok((length, from)) = forger.recv_from(&mut datagram) else { continue };
+            let Some(probe) = RelayProbe::decode(&datagram[..length]) else { continue };
+            let reply = RelayProbe { revision: Revision(1), stale_ms: 9_000, ..probe };
+            forger.send_to(&reply.encode(), from).unwrap();
+        }
+        assert_eq!(gauge(&cloud, "host-0", "config_confirmed"), 0);
+        let has_config = gauge(&cloud, "host-0", "healthy") == 1;
+        has_config && has_config_since.get_or_insert_with(Instant::now).elapsed().as_secs() >= 2
+    });
 }
 
 /// Sends to `address` from the outside for a while, and counts what each of `sockets` gets.
@@ -178,7 +215,7 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     let address = named.as_str().unwrap().parse().unwrap();
     eventually("the first owner is reached", || received(&cloud, address, &sockets)[0] > 0);
     cloud.settle();
-    let old_log = fs::read(log_path(&cloud, "gateway-0")).unwrap();
+    let [old_log, other_old_log] = GATEWAYS.map(|it| fs::read(log_path(&cloud, it)).unwrap());
 
     // Neither the first owner's host nor relay-0 will hear of the release.
     ask(&cloud, "host-0", &json!({"query": "cut", "on": true})).unwrap();
@@ -210,6 +247,15 @@ fn a_gateway_with_an_old_disk_or_a_stale_relay_delivers_nothing_to_a_former_owne
     comes_back_with(Log::Lost, false);
     comes_back_with(Log::Old(&old_log), false);
     comes_back_with(Log::Old(&old_log), true);
+
+    // Now only the new owner's host knows better.
+    for (gateway, log) in GATEWAYS.into_iter().zip([&old_log, &other_old_log]) {
+        power_off(&mut cloud, gateway, Log::Old(log));
+    }
+    GATEWAYS.into_iter().for_each(|gateway| cloud.restart(gateway));
+    eventually("it has config", || gauge(&cloud, "gateway-0", "public_claims") > 0);
+    (0..5).for_each(|_| assert_eq!(received(&cloud, address, &sockets)[0], 0));
+    assert_eq!(GATEWAYS.map(|gateway| gauge(&cloud, gateway, "healthy")), [0; 2]);
 
     cloud.restart("store-0");
     eventually("the new owner is reached again", || {

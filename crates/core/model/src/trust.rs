@@ -2,6 +2,8 @@
 
 use meshgate_schema::Schema;
 
+use crate::{Revision, TenantId, Version};
+
 /// Whether an agent's config is known to be no older than any that it has held before.
 ///
 /// A reboot loses the proof of that. Until it is back, the config may be from a relay that is
@@ -25,6 +27,18 @@ pub enum Trust {
     /// The store's leader, or all the relays together, have confirmed it since the reboot.
     #[schema(4)]
     Confirmed,
+}
+
+/// What an agent knows to have been taken away. With it, the agent is a witness against another's old disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Revocations {
+    /// How far its own config has got.
+    pub revision: Revision,
+    /// Public addresses that were given up by this revision may have new owners. Every enrolled gateway
+    /// has had it on disk, or else a restore began with it. So a gateway that lacks it must carry nothing.
+    pub released: Revision,
+    /// For each of these tenants, the last version that may have taken a permission away.
+    pub revoked: Vec<(TenantId, Version)>,
 }
 
 /// The least time that a public address or NAT range rests before it gets a new owner.

@@ -41,6 +41,11 @@ pub trait Cloud {
     /// host has its device.
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
 
+    /// `false` while a gateway has yet to confirm a restore, and may lead an address to another tenant.
+    fn gateways_agree(&self) -> bool {
+        true
+    }
+
     /// How many public addresses a tenant holds, or has released and that still rest.
     fn public_addresses(&self, _tenant: TenantId) -> usize {
         0

@@ -6,7 +6,7 @@ use meshgate_datapath::{
     Arrival, Host, Sink,
     gateway::{Gateway, GatewaySink},
 };
-use meshgate_model::Trust;
+use meshgate_model::{Revocations, Trust};
 use meshgate_wire::stream::Update;
 
 /// The real datapath of one agent. Match on it for what only one role does.
@@ -37,6 +37,14 @@ impl Agent {
         match self {
             Self::Host(host) => host.set_current(trust == Trust::Confirmed),
             Self::Gateway(gateway) => gateway.set_trust(trust),
+        }
+    }
+
+    /// Says what its config has taken away.
+    pub fn learn_revocations(&mut self, news: &Revocations) {
+        match self {
+            Self::Host(host) => host.learn_revocations(news),
+            Self::Gateway(gateway) => gateway.learn_revocations(news),
         }
     }
 

@@ -31,6 +31,7 @@ pub(crate) struct Stream {
     format: Option<Format>,
     /// An agent has listed its relays. It may then put off its hello for as long as it likes.
     may_stand_by: bool,
+    has_called_roll: bool,
     /// Since when the relay has been waiting for it.
     waiting_since: Option<Now>,
 }
@@ -82,6 +83,10 @@ impl Stream {
             | Message::Api(FromApi::Hello { formats }) => Some(formats),
             Message::Agent(FromAgent::Relays { .. }) if !self.may_stand_by => {
                 self.may_stand_by = true;
+                return Ok(());
+            }
+            Message::Agent(FromAgent::RollCall) if !self.has_called_roll => {
+                self.has_called_roll = true;
                 return Ok(());
             }
             _ => None,
@@ -163,7 +168,17 @@ impl Streams {
         let id = StreamId(self.next_id);
         channel.register(registry, Token(id.0 as usize))?;
         let (format, waiting_since) = (None, Some(now));
-        self.open.insert(id, Stream { channel, peer, format, may_stand_by: false, waiting_since });
+        self.open.insert(
+            id,
+            Stream {
+                channel,
+                peer,
+                format,
+                may_stand_by: false,
+                has_called_roll: false,
+                waiting_since,
+            },
+        );
         self.next_id += 1;
         Ok(id)
     }

@@ -7,7 +7,8 @@
 //! A gateway that is level with a current one is therefore current too, and stays so.
 //!
 //! If all have rebooted, their disks are the only evidence, and a disk may have been rolled back.
-//! Then it takes a majority, and at least two.
+//! So first every [witness](crate::witness) that can be reached is heard. If none knows better, a
+//! majority of disks will do, and so will the newest of those that answer, even if it is the only one.
 
 use meshgate_model::{Epoch, Trust, Version};
 use meshgate_schema::Schema;
@@ -41,6 +42,19 @@ pub(super) struct Standing {
 }
 
 impl Standing {
+    /// Whether it is current, whatever disks may say.
+    pub fn is_level_with_a_confirmed_one(self, mut others: impl Iterator<Item = Self>) -> bool {
+        self.trust > Trust::Empty
+            && others
+                .any(|other| other.trust == Trust::Confirmed && other.position <= self.position)
+    }
+
+    /// Whether it should forward, given that no witness knows better.
+    pub fn may_serve(self, others: impl Iterator<Item = Self> + Clone, gateways: usize) -> bool {
+        let is_newest = others.clone().all(|other| other.position <= self.position);
+        (self.trust > Trust::Empty && is_newest) || self.is_vouched_for(others, gateways)
+    }
+
     /// Whether the standings of `others` show that this one is current, in a fleet of `gateways`.
     pub fn is_vouched_for(
         self,

@@ -23,6 +23,13 @@ const ENROLMENT_GRACE: Duration = Duration::from_secs(10);
 const RETIRED: &str =
     "was retired; to bring it back, run `meshgate enrol` and give it the new credentials";
 
+const ERASED: &str = "is not in the backup that the store was restored from, and carries no public \
+                      address; run `meshgate enrol` for it, or stop it";
+
+/// An erased agent calls every few seconds. It is reported for this long after, and so many at most.
+const ERASED_LIFE: Duration = Duration::from_secs(15);
+const MAX_ERASED: usize = 64;
+
 impl Fanout {
     /// An agent said hello. Its certificate gives its `name`, and how many `retirements` that had had.
     pub fn open(
@@ -106,6 +113,14 @@ impl Fanout {
         }
         self.note_if_ahead(stream, now);
         let Some(subscriber) = self.subscribers.get_mut(&stream) else { return };
+        if self.catalog.has_erased(&subscriber.name, subscriber.floor) {
+            self.erased.retain(|_, at| now < *at + ERASED_LIFE);
+            if self.erased.len() < MAX_ERASED || self.erased.contains_key(&subscriber.name) {
+                self.erased.insert(subscriber.name.clone(), now);
+            }
+            self.erased_streams.insert(stream);
+            return self.refuse(stream, ERASED);
+        }
         let Some((host, role)) = self.catalog.enrolled(&subscriber.name) else {
             if self.fresh_at > Some(subscriber.opened + ENROLMENT_GRACE) {
                 self.refuse(stream, "is not enrolled; run `meshgate enrol` for it");
@@ -136,6 +151,14 @@ impl Fanout {
         }
         self.review_receipts(stream);
         self.subscribe(stream, backlog, now);
+    }
+
+    /// The agents that a restore has erased, and that still run.
+    pub(super) fn erased(&self, now: Now) -> Vec<String> {
+        let is_erased = |(name, at): &(&String, &Now)| {
+            now < **at + ERASED_LIFE && self.catalog.enrolled(name).is_none()
+        };
+        self.erased.iter().filter(is_erased).map(|(name, _)| name.clone()).collect()
     }
 
     /// Whether an agent is served this tenant. Nothing that it asks about another is passed on.

@@ -46,14 +46,11 @@ pub enum Step {
     Append { from: usize, to: LogEnd },
     /// Bring what has been written, which ends here, to the disk.
     Sync(LogEnd),
-    /// Delete the copy if it ends before this revision.
-    Discard(Revision),
 }
 
 /// How far the copy has got.
 #[derive(Debug)]
 pub struct LogCopy {
-    role: HostRole,
     syncs: bool,
     log: LogEnd,
     /// `None` at first, and after a failure: the kernel may then have dropped pages that it could not
@@ -64,7 +61,6 @@ pub struct LogCopy {
     sync_at: Now,
     busy_since: Option<Now>,
     has_failed: bool,
-    must_discard: bool,
 }
 
 impl LogCopy {
@@ -72,7 +68,6 @@ impl LogCopy {
     pub fn new(role: HostRole, syncs: bool, now: Now) -> Self {
         let syncs = syncs || role == HostRole::Gateway;
         Self {
-            role,
             syncs,
             log: LogEnd::default(),
             written: None,
@@ -81,7 +76,6 @@ impl LogCopy {
             sync_at: now,
             busy_since: None,
             has_failed: false,
-            must_discard: false,
         }
     }
 
@@ -112,9 +106,6 @@ impl LogCopy {
         if self.busy_since.is_some() || self.log.revision == Revision::ZERO {
             return None;
         }
-        if self.must_discard {
-            return Some((Now::ZERO, Step::Discard(self.log.revision)));
-        }
         let Some(written) = self.written.filter(|it| it.edition == self.log.edition) else {
             return Some((self.write_at, Step::Replace { to: self.log, sync: self.syncs }));
         };
@@ -131,12 +122,9 @@ impl LogCopy {
         self.busy_since = None;
         let pause = if self.syncs { WRITE_PAUSE } else { UNSYNCED_WRITE_PAUSE };
         match step {
-            Step::Discard(_) => self.must_discard = false,
+            // The copy stays. After a reboot, witnesses say whether it is too old to be used.
             _ if !has_succeeded => {
                 (self.written, self.has_failed, self.write_at) = (None, true, now + RETRY_PAUSE);
-                // After a reboot a host would forward on a stale copy, deleted rules and all. A
-                // gateway's is kept: it is the proof of the releases that the gateway has confirmed.
-                self.must_discard = self.role == HostRole::Host;
             }
             Step::Replace { to, sync } => {
                 (self.written, self.has_failed, self.write_at) = (Some(to), false, now + pause);
@@ -224,9 +212,9 @@ mod tests {
     }
 
     #[test]
-    fn a_host_discards_a_copy_that_it_cannot_keep_up() {
+    fn a_host_keeps_a_copy_that_it_cannot_keep_up() {
         let mut copy = synced_at_1(HostRole::Host);
-        assert_eq!(run(&mut copy, SECOND, false).last(), Some(&Step::Discard(Revision(6))));
+        assert_eq!(run(&mut copy, SECOND, false), [Step::Append { from: 100, to: end(6) }]);
         assert!(copy.has_failed());
     }
 }

@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Formats, Id, Keyring, Object, Receipt, Revision, TenantId, Trust, Version};
-use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, UpdateKind};
+use meshgate_model::{Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId, Trust, Version};
+use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
 use super::log::{RollbackGuard, Stage};
 use crate::timing::whole_ms;
@@ -32,6 +32,9 @@ pub struct Follower {
     /// Those of its keyrings, and the mark of the fleet's.
     receipts: BTreeMap<TenantId, Receipt>,
     mark: u64,
+    /// See [`Revocations`].
+    released: Revision,
+    revoked: BTreeMap<TenantId, Version>,
     /// How far it had got before it lost its log.
     lost_at: Revision,
     /// It is known never to have held more than its floor. A reboot loses that knowledge.
@@ -67,8 +70,47 @@ impl Follower {
     }
 
     /// Whether a batch changes anything that must outlive the process.
-    pub fn must_log(&self, batch: &Batch) -> bool {
-        !batch.updates.is_empty() || (batch.current && self.trust() != Trust::Confirmed)
+    pub fn must_log(&self, batch: &Batch, role: HostRole) -> bool {
+        // After a reboot, a gateway's log must show every revision that it has said is on its disk.
+        let is_further = role == HostRole::Gateway && batch.revision > self.revision;
+        !batch.updates.is_empty()
+            || (batch.current && self.trust() != Trust::Confirmed)
+            || batch.released > self.released
+            || is_further
+    }
+
+    /// The batch that notes a relay's [`Erased`](meshgate_wire::stream::ToAgent::Erased), unless that is
+    /// known already or nothing is held.
+    pub fn note_of_erasure(&self, released: Revision) -> Option<Batch<'static>> {
+        (self.revision > Revision::ZERO && released > self.released).then(|| Batch {
+            revision: self.revision,
+            released,
+            ..Batch::default()
+        })
+    }
+
+    /// All that it knows to have been taken away.
+    pub fn revocations(&self) -> Revocations {
+        let revoked = self.revoked.iter().map(|(tenant, version)| (*tenant, *version)).collect();
+        Revocations { revision: self.revision, released: self.released, revoked }
+    }
+
+    /// What the datapath must be told of that after `batch`, if anything. Ask before [`advance`](Self::advance).
+    pub fn new_revocations(&self, batch: &Batch) -> Option<Revocations> {
+        let is_news = |(update, revoked): &(&Update, Version)| match update.kind {
+            UpdateKind::Delta(_) => self.revoked.get(&update.tenant) != Some(revoked),
+            kind => kind == UpdateKind::Snapshot,
+        };
+        let revoked: Vec<_> =
+            revoked_in(batch).filter(is_news).map(|(update, at)| (update.tenant, at)).collect();
+        let (revision, released) =
+            (self.revision.max(batch.revision), self.released.max(batch.released));
+        let may_be_behind = self.trust() != Trust::Confirmed || self.revision < self.released;
+        (may_be_behind || released > self.released || !revoked.is_empty()).then_some(Revocations {
+            revision,
+            released,
+            revoked,
+        })
     }
 
     /// A relay that is behind this could take a version back, so it is of no use.
@@ -144,14 +186,17 @@ impl Follower {
         self.revision = self.revision.max(batch.revision);
         self.is_confirmed |= batch.current;
         self.was_current |= batch.current;
-        for update in &batch.updates {
+        self.released = self.released.max(batch.released);
+        for (update, revoked) in revoked_in(batch) {
             if !matches!(update.kind, UpdateKind::Delta(_)) {
+                self.revoked.remove(&update.tenant);
                 self.held.remove(&update.tenant);
                 self.objects.remove(&update.tenant);
                 self.receipts.remove(&update.tenant);
             }
             if update.kind != UpdateKind::Leave {
                 self.held.insert(update.tenant, update.version);
+                self.revoked.insert(update.tenant, revoked);
                 let ids = self.objects.entry(update.tenant).or_default();
                 let mut keyring = None;
                 for entry in update.entries() {
@@ -174,10 +219,13 @@ impl Follower {
     }
 }
 
+fn revoked_in<'a>(batch: &'a Batch) -> impl Iterator<Item = (&'a Update<'a>, Version)> {
+    let revoked = |at: usize| batch.revoked.get(at).copied();
+    batch.updates.iter().enumerate().map(move |(at, it)| (it, revoked(at).unwrap_or(it.version)))
+}
+
 #[cfg(test)]
 mod tests {
-    use meshgate_wire::stream::Update;
-
     use super::*;
 
     const TENANT: TenantId = TenantId(7);

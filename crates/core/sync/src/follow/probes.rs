@@ -60,6 +60,10 @@ impl Probes {
         self.unanswered[relay] >= 2 || self.best().is_none()
     }
 
+    pub fn highest(&self) -> Revision {
+        self.highest.iter().copied().max().unwrap_or_default()
+    }
+
     pub fn all_have_answered_up_to(&self, revision: Revision) -> bool {
         self.highest.iter().all(|answer| (Revision(1)..=revision).contains(answer))
     }

@@ -266,10 +266,16 @@ impl RelaySelector {
         }
     }
 
+    /// The most that a reply to a probe has claimed.
+    pub fn highest_heard(&self) -> Revision {
+        self.probes.highest()
+    }
+
     /// Whether every relay has answered since this agent started, and none had more than `revision`.
     ///
     /// Whatever the agent held before then came from one of them, so it was no newer. A relay that
-    /// has restarted since has either read the store again, or has no copy and does not count.
+    /// has restarted since has either read the store again, or has no copy and does not count. Replies can be
+    /// forged, so the agent must ask the relays again over TLS before it relies on this.
     pub fn no_relay_is_ahead_of(&self, revision: Revision) -> bool {
         self.probes.all_have_answered_up_to(revision)
     }

@@ -123,6 +123,9 @@ pub struct Progress {
     /// A few agents that are not served, because they hold a history that the store lacks; and its epoch.
     #[schema(11)]
     pub ahead: Vec<(String, Epoch)>,
+    /// Some of the agents that a restore has erased, and that have lately called.
+    #[schema(12)]
+    pub erased: Vec<String>,
 }
 
 /// How far one agent has got.

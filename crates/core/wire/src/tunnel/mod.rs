@@ -225,6 +225,9 @@ impl Header {
     /// connections. The payload says how long its packets wait.
     pub const STARVED: u8 = 4;
 
+    /// A mark on a probe that holds a question to a witness, or its answer. No reply has this meaning.
+    pub const WITNESS: u8 = 4;
+
     /// Appends the datagram for `receiver` to `out`. Only an [`Endpoint`] sees to it that no lane,
     /// `salt` and sequence are used twice under one key.
     pub fn seal(&self, key: &PacketKey, salt: u32, payload: &[u8], out: &mut Vec<u8>) {

@@ -60,6 +60,12 @@ impl<'a> Addresses<'a> {
                 took_any = true;
             }
         }
+        // With a short hold-down, the upkeep may not have recorded the release yet.
+        let passed = view.hold_downs.addresses.passed.revision;
+        let was_anothers = |address: &Ipv4Addr| matches!(view.pool.get(*address), Some(Claim::Released(by, _)) if *by != self.tenant);
+        if view.released < passed && self.edits.keys().any(was_anothers) {
+            transaction.globals.push(GlobalKey::Released.holding(Some(&passed)));
+        }
         if took_any {
             transaction
                 .globals

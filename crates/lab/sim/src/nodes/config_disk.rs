@@ -3,7 +3,7 @@
 
 use meshgate_model::{HostRole, Revision};
 use meshgate_sync::{
-    follow::{LogCopy, LogEnd, Step, log::RollbackGuard},
+    follow::{LogCopy, LogEnd, Step},
     timing::Now,
 };
 
@@ -30,7 +30,7 @@ impl ConfigDisk {
     }
 
     /// Returns whether the step succeeded. `bytes` are those that it writes.
-    fn take(&mut self, step: Step, bytes: Vec<u8>, name: &str) -> bool {
+    fn take(&mut self, step: Step, bytes: Vec<u8>) -> bool {
         if self.faults.contains(&DiskFault::ReadOnly) {
             // The kernel gives up the pages that it could not write.
             self.bytes.truncate(self.synced_bytes);
@@ -53,29 +53,22 @@ impl ConfigDisk {
                 self.synced_bytes = self.bytes.len();
                 self.synced_revision = if is_whole { to.revision } else { self.synced_revision };
             }
-            Step::Discard(revision) => {
-                let saved = RollbackGuard::for_saved_log(name, &self.bytes);
-                if saved.is_none_or(|saved| saved.revision < revision) {
-                    self.replace(Vec::new());
-                }
-            }
         }
         true
     }
 }
 
 pub struct Copier {
-    name: String,
     pub copy: LogCopy,
     /// The step that is under way, with its bytes and the time at which it may end.
     busy: Option<(Step, Vec<u8>, Now)>,
 }
 
 impl Copier {
-    pub fn new(name: String, role: HostRole, end: LogEnd, now: Now) -> Self {
+    pub fn new(role: HostRole, end: LogEnd, now: Now) -> Self {
         let mut copy = LogCopy::new(role, true, now);
         copy.logged(end);
-        Self { name, copy, busy: None }
+        Self { copy, busy: None }
     }
 
     pub fn deadline(&self) -> Option<Now> {
@@ -87,14 +80,14 @@ impl Copier {
             if disk.faults.contains(&DiskFault::Stalled) {
                 self.busy = Some((step, bytes, now + STALL_TIME));
             } else {
-                self.copy.end(step, disk.take(step, bytes, &self.name), now);
+                self.copy.end(step, disk.take(step, bytes), now);
             }
         }
         if let Some(step) = self.copy.begin(now) {
             let bytes = match step {
                 Step::Replace { to, .. } => &log[..to.bytes],
                 Step::Append { from, to } => &log[from..to.bytes],
-                Step::Sync(_) | Step::Discard(_) => &[],
+                Step::Sync(_) => &[],
             };
             self.busy = Some((step, bytes.to_vec(), now + STEP_TIME));
         }

@@ -149,6 +149,12 @@ fn problems(status: &Status, view: &View, unreadable: Option<String>) -> Vec<Str
         let advice = "a host could take one's VM for the other's; replace one with a new port";
         problems.push(format!("ports {} have one device name: {advice}", ids.join(" and ")));
     }
+    problems.extend(view.erased_agents().iter().map(|name| {
+        format!(
+            "{name} runs, but is not in the backup that was restored, and carries no public \
+             address: run `meshgate enrol` for it, or stop it"
+        )
+    }));
     for member in status.store.iter().filter(|m| !m.healthy || m.problem.is_some()) {
         let why = member.problem.as_deref().unwrap_or("unhealthy");
         problems.push(format!("store member {}: {why}", member.address));
@@ -184,7 +190,7 @@ fn warnings(status: &Status) -> impl Iterator<Item = String> {
     let (gateways, hosts) = (&status.gateways, &status.hosts);
     let (failed, stalled) = ("config disk full or read-only", "config disk stalled");
     let no_reuse = "so released public addresses are not reused until it is mended";
-    let no_reboot = "so a reboot would need a relay";
+    let no_reboot = "so a reboot without a relay may bring older config back";
     let all = || gateways.iter().chain(hosts);
     let lines = [
         name(

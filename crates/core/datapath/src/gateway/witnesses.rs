@@ -1,0 +1,135 @@
+//! What a gateway has heard from [witnesses](crate::witness), and what it says as one.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use meshgate_model::{HostId, HostRef, Revision, Revocations, TenantId, Trust};
+use meshgate_schema::Message;
+
+use super::{Gateway, GatewaySink, recovery::millis};
+use crate::{
+    DropReason,
+    time::Time,
+    witness::{Inquiry, WitnessMessage},
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Witnesses {
+    /// How far its config has got. `None` until it has been told, and it asks nobody before that.
+    revision: Option<Revision>,
+    /// What relays have said of released addresses, and the most that a witness has.
+    released: Revision,
+    heard: Revision,
+    /// `None` while it has yet to list whom to ask.
+    inquiry: Option<Inquiry>,
+    answered: BTreeSet<HostId>,
+    /// Once set it stays, although further witnesses may be asked.
+    has_heard_all: bool,
+}
+
+impl Gateway {
+    /// Says what the updates so far have taken away. From the first call on, the gateway consults
+    /// witnesses for as long as its config is not [confirmed](Trust::Confirmed).
+    pub fn learn_revocations(&mut self, news: &Revocations) {
+        self.witnesses.revision = Some(news.revision);
+        self.witnesses.released = self.witnesses.released.max(news.released);
+        news.revoked.iter().for_each(|&(tenant, at)| self.config.set_revoked(tenant, at));
+    }
+
+    /// Whether somebody knows of a release, or a restore, that its config lacks.
+    pub fn is_vetoed(&self) -> bool {
+        let Witnesses { revision, released, heard, .. } = self.witnesses;
+        revision.is_some_and(|revision| revision.max(self.on_disk) < released.max(heard))
+    }
+
+    fn consults_witnesses(&self) -> bool {
+        let is_unconfirmed = Trust::Empty < self.trust && self.trust < Trust::Confirmed;
+        is_unconfirmed && self.witnesses.revision.is_some() && self.id().is_some()
+    }
+
+    /// Whether no witness that it knows of stands in the way.
+    pub(super) fn has_witnesses_leave(&self) -> bool {
+        !self.is_vetoed() && (self.witnesses.has_heard_all || !self.consults_witnesses())
+    }
+
+    /// The same of any witness that it can reach.
+    pub(super) fn has_everyones_leave(&self) -> bool {
+        let inquiry = self.witnesses.inquiry.as_ref();
+        !self.is_vetoed() && inquiry.is_some_and(Inquiry::has_waited_for_strangers)
+    }
+
+    /// A relay that is in touch with the store outweighs any witness.
+    pub(super) fn dismiss_witnesses(&mut self, now: Duration) {
+        if self.trust == Trust::Confirmed && !self.health.is_stale(now) {
+            let Witnesses { revision, released, .. } = self.witnesses;
+            self.witnesses = Witnesses { revision, released, ..Witnesses::default() };
+        }
+    }
+
+    pub(super) fn witnesses_due(&self) -> Option<Duration> {
+        let due = self.witnesses.inquiry.as_ref().map_or(Time::ZERO, Inquiry::due);
+        (self.consults_witnesses() && due != Time::NEVER).then(|| Duration::from_millis(due.0))
+    }
+
+    pub(super) fn ask_witnesses(&mut self, now: Duration, sink: &mut impl GatewaySink) {
+        let me = self.id();
+        let inquiry = self.witnesses.inquiry.get_or_insert_with(|| {
+            let (mut inquiry, config) = (Inquiry::default(), &self.config);
+            let all =
+                config.gateways.iter().chain(&config.hosts).filter(|(id, _)| Some(**id) != me);
+            all.for_each(|(&id, &tunnel)| inquiry.add(HostRef { id, tunnel }, TenantId::FLEET));
+            inquiry
+        });
+        let questions = inquiry.poll(millis(now));
+        self.witnesses.has_heard_all |= inquiry.has_heard_all();
+        for (to, question) in questions {
+            let _ = self.send_sealed(to, WitnessMessage::header(), &question.encode(), sink);
+        }
+    }
+
+    /// Any agent that speaks to it may know better, whether or not its config lists that agent.
+    #[inline]
+    pub(super) fn note_witness(&mut self, agent: HostRef) {
+        if let Some(inquiry) = &mut self.witnesses.inquiry
+            && !self.witnesses.answered.contains(&agent.id)
+        {
+            inquiry.add(agent, TenantId::FLEET);
+        }
+    }
+
+    pub(super) fn hear_witness(
+        &mut self,
+        sender: HostRef,
+        payload: &[u8],
+        now: Duration,
+        sink: &mut impl GatewaySink,
+    ) -> Result<(), DropReason> {
+        match Message::decode(payload).map_err(|_| DropReason::MalformedTunnel)? {
+            WitnessMessage::Question { tenants } => self.testify(sender, &tenants, sink),
+            WitnessMessage::Answer(testimony) => {
+                // A gateway that a restore has erased may hear of that from the others alone.
+                let is_gateway = self.config.gateways.contains_key(&sender.id);
+                if self.trust < Trust::Confirmed || is_gateway && self.health.is_stale(now) {
+                    self.witnesses.heard = self.witnesses.heard.max(testimony.released);
+                }
+                if let Some(inquiry) = &mut self.witnesses.inquiry {
+                    inquiry.close(sender.id, TenantId::FLEET);
+                    self.witnesses.answered.insert(sender.id);
+                    self.witnesses.has_heard_all |= inquiry.has_heard_all();
+                }
+            }
+            WitnessMessage::Unknown => {}
+        }
+        Ok(())
+    }
+
+    pub(super) fn testify(
+        &mut self,
+        to: HostRef,
+        tenants: &[TenantId],
+        sink: &mut impl GatewaySink,
+    ) {
+        let held = |tenant| self.config.version_and_revoked(tenant);
+        let answer = WitnessMessage::answer(self.witnesses.released, tenants, held);
+        let _ = self.send_sealed(to, WitnessMessage::header(), &answer.encode(), sink);
+    }
+}

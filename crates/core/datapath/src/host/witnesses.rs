@@ -1,0 +1,191 @@
+//! What a host has heard from [witnesses](crate::witness), and what it says as one.
+
+use std::collections::BTreeMap;
+
+use meshgate_model::{HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Version};
+use meshgate_wire::tunnel::Header;
+
+use super::{
+    config::Config,
+    queue::Wait,
+    verdict::{SideEffect, Verdict},
+};
+use crate::{
+    DropReason,
+    time::{Millis, Time},
+    witness::{Inquiry, Testimony, WitnessMessage},
+};
+
+/// A host whose config has not been current for this long tells the gateways what it knows of released
+/// addresses, that often. One of them may be back on a disk from before this host had a VM.
+const QUIET: Millis = Millis(1_300);
+const TELLING_GAP: Millis = Millis(250);
+
+#[derive(Debug, Default)]
+pub struct Witnesses {
+    /// `None` until the host has been told what its own log knows. It asks nobody before that.
+    released: Option<Revision>,
+    /// `None` while it has yet to list whom to ask.
+    inquiry: Option<Inquiry>,
+    /// For each tenant, the highest version that a witness has, and the last that took something away.
+    heard: BTreeMap<TenantId, (Version, Version)>,
+    /// Once set it stays, although further witnesses may be asked.
+    has_heard_all: bool,
+    tell_at: Time,
+    is_erased: bool,
+}
+
+impl Witnesses {
+    /// A tenant has come, whose hosts have not been asked.
+    pub fn begin_again(&mut self) {
+        (self.inquiry, self.has_heard_all) = (None, false);
+    }
+
+    /// The store has confirmed the config.
+    pub fn dismiss(&mut self) {
+        (self.inquiry, self.heard) = (None, BTreeMap::new());
+    }
+
+    pub fn heard_relay(&mut self, stale: Millis, now: Time) {
+        self.tell_at = self.tell_at.max(now + QUIET.saturating_sub(stale));
+    }
+}
+
+impl Config {
+    pub fn learn_revocations(&mut self, news: &Revocations) {
+        self.witnesses.released = self.witnesses.released.max(Some(news.released));
+        self.witnesses.is_erased = news.revision.epoch() < self.released().epoch();
+        for (id, revoked) in &news.revoked {
+            if let Some(tenant) = self.tenants.get_mut(id) {
+                tenant.known_revoked = Some(*revoked);
+            }
+        }
+    }
+
+    fn released(&self) -> Revision {
+        self.witnesses.released.unwrap_or_default()
+    }
+
+    fn consults_witnesses(&self) -> bool {
+        !self.is_current && self.witnesses.released.is_some() && self.id().is_some()
+    }
+
+    /// Whether a relay has said that a restore has erased this host.
+    pub fn is_erased(&self) -> bool {
+        self.witnesses.is_erased
+    }
+
+    /// Whether a witness knows that the tenant has taken something away since the version held.
+    pub fn is_vetoed(&self, id: TenantId) -> bool {
+        let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
+        heard.is_some_and(|((_, revoked), tenant)| tenant.version < *revoked)
+    }
+
+    /// The verdict on a port's packet, if the config may be too old to give one. `sender` is the agent that
+    /// it came from, if another, with the version that it was sent under.
+    #[inline]
+    pub fn doubt(
+        &self,
+        port: ObjectRef,
+        sender: Option<(HostRef, Version)>,
+        effects: &mut Vec<SideEffect>,
+    ) -> Option<Verdict> {
+        if !self.consults_witnesses() {
+            return None;
+        }
+        if self.is_vetoed(port.tenant) {
+            return Some(DropReason::Outdated.into());
+        }
+        let heard = self.witnesses.heard.get(&port.tenant).map(|(version, _)| *version);
+        let known = heard.max(self.tenant(port.tenant).map(|tenant| tenant.version));
+        let ahead = sender.filter(|(_, version)| Some(*version) > known);
+        effects.extend(ahead.map(|(witness, _)| SideEffect::AskWitness(witness, port.tenant)));
+        (ahead.is_some() || !self.has_heard_all_witnesses()).then_some(Verdict::Defer(
+            Wait::Witness,
+            port,
+            DropReason::Outdated,
+        ))
+    }
+
+    pub fn has_heard_all_witnesses(&self) -> bool {
+        self.witnesses.has_heard_all
+    }
+
+    /// Notes that a witness is being asked about a tenant.
+    pub fn expect_testimony(&mut self, witness: HostRef, tenant: TenantId) {
+        self.witnesses.inquiry.iter_mut().for_each(|inquiry| inquiry.add(witness, tenant));
+    }
+
+    pub fn testify(&self, tenants: &[TenantId]) -> WitnessMessage {
+        WitnessMessage::answer(self.released(), tenants, |id| {
+            self.tenant(id).map(|tenant| (tenant.version, tenant.revoked()))
+        })
+    }
+
+    /// Takes what a witness says of the tenants that it was asked about. Returns whether packets may now pass.
+    pub fn hear_witness(&mut self, witness: HostId, testimony: &Testimony) -> bool {
+        let Witnesses { inquiry: Some(inquiry), heard, has_heard_all, .. } = &mut self.witnesses
+        else {
+            return false;
+        };
+        let mut is_news = false;
+        for it in testimony.tenants.iter().filter(|it| inquiry.close(witness, it.tenant)) {
+            let (version, revoked) = heard.entry(it.tenant).or_default();
+            (*version, *revoked) = (it.version.max(*version), it.revoked.max(*revoked));
+            is_news = true;
+        }
+        *has_heard_all |= inquiry.has_heard_all();
+        is_news && *has_heard_all
+    }
+
+    /// When [`poll_witnesses`](Self::poll_witnesses) has something to do.
+    #[inline]
+    pub fn witnesses_due(&self) -> Time {
+        let Witnesses { inquiry, tell_at, .. } = &self.witnesses;
+        let asks = match self.consults_witnesses() {
+            true => inquiry.as_ref().map_or(Time::ZERO, Inquiry::due),
+            false => Time::NEVER,
+        };
+        if self.released() > Revision::ZERO { asks.min(*tell_at) } else { asks }
+    }
+
+    /// The messages to send now.
+    pub fn poll_witnesses(&mut self, now: Time) -> Vec<(HostRef, WitnessMessage)> {
+        let mut messages = Vec::new();
+        if self.consults_witnesses() {
+            let mut inquiry =
+                self.witnesses.inquiry.take().unwrap_or_else(|| self.list_witnesses());
+            messages = inquiry.poll(now);
+            self.witnesses.has_heard_all |= inquiry.has_heard_all();
+            self.witnesses.inquiry = Some(inquiry);
+        }
+        if self.released() > Revision::ZERO && self.witnesses.tell_at <= now {
+            self.witnesses.tell_at = now + TELLING_GAP;
+            messages.extend(self.gateways().map(|gateway| (gateway, self.testify(&[]))));
+        }
+        messages
+    }
+
+    fn gateways(&self) -> impl Iterator<Item = HostRef> {
+        self.fleet.gateways.iter().map(|(&id, &tunnel)| HostRef { id, tunnel })
+    }
+
+    /// For each tenant, every gateway and each of its other hosts.
+    fn list_witnesses(&self) -> Inquiry {
+        let mut inquiry = Inquiry::default();
+        for (&id, tenant) in self.tenants.iter().filter(|(_, tenant)| !tenant.left) {
+            let hosts =
+                tenant.ports.iter().filter_map(|port| Some(port.binding(&self.hosts)?.host));
+            for witness in hosts.chain(self.gateways()).filter(|it| Some(it.id) != self.id()) {
+                inquiry.add(witness, id);
+            }
+        }
+        inquiry
+    }
+
+    /// Whether the sender of this header lacked a change that took a permission away.
+    #[inline]
+    pub fn has_revoked_since(&self, header: &Header) -> bool {
+        self.tenant(header.tenant).is_some_and(|tenant| header.version < tenant.revoked())
+    }
+}

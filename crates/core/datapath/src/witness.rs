@@ -1,0 +1,164 @@
+//! A disk cannot vouch for itself. So an agent whose config is unconfirmed after a reboot asks the other
+//! agents what they know to have been taken away, and any one of them has a veto.
+//!
+//! What a witness says stays true for ever, so a late answer or a second copy does no harm. It is not
+//! logged or passed on, and counts only until the store confirms the config. So a liar can do no more
+//! than keep a rebooted agent dark during an outage.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    ops::Bound,
+};
+
+use meshgate_model::{HostId, HostRef, Revision, TenantId, Version};
+use meshgate_schema::Schema;
+use meshgate_wire::tunnel::{Header, Kind};
+
+use crate::time::{Millis, Time};
+
+/// The first rounds of questions follow each other closely, and the agent waits for them. They are counted,
+/// and not timed, so that an agent that was itself paused has still asked.
+const ROUND: Millis = Millis(50);
+const FIRST_ROUNDS: u32 = 8;
+
+/// A gateway that has only disks to go by waits this many. By then it has twice been called by the
+/// gateways and hosts that its own config does not list.
+const PATIENT_ROUNDS: u32 = 12;
+
+/// After those, it goes on asking whoever has not answered, this often.
+const LATE_ROUND: Millis = Millis(250);
+
+/// One round asks so many witnesses, in turn. The later rounds ask fewer.
+const PER_ROUND: usize = 512;
+const PER_LATE_ROUND: usize = 32;
+
+/// So that an answer fits in one packet.
+const TENANTS_PER_QUESTION: usize = 32;
+
+/// The payload of a probe with the mark [`WITNESS`](Header::WITNESS).
+#[derive(Clone, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub enum WitnessMessage {
+    #[schema(1)]
+    Question {
+        #[schema(1)]
+        tenants: Vec<TenantId>,
+    },
+    #[schema(2)]
+    Answer(Testimony),
+    #[schema(unknown)]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct Testimony {
+    /// See [`Revocations::released`](meshgate_model::Revocations::released).
+    #[schema(1)]
+    pub released: Revision,
+    #[schema(2)]
+    pub tenants: Vec<TenantTestimony>,
+}
+
+/// Both versions are zero if the witness does not hold the tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Schema)]
+#[schema(skip_unknown)]
+pub struct TenantTestimony {
+    #[schema(1)]
+    pub tenant: TenantId,
+    #[schema(2)]
+    pub version: Version,
+    /// No later one, up to `version`, has taken a permission away.
+    #[schema(3)]
+    pub revoked: Version,
+}
+
+impl WitnessMessage {
+    pub fn header() -> Header {
+        let (kind, tenant, marks) = (Kind::Probe, TenantId::FLEET, Header::WITNESS);
+        Header { kind, tenant, marks, ..Header::default() }
+    }
+
+    pub fn is_in(header: &Header) -> bool {
+        (header.kind, header.tenant, header.marks)
+            == (Kind::Probe, TenantId::FLEET, Header::WITNESS)
+    }
+
+    /// `held` gives a tenant's version, and the last that took a permission away.
+    pub fn answer(
+        released: Revision,
+        tenants: &[TenantId],
+        held: impl Fn(TenantId) -> Option<(Version, Version)>,
+    ) -> Self {
+        let testify = |&tenant: &TenantId| {
+            let (version, revoked) = held(tenant).unwrap_or_default();
+            TenantTestimony { tenant, version, revoked }
+        };
+        let tenants = tenants.iter().take(TENANTS_PER_QUESTION).map(testify).collect();
+        Self::Answer(Testimony { released, tenants })
+    }
+}
+
+/// The questions that have no answer yet.
+#[derive(Debug, Default)]
+pub struct Inquiry {
+    open: BTreeMap<HostId, (SocketAddr, BTreeSet<TenantId>)>,
+    rounds: u32,
+    next_round: Time,
+    /// The last witness that was asked.
+    cursor: HostId,
+}
+
+impl Inquiry {
+    pub fn add(&mut self, witness: HostRef, tenant: TenantId) {
+        self.open.entry(witness.id).or_insert((witness.tunnel, BTreeSet::new())).1.insert(tenant);
+    }
+
+    /// Returns whether the witness had been asked that.
+    pub fn close(&mut self, witness: HostId, tenant: TenantId) -> bool {
+        let Some((_, tenants)) = self.open.get_mut(&witness) else { return false };
+        let was_open = tenants.remove(&tenant);
+        if tenants.is_empty() {
+            self.open.remove(&witness);
+        }
+        was_open
+    }
+
+    /// Whether every witness has answered, or has had its chance.
+    pub fn has_heard_all(&self) -> bool {
+        self.open.is_empty() || self.rounds > FIRST_ROUNDS
+    }
+
+    /// Whether those that it does not know have had their chance too.
+    pub fn has_waited_for_strangers(&self) -> bool {
+        self.rounds > PATIENT_ROUNDS
+    }
+
+    pub fn due(&self) -> Time {
+        let is_over = self.open.is_empty() && self.has_waited_for_strangers();
+        if is_over { Time::NEVER } else { self.next_round }
+    }
+
+    /// The questions to send now.
+    pub fn poll(&mut self, now: Time) -> Vec<(HostRef, WitnessMessage)> {
+        if now < self.due() {
+            return Vec::new();
+        }
+        let (pause, most) = match self.has_waited_for_strangers() {
+            true => (LATE_ROUND, PER_LATE_ROUND),
+            false => (ROUND, PER_ROUND),
+        };
+        (self.rounds, self.next_round) = (self.rounds.saturating_add(1), now + pause);
+        let later = self.open.range((Bound::Excluded(self.cursor), Bound::Unbounded));
+        let mut questions = Vec::new();
+        for (&id, (tunnel, tenants)) in later.chain(self.open.range(..=self.cursor)).take(most) {
+            self.cursor = id;
+            for some in Vec::from_iter(tenants.iter().copied()).chunks(TENANTS_PER_QUESTION) {
+                let question = WitnessMessage::Question { tenants: some.to_vec() };
+                questions.push((HostRef { id, tunnel: *tunnel }, question));
+            }
+        }
+        questions
+    }
+}

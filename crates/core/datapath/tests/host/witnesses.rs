@@ -1,0 +1,246 @@
+//! Agents that come back on old disks, and senders that are stale, among agents that know better.
+
+use meshgate_datapath::DropReason;
+use meshgate_model::{
+    Direction, Epoch, Id, Object, ObjectRef, Revision, Revocations, Rule, TenantId, Trust, Version,
+};
+
+use crate::world::*;
+
+const TENANT: TenantId = TenantId(1);
+const GATE: Id = Id(9);
+const ADDRESS: &str = "198.19.0.1";
+
+fn version(world: &World) -> Version {
+    world.cloud.tenants[&TENANT].0
+}
+
+/// What the relays tell these agents.
+fn tell(world: &mut World, agents: impl IntoIterator<Item = usize>, news: &Revocations) {
+    for agent in agents {
+        match agent.checked_sub(HOSTS) {
+            Some(gateway) => world.gateways[gateway].gateway.learn_revocations(news),
+            None => world.hosts[agent].host.as_mut().unwrap().learn_revocations(news),
+        }
+    }
+}
+
+fn revoked_at(version: Version) -> Revocations {
+    Revocations { revoked: vec![(TENANT, version)], ..Revocations::default() }
+}
+
+/// Only these agents can reach each other.
+fn isolate(world: &mut World, island: &'static [usize]) {
+    world.network =
+        Box::new(|it| (usize::from(island.contains(&it.from) && island.contains(&it.to)), false));
+}
+
+/// Leaves only `GATE`, which is for port 7, and a rule for port 8 to allow this direction.
+fn put_gate(world: &mut World, direction: Direction) {
+    let any = if direction == Direction::Egress { Cloud::EGRESS } else { Cloud::INGRESS };
+    for (id, port) in [(GATE, Some(7)), (any, Some(8))] {
+        let (port_min, port_max, protocol) = (port, port, Some(17));
+        let rule =
+            Rule { group: GROUP, direction, protocol, port_min, port_max, ..Rule::default() };
+        world.edit(|cloud| cloud.put(0, id, Object::Rule(rule)));
+    }
+}
+
+fn passes(world: &mut World, from: impl Into<Party> + Copy, to: &str) -> bool {
+    let packet = world.packet(from, to, Kind::Udp);
+    world.arrived.clear();
+    world.inject(from, &packet.bytes());
+    world.wait(800);
+    world.arrival().is_some()
+}
+
+/// Host 0 has two VMs and host 1 one. Host 0 reboots, with no relay, on a disk that lacks `change`.
+fn host_on_old_disk(
+    island: &'static [usize],
+    change: impl FnOnce(&mut World) -> Version,
+) -> (World, [ObjectRef; 2]) {
+    let mut world = World::new();
+    world.vm(0, "10.0.0.5");
+    let callers = [world.vm(0, "10.0.0.6"), world.vm(1, "10.0.0.7")];
+    put_gate(&mut world, Direction::Ingress);
+    let old = world.hosts[0].copy_disk();
+    let revoked = change(&mut world);
+    tell(&mut world, 1..HOSTS + 2, &revoked_at(revoked));
+    isolate(&mut world, island);
+    world.hosts[0].is_cut = true;
+    world.hosts[0].reboot_on(old, world.now);
+    tell(&mut world, [0], &Revocations::default());
+    (world, callers)
+}
+
+fn delete_gate(world: &mut World) -> Version {
+    world.edit(|cloud| cloud.delete(GATE));
+    version(world)
+}
+
+#[test]
+fn a_host_on_an_old_disk_lets_nothing_by_a_deleted_rule_while_a_peer_or_a_gateway_knows() {
+    for island in [&[0, 1], &[0, HOSTS]] {
+        let (mut world, [local, remote]) = host_on_old_disk(island, delete_gate);
+        for caller in [local, remote, local] {
+            assert!(!passes(&mut world, caller, "10.0.0.5:7"), "{island:?}");
+        }
+        assert_eq!(world.count("outdated_tenants"), 1);
+        world.cut(0, false);
+        assert!(
+            passes(&mut world, local, "10.0.0.5:8") && !passes(&mut world, local, "10.0.0.5:7")
+        );
+    }
+}
+
+#[test]
+fn a_host_that_the_old_disk_does_not_list_is_asked_before_its_packet_is_delivered() {
+    let (mut world, _) = host_on_old_disk(&[0, 2], |world| {
+        world.vm(2, "10.0.0.8");
+        delete_gate(world)
+    });
+    world.wait(5_000);
+    let newcomer = *world.cloud.runs_on.iter().find(|(_, host)| **host == 2).unwrap().0;
+    assert!(!passes(&mut world, newcomer, "10.0.0.5:7"));
+    assert!(world.drops(DropReason::Outdated) > 0);
+}
+
+#[test]
+fn a_host_that_lacks_only_harmless_changes_forwards_after_its_reboot() {
+    let (mut world, callers) = host_on_old_disk(&[0, 1], |world| {
+        let revoked = version(world);
+        world.vm(1, "10.0.0.8");
+        revoked
+    });
+    assert!(callers.into_iter().all(|caller| passes(&mut world, caller, "10.0.0.5:7")));
+}
+
+#[test]
+fn a_host_that_has_a_deletion_delivers_nothing_by_that_rule_from_a_stale_host() {
+    for receiver_has_port_security in [true, false] {
+        let mut world = World::new();
+        let (stale, receiver) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+        world.edit(|cloud| cloud.port(receiver).port_security = receiver_has_port_security);
+        put_gate(&mut world, Direction::Egress);
+        let open = world.connect(stale, "10.0.0.6:7", UDP).unwrap();
+        world.cut(0, true);
+        delete_gate(&mut world);
+        assert!(!world.client_speaks(&open) && !passes(&mut world, stale, "10.0.0.6:7"));
+        assert!(world.connect(stale, "10.0.0.6:8", UDP).is_some());
+    }
+}
+
+#[test]
+fn nor_the_answers_that_only_a_deleted_ingress_rule_of_the_stale_host_allowed() {
+    let mut world = World::new();
+    let (_, client) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    put_gate(&mut world, Direction::Ingress);
+    let open = ["10.0.0.5:7", "10.0.0.5:8"].map(|to| world.connect(client, to, UDP).unwrap());
+    world.cut(0, true);
+    delete_gate(&mut world);
+    assert_eq!(open.map(|it| world.server_speaks(&it)), [false, true]);
+}
+
+/// Runs the gateways as their agents would. Gives all that the outside could send to `ADDRESS` meanwhile.
+fn serve(world: &mut World, millis: u64) -> Vec<Party> {
+    world.arrived.clear();
+    for _ in 0..millis / 20 {
+        world.wait(20);
+        let packet = world.packet(Party::Outside, &format!("{ADDRESS}:7"), Kind::Udp).bytes();
+        for node in world.gateways.iter_mut().filter(|node| !node.is_dead) {
+            node.gateway.on_timer(world.now, &mut node.outputs);
+            if node.gateway.findings(Revision::ZERO, world.now).is_vouched_for {
+                node.gateway.set_trust(Trust::Vouched);
+            }
+            node.take_from_outside(&packet, world.now);
+        }
+        world.settle();
+    }
+    world.arrived.drain(..).map(|(party, ..)| party).collect()
+}
+
+/// `ADDRESS` leads to a VM on host 0, which is stale, and host 1 has another VM. Then both gateways reboot with
+/// no control plane. If it `has_changed_hands`, their disks are from before it went to a VM on host 2.
+fn gateways_rebooted(has_changed_hands: bool, island: &'static [usize]) -> (World, Party) {
+    let mut world = World::new();
+    let (former, _) = (world.vm(0, "10.0.0.5"), world.vm(1, "10.0.0.6"));
+    world.edit(|cloud| cloud.float(former, ADDRESS));
+    world.cut(0, true);
+    world.gateways.iter_mut().for_each(|node| node.is_cut = true);
+    let news = |revision, released| Revocations {
+        revision: Revision(revision),
+        released: Revision(released),
+        revoked: Vec::new(),
+    };
+    tell(&mut world, 0..HOSTS, &news(12, 5));
+    if has_changed_hands {
+        world.edit(|cloud| cloud.detail(former).floating.clear());
+        let heir = world.edit(|cloud| cloud.boot(1, 2, "10.0.0.5"));
+        world.edit(|cloud| cloud.float(heir, ADDRESS));
+        tell(&mut world, 1..HOSTS, &news(30, 20));
+    }
+    world.store_down = true;
+    isolate(&mut world, island);
+    world.wait(2_000);
+    for node in &mut world.gateways {
+        node.restart(world.now);
+        node.gateway.set_trust(Trust::Saved);
+        node.gateway.learn_revocations(&news(10, 5));
+    }
+    (world, former.into())
+}
+
+#[test]
+fn gateways_on_old_disks_carry_nothing_while_any_host_knows_better_listed_or_not() {
+    for island in [&[0, 1, HOSTS, HOSTS + 1], &[0, 2, HOSTS, HOSTS + 1]] {
+        let (mut world, _) = gateways_rebooted(true, island);
+        assert_eq!(serve(&mut world, 4_000), [], "{island:?}");
+    }
+}
+
+#[test]
+fn gateways_on_intact_disks_return_with_no_control_plane_and_so_does_the_last_one() {
+    for other_is_dead in [false, true] {
+        let (mut world, owner) = gateways_rebooted(false, &[0, 1, 2, 3, HOSTS, HOSTS + 1]);
+        world.gateways[1].is_dead = other_is_dead;
+        assert_eq!(serve(&mut world, 1_500).last(), Some(&owner));
+    }
+}
+
+#[test]
+fn a_witness_that_is_reached_late_still_has_its_veto() {
+    let (mut world, _) = gateways_rebooted(true, &[0, HOSTS, HOSTS + 1]);
+    serve(&mut world, 2_000);
+    isolate(&mut world, &[0, 1, HOSTS, HOSTS + 1]);
+    serve(&mut world, 600);
+    assert_eq!(serve(&mut world, 1_000), []);
+}
+
+/// Every agent that can be reached holds and hears the same in both histories. In the first, promise 5
+/// demands the very packets that promise 2 forbids in the second.
+#[test]
+fn old_disks_that_nobody_contradicts_look_the_same_as_a_power_cut() {
+    let [power_cut, old_disks] = [false, true].map(|has_changed_hands| {
+        let (mut world, former) = gateways_rebooted(has_changed_hands, &[0, HOSTS, HOSTS + 1]);
+        world.capture.clear();
+        let delivered = serve(&mut world, 2_000);
+        let is_inside = |it: &&Datagram| [0, HOSTS, HOSTS + 1].contains(&it.from);
+        let said = world.capture.iter().filter(is_inside).map(|it| (it.from, it.to, it.open().1));
+        (delivered.contains(&former), said.collect::<Vec<_>>())
+    });
+    assert!(power_cut.0 && power_cut == old_disks);
+    meshgate_testkit::expect_failure("R2", || assert!(!old_disks.0));
+}
+
+#[test]
+fn an_agent_that_a_restore_has_erased_carries_no_public_address() {
+    let erased = Revocations { released: Revision::new(Epoch(1), 0), ..Revocations::default() };
+    for agents in [0..1, HOSTS..HOSTS + 2] {
+        let mut world = World::new();
+        let (vm, _) = (world.vm(0, "10.0.0.5"), world.vm(0, "10.0.0.6"));
+        world.edit(|cloud| cloud.float(vm, ADDRESS));
+        let open = world.connect(vm, SERVER, UDP).unwrap();
+        tell(&mut world, agents, &erased);
+        assert!(world.is_dead(&open) && passes(&mut world, vm, "10.0.0.6:7"));
+    }
+}

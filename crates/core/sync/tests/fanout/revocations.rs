@@ -1,0 +1,56 @@
+//! What agents are told to have been taken away, which makes them witnesses.
+
+use meshgate_model::*;
+use meshgate_sync::fanout::Presence;
+
+use crate::{
+    TENANT,
+    rig::{GATEWAY, Rig, port},
+};
+
+#[test]
+fn hosts_and_gateways_keep_the_last_version_that_took_a_permission_away() {
+    let mut rig = Rig::new(2);
+    let member = |groups: &[Id]| Some(Object::Port(Port { groups: groups.into(), ..port(1, 2) }));
+    let mut revoked = Version::ZERO;
+    for (id, object, takes_away) in [
+        (1, member(&[Id(5)]), false),
+        (2, Some(Object::Rule(Rule::default())), false),
+        (2, None, true),
+        (1, member(&[Id(5), Id(6)]), false),
+        (1, member(&[Id(6)]), true),
+        (3, Some(Object::Port(port(3, 2))), false),
+        (3, None, false),
+    ] {
+        rig.write(TENANT, id, object);
+        rig.pass(400);
+        revoked = if takes_away { rig.versions[&TENANT] } else { revoked };
+        for agent in rig.agents.values() {
+            assert!(agent.revocations_after_checkpoint().revoked.contains(&(TENANT, revoked)));
+        }
+    }
+}
+
+#[test]
+fn an_idle_host_is_told_how_far_addresses_have_been_released() {
+    let mut rig = Rig::new(2);
+    rig.fanout.note_global(RELEASED_KEY, &encode_stored(&(Revision(2),)));
+    rig.pass(1_200);
+    assert_eq!(rig.agents[&2].revocations_after_checkpoint().released, Revision(2));
+}
+
+#[test]
+fn an_agent_that_a_restore_has_erased_is_told_and_named_unless_the_store_is_just_empty() {
+    for is_wiped in [false, true] {
+        let mut rig = Rig::new(2);
+        let restore = Revision::new(Epoch(1), 0);
+        rig.store.entry(TenantId::FLEET).or_default().retain(|id, _| id.0 == 2 && !is_wiped);
+        rig.revision = Revision::new(Epoch(1), 1);
+        rig.restart_relay();
+        rig.connect(GATEWAY);
+        rig.pass(200);
+        assert_eq!(rig.agents[&GATEWAY].erased, (!is_wiped).then_some(restore));
+        let named = rig.fanout.progress(&mut Presence::default(), rig.now).erased;
+        assert_eq!(named, Vec::from_iter((!is_wiped).then(|| GATEWAY.to_string())));
+    }
+}
