@@ -66,7 +66,7 @@ impl Config {
         self.witnesses.released.unwrap_or_default()
     }
 
-    fn consults_witnesses(&self) -> bool {
+    pub fn consults_witnesses(&self) -> bool {
         !self.is_current && self.witnesses.released.is_some() && self.id().is_some()
     }
 

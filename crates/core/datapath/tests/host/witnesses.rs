@@ -86,6 +86,9 @@ fn a_host_on_an_old_disk_lets_nothing_by_a_deleted_rule_while_a_peer_or_a_gatewa
             assert!(!passes(&mut world, caller, "10.0.0.5:7"), "{island:?}");
         }
         assert_eq!(world.count("outdated_tenants"), 1);
+        let mut in_use = world.hosts[0].host.as_ref().unwrap().versions();
+        assert!(in_use.all(|(tenant, _)| tenant != TENANT));
+        drop(in_use);
         world.cut(0, false);
         assert!(
             passes(&mut world, local, "10.0.0.5:8") && !passes(&mut world, local, "10.0.0.5:7")
