@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId, Trust, Version};
+use meshgate_model::{
+    Formats, HostRole, Id, Keyring, Object, Receipt, Revision, Revocations, TenantId, Trust,
+    Version,
+};
 use meshgate_wire::stream::{Batch, FromAgent, IdSet, MAX_UP_BYTES, Resume, Update, UpdateKind};
 
 use super::log::{RollbackGuard, Stage};
