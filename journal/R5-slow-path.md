@@ -6,12 +6,13 @@ packets were wrongly allowed meanwhile.
 **Cause.** Replies to probes count for two rounds. With later ones the agent dropped its working stream, and connected
 blindly every 1.5 s, which no handshake could meet.
 
-**Fix.** No timer closes a stream that has served: it [races](R4-relay-that-serves-no-stream.md) the new ones. A blind
-stream gets 4 s, and each later one twice as long, up to 32 s. Only waiting longer was tried first, and caused
+**Fix.** No timer closes a stream that has served: it [races](R4-relay-that-serves-no-stream.md) the new ones. The
+oldest new one to each relay gets a minute. Further blind ones follow after 4 s and then ever more seldom, or every 1.5
+s if no probe has ever been answered. Only waiting longer was tried first, and caused
 [X1](X1-frozen-relay-without-probes.md).
 
 **Test.** `a_slow_path_costs_its_own_delay_and_no_more` and `an_agent_that_starts_behind_a_slow_path_is_served`. With
 real processes and 1.5 s of delay, changes take 1.55 s.
 
-**Cost.** If UDP is filtered too, the end of a long partition is noticed only by TCP's own retries or the next blind
-stream, up to 32 s later.
+**Cost.** If a partition heals for TCP while UDP, which used to work, stays cut, the agent notices only by TCP's own
+retries or its next blind stream, up to 32 s later.

@@ -70,8 +70,8 @@ fn run(
         let (now, first) = (Duration::from_millis(ms), home.unwrap_or(0));
         let state = |relay| world(relay, first, ms);
         let set_aside = |rivals: &mut Rivals<Stream>, old: Option<Stream>, reason| match old {
-            Some(old) if old.is_served => rivals.add_served(old.relay, old, reason, now),
-            old => old.and_then(|old| rivals.add(old.relay, old)),
+            Some(old) if old.is_served => drop(rivals.add_served(old.relay, old, reason, now)),
+            old => old.into_iter().for_each(|old| rivals.add(old.relay, old, now)),
         };
         replies.extract_if(.., |it| it.0 <= ms).for_each(|it| selector.reply(it.1, now));
         if let Some(Err(is_refusal)) = used.as_mut().map(|it| it.step(state(it.relay), ms)) {
@@ -105,10 +105,11 @@ fn run(
                     let next_batch = ms + 2 * state(relay).delay;
                     let new = Stream { relay, next_batch, is_served: false, batches: [].into() };
                     if reason == Reason::Scouting {
-                        rivals.add(relay, new);
+                        rivals.make_room(relay, now);
+                        rivals.add(relay, new, now);
                     } else {
                         set_aside(&mut rivals, used.replace(new), reason);
-                        rivals.remove_unserved(relay);
+                        rivals.make_room(relay, now);
                     }
                 }
                 Action::Ask(..) | Action::StandBy(_) => {}
@@ -169,7 +170,8 @@ fn an_agent_that_starts_behind_a_slow_path_is_served() {
 fn a_partition_that_heals_is_over_in_time() {
     for (seed, healed) in (0..60).map(|seed| (seed, FAULT_AT + 1000 + seed * 500)) {
         let cut = Relay { serves: Serves::Nothing, answers: false, ..WELL };
-        let world = |_, _, ms| if (FAULT_AT..healed).contains(&ms) { cut } else { WELL };
+        let well = Relay { answers: seed % 2 == 0, ..WELL };
+        let world = |_, _, ms| if (FAULT_AT..healed).contains(&ms) { cut } else { well };
         let took = slowest(&run(2, seed, world).0, healed);
         assert!(took < PROMISE, "{took:?}: seed {seed}");
     }

@@ -11,6 +11,10 @@ const DISGRACE: Duration = Duration::from_secs(30);
 /// before, this many times.
 const MAX_DOUBLINGS: u32 = 3;
 
+/// Where probes have never been answered, only a new stream can show that a partition has healed,
+/// since TCP backs off for much longer.
+const RETRY_WITHOUT_PROBES: Duration = Duration::from_millis(1500);
+
 #[derive(Clone, Copy, Debug, Default)]
 struct Record {
     /// No new stream is opened to it before this, if it answers probes.
@@ -27,11 +31,12 @@ pub(super) struct Attempts {
     relays: Vec<Record>,
     /// How many streams have been opened since a fresh batch last came.
     pub count: usize,
+    pub probes_have_worked: bool,
 }
 
 impl Attempts {
     pub fn new(relays: usize) -> Self {
-        Self { relays: vec![Record::default(); relays], count: 0 }
+        Self { relays: vec![Record::default(); relays], count: 0, probes_have_worked: false }
     }
 
     pub fn may_try(&self, relay: usize, answers: bool, now: Now) -> bool {
@@ -43,7 +48,9 @@ impl Attempts {
         let record = &mut self.relays[relay];
         // A stream that was opened into a partition is waiting out TCP's backoff when that heals.
         record.retry_at = now + if answers { JOIN_TIMEOUT } else { SILENCE };
-        record.blind_retry_at = now + JOIN_TIMEOUT * (1 << record.blind_tries.min(MAX_DOUBLINGS));
+        let life = JOIN_TIMEOUT * (1 << record.blind_tries.min(MAX_DOUBLINGS));
+        record.blind_retry_at =
+            now + if self.probes_have_worked { life } else { RETRY_WITHOUT_PROBES };
         record.blind_tries += u32::from(!answers);
         self.count += 1;
     }

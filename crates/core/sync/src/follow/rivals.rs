@@ -12,6 +12,9 @@ use meshgate_wire::stream::Batch;
 use super::{Follower, Reason, RelaySelector};
 use crate::timing::{HEAD_START, JOIN_TIMEOUT, Now, SILENCE, is_stale};
 
+/// The oldest stream to a relay gets this long for its first batch, in case the way is slow.
+const PATIENCE: Duration = Duration::from_secs(60);
+
 /// What has come on a rival, and is still unread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Offer {
@@ -34,12 +37,13 @@ struct Rival<S> {
     relay: usize,
     stream: S,
     was_served: bool,
+    since: Now,
     offer: Option<Offer>,
     /// From when it can win with a fresh batch, and with anything.
     wins_from: (Now, Now),
 }
 
-/// At most two streams to each relay: one that has been served, and one that has not.
+/// At most three streams to each relay: one that has been served, and the oldest and newest of the rest.
 #[derive(Debug)]
 pub struct Rivals<S>(Vec<Rival<S>>);
 
@@ -50,18 +54,14 @@ impl<S> Default for Rivals<S> {
 }
 
 impl<S> Rivals<S> {
-    /// Keeps a stream that has not been served yet. Returns the one that it replaces.
-    pub fn add(&mut self, relay: usize, stream: S) -> Option<S> {
-        self.insert(Rival {
-            relay,
-            stream,
-            was_served: false,
-            offer: None,
-            wins_from: <_>::default(),
-        })
+    /// Keeps a stream that has not been served yet.
+    pub fn add(&mut self, relay: usize, stream: S, now: Now) {
+        let wins_from = (now, now);
+        self.0.push(Rival { relay, stream, was_served: false, since: now, offer: None, wins_from });
     }
 
-    /// The same for one that has. If it still speaks, the next one gets a start on it.
+    /// The same for one that has. If it still speaks, the next one gets a start on it. Returns the
+    /// stream that it replaces.
     pub fn add_served(&mut self, relay: usize, stream: S, left: Reason, now: Now) -> Option<S> {
         let (fresh, any) = match left {
             Reason::NoRelay | Reason::Silent | Reason::Scouting => (Duration::ZERO, Duration::ZERO),
@@ -70,20 +70,19 @@ impl<S> Rivals<S> {
             Reason::Called => (SILENCE, JOIN_TIMEOUT),
         };
         let wins_from = (now + fresh, now + any);
-        self.insert(Rival { relay, stream, was_served: true, offer: None, wins_from })
-    }
-
-    fn insert(&mut self, rival: Rival<S>) -> Option<S> {
-        let is_same =
-            |it: &mut Rival<S>| (it.relay, it.was_served) == (rival.relay, rival.was_served);
-        let replaced = self.0.extract_if(.., is_same).next();
-        self.0.push(rival);
+        let replaced = self.0.extract_if(.., |it| it.relay == relay && it.was_served).next();
+        self.0.push(Rival { relay, stream, was_served: true, since: now, offer: None, wins_from });
         replaced.map(|it| it.stream)
     }
 
-    /// Takes out the stream to this relay that has not been served, since a new one replaces it.
-    pub fn remove_unserved(&mut self, relay: usize) -> Option<S> {
-        self.0.extract_if(.., |it| it.relay == relay && !it.was_served).next().map(|it| it.stream)
+    /// Takes out the streams that a new one to this relay replaces.
+    pub fn make_room(&mut self, relay: usize, now: Now) -> Vec<S> {
+        let mut is_one_kept = false;
+        let is_replaced = |it: &mut Rival<S>| {
+            let is_alike = it.relay == relay && !it.was_served;
+            is_alike && (it.since + PATIENCE <= now || std::mem::replace(&mut is_one_kept, true))
+        };
+        self.0.extract_if(.., is_replaced).map(|it| it.stream).collect()
     }
 
     /// Has `read` say what is new on each stream, or that it has ended and whether by a refusal.

@@ -258,6 +258,7 @@ impl RelaySelector {
     /// A probe came back.
     pub fn reply(&mut self, probe: RelayProbe, now: Now) {
         let Some(relay) = self.probes.note(probe).filter(|_| now < self.open_until) else { return };
+        self.attempts.probes_have_worked = true;
         let is_ready = self.order.first() == Some(&relay) || self.standbys.contains(&relay);
         let is_ready = is_ready && self.attempts.disgraced(relay, now).is_none();
         let is_good_enough = is_ready && is_well(probe) && self.link.is_none();
