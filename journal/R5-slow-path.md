@@ -13,6 +13,8 @@ s if no probe has ever been answered. Only waiting longer was tried first, and c
 
 **Test.** `a_slow_path_costs_its_own_delay_and_no_more` and `an_agent_that_starts_behind_a_slow_path_is_served`. With
 real processes and 1.5 s of delay, changes take 1.55 s.
+In one run of `benchmarks/full-link --load 3`, with the dev profile, no packet was wrongly allowed. The slowest change
+took 8.8 s, and the slowest bare round trip 9.8 s. 552 connections broke, as before.
 
 **Cost.** If a partition heals for TCP while UDP, which used to work, stays cut, the agent notices only by TCP's own
 retries or its next blind stream, up to 32 s later.
