@@ -26,7 +26,7 @@ use std::panic::{UnwindSafe, catch_unwind};
 
 pub use checks::{Harm, Violation};
 pub use coverage::Coverage;
-pub use scenario::{Complication, FIRST_FOCUSED_SEED};
+pub use scenario::{Complication, FIRST_FOCUSED_SEED, FIRST_TWO_ROUTER_SEED};
 
 /// What a clean run came to.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! The seeds that every commit must pass. `make explore` runs many more.
 #![allow(clippy::panic, reason = "tests")]
 
-use meshgate_sim::{Coverage, FIRST_FOCUSED_SEED, Harm, Summary};
+use meshgate_sim::{Coverage, FIRST_FOCUSED_SEED, FIRST_TWO_ROUTER_SEED, Harm, Summary};
 
 const SEEDS: u64 = 300;
 const FOCUSED_SEEDS: usize = 1_500;
@@ -51,6 +51,15 @@ fn a_fixed_set_keeps_every_promise_and_reaches_the_hard_cases() {
 #[test]
 fn focused_seeds_give_no_wrong_answer() {
     for seed in (FIRST_FOCUSED_SEED..).take(FOCUSED_SEEDS) {
+        let violation = meshgate_sim::run(seed, false).err();
+        let violation = violation.filter(|it| it.harm() != Harm::LostConnection);
+        assert!(violation.is_none(), "{violation:?}: see `make explore ARGS='--trace {seed}'`");
+    }
+}
+
+#[test]
+fn nor_do_those_with_two_routers_on_a_subnet() {
+    for seed in (FIRST_TWO_ROUTER_SEED..).take(200) {
         let violation = meshgate_sim::run(seed, false).err();
         let violation = violation.filter(|it| it.harm() != Harm::LostConnection);
         assert!(violation.is_none(), "{violation:?}: see `make explore ARGS='--trace {seed}'`");

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use meshgate_model::{Generation, Id};
+use meshgate_model::{Generation, Id, NatRange, RangeState};
 use meshgate_schema::Schema;
 
 use crate::time::Time;
@@ -187,7 +187,8 @@ pub enum Datagrams {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Schema)]
 #[schema(skip_unknown)]
 pub struct Ranges {
-    /// The table has every connection on `spare` and, once that is active, on all active ranges.
+    /// The table has every connection on the spares up to `spare`, of which each router has one. Once
+    /// they are active, it has those on all active ranges.
     #[schema(1)]
     pub are_known: bool,
     /// The newest spare range that may ever have carried a connection, or zero.
@@ -198,4 +199,9 @@ pub struct Ranges {
 impl Ranges {
     /// The table has every connection of the guest.
     pub const ALL: Self = Self { are_known: true, spare: Id(0) };
+
+    /// Whether new connections may take this range although it is still a spare.
+    pub fn has_turned_to(self, range: &NatRange) -> bool {
+        self.are_known && range.state == RangeState::Spare && range.id <= self.spare
+    }
 }

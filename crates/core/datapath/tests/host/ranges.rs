@@ -1,6 +1,8 @@
 //! A VM's NAT ranges through restores, and behind several routers.
 
-use meshgate_model::{Epoch, Version};
+use std::collections::BTreeSet;
+
+use meshgate_model::{Epoch, Id, NatRange, Object, ObjectRef, RangeState, Version};
 
 use crate::world::*;
 
@@ -24,4 +26,91 @@ fn connections_on_a_range_that_a_restore_erased_go_on() {
         world.wait(1_000);
         assert!(all.iter().flatten().all(|it| world.works(it)), "down: {is_down}");
     }
+}
+
+/// One like the first, with an interface at `address`.
+fn add_router(cloud: &mut Cloud, address: &str) -> Id {
+    let router = Object::Router(cloud.router(ROUTER).clone());
+    let router = cloud.add(0, router);
+    cloud.attach(0, router, address);
+    router
+}
+
+/// Puts a newer router on the VM's subnet. Its default route stays with the first.
+fn add_unused_router(world: &mut World, vm: ObjectRef, ports: u32) {
+    world.edit(|cloud| {
+        let router = add_router(cloud, "10.0.0.254");
+        for state in [RangeState::Active, RangeState::Spare] {
+            let range = NatRange { router, ..cloud.grant(ports, state) };
+            cloud.detail(vm).ranges.push(range);
+        }
+    });
+}
+
+fn ports_on(world: &World, vm: ObjectRef, router: Id) -> usize {
+    let own = world.cloud.ranges(vm).iter().filter(|range| range.router == router);
+    own.map(|range| (range.first..=range.last).len()).sum()
+}
+
+#[test]
+fn a_vm_grows_ahead_of_need_and_only_on_the_router_that_it_uses() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    add_unused_router(&mut world, vm, 4096);
+    assert!((0..100).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+    assert_eq!(world.count("held"), 0, "growth came late");
+    assert_eq!(ports_on(&world, vm, ROUTER), 256 + 64);
+}
+
+#[test]
+fn lost_state_without_the_store_leaves_a_spare_on_every_router() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    add_unused_router(&mut world, vm, 64);
+    let mut seen = BTreeSet::new();
+    let mut opens = |world: &mut World| {
+        let opened = Vec::from_iter((0..20).filter_map(|_| world.connect(vm, SERVER, TCP)));
+        assert!(opened.iter().all(|it| seen.insert(it.response.to)), "a lost connection's port");
+        opened.len()
+    };
+    assert_eq!(opens(&mut world), 20);
+    world.store_down = true;
+    for expected in [20, 0] {
+        world.restart(0, Disk::Empty);
+        world.wait(2_000);
+        assert_eq!(opens(&mut world), expected);
+    }
+    world.store_down = false;
+    world.wait(5_000);
+    assert_eq!(opens(&mut world), 20);
+}
+
+#[test]
+fn a_vm_without_a_spare_has_tcp_again_once_its_lost_connections_have_expired() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.detail(vm).ranges.truncate(1));
+    world.connect(vm, SERVER, TCP).unwrap();
+    world.store_down = true;
+    world.restart(0, Disk::Empty);
+    for (wait, works) in [(1_000, false), (7_400_000, false), (600_000, true)] {
+        world.wait(wait);
+        assert_eq!(world.connect(vm, SERVER, TCP).is_some(), works, "after {wait} ms more");
+    }
+}
+
+#[test]
+fn a_vm_asks_for_ports_on_the_router_that_static_routes_lead_it_to() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let outer = world.edit(|cloud| {
+        let outer = add_router(cloud, "10.0.2.254");
+        cloud.route(ROUTER, "203.0.113.0/24", "10.0.2.254");
+        cloud.route(outer, "10.0.0.0/24", "10.0.2.1");
+        outer
+    });
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.wait(60_000);
+    assert!(world.works(&connection));
+    assert_eq!([ROUTER, outer].map(|router| ports_on(&world, vm, router)), [128, 64]);
 }

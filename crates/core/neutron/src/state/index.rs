@@ -50,6 +50,8 @@ pub enum Key {
     DefaultGroup,
     /// Finds nothing, but marks these ports of this public address as taken.
     NatPorts(IpAddr, u16, u16),
+    /// The ports that have a NAT range on this router.
+    RangeOn(Id),
     /// The record of this further public address of this router.
     NatAddress(Id, IpAddr),
 }
@@ -141,7 +143,12 @@ fn port_keys(port: &Port, keys: &mut Keys) {
     keys.extend([Key::Names(object.network, Kind::Port), Key::Mac(object.network, object.mac)]);
     keys.extend(object.groups.iter().map(|&group| Key::Names(group, Kind::Port)));
     keys.extend(object.placed_on().map(Key::Host));
-    keys.extend(object.detail.iter().flat_map(|detail| &detail.ranges).map(nat_ports));
+    for range in object.detail.iter().flat_map(|detail| &detail.ranges) {
+        keys.push(nat_ports(range));
+        if !keys.contains(&Key::RangeOn(range.router)) {
+            keys.push(Key::RangeOn(range.router));
+        }
+    }
     if !port.active.host.is_empty() {
         keys.push(Key::host_name(&port.active.host));
     }

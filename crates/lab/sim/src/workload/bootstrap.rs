@@ -89,7 +89,12 @@ pub fn bootstrap(
     let public = bootstrapper.create("admin", "network", json!({"router:external": true}))?;
     bootstrapper.subnet("admin", &public, PUBLIC_SUBNET)?;
     let names = (0..scenario.tenants).map(|index| format!("tenant-{index}"));
-    names.map(|name| bootstrapper.project(name, &public)).collect()
+    let projects = names.map(|name| bootstrapper.project(name, &public));
+    let projects = projects.collect::<Result<Vec<_>, _>>()?;
+    for project in projects.iter().filter(|_| scenario.fleet.has_two_routers) {
+        bootstrapper.second_router(project)?;
+    }
+    Ok(projects)
 }
 
 struct Bootstrapper<'a> {
@@ -124,6 +129,21 @@ impl Bootstrapper<'_> {
             self.create(&project.name, "security_group_rule", rule)?;
         }
         Ok(project)
+    }
+
+    fn second_router(
+        &mut self,
+        Project { name, public, networks, .. }: &Project,
+    ) -> Result<(), String> {
+        let router = json!({"external_gateway_info": {"network_id": public}});
+        let path = format!("routers/{}/add_router_interface", self.create(name, "router", router)?);
+        for (index, network) in networks.iter().enumerate() {
+            let address = json!([{"ip_address": format!("10.0.{index}.254")}]);
+            let port =
+                self.create(name, "port", json!({"network_id": network, "fixed_ips": address}))?;
+            self.write(request(name, ("PUT", &path), &json!({"port_id": port}), None)?)?;
+        }
+        Ok(())
     }
 
     fn network(&mut self, project: &str, router: &str, index: u8) -> Result<String, String> {

@@ -42,8 +42,10 @@ impl State {
             || earlier.any(|binding| binding.host.tunnel == Fleet::tunnel(agent))
     }
 
+    /// Of the first router, which is the one that guests send to.
     pub fn is_external(&self) -> bool {
-        self.objects.values().any(|object| matches!(&**object, Object::Router(r) if r.external))
+        let first = self.objects.values().find(|object| matches!(&***object, Object::Router(_)));
+        first.is_some_and(|object| matches!(&**object, Object::Router(r) if r.external))
     }
 }
 

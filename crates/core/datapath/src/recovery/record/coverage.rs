@@ -22,7 +22,9 @@ pub struct PortIds {
     first_generation: Option<Generation>,
     oldest_range: Option<Id>,
     pub newest_range: Id,
+    /// The newest spare, which stands for those of all its routers.
     pub spare: Option<Id>,
+    oldest_spare: Id,
 }
 
 impl PortIds {
@@ -36,7 +38,8 @@ impl PortIds {
             first_generation: first.filter(|_| is_remembered).map(|binding| binding.generation),
             oldest_range: ranges().min(),
             newest_range: ranges().max().unwrap_or_default(),
-            spare: spares.map(|range| range.id).max(),
+            spare: spares.clone().map(|range| range.id).max(),
+            oldest_spare: spares.map(|range| range.id).min().unwrap_or_default(),
         }
     }
 }
@@ -46,8 +49,9 @@ impl PortIds {
 pub struct Covered {
     /// A flow from before the record began may be alive until then.
     pub unrecorded_until: Time,
-    /// Its spare range, if the record has seen every connection that could still be using it.
+    /// Its newest spare range, if the record has seen every connection that could still be using a spare.
     pub spare: Option<Id>,
+    pub oldest_spare: Id,
 }
 
 /// Where the record began. A later process can go on from this, if it has the record too.
@@ -119,7 +123,10 @@ impl Coverage {
             } else {
                 self.began + lifetime(DATAGRAM_IDLE).saturating_sub(self.downtime)
             },
-            spare: ids.spare.filter(|&spare| has_watched || self.is_new(tenant, spare, epoch)),
+            spare: ids
+                .spare
+                .filter(|_| has_watched || self.is_new(tenant, ids.oldest_spare, epoch)),
+            oldest_spare: ids.oldest_spare,
         }
     }
 
@@ -143,6 +150,7 @@ mod tests {
             first_generation: Some(Generation(generation)),
             oldest_range,
             spare,
+            oldest_spare: Id(range + 1),
             ..PortIds::default()
         }
     }

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use meshgate_model::Id;
 use serde_json::{Value, json};
 
-use super::settle_subnet;
+use super::{settle_distant_ports, settle_subnet};
 use crate::{
     Caller, Edit, Error, Tenant,
     http::{Field, Result},
@@ -86,6 +86,7 @@ fn set(edit: &mut Edit<'_>, id: Id, gateway: Option<PublicAddress>, snat: bool) 
         for subnet in ips.map(|ip| ip.subnet).collect::<Vec<_>>() {
             settle_subnet(edit, subnet)?;
         }
+        settle_distant_ports(edit, id)?;
     }
     Ok(())
 }

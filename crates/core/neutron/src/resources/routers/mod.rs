@@ -11,7 +11,7 @@ use super::{Call, Collection, View, ports};
 use crate::{
     Caller, Edit, Error,
     http::{Field, Result},
-    state::{Common, Kind, Port, Router},
+    state::{Common, Key, Kind, Port, Router},
 };
 
 pub static ROUTERS: Collection = Collection {
@@ -63,6 +63,17 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 fn settle_subnet(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
     let is_bound = |&id: &Id| edit.get::<Port>(id).is_some_and(|p| p.object.binding.is_some());
     for id in edit.ports_on(subnet).filter(is_bound).collect::<Vec<_>>() {
+        ports::settle(edit, id, edit.copy(id)?);
+    }
+    Ok(())
+}
+
+/// Takes back what a router that has stopped its source NAT still has granted to ports beyond its subnets.
+fn settle_distant_ports(edit: &mut Edit<'_>, router: Id) -> Result<()> {
+    if edit.get::<Router>(router).is_some_and(|router| router.object.snat) {
+        return Ok(());
+    }
+    for id in Vec::from_iter(edit.ids(Key::RangeOn(router))) {
         ports::settle(edit, id, edit.copy(id)?);
     }
     Ok(())
