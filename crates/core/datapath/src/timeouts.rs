@@ -9,10 +9,6 @@ pub const UDP_STREAM: Millis = Millis(180_000);
 /// UDP that has never been answered, or a single exchange with one of [`SHORT_UDP_PORTS`].
 pub const UDP_SHORT: Millis = Millis(30_000);
 
-/// A VM that has no free NAT port, and gets no more from the store, takes over the port of such an
-/// exchange once every question has been answered, and it has been quiet for this long.
-pub const UDP_SHORTEST: Millis = Millis(5_000);
-
 /// DNS and NTP, whose clients use a socket for one question. RFC 4787 (REQ-5a) allows a shorter
 /// timer for such ports. A flow that still carries packets 2 s after its answer is a stream.
 pub const SHORT_UDP_PORTS: [u16; 2] = [53, 123];

@@ -11,6 +11,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use meshgate_model::{Epoch, NAT_BLOCK_PORTS, NatRange, PortRun};
 use meshgate_wire::packet::{FlowKey, Tuple, protocol};
+use smallvec::SmallVec;
 
 use super::{Flow, NatKind, PortIndex, Side};
 
@@ -19,8 +20,8 @@ pub struct SnatUsage {
     /// How many public ports each VM uses towards each destination.
     by_destination: HashMap<Destination, u32, FixedState>,
     /// The public port of each UDP socket, so that its next flow can have the same (RFC 4787's
-    /// endpoint-independent mapping).
-    by_socket: HashMap<Socket, Mapping, FixedState>,
+    /// endpoint-independent mapping). It has several, oldest first, where the first could not be used.
+    by_socket: HashMap<Socket, SmallVec<[Mapping; 1]>, FixedState>,
     /// The flows on each block of public ports, so that no question about a range reads the table.
     by_block: BTreeMap<(PortIndex, Ipv4Addr, u16), Block>,
 }
@@ -32,11 +33,13 @@ struct Block {
     epoch: Epoch,
 }
 
+/// The most public ports that are remembered for one socket. A further one replaces the latest.
+const MAX_MAPPINGS: usize = 4;
+
 type Destination = (PortIndex, u8, Ipv4Addr, u16);
 type Socket = (PortIndex, Ipv4Addr, u16);
 
 struct Mapping {
-    /// That of the socket's first flow.
     public: SocketAddrV4,
     flows: u32,
 }
@@ -59,8 +62,13 @@ impl SnatUsage {
     }
 
     /// How the outside already sees the UDP socket that sends this packet.
-    pub fn mapping(&self, port_index: PortIndex, key: FlowKey) -> Option<SocketAddrV4> {
-        self.by_socket.get(&socket(port_index, key.ipv4()?)?).map(|mapping| mapping.public)
+    pub fn mappings(
+        &self,
+        port_index: PortIndex,
+        key: FlowKey,
+    ) -> impl Iterator<Item = SocketAddrV4> {
+        let all = key.ipv4().and_then(|tuple| self.by_socket.get(&socket(port_index, tuple)?));
+        all.into_iter().flatten().map(|mapping| mapping.public)
     }
 
     /// How many flows use a range's blocks, with those that have expired and have yet to be swept.
@@ -103,7 +111,14 @@ impl SnatUsage {
         *block = Block { flows: block.flows + 1, epoch: block.epoch.max(flow.validated.epoch()) };
         *self.by_destination.entry(destination(flow.port_index, tuple)).or_default() += 1;
         if let Some(socket) = socket(flow.port_index, tuple) {
-            self.by_socket.entry(socket).or_insert(Mapping { public, flows: 0 }).flows += 1;
+            let all = self.by_socket.entry(socket).or_default();
+            match all.iter_mut().find(|mapping| mapping.public == public) {
+                Some(mapping) => mapping.flows += 1,
+                None => {
+                    all.truncate(MAX_MAPPINGS - 1);
+                    all.push(Mapping { public, flows: 1 });
+                }
+            }
         }
     }
 
@@ -118,8 +133,12 @@ impl SnatUsage {
         let entry = self.by_destination.entry(destination(flow.port_index, tuple));
         entry.and_replace_entry_with(|_, count| (count > 1).then(|| count - 1));
         if let Some(socket) = socket(flow.port_index, tuple) {
-            self.by_socket.entry(socket).and_replace_entry_with(|_, mapping| {
-                (mapping.flows > 1).then(|| Mapping { flows: mapping.flows - 1, ..mapping })
+            self.by_socket.entry(socket).and_replace_entry_with(|_, mut all| {
+                all.retain(|mapping| {
+                    mapping.flows -= u32::from(mapping.public == public);
+                    mapping.flows > 0
+                });
+                (!all.is_empty()).then_some(all)
             });
         }
     }
