@@ -370,7 +370,7 @@ fn a_floating_ip_keeps_the_checksums_of_udp_lite_and_dccp_right() {
 
 #[test]
 fn a_server_that_speaks_first_does_not_shut_its_client_out_of_a_forwarded_port() {
-    for silence in [100_000, 200_000] {
+    for (silence, first) in [(100_000, 500), (200_000, 500), (200_000, 490)] {
         let mut world = World::new();
         let vm = world.vm(0, "10.0.0.5");
         let via = Floating {
@@ -379,7 +379,7 @@ fn a_server_that_speaks_first_does_not_shut_its_client_out_of_a_forwarded_port()
             private: ip("10.0.0.5").into(),
         };
         let forward =
-            Forward { via, protocol: 17, public_ports: (500, 500), private_ports: (500, 500) };
+            Forward { via, protocol: 17, public_ports: (first, 500), private_ports: (500, 500) };
         world.edit(|cloud| cloud.detail(vm).forwards.push(forward));
         let tunnel = world.connect(Party::Outside, "198.19.0.1:500", UDP).unwrap();
         world.wait(silence);
