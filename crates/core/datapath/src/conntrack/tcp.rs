@@ -19,6 +19,12 @@ const MAX_IN_FLIGHT: u32 = 1 << 26;
 /// More than a first congestion window, which is the most that is sent during a handshake.
 const MAX_EARLY_DATA: u32 = 1 << 20;
 
+/// The window of a SYN-ACK is never scaled.
+const MAX_FIRST_WINDOW: u32 = u16::MAX as u32;
+
+/// How far a young connection's segment may be from the next one that is due.
+const MAX_YOUNG_DISTANCE: u32 = 1 << 20;
+
 const HANDSHAKE_ONLY: u16 = EARLY_DATA | CHALLENGED | RETRIED;
 
 impl ProtoState {
@@ -152,7 +158,10 @@ impl ProtoState {
     pub(super) fn completes_handshake(self, tcp: Tcp, opener: Side) -> bool {
         let has_both_syns = match opener {
             Side::Vm => tcp.flags.has(TcpFlags::SYN) || self.has(PEER_SYN),
-            Side::Peer => self.has(VM_ANSWERED),
+            Side::Peer => {
+                self.has(VM_ANSWERED)
+                    && tcp.sequence.wrapping_sub(self.expected) <= MAX_FIRST_WINDOW
+            }
         };
         has_both_syns && self.acknowledges_syn(tcp)
     }
@@ -160,6 +169,12 @@ impl ProtoState {
     pub(super) fn acknowledges_syn(self, tcp: Tcp) -> bool {
         let slack = if self.has(EARLY_DATA) { MAX_EARLY_DATA } else { 0 };
         tcp.flags.has(TcpFlags::ACK) && self.awaited.wrapping_sub(tcp.acknowledgement) <= slack
+    }
+
+    /// Whether the peer's segment acknowledges all that the VM has sent, or is near the next that is due.
+    pub(super) fn fits(self, tcp: Tcp) -> bool {
+        let distance = tcp.sequence.wrapping_sub(self.expected).cast_signed().unsigned_abs();
+        tcp.acknowledgement == self.awaited || distance <= MAX_YOUNG_DISTANCE
     }
 
     /// Whether the VM has sent its FIN.
@@ -232,6 +247,8 @@ mod tests {
     const CASES: &[(&str, &str, &str, State)] = &[
         ("a handshake", IN, "<A 500 100", Established),
         ("a guessed ACK", IN, "<A 500 101, >R 101 0, <A 500 99", HalfOpen),
+        ("an ACK outside the window", IN, "<A 70000 100, <A 400 100", HalfOpen),
+        ("data that overtakes the ACK", IN, "<A 1900 100 9", Established),
         ("an ACK before the SYN-ACK", "<S 499 0", "<A 500 0, >SA 99 500", HalfOpen),
         ("a guessed SYN-ACK", ">S 99 0", "<SA 499 7, >A 100 500", HalfOpen),
         ("an old connection's ACK", ">S 99 0", "<A 7 100, >A 100 7", HalfOpen),

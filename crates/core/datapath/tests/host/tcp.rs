@@ -226,3 +226,51 @@ fn ranges_grow_until_a_port_rests_a_minute_but_not_past_one_address() {
         assert_eq!(active.count(), 1);
     }
 }
+
+#[test]
+fn a_fragment_does_not_end_a_handshake() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    let syn = world.packet(Party::Outside, "198.19.0.1:80", Kind::tcp("S", 99, 0));
+    let (_, seen) = world.send(Party::Outside, &syn).unwrap();
+    world.send(vm, &seen.reply(Kind::tcp("SA", 499, 100))).unwrap();
+    let ack = Packet { kind: Kind::tcp("A", 100, 500), data: vec![0; 99], may_split: true, ..syn };
+    world.inject(Party::Outside, &ack.pieces(64)[0]);
+    world.settle();
+    world.wait(40_000);
+    assert_eq!(world.send(Party::Outside, &ack), None);
+}
+
+#[test]
+fn at_its_quota_a_vm_loses_only_connections_that_it_has_never_spoken_in() {
+    let mut world = World::with_table(64 << 10);
+    let vm = world.vm(0, "10.0.0.5");
+    world.edit(|cloud| cloud.float(vm, "198.19.0.1"));
+    let real = world.connect(Party::Outside, "198.19.0.1:80", TCP).unwrap();
+    assert!(world.works(&real));
+    // Their last segments look right, but the VM's TCP has not taken them.
+    for _ in 0..2_000 {
+        world.connect(Party::Outside, "198.19.0.1:80", TCP);
+    }
+    assert!((0..100).all(|_| world.connect(vm, SERVER, TCP).is_some()));
+    assert!(world.works(&real));
+}
+
+#[test]
+fn a_late_segment_does_not_pass_for_acknowledging_about_the_right_number() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    world.wait(10);
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    let segment = |sequence, acknowledgement| Packet {
+        kind: Kind::tcp("A", sequence, acknowledgement),
+        ..connection.response.clone()
+    };
+    assert_eq!(world.send(Party::Outside, &segment(1 << 30, 70_000)), None);
+    assert!(world.send(Party::Outside, &segment(90_000, 100)).is_some());
+    assert!(world.send(Party::Outside, &segment(1 << 30, 110)).is_some());
+    // The numbers that come with a move may be old.
+    world.edit(|cloud| cloud.bind(vm, 1));
+    assert!(world.send(Party::Outside, &segment(1 << 30, 70_000)).is_some());
+}
