@@ -56,7 +56,6 @@ mod tests {
             [
                 expected::UDP_STREAM,
                 expected::UDP_SHORT,
-                expected::DNS_QUIET,
                 expected::TCP_TRANSITORY,
                 expected::TCP_CLOSED,
                 expected::TCP_LAST_ACK
@@ -64,7 +63,6 @@ mod tests {
             [
                 enforced::UDP_STREAM,
                 enforced::UDP_SHORT,
-                enforced::UDP_SHORTEST,
                 enforced::TCP_TRANSITORY,
                 enforced::TCP_CLOSED,
                 enforced::TCP_LAST_ACK

@@ -9,8 +9,6 @@ use crate::call::SECOND;
 pub const UDP_STREAM: i64 = 180 * SECOND;
 /// UDP that has not been answered, or a single exchange with a DNS server.
 pub const UDP_SHORT: i64 = 30 * SECOND;
-/// A VM that is short of NAT ports may take that of a DNS exchange which has been quiet for this long.
-pub const DNS_QUIET: i64 = 5 * SECOND;
 /// A TCP handshake or close that is not finished.
 pub const TCP_TRANSITORY: i64 = 30 * SECOND;
 /// A TCP connection whose last ACK has passed.

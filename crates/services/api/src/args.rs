@@ -120,9 +120,10 @@ pub struct Limits {
     /// NAT ports that a VM starts with
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().active)]
     pub nat_ports: u32,
-    /// NAT ports that a VM keeps for after a loss of connection state
-    #[arg(long, value_name = "N", default_value_t = RangeSizes::default().spare)]
-    pub nat_spare_ports: u32,
+    /// NAT ports that a VM keeps for after a loss of connection state, and for DNS queries that find its
+    /// others taken [default: 2560 while half of its router's address stays free, and then 128]
+    #[arg(long, value_name = "N")]
+    pub nat_spare_ports: Option<u32>,
     /// NAT ports that a VM may grow to
     #[arg(long, value_name = "N", default_value_t = RangeSizes::default().most)]
     pub nat_max_ports: u32,
@@ -154,7 +155,8 @@ impl Limits {
             underlay_mtu: self.underlay_mtu,
             ranges: RangeSizes {
                 active: self.nat_ports,
-                spare: self.nat_spare_ports,
+                spare: self.nat_spare_ports.unwrap_or(RangeSizes::default().spare),
+                large_spare: self.nat_spare_ports.unwrap_or(RangeSizes::default().large_spare),
                 most: self.nat_max_ports,
             },
         }

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     net::{IpAddr, Ipv4Addr, SocketAddrV4},
+    ops::RangeInclusive,
 };
 
 use foldhash::fast::FixedState;
@@ -23,20 +24,21 @@ pub struct SnatUsage {
     /// endpoint-independent mapping). It has several, oldest first, where the first could not be used.
     by_socket: HashMap<Socket, SmallVec<[Mapping; 1]>, FixedState>,
     /// The flows on each block of public ports, so that no question about a range reads the table.
-    by_block: BTreeMap<(PortIndex, Ipv4Addr, u16), Block>,
+    by_block: BTreeMap<BlockKey, Block>,
 }
 
 #[derive(Default)]
 struct Block {
     flows: u32,
-    /// The latest epoch whose config has allowed one of them.
-    epoch: Epoch,
+    /// The latest epoch whose config has allowed one of them. `None` once the VM has lost the block.
+    epoch: Option<Epoch>,
 }
 
 /// The most public ports that are remembered for one socket. A further one replaces the latest.
 const MAX_MAPPINGS: usize = 4;
 
 type Destination = (PortIndex, u8, Ipv4Addr, u16);
+type BlockKey = (PortIndex, Ipv4Addr, u16);
 type Socket = (PortIndex, Ipv4Addr, u16);
 
 struct Mapping {
@@ -73,12 +75,16 @@ impl SnatUsage {
 
     /// How many flows use a range's blocks, with those that have expired and have yet to be swept.
     pub fn flows_on(&self, port_index: PortIndex, range: &NatRange) -> usize {
-        let (IpAddr::V4(address), true) = (range.address, range.first <= range.last) else {
-            return 0;
-        };
-        let [first, last] =
-            [range.first, range.last].map(|it| block(port_index, SocketAddrV4::new(address, it)));
-        self.by_block.range(first..=last).map(|(_, block)| block.flows as usize).sum()
+        let blocks =
+            blocks_of(port_index, range).into_iter().flat_map(|all| self.by_block.range(all));
+        blocks.map(|(_, block)| block.flows as usize).sum()
+    }
+
+    /// The store has taken the range away, so its flows are no claim to its ports after a restore.
+    pub fn disown(&mut self, port_index: PortIndex, range: &NatRange) {
+        if let Some(all) = blocks_of(port_index, range) {
+            self.by_block.range_mut(all).for_each(|(_, block)| block.epoch = None);
+        }
     }
 
     /// In order, the blocks that have flows, none of which has been allowed in this epoch.
@@ -89,7 +95,10 @@ impl SnatUsage {
     ) -> impl Iterator<Item = PortRun> {
         let all =
             (port_index, Ipv4Addr::UNSPECIFIED, 0)..=(port_index, Ipv4Addr::BROADCAST, u16::MAX);
-        let old = self.by_block.range(all).filter(move |(_, block)| block.epoch < epoch);
+        let old = self
+            .by_block
+            .range(all)
+            .filter(move |(_, block)| block.epoch.is_some_and(|it| it < epoch));
         old.map(|(&(_, address, first), _)| PortRun {
             address: address.into(),
             first,
@@ -101,14 +110,15 @@ impl SnatUsage {
     pub(super) fn revalidate(&mut self, flow: &Flow) {
         let Some((_, public)) = source_nat(flow) else { return };
         if let Some(block) = self.by_block.get_mut(&block(flow.port_index, public)) {
-            block.epoch = block.epoch.max(flow.validated.epoch());
+            block.epoch = block.epoch.max(Some(flow.validated.epoch()));
         }
     }
 
     pub(super) fn add(&mut self, flow: &Flow) {
         let Some((tuple, public)) = source_nat(flow) else { return };
         let block = self.by_block.entry(block(flow.port_index, public)).or_default();
-        *block = Block { flows: block.flows + 1, epoch: block.epoch.max(flow.validated.epoch()) };
+        *block =
+            Block { flows: block.flows + 1, epoch: block.epoch.max(Some(flow.validated.epoch())) };
         *self.by_destination.entry(destination(flow.port_index, tuple)).or_default() += 1;
         if let Some(socket) = socket(flow.port_index, tuple) {
             let all = self.by_socket.entry(socket).or_default();
@@ -152,8 +162,14 @@ fn source_nat(flow: &Flow) -> Option<(Tuple, SocketAddrV4)> {
     flow.sent_by(Side::Vm).ipv4().zip(flow.public())
 }
 
-fn block(port_index: PortIndex, public: SocketAddrV4) -> (PortIndex, Ipv4Addr, u16) {
+fn block(port_index: PortIndex, public: SocketAddrV4) -> BlockKey {
     (port_index, *public.ip(), public.port() - public.port() % NAT_BLOCK_PORTS)
+}
+
+fn blocks_of(port_index: PortIndex, range: &NatRange) -> Option<RangeInclusive<BlockKey>> {
+    let IpAddr::V4(address) = range.address else { return None };
+    let key = |port| block(port_index, SocketAddrV4::new(address, port));
+    (range.first <= range.last).then(|| key(range.first)..=key(range.last))
 }
 
 fn destination(port_index: PortIndex, tuple: Tuple) -> Destination {

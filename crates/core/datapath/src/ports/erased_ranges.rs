@@ -21,12 +21,15 @@ const MAX_RUNS: usize = 64;
 pub struct ErasedRanges {
     /// The epoch of the last request, when to repeat it, and the time between the two.
     asked: Option<(Epoch, Time, Millis)>,
+    /// The port's ranges at the last look, and their epoch.
+    held: (Vec<NatRange>, Epoch),
 }
 
 impl ErasedRanges {
     /// The ports to ask for now.
     pub fn poll(&mut self, cx: &mut Context) -> Vec<PortRun> {
         let (epoch, now) = (cx.epoch(), cx.host.now);
+        self.follow_config(cx);
         let runs = runs(cx);
         self.asked.take_if(|(asked_in, ..)| *asked_in != epoch || runs.is_empty());
         let gap = match self.asked {
@@ -43,6 +46,20 @@ impl ErasedRanges {
         self.asked = Some((epoch, now + gap, gap));
         cx.emit(Effect::WakeAt(now + gap));
         self::runs(cx)
+    }
+
+    /// Flows outlive a range that goes in the ordinary way, and its ports may have another user by now.
+    fn follow_config(&mut self, cx: &mut Context) {
+        let (held, epoch) = &self.held;
+        if *epoch == cx.epoch() && held.iter().eq(cx.ranges()) {
+            return;
+        }
+        for old in held.iter().filter(|_| *epoch == cx.epoch()).collect::<Vec<_>>() {
+            if cx.ranges().all(|range| range.id != old.id) {
+                cx.host.flows.snat.disown(cx.index, old);
+            }
+        }
+        self.held = (cx.ranges().copied().collect(), cx.epoch());
     }
 }
 

@@ -114,3 +114,14 @@ fn a_vm_asks_for_ports_on_the_router_that_static_routes_lead_it_to() {
     assert!(world.works(&connection));
     assert_eq!([ROUTER, outer].map(|router| ports_on(&world, vm, router)), [128, 64]);
 }
+
+#[test]
+fn a_range_that_was_lost_before_a_restore_is_not_asked_for() {
+    let mut world = World::new();
+    let vm = world.vm(0, "10.0.0.5");
+    let connection = world.connect(vm, SERVER, TCP).unwrap();
+    world.edit(|cloud| cloud.detail(vm).ranges[0] = cloud.grant(64, RangeState::Active));
+    world.edit(|cloud| cloud.tenants.get_mut(&vm.tenant).unwrap().0 = Version::new(Epoch(8), 0));
+    world.wait(1_000);
+    assert!(world.is_dead(&connection));
+}

@@ -54,6 +54,9 @@ const ADDRESSES_BEFORE_SHARING: usize = 3;
 /// running VMs, so that any number of them can boot. Only an admin, such as Nova, can bind a port.
 const VMS_PER_FREE_ADDRESS: u32 = 64;
 
+/// A router's own address has room for only 50, because the first get large spares.
+const HEAD_START_VMS: u32 = 16;
+
 /// A limit for each kind of resource, and for two totals. A negative one is no limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Quotas([i64; Quota::COUNT]);
@@ -119,7 +122,7 @@ impl Quotas {
 impl Tenant {
     /// How many public addresses its running VMs entitle it to, which its quota does not count.
     pub(crate) fn addresses_beyond_quota(&self) -> usize {
-        (self.bound_ports / VMS_PER_FREE_ADDRESS) as usize
+        ((self.bound_ports + HEAD_START_VMS) / VMS_PER_FREE_ADDRESS) as usize
     }
 }
 

@@ -338,16 +338,16 @@ fn only_a_late_dns_reply_may_reach_another_socket_and_only_of_its_own_vm() {
         rig.arrive(reply, receiver, took * SECOND);
         found(&rig.finish())
     };
-    assert_eq!(judge(Protocol::Udp, Party::Vm(0), 15), []);
-    assert_eq!(judge(Protocol::Udp, Party::Vm(0), 4), [Mistranslated]);
-    assert_eq!(judge(Protocol::Udp, Party::Vm(1), 15), [Mistranslated]);
-    assert_eq!(judge(Protocol::Tcp, Party::Vm(0), 15), [Mistranslated]);
+    assert_eq!(judge(Protocol::Udp, Party::Vm(0), 31), []);
+    assert_eq!(judge(Protocol::Udp, Party::Vm(0), 29), [Mistranslated]);
+    assert_eq!(judge(Protocol::Udp, Party::Vm(1), 31), [Mistranslated]);
+    assert_eq!(judge(Protocol::Tcp, Party::Vm(0), 31), [Mistranslated]);
 
     let mut rig = Rig::new(&plan);
     let mut reply = rig.frame(rig.call(Party::Vm(0), SERVER, Protocol::Udp), 5000, Turn::Reply, 0);
     reply.destination.set_port(5001);
     reply.source.set_ip([192, 0, 2, 1].into());
-    rig.arrive(reply, Party::Vm(0), 15 * SECOND);
+    rig.arrive(reply, Party::Vm(0), 31 * SECOND);
     assert_eq!(found(&rig.finish()), [Mistranslated], "it must still come from its server");
 }
 

@@ -42,9 +42,13 @@ impl State {
             || earlier.any(|binding| binding.host.tunnel == Fleet::tunnel(agent))
     }
 
-    /// Of the first router, which is the one that guests send to.
+    /// The one that guests send to.
+    pub fn first_router(&self) -> Option<Id> {
+        self.objects.iter().find(|(_, it)| matches!(&***it, Object::Router(_))).map(|(&id, _)| id)
+    }
+
     pub fn is_external(&self) -> bool {
-        let first = self.objects.values().find(|object| matches!(&***object, Object::Router(_)));
+        let first = self.first_router().and_then(|id| self.objects.get(&id));
         first.is_some_and(|object| matches!(&**object, Object::Router(r) if r.external))
     }
 }

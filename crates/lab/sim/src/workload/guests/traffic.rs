@@ -186,7 +186,9 @@ impl Guests {
         let others = state.ports().filter(|(id, _)| *id != vm.id && runs(*id));
         let private = others.take(2).filter_map(|(_, port)| address_of(port));
         let outward = private.chain(state.is_external().then_some(OUTSIDE_SERVER));
+        // A floating IP on a second router gets no answer, because guests send to the first.
         let floating = port.detail.iter().flat_map(|detail| &detail.floating);
+        let floating = floating.filter(|floating| Some(floating.router) == state.first_router());
         let inward = floating.filter_map(|floating| v4(floating.public)).map(|to| (None, to));
         let calls = outward.map(|to| (Some(vm), to)).chain(inward);
         calls.map(|(client, to)| (client, SocketAddrV4::new(to, OPEN_PORT))).collect()

@@ -1,0 +1,16 @@
+# D6: handshakes that the VM never finished held its quota for two hours
+
+**How it showed.** An ACK that was a damaged first fragment, or far outside the window, made a flow established. After 262,144 the
+VM could open nothing.
+
+**Cause.** Only the acknowledgement was checked, and a fragment's checksum cannot be.
+
+**Fix.** Neither a fragment nor a segment outside the SYN-ACK's window ends a handshake. A guest can refuse an ACK for reasons
+that no firewall sees, so at the VM's quota a new flow also replaces an inbound one in which the VM has sent nothing since its
+SYN-ACK.
+
+**Test.** `handshakes_that_the_vm_never_finished_do_not_shut_it_out_for_hours`, `a_fragment_does_not_end_a_handshake`,
+`at_its_quota_a_vm_loses_only_connections_that_it_has_never_spoken_in`.
+
+**Cost.** At the quota, a real connection in which neither end has sent data can be replaced. So can an inbound one from before
+the upgrade, until the VM next speaks in it. Each inbound connection changes state once more.

@@ -1,0 +1,17 @@
+# N2: behind two routers, new connections took the ports of lost ones
+
+**How it showed.** After a lost table, 100 of 100 new connections had a port that the server still had open.
+
+**Cause.** The host named one spare, and the store rested only that router's ranges. Resting them all still left the other routers
+without TCP while the store was down.
+
+**Fix.** The spares of all routers turn together: the host uses them only if all are unused, gateways vouch for all or none, and
+the store rests every active range and activates every spare up to the one named.
+
+Also, a VM that lost state twice on a full router had no TCP for good. It now uses its ranges again once the lost connections have
+expired.
+
+**Test.** `lost_state_rests_the_old_ranges_of_every_router`, `lost_state_without_the_store_leaves_a_spare_on_every_router`,
+`a_vm_without_a_spare_has_tcp_again_once_its_lost_connections_have_expired`.
+
+**Cost.** None.
