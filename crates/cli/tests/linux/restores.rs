@@ -44,7 +44,8 @@ fn await_rotation(cloud: &Cloud) {
     });
 }
 
-fn wipe_the_control_plane(cloud: &mut Cloud) {
+/// The control machines lose power, and the store's disk is given to `damage`.
+fn restart_the_control_plane(cloud: &mut Cloud, damage: impl FnOnce(&str)) {
     let processes = cloud.manifest["processes"].as_array().unwrap().iter();
     let names = processes.map(|it| it["name"].as_str().unwrap().to_owned());
     let control: Vec<_> =
@@ -52,14 +53,18 @@ fn wipe_the_control_plane(cloud: &mut Cloud) {
     control.iter().for_each(|name| cloud.kill(name));
     let data = flag(cloud, "store-0", "--dir");
     fs::File::open(format!("{data}/lock")).unwrap().lock().unwrap();
-    fs::remove_dir_all(data).unwrap();
+    damage(&data);
     fs::remove_dir_all(flag(cloud, "store-0", "--runtime-dir")).unwrap();
     control.iter().for_each(|name| cloud.restart(name));
-    eventually("the agents show that the store was wiped", || {
-        meshgate(cloud, "status").1.contains("lacks changes that agents hold")
+}
+
+fn await_refusal(cloud: &Cloud, advice: &str) {
+    eventually("the API refuses reads, and `status` says why", || {
+        ["trace a b --icmp", "status"].iter().all(|line| {
+            let (is_served, said) = meshgate(cloud, line);
+            !is_served && said.contains(advice)
+        })
     });
-    let (is_served, said) = meshgate(cloud, "trace a b --icmp");
-    assert!(!is_served && said.contains("meshgate restore"), "{said}");
 }
 
 fn restore_an_old_backup(is_wiped: bool) {
@@ -87,7 +92,8 @@ fn restore_an_old_backup(is_wiped: bool) {
     eventually("the host without relays is back", || reaches(&honest, unheard.address()));
 
     if is_wiped {
-        wipe_the_control_plane(&mut cloud);
+        restart_the_control_plane(&mut cloud, |data| fs::remove_dir_all(data).unwrap());
+        await_refusal(&cloud, "lacks changes that agents hold");
         store_tool(&cloud, &["restore", "--epoch=7"]);
     } else {
         store_tool(&cloud, &["restore", "--epoch=7", "--replace"]);
@@ -120,4 +126,40 @@ fn an_old_backup_over_a_live_store_lets_no_thief_back_and_cuts_no_host_off() {
 #[test]
 fn an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off() {
     restore_an_old_backup(true);
+}
+
+/// No server remembers what was lost, and the only member has no other to compare its disk with.
+#[test]
+fn agents_close_a_store_that_came_back_old_and_then_follow_its_new_epoch() {
+    let Some(mut cloud) = Cloud::start() else { return };
+    let tenant = Tenant::new(&cloud, "a");
+    let old = cloud.dir.path().join("old").display().to_string();
+    let copy = |from: &str, to: &str| {
+        assert!(Command::new("cp").args(["-aT", from, to]).status().unwrap().success());
+    };
+    let guests = [0, 1].map(|n| tenant.boot(&cloud, &format!("10.1.0.1{n}"), &format!("host-{n}")));
+    restart_the_control_plane(&mut cloud, |data| copy(data, &old));
+    let port = format!("/v2.0/ports/{}", guests[1].port["id"].as_str().unwrap());
+    // More writes than the servers could make by themselves, which would hide the loss.
+    for _ in 0..20 {
+        cloud.call(Request::put(&port, &json!({"port": {"admin_state_up": false}})));
+        cloud.call(Request::post("/v2.0/networks", &json!({"network": {}})));
+    }
+    eventually("every agent has that", || {
+        meshgate(&cloud, "wait").1.trim_end().ends_with("on every connected host and gateway.")
+    });
+
+    restart_the_control_plane(&mut cloud, |data| {
+        fs::remove_dir_all(data).unwrap();
+        copy(&old, data);
+    });
+    await_refusal(&cloud, "is closed");
+    let store = ["--store", "--store-credentials"].map(|it| [it.into(), flag(&cloud, "api-0", it)]);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_meshgate"));
+    assert!(
+        command.args(["new-epoch", "--epoch=1"]).args(store.concat()).status().unwrap().success()
+    );
+    assert_eq!(cloud.call(Request::get(&port))["port"]["admin_state_up"], true);
+    let ping = format!("ping -n -c 1 -w 1 {}", guests[1].address());
+    eventually("the hosts do as the API shows", || guests[0].try_run(&ping).is_ok());
 }

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use meshgate_model::{Epoch, Receipt, TenantId};
+use meshgate_wire::stream::MAX_AGENTS_AHEAD;
 
 use super::{Fanout, StreamId, catalog::Catalog, subscriber::Subscriber};
 use crate::timing::Now;
 
-/// How many agents that are ahead are named, and for how long after each was last seen.
-const MAX_AHEAD: usize = 5;
+/// For how long an agent that is ahead is named, after it was last seen.
 const AHEAD_LIFE: Duration = Duration::from_secs(30);
 
 /// How often an agent's receipts are sent to an API server, and how long apart.
@@ -54,7 +54,7 @@ impl Fanout {
         };
         let ahead = &mut self.lost.ahead;
         ahead.retain(|_, (_, seen)| now < *seen + AHEAD_LIFE);
-        let has_room = ahead.len() < MAX_AHEAD || ahead.contains_key(&subscriber.name);
+        let has_room = ahead.len() < MAX_AGENTS_AHEAD || ahead.contains_key(&subscriber.name);
         if is_ahead && has_room {
             ahead.insert(subscriber.name.clone(), (subscriber.floor.epoch(), now));
         }

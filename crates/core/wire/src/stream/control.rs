@@ -7,6 +7,9 @@ use meshgate_schema::Schema;
 
 use super::{Devices, Warnings};
 
+/// How many agents [`Progress::ahead`] names. So many are also enough to be believed.
+pub const MAX_AGENTS_AHEAD: usize = 5;
+
 /// From an API server.
 #[derive(Clone, Debug, PartialEq, Eq, Schema)]
 #[schema(skip_unknown)]

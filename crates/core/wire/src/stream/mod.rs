@@ -14,7 +14,7 @@ mod update;
 use meshgate_schema::Message;
 
 pub use agent::{Batch, FromAgent, Resume, ToAgent, WANT_LIFE, Want, Wanted, Warnings};
-pub use control::{FromApi, HostLag, Progress, ToApi};
+pub use control::{FromApi, HostLag, MAX_AGENTS_AHEAD, Progress, ToApi};
 pub use devices::{Device, Devices, MAX_DEVICES};
 pub use id_set::IdSet;
 pub use probe::{RelayCall, RelayProbe};

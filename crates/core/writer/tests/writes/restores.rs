@@ -1,6 +1,7 @@
 //! A restore winds back no retirement and no key in use, whether the store is live or was wiped.
 
-use meshgate_model::{Host, HostRole, Keyring, Receipt, TenantId};
+use meshgate_model::{Epoch, Host, HostRole, Keyring, Receipt, TenantId};
+use meshgate_wire::stream::Progress;
 use meshgate_writer::Work;
 
 use crate::rig::{Rig, member, plain};
@@ -100,4 +101,19 @@ fn a_retirement_revokes_a_certificate_that_counts_one_which_the_store_never_lear
     rig.feed(0);
     retire(rig, "host-0");
     assert!(enrol(rig, "host-0") > stolen);
+}
+
+#[test]
+fn only_most_agents_are_believed_that_the_store_has_gone_back() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let mut lost_epoch = |names: &[&str]| {
+        let epochs = [Epoch::MAX, Epoch(3), Epoch(3)];
+        let ahead = names.iter().map(|name| name.to_string()).zip(epochs).collect();
+        let cache = &mut rig.servers[0].cache;
+        cache.on_progress(0, &Progress { ahead, ..Progress::default() }, rig.now);
+        assert!(cache.view().lost_history().unwrap().contains("host-0"));
+        cache.view().lost_epoch()
+    };
+    assert_eq!(lost_epoch(&["host-0", "host-1", "stranger"]), None);
+    assert_eq!(lost_epoch(&["host-0", "host-1", "gateway-0"]), Some(Epoch(3)));
 }

@@ -147,6 +147,11 @@ impl Follower {
                 self.upkeep.spawn(async move { drop(engine.send(&transaction).await) });
             }
         }
+        let view = self.cache.view();
+        if let Some(lost) = view.lost_epoch().filter(|_| self.engine.store.why_closed().is_none()) {
+            let (store, own) = (self.engine.store.clone(), view.revision().epoch());
+            self.upkeep.spawn(async move { drop(store.close_as_behind(own, lost).await) });
+        }
         let (reclaims, rotations) =
             (self.cache.reclaims(), self.cache.rotations(super::unix_seconds()));
         reclaims.into_iter().chain(rotations).for_each(|write| self.engine.write_unattended(write));

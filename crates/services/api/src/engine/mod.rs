@@ -150,9 +150,9 @@ impl Engine {
     /// Why this server cannot follow the store, although the store answers.
     pub fn why_unreadable(&self) -> Option<String> {
         let undecodable = |error| format!("this API server cannot read the store: {error}");
-        // Only a blank store is closed on an agent's word, or a stolen one could stop the API.
-        let wiped = || self.views.borrow().as_ref().filter(|it| it.is_blank())?.lost_history();
-        self.store.undecodable().map(undecodable).or_else(|| self.store.why_closed()).or_else(wiped)
+        let lost =
+            || self.views.borrow().as_ref().filter(|it| it.lost_epoch().is_some())?.lost_history();
+        self.store.undecodable().map(undecodable).or_else(|| self.store.why_closed()).or_else(lost)
     }
 
     /// A view with every write that was acknowledged, by any server, before this call.
