@@ -19,4 +19,4 @@ and the simulator's `no_nonce_repeats_and_no_replay_arrives_*`. Every simulated 
 
 **Cost.** The first packet to a peer, or after 2 s of silence, waits one round trip, needs the way back, and causes two or three packets of 128 bytes.
 In a large fleet that is most new connections between hosts. A peer that spoke within 2 s of a receiver's reboot loses one round trip's packets,
-and so does a 0.1.0 agent at first contact. There is a new kind of packet and a new file, and lanes 8 to 15 are the only ones left for workers.
+and so does a 0.1.0 agent at first contact. A resync may now have a payload, there is a new file, and lanes 8 to 15 are the only ones left for workers.

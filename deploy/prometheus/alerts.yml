@@ -150,6 +150,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run its `meshgate enrol` again, and copy the files over the old ones."
+      - alert: MeshgateRotationWaits
+        expr: max by (agent) (max_over_time(meshgate_api_rotation_awaits[2m])) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "No tunnel key is replaced while {{ $labels.agent }} has no relay. Mend it or retire it. After a retirement, it is cut off within an hour."
       - alert: MeshgatePeerRefuted
         expr: increase(meshgate_agent_peers_refuted_total[10m]) > 0
         labels: {severity: critical}

@@ -15,7 +15,7 @@ import json
 import struct
 import sys
 
-KINDS = ["data", "state", "probe", "probe reply", "resync", "timestamp", "handshake"]
+KINDS = ["data", "state", "probe", "probe reply", "resync", "timestamp"]
 
 
 def xor(*blocks):

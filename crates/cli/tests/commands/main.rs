@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, clippy::expect_used, clippy::panic, reason = "test helpers")]
 
 mod alerts;
+mod certificates;
 mod cloud;
 mod earlier_release;
 mod faults;

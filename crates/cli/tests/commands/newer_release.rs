@@ -20,7 +20,7 @@ const NEW: u32 = 99;
 const COMMON: u32 = 1;
 
 /// The store, as the first API server is told to reach it.
-async fn store_of(cloud: &Cloud) -> Store {
+pub async fn store_of(cloud: &Cloud) -> Store {
     let flag = |name| cloud.flag("api-0", name);
     let args = StoreArgs {
         store: flag("--store").split(',').map(Into::into).collect(),

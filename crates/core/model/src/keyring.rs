@@ -40,6 +40,9 @@ pub struct Keyring {
     /// Tells this life of the store from another that has the same epoch. Only the fleet's keyring has one.
     #[schema(7)]
     pub mark: u64,
+    /// Whether a thief may know its keys.
+    #[schema(8)]
+    pub exposure: Exposure,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,
@@ -75,6 +78,25 @@ impl Restored {
     pub fn lacks(self, receipt: &Receipt, epoch: Epoch) -> bool {
         receipt.written > self.knows && receipt.written.epoch() < epoch
     }
+}
+
+/// Orders keys against thefts without a clock. A key is safe while [`Keyring::thefts`] of the fleet's is what
+/// it was when that key was made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Schema)]
+#[schema(closed)]
+pub struct Exposure {
+    /// That count when the oldest key was made.
+    #[schema(1)]
+    pub oldest: u64,
+    /// The same for the newest.
+    #[schema(2)]
+    pub newest: u64,
+    /// In the fleet's keyring, a fingerprint of the certificates' authority, or zero until that is known.
+    #[schema(3)]
+    pub authority: u64,
+    /// How often that has been replaced, as it is when a control machine's key has been stolen.
+    #[schema(4)]
+    pub authorities_replaced: u64,
 }
 
 /// One key of a [`Keyring`].
@@ -127,5 +149,10 @@ impl Keyring {
     /// Whether all its keys are from before a restore, so that agents that the store has forgotten have them.
     pub fn predates_restore(&self) -> bool {
         self.restored.is_some_and(|it| self.keys.last().is_some_and(|key| key.number == it.key))
+    }
+
+    /// Of the fleet's: it changes whenever someone is shut out who may know keys.
+    pub fn thefts(&self) -> u64 {
+        self.retirements.wrapping_add(self.exposure.authorities_replaced)
     }
 }

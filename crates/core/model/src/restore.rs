@@ -73,6 +73,8 @@ fn merge_fleets(fleet: &mut Change, live: &Change, is_same_cloud: bool, epoch: E
     }
     fleet.head.last_id = fleet.head.last_id.max(live.head.last_id);
     fleet.head.escrow = fleet.head.escrow.or(live.head.escrow);
+    fleet.head.renewed_escrow =
+        live.head.renewed_escrow.filter(|_| is_same_cloud).or(fleet.head.renewed_escrow);
     for (id, retired) in latest.into_values() {
         let id = if records.contains_key(&id) { fleet.head.take_id(epoch) } else { id };
         records.insert(id, record(Object::RetiredName(retired.clone())));

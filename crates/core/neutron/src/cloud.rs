@@ -51,6 +51,11 @@ pub trait Cloud {
         0
     }
 
+    /// [`Keyring::thefts`](meshgate_model::Keyring::thefts) of the fleet's keyring.
+    fn thefts(&self) -> u64 {
+        0
+    }
+
     /// The newest format that every connected relay, agent and API server supports.
     fn format(&self) -> Format {
         Formats::SUPPORTED.newest

@@ -217,6 +217,11 @@ impl Edit<'_> {
         self.draft.tenant.head.escrow = Some(escrow);
     }
 
+    /// Sets [`Head::renewed_escrow`](meshgate_model::Head::renewed_escrow).
+    pub fn renew_escrow(&mut self, escrow: Secret) {
+        self.draft.tenant.head.renewed_escrow = Some(escrow);
+    }
+
     /// Writes a resource, new or not.
     pub fn put(&mut self, id: Id, resource: impl Into<Resource>) {
         let resource = resource.into();
@@ -255,7 +260,9 @@ impl Edit<'_> {
             });
         }
         project.clone_into(&mut self.draft.tenant.head.project);
-        let keyring = Keyring::new(Secret(self.cloud.random()), self.cloud.now());
+        let mut keyring = Keyring::new(Secret(self.cloud.random()), self.cloud.now());
+        let thefts = self.cloud.thefts();
+        (keyring.exposure.oldest, keyring.exposure.newest) = (thefts, thefts);
         self.put(Id::SECRET, Object::Keyring(keyring));
         if self.id() != TenantId::FLEET {
             for (id, resource) in bootstrap::default_group(bootstrap::IDS, self.cloud.now()) {

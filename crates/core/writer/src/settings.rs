@@ -24,6 +24,8 @@ pub struct Settings {
     pub saved_reply_time: Duration,
     /// How old a tunnel key may get before its rotation begins.
     pub key_lifetime: Duration,
+    /// A fingerprint of the authority that issued this server's certificate, or zero.
+    pub authority: u64,
     /// The limits of a tenant that has none of its own.
     pub quotas: Quotas,
     /// The largest IP packet that the network between hosts carries.
@@ -44,6 +46,7 @@ impl Default for Settings {
             hold_down: Duration::from_secs(20 * 60),
             saved_reply_time: Duration::from_secs(300),
             key_lifetime: Duration::from_secs(24 * 3600),
+            authority: 0,
             quotas: Quotas::default(),
             underlay_mtu: 1500,
             ranges: RangeSizes::default(),

@@ -141,9 +141,10 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn settings(&self) -> Settings {
+    pub(crate) fn settings(&self, authority: u64) -> Settings {
         Settings {
             server: rand::random(),
+            authority,
             writes_per_second: self.writes_per_second,
             stored_bytes_per_second: (self.store_kib_per_second as usize) << 10,
             sent_bytes_per_second: (self.fanout_mib_per_second as usize) << 20,

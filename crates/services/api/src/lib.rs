@@ -82,7 +82,13 @@ pub async fn serve(
 
     // Dropping the set ends every task, and each of them runs for ever unless it fails.
     let mut tasks = JoinSet::new();
-    let engine = Engine::start(store, args.limits.settings(), metrics, health, &mut tasks);
+    let engine = Engine::start(
+        store,
+        args.limits.settings(credentials.authority()),
+        metrics,
+        health,
+        &mut tasks,
+    );
     let links = Links::start(&args.relays, &credentials, &engine, &mut tasks);
     if let Some(nova) = nova {
         tasks.spawn(nova::notify(nova, engine.clone()));

@@ -17,6 +17,9 @@ use prometheus_client::{
 
 type Label<T> = [(&'static str, T); 1];
 
+/// How many of the agents that hold up a rotation are named.
+const MAX_NAMED: usize = 16;
+
 /// Every label has a small, fixed set of values.
 pub struct Metrics {
     pub responses: Family<Label<u16>, Counter>,
@@ -39,6 +42,7 @@ pub struct Metrics {
     relays_linked: Gauge,
     agents_enrolled: Family<Label<&'static str>, Gauge>,
     agents_connected: Family<Label<&'static str>, Gauge>,
+    rotation_awaits: Family<Label<String>, Gauge>,
     revisions_not_live: Gauge,
     revisions_not_cleared: Gauge,
     public_addresses: Gauge,
@@ -88,6 +92,11 @@ impl Metrics {
             relays_linked: add(r, "relays_linked", "Relays that report to this server"),
             agents_enrolled: add(r, "agents_enrolled", "Enrolled hosts and gateways"),
             agents_connected: add(r, "agents_connected", "Those of them that a relay has"),
+            rotation_awaits: add(
+                r,
+                "rotation_awaits",
+                "1 for an absent agent that a rotation of keys waits for",
+            ),
             revisions_not_live: add(r, "revisions_not_live", "Not yet on every connected host"),
             revisions_not_cleared: add(
                 r,
@@ -112,6 +121,15 @@ impl Metrics {
 
     pub fn count_nova_events(&self, outcome: &'static str, events: usize) {
         self.nova_events.get_or_create(&[("outcome", outcome)]).inc_by(events as u64);
+    }
+
+    pub fn name_awaited<'a>(&self, agents: impl Iterator<Item = &'a str>) {
+        self.rotation_awaits.clear();
+        // So that the metric is there while nobody is awaited.
+        self.rotation_awaits.get_or_create(&[("agent", String::new())]).set(0);
+        for agent in agents.take(MAX_NAMED) {
+            self.rotation_awaits.get_or_create(&[("agent", agent.into())]).set(1);
+        }
     }
 
     /// Sets the gauges.

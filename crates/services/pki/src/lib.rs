@@ -13,6 +13,7 @@ mod credentials;
 mod error;
 mod identity;
 mod renewal;
+mod trust;
 
 #[cfg(feature = "authority")]
 pub use authority::{Authority, DEFAULT_DAYS, Issued, Secret};

@@ -16,7 +16,8 @@ use rustls::time_provider::TimeProvider;
 
 use crate::credentials::{provider, read_certificates};
 use crate::identity::{EXPIRES_PREFIX, ISSUED_PREFIX, number};
-use crate::{CERT_FILE, Error, KEY_FILE, peer};
+use crate::trust::Trust;
+use crate::{CA_FILE, CERT_FILE, Error, KEY_FILE, peer};
 
 /// The start of 2020. Every certificate is valid from before then, so no clock is too slow for one.
 const EARLIEST_S: u64 = 1_577_836_800;
@@ -30,24 +31,26 @@ pub(crate) struct OwnCertificate {
 
 #[derive(Debug)]
 struct Loaded {
-    modified: [Option<SystemTime>; 2],
+    modified: [Option<SystemTime>; 3],
     key: Arc<CertifiedKey>,
+    trust: Trust,
 }
 
 impl Loaded {
     fn read(dir: &Path) -> Result<Self, Error> {
         let (modified, key_file) = (modified(dir), dir.join(KEY_FILE));
+        let trust = Trust::read(&dir.join(CA_FILE))?;
         let chain = read_certificates(&dir.join(CERT_FILE))?;
         let key = PrivateKeyDer::from_pem_file(&key_file)
             .map_err(|reason| Error::unusable(&key_file, reason))?;
         let key = CertifiedKey::from_der(chain, key, &provider())
             .map_err(|reason| Error::unusable(dir, reason))?;
-        Ok(Self { modified, key: key.into() })
+        Ok(Self { modified, key: key.into(), trust })
     }
 }
 
-fn modified(dir: &Path) -> [Option<SystemTime>; 2] {
-    [CERT_FILE, KEY_FILE].map(|file| fs::metadata(dir.join(file)).ok()?.modified().ok())
+fn modified(dir: &Path) -> [Option<SystemTime>; 3] {
+    [CA_FILE, CERT_FILE, KEY_FILE].map(|file| fs::metadata(dir.join(file)).ok()?.modified().ok())
 }
 
 impl OwnCertificate {
@@ -65,6 +68,12 @@ impl OwnCertificate {
             *loaded = renewed;
         }
         loaded.key.clone()
+    }
+
+    /// The authority that came with it.
+    pub fn trust(&self) -> Trust {
+        self.current();
+        self.lock().trust.clone()
     }
 
     /// In seconds since 1970. `None` if it never does.

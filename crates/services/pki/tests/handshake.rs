@@ -145,3 +145,18 @@ fn a_missing_file_is_named() {
     let error = Credentials::load("/nonexistent").unwrap_err().to_string();
     assert!(error.contains("/nonexistent/ca.pem"), "{error}");
 }
+
+#[test]
+fn a_running_process_trusts_only_the_authority_whose_files_were_copied_over_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let relay_of = |secret| fleet(secret).issue_control("relay-0", &[]).unwrap();
+    relay_of("one").save(dir.path()).unwrap();
+    let running = Credentials::load(dir.path()).unwrap();
+    relay_of("two").save(dir.path()).unwrap();
+    let file = std::fs::File::open(dir.path().join("cert.pem")).unwrap();
+    file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let [stolen, new] = ["one", "two"].map(|secret| reload(relay_of(secret)));
+    assert!(handshake(&new, &running).is_ok() && handshake(&running, &new).is_ok());
+    assert!(handshake(&stolen, &running).is_err() && handshake(&running, &stolen).is_err());
+    assert!(running.authority() == new.authority() && new.authority() != stolen.authority());
+}

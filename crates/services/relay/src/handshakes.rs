@@ -25,6 +25,9 @@ const LISTENER: Token = Token(0);
 /// A whole fleet may connect in the same moment.
 const LISTEN_BACKLOG: i32 = 4096;
 
+/// Far more than a client says at once in a handshake. What follows one is left for the fan-out to read, if it will.
+const MAX_FLIGHT_BYTES: usize = 32 << 10;
+
 const EVENTS_PER_TURN: usize = 16;
 const SWEEP_PERIOD: Duration = Duration::from_secs(1);
 
@@ -110,10 +113,10 @@ impl Handshakes {
             return None;
         }
         let channel = &mut handshake.channel;
-        let heard = channel.receive(&mut self.scratch, MAX_UP_BYTES);
+        let heard = channel.receive_some(&mut self.scratch, MAX_UP_BYTES, MAX_FLIGHT_BYTES);
         match heard.and_then(|heard| channel.flush().map(|()| heard)) {
             Ok(heard) if channel.is_handshaking() => {
-                handshake.has_spoken |= heard;
+                handshake.has_spoken |= heard > 0;
                 self.open.insert(event.token(), handshake);
                 None
             }

@@ -101,23 +101,18 @@ pub enum Kind {
     /// Nothing but [`Timestamps`], for a peer whose echoes are missing or out of date.
     Timestamp,
     /// A [`Handshake`], for the lane that is in place of the destination port. [`Peers::accept`] deals with these too.
+    /// On the wire it is a resync with a payload.
     Handshake,
 }
 
 impl Kind {
-    const ALL: [Self; 7] = [
-        Self::Data,
-        Self::State,
-        Self::Probe,
-        Self::ProbeReply,
-        Self::Resync,
-        Self::Timestamp,
-        Self::Handshake,
-    ];
+    const ALL: [Self; 6] =
+        [Self::Data, Self::State, Self::Probe, Self::ProbeReply, Self::Resync, Self::Timestamp];
 
     /// The top half of the second byte.
     fn to_bits(self) -> u8 {
-        (self as u8) << 4 | if self == Self::Data { 0 } else { CONTROL_BIT.1 }
+        let number = if self == Self::Handshake { Self::Resync } else { self } as u8;
+        number << 4 | if self == Self::Data { 0 } else { CONTROL_BIT.1 }
     }
 }
 
@@ -294,6 +289,8 @@ impl Sealed {
         let kind = Kind::ALL.get(usize::from(bytes[1] >> 4 & 0b111));
         let kind =
             *kind.filter(|kind| bytes[1] & 0xf0 == kind.to_bits()).ok_or(BadTunnel::Malformed)?;
+        let has_payload = datagram.len() > HEADER_BYTES;
+        let kind = if kind == Kind::Resync && has_payload { Kind::Handshake } else { kind };
         let u64_at = |at: usize| u64::from_be_bytes(std::array::from_fn(|n| bytes[at + n]));
         let word = |index: usize| u64_at(WORDS_AT + 8 * index);
         let (sender, bits) = (u64_at(SENDER_AT) >> 16, (u64_at(TIMESTAMPS_AT) >> 32) as u32);

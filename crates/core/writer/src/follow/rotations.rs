@@ -21,8 +21,8 @@ const MAX_BEGUN: usize = 16;
 /// old key. The most lets the step reach the agents' disks, from which they may have to reboot.
 const REST_ROUNDS: (u64, u64) = (4, 30);
 
-/// For how many rounds a step waits for an agent that is enrolled but not connected. One that is gone for
-/// longer can reach no other agent until it has reached a relay. Otherwise one dead host would stop all rotation.
+/// For how many rounds a step waits for an agent that is enrolled but not connected, if a thief may know the
+/// old key. That agent then reaches no other until it has reached a relay. Any other rotation waits for ever.
 const PATIENCE_ROUNDS: u64 = 3_600;
 
 /// What the relays say of the agents.
@@ -37,6 +37,11 @@ pub(super) struct Confirmed {
 #[derive(Debug)]
 pub(super) struct Rotations {
     lifetime: Duration,
+    /// This server's, and the one in the fleet's keyring.
+    authority: u64,
+    noted_authority: Option<u64>,
+    /// As the fleet's keyring counts them.
+    thefts: u64,
     keyrings: BTreeMap<TenantId, State>,
     round: u64,
 }
@@ -47,6 +52,8 @@ struct State {
     made_at: u64,
     has_retired: bool,
     predates_restore: bool,
+    /// Those from before its oldest key was made.
+    thefts: u64,
     /// A revision with the keyring at this stage, and for how many rounds this server has known that. Only
     /// rounds with a working store and relay count, so no outage uses up the patience.
     revision: Revision,
@@ -58,11 +65,19 @@ struct State {
 impl Rotations {
     pub fn new(settings: &Settings) -> Self {
         let round = settings.server % ROUNDS;
-        Self { lifetime: settings.key_lifetime, keyrings: BTreeMap::new(), round }
+        Self {
+            lifetime: settings.key_lifetime,
+            authority: settings.authority,
+            noted_authority: None,
+            thefts: 0,
+            keyrings: BTreeMap::new(),
+            round,
+        }
     }
 
     pub fn clear(&mut self) {
         self.keyrings.clear();
+        (self.noted_authority, self.thefts) = (None, 0);
     }
 
     pub fn on_change(&mut self, change: &Change, tenant: &Tenant, revision: Revision) {
@@ -72,7 +87,12 @@ impl Rotations {
             let has_retired = keyring.keys.iter().any(|key| !key.retired.is_empty());
             let (stage, made_at) = (KeyStage::of(keyring), keyring.made_at);
             let predates_restore = keyring.predates_restore();
+            if change.tenant == TenantId::FLEET {
+                self.noted_authority = Some(keyring.exposure.authority);
+                self.thefts = keyring.thefts();
+            }
             let state = State {
+                thefts: keyring.exposure.oldest,
                 stage,
                 made_at,
                 has_retired,
@@ -90,6 +110,11 @@ impl Rotations {
         self.keyrings.values().any(|state| state.stage.is_rotating())
     }
 
+    /// Whether the fleet's keyring names another authority than this server's.
+    pub fn has_new_authority(&self) -> bool {
+        self.authority != 0 && self.noted_authority.is_some_and(|it| it != self.authority)
+    }
+
     /// The keyrings that are ready for the step after their stage.
     pub fn next_round(
         &mut self,
@@ -100,11 +125,6 @@ impl Rotations {
         let lifetime = self.lifetime.as_secs();
         let rest = (lifetime / 4).clamp(REST_ROUNDS.0, REST_ROUNDS.1);
         let (mut steps, mut begun) = (Vec::new(), 0);
-        // A retired agent knows its tenants' keys, and a gateway part of everyone's. So whenever the fleet's
-        // key is replaced, all the older ones follow.
-        let fleet = self.keyrings.get(&TenantId::FLEET).filter(|it| !it.stage.is_first());
-        let outdated_before =
-            fleet.map(|it| it.made_at).filter(|&at| at <= unix_seconds).unwrap_or(0);
         for (&tenant, state) in &mut self.keyrings {
             let is_applied = agents.applied >= state.revision;
             state.rounds += u64::from(is_applied);
@@ -112,13 +132,14 @@ impl Rotations {
             if tenant.0 % ROUNDS != self.round {
                 continue;
             }
+            // A retired agent knows its tenants' keys, and a gateway part of everyone's.
+            let is_exposed = state.has_retired || state.thefts != self.thefts;
             let is_ready = if state.stage.is_rotating() {
-                state.rested > rest || is_applied && state.rounds > PATIENCE_ROUNDS
+                state.rested > rest || is_exposed && is_applied && state.rounds > PATIENCE_ROUNDS
             } else {
                 // A key that seems to be from the future was made by a wrong clock, and would last too long.
-                let is_due = state.has_retired
+                let is_due = is_exposed
                     || state.predates_restore
-                    || state.made_at < outdated_before
                     || unix_seconds.abs_diff(state.made_at) >= lifetime;
                 begun += usize::from(is_due);
                 is_due && begun <= MAX_BEGUN

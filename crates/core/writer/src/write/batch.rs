@@ -181,9 +181,15 @@ impl<'a> Batch<'a> {
                 super::receipts::take_back(edit, context.view, receipt);
                 Ok(Response::empty(204))
             }),
-            Work::Enrol(all) => {
-                draft.attempt(context, addresses, |edit| hosts::enrol(edit, context.view, all))
-            }
+            Work::NoteAuthority => draft.attempt(context, addresses, |edit| {
+                keys::note_authority(edit, context.view, context.settings.authority);
+                Ok(Response::empty(204))
+            }),
+            Work::Enrol(all) => draft.attempt(context, addresses, |edit| {
+                let response = hosts::enrol(edit, context.view, all)?;
+                keys::note_authority(edit, context.view, context.settings.authority);
+                Ok(response)
+            }),
             Work::Remove { name, force } => draft.attempt(context, addresses, |edit| {
                 hosts::remove(edit, context.view, name, *force)
             }),

@@ -3,7 +3,7 @@
 //! Each step waits until agents have confirmed the one before (`follow/rotations.rs`). So no agent is
 //! sent a packet under a key that it does not have yet, or no longer has.
 
-use meshgate_model::{Id, Key, KeyMaterial, Keyring, Object, Secret};
+use meshgate_model::{Id, Key, KeyMaterial, Keyring, Object, Secret, TenantId};
 use meshgate_neutron::{Edit, Tenant};
 
 use super::receipts::{self, Retirement};
@@ -24,10 +24,6 @@ impl KeyStage {
         Self { oldest, sending: keyring.sending, newest }
     }
 
-    pub(crate) fn is_first(self) -> bool {
-        self.newest == 0
-    }
-
     pub(crate) fn is_rotating(self) -> bool {
         self.oldest != self.newest
     }
@@ -46,14 +42,32 @@ pub(super) fn rotate(edit: &mut Edit<'_>, view: &View, from: KeyStage) {
         let material = KeyMaterial::Whole(Secret(edit.cloud.random()));
         keyring.keys.push(Key { number: from.newest.wrapping_add(1), material, retired: vec![] });
         keyring.made_at = edit.cloud.now();
+        let is_fleet = edit.id() == TenantId::FLEET;
+        keyring.exposure.newest = if is_fleet { keyring.thefts() } else { edit.cloud.thefts() };
     } else if from.sending != from.newest {
         keyring.sending = from.newest;
         // Every agent has been heard by now, and so has handed back what it had.
         keyring.restored.take_if(|it| it.key != from.newest);
     } else {
         keyring.keys.retain(|key| key.number == from.newest);
+        keyring.exposure.oldest = keyring.exposure.newest;
     }
     receipts::save(edit, view, keyring, Vec::new());
+}
+
+/// Notes the authority of this server's certificates. The store takes only one at a time, so another
+/// means that the secret has been replaced, and that whoever stole the old one can read the store no more.
+pub(super) fn note_authority(fleet: &mut Edit<'_>, view: &View, authority: u64) {
+    let is_news = |it: &&Keyring| ![0, it.exposure.authority].contains(&authority);
+    let Some(mut keyring) = keyring_of(fleet).filter(is_news).cloned() else { return };
+    let exposure = &mut keyring.exposure;
+    let is_replaced = std::mem::replace(&mut exposure.authority, authority) != 0;
+    exposure.authorities_replaced = exposure.authorities_replaced.wrapping_add(is_replaced.into());
+    if is_replaced {
+        receipts::save_under_new_escrow(fleet, view, keyring);
+    } else {
+        fleet.put(Id::SECRET, Object::Keyring(keyring));
+    }
 }
 
 /// Has every agent refuse this one, for as long as any key lasts that it may have a share of.

@@ -46,6 +46,8 @@ pub enum Work {
     Rotate(TenantId, KeyStage),
     /// Takes back the keys and retirements that an agent has kept, if a restore has lost them.
     TakeBack(TenantId, Receipt),
+    /// Records [`Settings::authority`](crate::Settings::authority). A new one has every key replaced.
+    NoteAuthority,
     /// Adds hosts and gateways to the fleet. Those that are there already stay as they are.
     Enrol(Vec<Host>),
     /// Takes a host or gateway out of the fleet, and has the others refuse it.
@@ -67,7 +69,7 @@ impl Work {
             | Self::Rebind(tenant)
             | Self::Rotate(tenant, _)
             | Self::TakeBack(tenant, _) => *tenant,
-            Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
+            Self::NoteAuthority | Self::Enrol(_) | Self::Remove { .. } => TenantId::FLEET,
         }
     }
 

@@ -2,7 +2,8 @@
 //! an older backup, they hand those back. So keys stay in use, and stolen hosts stay out.
 
 use meshgate_model::{
-    Host, HostId, Id, KeyMaterial, Keyring, Object, Receipt, TenantId, decode_stored, encode_stored,
+    Head, Host, HostId, Id, KeyMaterial, Keyring, Object, Receipt, Secret, TenantId, decode_stored,
+    encode_stored,
 };
 use meshgate_neutron::Edit;
 use meshgate_schema::Schema;
@@ -49,8 +50,12 @@ impl View {
     }
 
     fn escrow(&self) -> Option<Escrow> {
-        self.tenant(TenantId::FLEET)?.head().escrow.map(Escrow)
+        in_use(self.tenant(TenantId::FLEET)?.head())
     }
+}
+
+fn in_use(fleet: &Head) -> Option<Escrow> {
+    fleet.renewed_escrow.or(fleet.escrow).map(Escrow)
 }
 
 fn open(escrow: Option<Escrow>, tenant: TenantId, receipt: &Receipt) -> Option<ReceiptContents> {
@@ -67,7 +72,7 @@ pub(super) fn escrow(edit: &mut Edit<'_>, view: &View) -> Option<Escrow> {
     {
         edit.set_escrow(Escrow::new(key).0);
     }
-    edit.head().escrow.map(Escrow)
+    in_use(edit.head())
 }
 
 /// Writes a keyring with a new receipt, which has the retirements of its last and the `news`.
@@ -81,6 +86,14 @@ pub(super) fn save(edit: &mut Edit<'_>, view: &View, mut keyring: Keyring, news:
     let contents = encode_stored(&ReceiptContents { keyring: keyring.clone(), retirements });
     keyring.receipt = escrow.map(|escrow| escrow.seal(tenant, edit.version(), contents));
     edit.put(Id::SECRET, Object::Keyring(keyring));
+}
+
+/// Whoever has read the store could open the receipts of all later keys, and write his own.
+pub(super) fn save_under_new_escrow(fleet: &mut Edit<'_>, view: &View, mut keyring: Keyring) {
+    let (old, id) = (escrow(fleet, view), fleet.id());
+    let last = keyring.receipt.take().and_then(|receipt| open(old, id, &receipt));
+    fleet.renew_escrow(Secret(fleet.cloud.random()));
+    save(fleet, view, keyring, last.unwrap_or_default().retirements);
 }
 
 /// Takes back what a receipt holds, if a restore has lost it. The keys are then rotated anew.

@@ -75,10 +75,26 @@ fn an_old_key_is_replaced_in_three_steps_that_each_wait_for_the_agents() {
 }
 
 #[test]
-fn a_dead_host_holds_a_step_up_for_an_hour() {
+fn a_host_without_a_relay_is_named_and_holds_up_a_daily_rotation_for_ever() {
     let rig = &mut Rig::new("198.18.0.0/24");
-    assert_eq!(watch(rig, 3_590, DAY, Agents::OneAbsent), [(vec![0, 1], 0)]);
-    assert_eq!(watch(rig, 20, DAY, Agents::OneAbsent), [(vec![0, 1], 1)]);
+    rig.run(0, plain(Work::Remove { name: "host-1".into(), force: true }));
+    rig.feed(0);
+    (0..2).for_each(|_| _ = watch(rig, 100, 0, Agents::Confirm));
+    rig.routed_network("a");
+    assert_eq!(rig.servers[0].cache.rotation_awaits().count(), 0);
+    assert_eq!(watch(rig, 8_000, DAY, Agents::OneAbsent), [(vec![1, 2], 1)]);
+    let sending = ["admin", "a"].map(|project| keys(rig, TenantId::of_project(project)).sending);
+    assert_eq!((sending, rig.servers[0].cache.rotation_awaits().count()), ([1, 0], 1));
+}
+
+#[test]
+fn after_a_retirement_a_dead_host_holds_a_step_up_for_an_hour() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    rig.run(0, plain(Work::Remove { name: "host-1".into(), force: true }));
+    rig.feed(0);
+    assert_eq!(watch(rig, 3_590, 0, Agents::OneAbsent), [(vec![0, 1], 0)]);
+    assert_eq!(watch(rig, 20, 0, Agents::OneAbsent), [(vec![0, 1], 1)]);
+    assert_eq!(keys(rig, TenantId::of_project("admin")).sending, 1);
 }
 
 #[test]

@@ -155,6 +155,7 @@ impl Follower {
         let (reclaims, rotations) =
             (self.cache.reclaims(), self.cache.rotations(super::unix_seconds()));
         reclaims.into_iter().chain(rotations).for_each(|write| self.engine.write_unattended(write));
+        self.engine.metrics.name_awaited(self.cache.rotation_awaits());
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
         let backlog = self.engine.queues.schedule(|scheduler| scheduler.backlog());
