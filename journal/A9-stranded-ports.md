@@ -5,10 +5,11 @@ exited with 0.
 
 **Cause.** They were still bound to the old id, and `status` looked only at hosts that report.
 
-**Fix.** Ports on a retired host are a problem in `status`. When the name is enrolled again, the API servers bind them
-to the new host within seconds, unless a move is prepared.
+**Fix.** Ports on a retired host are a problem in `status`. Once a new host of that name has connected, the API servers
+bind them to it within seconds, unless a move is prepared. The first try did so at its enrolment, when the stolen
+machine could still be at that address; `a_stolen_host_is_shut_out_even_when_its_name_is_enrolled_again` caught that.
 
-**Test.** `a_retired_hosts_ports_are_stranded_until_its_name_is_enrolled_again`,
+**Test.** `a_retired_hosts_ports_are_stranded_until_a_host_of_its_name_connects`,
 `evacuate_and_status_tell_of_the_ports_that_are_left_behind`.
 
 **Cost.** One pass over all bound ports for each `status`, and after each change to the fleet.

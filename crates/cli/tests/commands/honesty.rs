@@ -37,7 +37,15 @@ fn evacuate_and_status_tell_of_the_ports_that_are_left_behind() {
     cloud.run("status").expect(1, &[]);
     // By counting, that would now be host-2.
     cloud.run("evacuate --rack 1 --hosts-per-rack 1 --dry-run").expect(4, &["name its hosts"]);
-    cloud.run("enrol host-0 --tunnel 127.9.9.9:6081 --out again").expect(0, &[]);
+    let tunnel = cloud.process("host-0")["addresses"]["tunnel"].take();
+    cloud
+        .run(&format!("enrol host-0 --tunnel {} --out again", tunnel.as_str().unwrap()))
+        .expect(0, &[]);
+    for file in ["cert.pem", "key.pem"] {
+        let (new, folder) =
+            (cloud.dir().join("again/credentials"), cloud.flag("host-0", "--credentials"));
+        std::fs::copy(new.join(file), format!("{folder}/{file}")).unwrap();
+    }
     eventually("it is bound anew", || !cloud.run("status").out.contains("retired hosts"));
 }
 

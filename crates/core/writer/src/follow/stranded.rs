@@ -1,7 +1,7 @@
 //! Finds the ports of a retired host whose name has been enrolled again, as after a stolen disk.
 
-use meshgate_model::{HostRole, TenantId, Version};
-use meshgate_neutron::{Tenant, state::Port};
+use meshgate_model::{TenantId, Version};
+use meshgate_neutron::Tenant;
 
 use crate::View;
 
@@ -21,10 +21,10 @@ impl Stranded {
         }
         let ports = |&id: &_| view.tenant(id).into_iter().flat_map(|it| view.stranded_ports(it));
         self.tenants.retain(|id| ports(id).next().is_some());
-        let is_back = |port: &Port| {
-            let host = view.host(&port.active.host).filter(|(_, it)| it.role == HostRole::Host);
-            host.is_some() && port.object.prepared.is_none()
-        };
-        self.tenants.iter().copied().filter(|id| ports(id).any(|(_, port)| is_back(port))).collect()
+        self.tenants
+            .iter()
+            .copied()
+            .filter(|id| ports(id).any(|(_, port)| view.may_rebind(port)))
+            .collect()
     }
 }

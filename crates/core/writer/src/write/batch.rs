@@ -164,6 +164,7 @@ impl<'a> Batch<'a> {
             }),
             Work::Rebind(_) => {
                 let stranded = context.view.stranded_ports(draft.tenant());
+                let stranded = stranded.filter(|(_, port)| context.view.may_rebind(port));
                 for id in stranded.map(|(id, _)| id).collect::<Vec<_>>() {
                     // One that is refused stays stranded, and `status` says so.
                     let _ = draft.attempt(context, addresses, |edit| rebind(edit, id));

@@ -1,12 +1,13 @@
 //! Ports whose host has been retired.
 
 use meshgate_model::{Host, TenantId};
+use meshgate_wire::stream::Progress;
 use meshgate_writer::Work;
 
 use crate::rig::*;
 
 #[test]
-fn a_retired_hosts_ports_are_stranded_until_its_name_is_enrolled_again() {
+fn a_retired_hosts_ports_are_stranded_until_a_host_of_its_name_connects() {
     let mut rig = Rig::new("198.18.0.0/24");
     let (network, _) = rig.routed_network("a");
     rig.vm(&network);
@@ -20,6 +21,9 @@ fn a_retired_hosts_ports_are_stranded_until_its_name_is_enrolled_again() {
     rig.run(0, plain(Work::Remove { name: host.name.clone(), force: true }));
     assert_eq!(stranded(&mut rig), 1);
     rig.run(0, plain(Work::Enrol(vec![host])));
+    assert_eq!(stranded(&mut rig), 1);
+    let progress = Progress { presence: vec![(rig.agent("host-0"), true)], ..Progress::default() };
+    rig.servers[0].cache.on_progress(0, &progress, rig.now);
     assert_eq!(stranded(&mut rig), 0);
     assert_eq!(rig.get("admin", "ports")[1]["binding:host_id"], "host-0");
 }

@@ -43,11 +43,11 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
     show_one(edit, id, &name)
 }
 
-/// Binds a port of a retired host to the host that has that name now. A move that is under way is left to finish.
+/// Binds a port of a retired host to the host that has that name now.
 pub fn rebind(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     let mut port: Port = edit.copy(id)?;
     let name = port.active.host.clone();
-    if let Some(host) = edit.cloud.host(&name).filter(|_| port.object.prepared.is_none()) {
+    if let Some(host) = edit.cloud.host(&name) {
         placement::bind(edit, &mut port, name, host);
         placement::require_own_device_name(edit, id, &port)?;
         settle(edit, id, port);

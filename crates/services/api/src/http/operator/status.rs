@@ -98,7 +98,7 @@ fn stranded_ports(view: &View) -> Option<String> {
     let of = |tenant| view.stranded_ports(tenant).map(|(_, port)| port.active.host.as_str());
     let hosts: Vec<_> = view.tenants().flat_map(of).collect();
     let names: Vec<_> = BTreeSet::from_iter(&hosts).into_iter().take(MAX_NAMES).copied().collect();
-    let advice = "move those VMs, or enrol the name again";
+    let advice = "move those VMs, or enrol the name again and start its agent";
     let (ports, names) = (hosts.len(), names.join(", "));
     (ports > 0)
         .then(|| format!("ports on retired hosts carry nothing ({ports}, on {names}): {advice}"))
