@@ -145,6 +145,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ports on {{ $labels.instance }} have no device, and carry nothing. `meshgate status` lists them."
+      - alert: MeshgateMoveStuck
+        expr: max(meshgate_api_moves_stuck) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} moves have been prepared for minutes, and are not under way. `meshgate status` names them."
       - alert: MeshgateCertificateExpiring
         expr: (meshgate_agent_certificate_expiry_timestamp_seconds > 0 or meshgate_relay_certificate_expiry_timestamp_seconds > 0 or meshgate_api_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: warning}

@@ -41,6 +41,11 @@ pub trait Cloud {
     /// host has its device.
     fn is_active(&self, id: ObjectRef, port: &Port) -> bool;
 
+    /// What the hosts say of a port's prepared move.
+    fn whereabouts(&self, _id: ObjectRef, _port: &Port) -> Whereabouts {
+        Whereabouts::Unknown
+    }
+
     /// `false` while a gateway has yet to confirm a restore, and may lead an address to another tenant.
     fn gateways_agree(&self) -> bool {
         true
@@ -76,6 +81,19 @@ pub trait Cloud {
 
     /// Where clients reach this API, without `/v2.0`, for links.
     fn base_url(&self) -> String;
+}
+
+/// Where the guest of a port with a prepared move is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Whereabouts {
+    /// No move is prepared, or it may be under way.
+    Unknown,
+    /// It runs on the new host, and no longer on the old one.
+    Moved,
+    /// It has spoken on the old host, well after that was frozen.
+    FellBack,
+    /// The new host is not connected, and so cannot say.
+    Unheard,
 }
 
 /// Public addresses, which tenants compete for.

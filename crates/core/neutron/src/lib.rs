@@ -20,10 +20,10 @@ mod serve;
 pub mod state;
 mod steps;
 
-pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet};
+pub use cloud::{ClaimError, ClaimLimits, Claims, Cloud, PublicSubnet, Whereabouts};
 pub use draft::{Draft, Edit, Savepoint};
 pub use http::{Caller, Error, Response, Role};
-pub use resources::ports::bindings::rebind;
+pub use resources::ports::bindings::{end_move, rebind};
 pub use serve::{Request, Target, is_costly, read};
 pub use state::{Quotas, Resource, Tenant};
 pub use steps::Steps;

@@ -48,6 +48,7 @@ pub struct Metrics {
     public_addresses: Gauge,
     public_addresses_resting: Gauge,
     public_pool_size: Gauge,
+    pub moves_stuck: Gauge,
 }
 
 impl Metrics {
@@ -105,6 +106,7 @@ impl Metrics {
             ),
             public_addresses: add(r, "public_addresses", "Held, or released and not yet free"),
             public_addresses_resting: add(r, "public_addresses_resting", "Released, not yet free"),
+            moves_stuck: add(r, "moves_stuck", "Prepared for minutes, and not under way"),
             public_pool_size: add(r, "public_pool_size", "Addresses in the allocation pools"),
             gateways_unconfirmed_seconds: add(
                 r,

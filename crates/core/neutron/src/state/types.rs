@@ -191,6 +191,9 @@ pub struct HostBinding {
     /// Nova's notes: a JSON object, or empty.
     #[schema(2)]
     pub profile: String,
+    /// The hosts' word made it the active one, and Nova has yet to activate or delete it.
+    #[schema(3)]
+    pub is_unclaimed: bool,
     /// What a newer release added.
     #[schema(unknown)]
     pub unknown: Unknown,

@@ -28,6 +28,10 @@ pub struct Device {
     /// The port's [`placement`](meshgate_model::Port::placement) in the host's config.
     #[schema(5)]
     pub placement: Version,
+    /// The generation of a prepared move, if the guest is known to run on this host during it: it has
+    /// come here, or has come back after the freeze.
+    #[schema(6)]
+    pub has_guest_during: Option<meshgate_model::Generation>,
 }
 
 /// All the devices of one host, sorted by port. A clone is cheap.

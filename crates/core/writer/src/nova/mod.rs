@@ -5,8 +5,9 @@
 //! | `network-vif-plugged`, `-unplugged` | the hosts' lists of devices: `plugs` | a server that starts repeats the recent plugs |
 //! | `network-changed`, `network-vif-deleted` | a write: `saved` | the write saves the event too |
 //!
-//! Nova throws away an event that it is not waiting for. So a repeated event does no harm, but an
-//! early one is lost, and the VM that then waits for it ends in `ERROR`.
+//! Nova throws away an event that it is not waiting for. So an early one is lost, and the VM that then
+//! waits for it ends in `ERROR`. And an event names no host, so while a move is prepared Nova takes any
+//! plug for the new host's.
 
 mod plugs;
 mod queue;

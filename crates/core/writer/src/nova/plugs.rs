@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use imbl::ordmap::DiffItem;
 use meshgate_model::{HostId, ObjectRef, Version};
 use meshgate_neutron::{Tenant, state::Port};
-use meshgate_wire::stream::Devices;
+use meshgate_wire::stream::{Device, Devices};
 use uuid::Uuid;
 
 use super::{
@@ -62,6 +62,7 @@ impl Plugs {
 
     pub fn review(&mut self, before: &View, view: &View) -> Vec<PlugChange> {
         let (mut ports, mut new_hosts) = (edited(before, view), BTreeSet::new());
+        let mut restarted = BTreeSet::new();
         for difference in before.devices.diff(&view.devices) {
             let (DiffItem::Add(&host, list) | DiffItem::Update { new: (&host, list), .. }) =
                 difference
@@ -70,6 +71,12 @@ impl Plugs {
             };
             let old = self.devices.insert(host, list.clone());
             new_hosts.extend(old.is_none().then_some(host));
+            if let Some(old) = &old {
+                let state = |device: &Device| (device.ifindex, device.carrier);
+                let changed =
+                    list.iter().filter(|it| old.get(it.port).map(state) != Some(state(it)));
+                restarted.extend(changed.map(|device| (host, device.port)));
+            }
             let old = old.unwrap_or_default();
             let came = list.iter().filter(|device| old.get(device.port) != Some(device));
             let went = old.iter().filter(|device| list.get(device.port).is_none());
@@ -77,7 +84,9 @@ impl Plugs {
         }
         let slots =
             ports.into_iter().flat_map(|port| [(port, Slot::Bound), (port, Slot::Prepared)]);
-        slots.filter_map(|(port, slot)| self.update(view, port, slot, &new_hosts)).collect()
+        slots
+            .filter_map(|(port, slot)| self.update(view, port, slot, &new_hosts, &restarted))
+            .collect()
     }
 
     fn update(
@@ -86,9 +95,11 @@ impl Plugs {
         id: ObjectRef,
         slot: Slot,
         new_hosts: &BTreeSet<HostId>,
+        restarted: &BTreeSet<(HostId, ObjectRef)>,
     ) -> Option<PlugChange> {
         let port = view.tenant(id.tenant).and_then(|tenant| tenant.get::<Port>(id.id));
         let found = port.and_then(|port| self.find(id, port, slot));
+        let prepared = port.and_then(|port| port.object.prepared).map(|it| it.generation);
         let old = match found {
             Some((plug, _)) => self.plugged.insert((id, slot), plug),
             None => self.plugged.remove(&(id, slot)),
@@ -103,18 +114,19 @@ impl Plugs {
             {
                 return None;
             }
-            // Nova would take a repeat for the destination's plug, because an event names no host.
-            (None, Some((plug, _)))
-                if new_hosts.contains(&plug.host)
-                    && slot == Slot::Bound
-                    && port.is_some_and(|port| port.object.prepared.is_some()) =>
+            // An event names no host, so Nova would take this for the destination's plug. Only a VM
+            // that has just been started on its old host can be waiting for it.
+            (_, Some((plug, _)))
+                if slot == Slot::Bound
+                    && prepared.is_some()
+                    && !restarted.contains(&(plug.host, id)) =>
             {
-                return None;
+                None
             }
             (_, Some((plug, _))) => {
                 let is_bound = slot == Slot::Bound;
                 let version = if is_bound { plug.placed_at } else { view.version(id.tenant) };
-                let needs = Needs { host: plug.host, placement: plug.placed_at, version };
+                let needs = Needs { host: plug.host, placement: plug.placed_at, version, prepared };
                 Some((event(EventName::Plugged, plug), Some(needs)))
             }
             (Some(old), None) => {

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use meshgate_model::{HostId, ObjectRef, TenantId, Version};
+use meshgate_model::{Generation, HostId, ObjectRef, TenantId, Version};
+use meshgate_neutron::state::Port;
 use uuid::Uuid;
 
 use super::{EventName, NovaEvent};
@@ -31,6 +32,8 @@ pub(super) struct Needs {
     pub host: HostId,
     pub placement: Version,
     pub version: Version,
+    /// The move that was prepared when it came about. It is held back while another one is.
+    pub prepared: Option<Generation>,
 }
 
 #[derive(Debug)]
@@ -54,9 +57,12 @@ impl Pending {
 
     fn is_due(&self, view: &View, now: Duration) -> bool {
         let port = self.event.port;
-        let is_met = |Needs { host, placement, version }| {
+        let is_met = |Needs { host, placement, version, prepared }| {
+            let record = view.tenant(port.tenant).and_then(|tenant| tenant.get::<Port>(port.id));
+            let prepared_now = record.and_then(|it| it.object.prepared).map(|it| it.generation);
             let device = view.devices(host).and_then(|devices| devices.get(port));
             device.is_some_and(|device| device.placement >= placement)
+                && (prepared_now.is_none() || prepared_now == prepared)
                 && view.is_ready(host, port.tenant, version)
         };
         self.not_before <= now && self.needs.is_none_or(is_met)

@@ -162,6 +162,10 @@ impl<'a> Batch<'a> {
                 ranges::reclaim(edit, FULL_RECORDS / 2);
                 Ok(Response::empty(204))
             }),
+            Work::EndMove(port, generation) => draft.attempt(context, addresses, |edit| {
+                meshgate_neutron::end_move(edit, port.id, *generation)
+                    .map(|()| Response::empty(204))
+            }),
             Work::Rebind(_) => {
                 let stranded = context.view.stranded_ports(draft.tenant());
                 let stranded = stranded.filter(|(_, port)| context.view.may_rebind(port));

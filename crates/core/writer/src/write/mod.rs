@@ -22,7 +22,9 @@ pub use group_commit::GroupCommit;
 pub use jobs::Scope;
 pub use keys::KeyStage;
 pub(crate) use keys::keyring_of;
-use meshgate_model::{Host, HostId, RangeRequest, Receipt, Revision, TenantId, Version};
+use meshgate_model::{
+    Generation, Host, HostId, ObjectRef, RangeRequest, Receipt, Revision, TenantId, Version,
+};
 use meshgate_neutron::{Error, Request, Response};
 pub use queue::{Step, WriteQueue};
 pub use saved_replies::IdempotencyKey;
@@ -42,6 +44,8 @@ pub enum Work {
     Reclaim(TenantId),
     /// Binds the ports of retired hosts to the hosts that have those names now.
     Rebind(TenantId),
+    /// Ends a port's prepared move of this generation, as the hosts say that it went.
+    EndMove(ObjectRef, Generation),
     /// Takes the next step in the rotation of a tenant's or the fleet's keys, if they are at this stage.
     Rotate(TenantId, KeyStage),
     /// Takes back the keys and retirements that an agent has kept, if a restore has lost them.
@@ -65,6 +69,7 @@ impl Work {
         match self {
             Self::Request(request) => request.target().tenant,
             Self::Ranges(_, ask) => ask.port.tenant,
+            Self::EndMove(port, _) => port.tenant,
             Self::Reclaim(tenant)
             | Self::Rebind(tenant)
             | Self::Rotate(tenant, _)
@@ -76,6 +81,7 @@ impl Work {
     /// Whether a VM waits for it. Moves go before all other writes, and no limit refuses them.
     pub fn is_move(&self) -> bool {
         matches!(self, Self::Request(request) if request.is_move())
+            || matches!(self, Self::EndMove(..))
     }
 
     fn is_delete(&self) -> bool {

@@ -265,7 +265,11 @@ impl<T> WriteQueue<T> {
             let seen = matches!(job.write.work, Work::Ranges(_, ask) if ask.seen <= base)
                 || matches!(
                     job.write.work,
-                    Work::Reclaim(_) | Work::Rebind(_) | Work::Rotate(..) | Work::TakeBack(..)
+                    Work::Reclaim(_)
+                        | Work::Rebind(_)
+                        | Work::EndMove(..)
+                        | Work::Rotate(..)
+                        | Work::TakeBack(..)
                 );
             let decision = batch.decide(&job.write, job.confirmed || seen);
             let (Decision::Made(response)

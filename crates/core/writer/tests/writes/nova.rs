@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use meshgate_model::ObjectRef;
+use meshgate_model::{Generation, Host, ObjectRef};
+use meshgate_neutron::state::Port;
 use meshgate_wire::stream::{Device, Progress};
 use meshgate_writer::{
     Delivery,
     EventName::{self, *},
-    Notifier,
+    Notifier, Work,
 };
 use serde_json::{Value, json};
 
@@ -50,11 +51,26 @@ impl Vm {
 
     /// Every host has every change, and this one has a TAP with this index and carrier.
     fn report(&mut self, host: &str, tap: Option<(u32, bool)>) {
+        self.report_sighting(host, tap, None);
+    }
+
+    fn report_sighting(
+        &mut self,
+        host: &str,
+        tap: Option<(u32, bool)>,
+        has_guest_during: Option<Generation>,
+    ) {
         let (host, port) = (self.rig.agent(host), self.port);
         self.rig.feed(0);
         let placement = self.rig.servers[0].cache.view().version(port.tenant);
-        let tap =
-            tap.map(|(ifindex, carrier)| Device { port, ifindex, carrier, since: 1000, placement });
+        let tap = tap.map(|(ifindex, carrier)| Device {
+            port,
+            ifindex,
+            carrier,
+            since: 1000,
+            placement,
+            has_guest_during,
+        });
         let (presence, devices) = (vec![(host, true)], vec![(host, Vec::from_iter(tap).into())]);
         let applied = self.rig.store.revision;
         self.progress(Progress { applied, presence, devices, ..Progress::default() });
@@ -83,6 +99,45 @@ impl Vm {
     fn restart(&mut self, unix_seconds: u64) {
         self.rig.servers[0] = self.rig.boot(0);
         self.notifier = Notifier::new(77, unix_seconds);
+    }
+
+    fn record(&mut self) -> Port {
+        self.rig.feed(0);
+        let tenant = self.rig.servers[0].cache.view().tenant(self.port.tenant).unwrap();
+        tenant.get::<Port>(self.port.id).unwrap().clone()
+    }
+
+    /// The status of a request about one binding.
+    fn on_binding(&mut self, method: &str, rest: &str) -> u16 {
+        let path = format!("{}/bindings/{rest}", self.path);
+        self.rig.run(0, write("admin", method, &path, Value::Null, None)).response.status
+    }
+
+    fn prepare(&mut self, host: &str) -> Option<Generation> {
+        let bindings = format!("{}/bindings", self.path);
+        self.rig.call("admin", "POST", &bindings, json!({"binding": {"host": host}}));
+        self.record().object.prepared.map(|it| it.generation)
+    }
+
+    /// Its guest has gone to `host-1`, and Nova has not said so.
+    fn moved() -> Self {
+        let mut vm = Self::running();
+        let during = vm.prepare("host-1");
+        vm.report_sighting("host-1", Some((1, true)), during);
+        vm.report("host-0", None);
+        vm
+    }
+
+    /// Its host after this long, and whether a move is still prepared.
+    fn after(&mut self, seconds: u32) -> (String, bool) {
+        for _ in 0..seconds {
+            self.rig.keep_up();
+            self.rig.pass(1_000);
+            self.progress(Progress { applied: self.rig.store.revision, ..Progress::default() });
+        }
+        let port = self.record();
+        assert_eq!(port.object.binding.unwrap().host.id, self.rig.agent(&port.active.host));
+        (port.active.host, port.object.prepared.is_some())
     }
 
     fn add_floating_ip(&mut self) -> String {
@@ -278,4 +333,90 @@ fn a_port_that_gets_its_server_and_is_deleted_in_one_batch_saves_its_event() {
     vm.rig.call("b", "DELETE", &path, Value::Null);
     vm.rig.feed(0);
     assert_eq!(vm.saved_events(), 1);
+}
+
+#[test]
+fn no_plug_of_the_old_host_is_sent_while_a_move_waits_for_its_new_one() {
+    let causes: [fn(&mut Vm); 3] = [
+        |vm| {
+            vm.prepare("host-1");
+            vm.restart(1_000);
+        },
+        |vm| {
+            vm.report("host-0", Some((2, true)));
+            assert_eq!(vm.answer(None), [(Plugged, Delivery::Failed)]);
+            vm.prepare("host-1");
+            vm.rig.pass(2_000);
+        },
+        |vm| {
+            vm.prepare("host-1");
+            vm.edit(json!({"admin_state_up": false}));
+            vm.told();
+            vm.edit(json!({"admin_state_up": true}));
+        },
+    ];
+    for (number, cause) in causes.into_iter().enumerate() {
+        let mut vm = Vm::running();
+        cause(&mut vm);
+        vm.report("host-0", Some((1 + u32::from(number == 1), true)));
+        assert!(!vm.told().contains(&Plugged), "case {number}");
+        // A hard reboot beside a binding that was left over still gets its event.
+        vm.report("host-0", Some((3, true)));
+        assert_eq!(vm.told(), [Plugged], "case {number}");
+    }
+}
+
+#[test]
+fn a_move_that_nova_never_activates_is_recorded_and_nova_may_still_end_it_either_way() {
+    for (method, rest, status, host) in
+        [("PUT", "host-1/activate", 200, "host-1"), ("DELETE", "host-1", 204, "host-0")]
+    {
+        let mut vm = Vm::moved();
+        let prepared = vm.record().object.prepared;
+        assert_eq!(vm.after(10), ("host-0".into(), true));
+        assert_eq!(vm.after(10), ("host-1".into(), false));
+        assert_eq!(vm.record().object.binding, prepared);
+        assert_eq!(vm.on_binding(method, rest), status);
+        assert_eq!(vm.after(1), (host.into(), false));
+        assert!(!vm.record().object.detail.unwrap().previous.is_empty());
+    }
+}
+
+#[test]
+fn preparing_the_next_move_does_not_call_off_one_that_has_happened() {
+    for next in ["host-0", "third"] {
+        let mut vm = Vm::moved();
+        let like = vm.rig.servers[0].cache.view().host("host-0").unwrap().1.clone();
+        let third = Host { name: "third".into(), tunnel: "10.9.9.9:6081".parse().unwrap(), ..like };
+        vm.rig.run(0, plain(Work::Enrol(vec![third])));
+        let prepared = vm.record().object.prepared;
+        vm.prepare(next);
+        assert_eq!(vm.record().object.binding, prepared);
+        assert_eq!(vm.after(1), ("host-1".into(), true));
+    }
+}
+
+#[test]
+fn a_move_whose_guest_has_fallen_back_is_called_off_and_one_under_way_is_left_alone() {
+    let mut vm = Vm::running();
+    let during = vm.prepare("host-1");
+    vm.report_sighting("host-1", Some((1, true)), during);
+    assert_eq!(vm.after(30), ("host-0".into(), true), "both hypervisors still hold it");
+    vm.report_sighting("host-0", Some((1, true)), during);
+    assert_eq!(vm.after(1), ("host-0".into(), false));
+
+    // What was said of that move ends no later one.
+    vm.prepare("host-1");
+    assert_eq!(vm.after(30), ("host-0".into(), true));
+}
+
+#[test]
+fn a_move_to_a_host_that_is_gone_is_named_and_ends_when_the_port_is_bound_where_it_is() {
+    let mut vm = Vm::running();
+    vm.prepare("host-1");
+    let now = vm.record().common.updated_at;
+    let stuck = |later| vm.rig.servers[0].cache.view().stuck_moves(now + later).count();
+    assert_eq!([stuck(60), stuck(300)], [0, 1]);
+    vm.edit(json!({"binding:host_id": "host-0"}));
+    assert_eq!(vm.after(0), ("host-0".into(), false));
 }

@@ -22,6 +22,8 @@ use super::{Effort, Engine, Published, with_effort};
 
 const TICK: Duration = Duration::from_millis(50);
 const UPKEEP_TIME: Duration = Duration::from_secs(1);
+/// Counting the stuck moves looks at every port.
+const MOVE_COUNT_GAP: Duration = Duration::from_secs(30);
 /// A server whose copy has not been confirmed for this long calls itself unhealthy.
 const MAX_STALE: Duration = Duration::from_secs(3);
 /// Applying more records than this at once is heavy work.
@@ -46,6 +48,7 @@ struct Follower {
     engine: Arc<Engine>,
     cache: StoreCache,
     loaded: bool,
+    next_move_count: Duration,
     fresh_at: Option<Instant>,
     health: Health,
     upkeep: JoinSet<()>,
@@ -63,6 +66,7 @@ pub async fn run(
         cache: StoreCache::new(&engine.settings),
         engine,
         loaded: false,
+        next_move_count: Duration::ZERO,
         fresh_at: None,
         health,
         upkeep: JoinSet::new(),
@@ -158,6 +162,11 @@ impl Follower {
         self.engine.metrics.name_awaited(self.cache.rotation_awaits());
         let unconfirmed = self.cache.unconfirmed_time(self.engine.now());
         self.engine.metrics.gateways_unconfirmed_seconds.set(unconfirmed.as_secs_f64());
+        if self.engine.now() >= self.next_move_count {
+            self.next_move_count = self.engine.now() + MOVE_COUNT_GAP;
+            let stuck = self.cache.view().stuck_moves(super::unix_seconds()).count();
+            self.engine.metrics.moves_stuck.set(stuck as i64);
+        }
         let backlog = self.engine.queues.schedule(|scheduler| scheduler.backlog());
         self.engine.metrics.writes_queued.set(backlog as i64);
         let FleetReport { store_stale, relays, .. } = self.report();

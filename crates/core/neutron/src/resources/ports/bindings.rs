@@ -2,12 +2,12 @@
 //! it once the VM has moved, and then deletes the old one. Hosts do not wait for the activation:
 //! they follow the guest, and the activation records what they did.
 
-use meshgate_model::Id;
+use meshgate_model::{Generation, Id};
 use serde_json::{Value, json};
 
 use super::{owned_by_router, placement, settle};
 use crate::{
-    Edit, Error, Tenant,
+    Edit, Error, Tenant, Whereabouts,
     http::{Fields, Result, excerpt},
     state::{HostBinding, Port},
 };
@@ -26,6 +26,7 @@ pub fn create(edit: &mut Edit<'_>, id: Id, fields: Fields<'_>) -> Result<Value> 
     if port.object.router.is_some() {
         return Err(owned_by_router(edit, id));
     }
+    record_if_moved(edit, id, &mut port, &name);
     if port.object.placed_on().any(|placed| placed == host.id) || port.active.host == name {
         let message = format!("Binding for port {} on host {name} already exists.", edit.uuid(id));
         return Err(Error::conflict("PortBindingAlreadyExists", message));
@@ -56,6 +57,48 @@ pub fn rebind(edit: &mut Edit<'_>, id: Id) -> Result<()> {
     Ok(())
 }
 
+/// Ends the prepared move of this generation as the hosts say that it went. Nova may still end it
+/// too, either way, and gets the answers that it expects.
+pub fn end_move(edit: &mut Edit<'_>, id: Id, generation: Generation) -> Result<()> {
+    let mut port: Port = edit.copy(id)?;
+    if port.object.pending_move(edit.version()).is_none_or(|it| it.generation != generation) {
+        return Ok(());
+    }
+    match edit.cloud.whereabouts(edit.object_ref(id), &port) {
+        Whereabouts::FellBack => placement::roll_back(edit, &mut port),
+        Whereabouts::Moved => record_if_moved(edit, id, &mut port, ""),
+        Whereabouts::Unknown | Whereabouts::Unheard => return Ok(()),
+    }
+    settle(edit, id, port);
+    edit.touch(id);
+    Ok(())
+}
+
+/// Records a move that the guest has made, so that preparing the `next` does not call it off.
+fn record_if_moved(edit: &mut Edit<'_>, id: Id, port: &mut Port, next: &str) {
+    let has_moved = edit.cloud.whereabouts(edit.object_ref(id), port) == Whereabouts::Moved;
+    if let Some(prepared) = port.object.prepared.filter(|_| has_moved)
+        && let Some(new) = port.inactive.pop_if(|last| last.host != next)
+    {
+        make_active(edit, port, HostBinding { is_unclaimed: true, ..new }, prepared.host);
+    }
+}
+
+fn make_active(
+    edit: &mut Edit<'_>,
+    port: &mut Port,
+    new: HostBinding,
+    host: meshgate_model::HostRef,
+) {
+    let (name, is_unclaimed) = (new.host.clone(), new.is_unclaimed);
+    let old = std::mem::replace(&mut port.active, new);
+    if !old.host.is_empty() {
+        push_inactive(port, HostBinding { is_unclaimed: false, ..old });
+    }
+    placement::bind(edit, port, name, host);
+    port.active.is_unclaimed = is_unclaimed;
+}
+
 pub fn update(edit: &mut Edit<'_>, id: Id, host: &str, fields: Fields<'_>) -> Result<Value> {
     let fields = fields.only(&["vnic_type", "profile"])?;
     fields.optional("vnic_type", placement::check_vnic_type)?;
@@ -69,6 +112,10 @@ pub fn update(edit: &mut Edit<'_>, id: Id, host: &str, fields: Fields<'_>) -> Re
 
 pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
     let mut port: Port = edit.copy(id)?;
+    if port.active.host == name && std::mem::take(&mut port.active.is_unclaimed) {
+        edit.put(id, port);
+        return show_one(edit, id, name);
+    }
     if port.active.host == name {
         let message =
             format!("Binding for port {} on host {name} is already active.", edit.uuid(id));
@@ -78,11 +125,7 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
     let host = edit.cloud.host(name).ok_or_else(|| {
         Error::conflict("PortBindingError", format!("Host {name} is no longer enrolled."))
     })?;
-    let old = std::mem::replace(&mut port.active, new);
-    if !old.host.is_empty() {
-        push_inactive(&mut port, old);
-    }
-    placement::bind(edit, &mut port, name.to_owned(), host);
+    make_active(edit, &mut port, new, host);
     placement::require_own_device_name(edit, id, &port)?;
     settle(edit, id, port);
     show_one(edit, id, name)
@@ -90,7 +133,17 @@ pub fn activate(edit: &mut Edit<'_>, id: Id, name: &str) -> Result<Value> {
 
 pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
     let mut port: Port = edit.copy(id)?;
-    if port.active.host == host {
+    // To Nova, a binding that only the hosts have activated is still the prepared one.
+    let is_rollback =
+        port.active.host == host && port.active.is_unclaimed && port.object.prepared.is_none();
+    let old_host =
+        port.inactive.last().filter(|_| is_rollback).and_then(|it| edit.cloud.host(&it.host));
+    if let Some(old_host) = old_host
+        && let Some(old) = port.inactive.pop()
+    {
+        make_active(edit, &mut port, old, old_host);
+        placement::take_inactive(&mut port, host);
+    } else if port.active.host == host {
         placement::unbind(&mut port);
         port.active.profile.clear();
     } else {

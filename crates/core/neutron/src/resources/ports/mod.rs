@@ -111,7 +111,7 @@ fn save(edit: &mut Edit<'_>, id: Id, mut port: Port, call: Call<'_>) -> Result<(
     addresses::assign(edit, id, &mut port, fields)?;
     security::assign(edit, &mut port, fields)?;
     dhcp::assign(&mut port, fields)?;
-    placement::assign(edit, &mut port, call)?;
+    placement::assign(edit, id, &mut port, call)?;
     placement::require_own_device_name(edit, id, &port)?;
     settle(edit, id, port);
     Ok(())

@@ -4,7 +4,7 @@ use meshgate_model::{Binding, Generation, HostRef, Id, MAX_PREVIOUS_BINDINGS, Po
 use serde_json::{Value, json};
 
 use crate::{
-    Edit, Error, Tenant,
+    Edit, Error, Tenant, Whereabouts,
     http::{Field, Result},
     resources::Call,
     state::{HostBinding, Port},
@@ -17,7 +17,8 @@ pub const VNIC_TYPE: &str = "normal";
 const MAX_PROFILE_BYTES: usize = 4095;
 
 /// Applies a port's `binding:*` attributes.
-pub fn assign(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()> {
+pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> Result<()> {
+    let id = edit.object_ref(id);
     call.fields.optional("binding:vnic_type", check_vnic_type)?;
     if let Some(field) = call.fields.get("binding:profile") {
         let profile = read_profile(field)?;
@@ -36,6 +37,11 @@ pub fn assign(edit: &mut Edit<'_>, port: &mut Port, call: Call<'_>) -> Result<()
             unbind(port);
         } else {
             let host = read_host(edit, field)?;
+            // Naming the host that it has calls off a move whose new host is gone.
+            let is_same = port.object.binding.is_some_and(|binding| binding.host == host);
+            if is_same && edit.cloud.whereabouts(id, port) == Whereabouts::Unheard {
+                roll_back(edit, port);
+            }
             bind(edit, port, name, host);
         }
     }
@@ -90,7 +96,7 @@ pub fn require_own_device_name(edit: &Edit<'_>, id: Id, port: &Port) -> Result<(
 /// Makes `host` the place where the VM runs. The caller then settles the port.
 pub fn bind(edit: &mut Edit<'_>, port: &mut Port, name: String, host: HostRef) {
     take_inactive(port, &name);
-    port.active.host = name;
+    (port.active.host, port.active.is_unclaimed) = (name, false);
     if port.object.binding.is_some_and(|binding| binding.host == host) {
         return;
     }

@@ -64,6 +64,7 @@ pub(super) async fn status(Operator { server, .. }: Operator) -> Json<Status> {
     status.problems = problems(&status, &view, engine.why_unreadable());
     status.problems.extend(overdue);
     status.problems.extend(with_effort(Effort::Heavy, || stranded_ports(&view)));
+    status.problems.extend(with_effort(Effort::Heavy, || stuck_moves(&view)));
     Json(status)
 }
 
@@ -102,6 +103,18 @@ fn stranded_ports(view: &View) -> Option<String> {
     let (ports, names) = (hosts.len(), names.join(", "));
     (ports > 0)
         .then(|| format!("ports on retired hosts carry nothing ({ports}, on {names}): {advice}"))
+}
+
+fn stuck_moves(view: &View) -> Vec<String> {
+    let describe = |(id, port): (ObjectRef, &Port)| {
+        let (id, to) = (id.uuid(), port.inactive.last().map_or("", |binding| &binding.host));
+        format!(
+            "the move of port {id} from {} to {to} is stuck: activate that binding if the VM runs \
+             there, and delete it if not",
+            port.active.host
+        )
+    };
+    view.stuck_moves(unix_seconds()).take(MAX_LISTED_PORTS).map(describe).collect()
 }
 
 async fn ask_health(links: &Links, gateway: &mut Agent) {
