@@ -213,6 +213,9 @@ impl Header {
     /// and a host passes it on to the latter.
     pub const PEERING: u8 = 1;
 
+    /// A mark on data from the outside that goes by way of a second gateway. Nobody else passes it on.
+    pub const DETOUR: u8 = 1;
+
     /// A mark on a gateway's data, or on a reply that nobody asked for: it is withdrawn, so use another.
     pub const WITHDRAWN: u8 = 2;
 

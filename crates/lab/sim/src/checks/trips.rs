@@ -14,6 +14,7 @@ struct Hops {
     origin: usize,
     tunnels: u8,
     has_passed_gateway: bool,
+    is_on_detour: bool,
     has_arrived: bool,
 }
 
@@ -34,7 +35,12 @@ impl Trips {
             return Ok(());
         };
         let trip = self.trip(packet.mark);
-        if fleet.is_gateway(from) {
+        // A gateway that cannot reach the host may send it by another. That takes both of its tunnels.
+        let is_on_detour = std::mem::replace(
+            &mut trip.is_on_detour,
+            fleet.is_gateway(from) && fleet.is_gateway(to),
+        );
+        if fleet.is_gateway(from) && !is_on_detour {
             require!(!trip.has_passed_gateway, "loop", "{packet:?} met gateways twice");
             (trip.has_passed_gateway, trip.tunnels) = (true, 0);
         }
