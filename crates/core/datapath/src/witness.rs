@@ -4,6 +4,8 @@
 //! What a witness says stays true for ever, so a late answer or a second copy does no harm. It is not
 //! logged or passed on, and counts only until the store confirms the config. So a liar can do no more
 //! than keep a rebooted agent dark during an outage.
+//!
+//! A disk that is a day old has keys that nobody else still holds. A witness then sends an [`Objection`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +15,7 @@ use std::{
 
 use meshgate_model::{HostId, HostRef, Revision, TenantId, Version};
 use meshgate_schema::Schema;
-use meshgate_wire::tunnel::{Header, Kind};
+use meshgate_wire::tunnel::{HEADER_BYTES, Header, Kind, Sealed};
 
 use crate::time::{Millis, Time};
 
@@ -32,6 +34,9 @@ const LATE_ROUND: Millis = Millis(250);
 /// One round asks so many witnesses, in turn. The later rounds ask fewer.
 const PER_ROUND: usize = 512;
 const PER_LATE_ROUND: usize = 32;
+
+/// An objection to an earlier question than so many is not believed.
+const MAX_TAGS: usize = 4_096;
 
 /// So that an answer fits in one packet.
 const TENANTS_PER_QUESTION: usize = 32;
@@ -100,6 +105,41 @@ impl WitnessMessage {
     }
 }
 
+/// A witness's reply to a question that it cannot open. It is in the clear, and shorter than the question.
+///
+/// Only someone who has seen the question can make one, and can do no more with it than keep the asker dark.
+#[derive(Clone, Copy, Debug)]
+pub struct Objection {
+    /// The end of the question's tag.
+    tag: u64,
+    /// The number of the fleet's key that the witness sends under.
+    pub key: u32,
+    pub released: Revision,
+}
+
+impl Objection {
+    /// No tunnel packet begins so. The second byte has the control bit.
+    const MAGIC: [u8; 4] = *b"M\xc7W1";
+
+    /// For a datagram that could not be opened, if it claims to be a question.
+    pub fn to(datagram: &[u8], key: u32, released: Revision) -> Option<Vec<u8>> {
+        Sealed::parse(datagram).ok().filter(|it| WitnessMessage::is_in(it.claimed()))?;
+        let (tag, released) = (tag_of(datagram)?.to_be_bytes(), released.0.to_be_bytes());
+        Some([&Self::MAGIC[..], &tag, &key.to_be_bytes(), &released].concat())
+    }
+
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        let (tag, rest) = datagram.strip_prefix(&Self::MAGIC)?.split_first_chunk()?;
+        let (key, rest) = rest.split_first_chunk()?;
+        let released = Revision(u64::from_be_bytes(*rest.first_chunk()?));
+        Some(Self { tag: u64::from_be_bytes(*tag), key: u32::from_be_bytes(*key), released })
+    }
+}
+
+fn tag_of(datagram: &[u8]) -> Option<u64> {
+    datagram.get(..HEADER_BYTES)?.last_chunk().copied().map(u64::from_be_bytes)
+}
+
 /// The questions that have no answer yet.
 #[derive(Debug, Default)]
 pub struct Inquiry {
@@ -108,9 +148,23 @@ pub struct Inquiry {
     next_round: Time,
     /// The last witness that was asked.
     cursor: HostId,
+    /// Those of the last questions.
+    tags: BTreeSet<u64>,
 }
 
 impl Inquiry {
+    /// Notes a question as it was sealed.
+    pub fn note_sent(&mut self, datagram: &[u8]) {
+        if self.tags.len() >= MAX_TAGS {
+            self.tags.clear();
+        }
+        self.tags.extend(tag_of(datagram));
+    }
+
+    pub fn has_drawn(&self, objection: &Objection) -> bool {
+        self.tags.contains(&objection.tag)
+    }
+
     pub fn add(&mut self, witness: HostRef, tenant: TenantId) {
         self.open.entry(witness.id).or_insert((witness.tunnel, BTreeSet::new())).1.insert(tenant);
     }

@@ -1,15 +1,16 @@
 //! What a gateway has heard from [witnesses](crate::witness), and what it says as one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use meshgate_model::{HostId, HostRef, Revision, Revocations, TenantId, Trust};
 use meshgate_schema::Message;
+use meshgate_wire::tunnel::Outgoing;
 
 use super::{Gateway, GatewaySink, recovery::millis};
 use crate::{
     DropReason,
     time::Time,
-    witness::{Inquiry, WitnessMessage},
+    witness::{Inquiry, Objection, WitnessMessage},
 };
 
 #[derive(Debug, Default)]
@@ -82,8 +83,35 @@ impl Gateway {
         let questions = inquiry.poll(millis(now));
         self.witnesses.has_heard_all |= inquiry.has_heard_all();
         for (to, question) in questions {
-            let _ = self.send_sealed(to, WitnessMessage::header(), &question.encode(), sink);
+            let question = question.encode();
+            let Ok(sealed) = self.seal(to.id, WitnessMessage::header(), &question) else {
+                continue;
+            };
+            let datagram = sealed.datagram.to_vec();
+            sink.tunnel(to.tunnel, sealed);
+            self.witnesses.inquiry.iter_mut().for_each(|inquiry| inquiry.note_sent(&datagram));
         }
+    }
+
+    /// A datagram could not be opened, for `reason`. Returns whether it was a witness's objection.
+    pub(super) fn take_unopened(
+        &mut self,
+        from: SocketAddr,
+        datagram: &[u8],
+        reason: DropReason,
+        sink: &mut impl GatewaySink,
+    ) -> bool {
+        let Witnesses { released, heard, inquiry, .. } = &mut self.witnesses;
+        if matches!(reason, DropReason::NoKey | DropReason::Forged)
+            && let Some(datagram) = &Objection::to(datagram, self.endpoint.keys.number, *released)
+        {
+            sink.tunnel(from, Outgoing { datagram, clear: &[] });
+        }
+        let is_drawn =
+            |it: &Objection| inquiry.as_ref().is_some_and(|inquiry| inquiry.has_drawn(it));
+        let Some(objection) = Objection::parse(datagram).filter(is_drawn) else { return false };
+        *heard = objection.released.max(*heard);
+        true
     }
 
     /// Any agent that speaks to it may know better, whether or not its config lists that agent.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meshgate_model::{HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Version};
+use meshgate_model::{Epoch, HostId, HostRef, ObjectRef, Revision, Revocations, TenantId, Version};
 use meshgate_wire::tunnel::Header;
 
 use super::{
@@ -13,7 +13,7 @@ use super::{
 use crate::{
     DropReason,
     time::{Millis, Time},
-    witness::{Inquiry, Testimony, WitnessMessage},
+    witness::{Inquiry, Objection, Testimony, WitnessMessage},
 };
 
 /// A host whose config has not been current for this long tells the gateways what it knows of released
@@ -32,7 +32,10 @@ pub struct Witnesses {
     /// Once set it stays, although further witnesses may be asked.
     has_heard_all: bool,
     tell_at: Time,
-    is_erased: bool,
+    /// The epoch of its config.
+    epoch: Epoch,
+    /// A witness has left this host's keys behind, so nobody can say what else it has missed.
+    is_out_of_keys: bool,
 }
 
 impl Witnesses {
@@ -43,7 +46,24 @@ impl Witnesses {
 
     /// The store has confirmed the config.
     pub fn dismiss(&mut self) {
-        (self.inquiry, self.heard) = (None, BTreeMap::new());
+        (self.inquiry, self.heard, self.is_out_of_keys) = (None, BTreeMap::new(), false);
+    }
+
+    /// The fleet's keys may have changed. Whoever still objects will say so again.
+    pub fn forget_objections(&mut self) {
+        self.is_out_of_keys = false;
+    }
+
+    pub fn note_sent(&mut self, datagram: &[u8]) {
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.note_sent(datagram));
+    }
+
+    /// Returns whether the datagram is a witness's objection. `key` is this host's.
+    pub fn take_objection(&mut self, datagram: &[u8], key: u32) -> bool {
+        let is_drawn = |it: &Objection| self.inquiry.as_ref().is_some_and(|own| own.has_drawn(it));
+        let Some(objection) = Objection::parse(datagram).filter(is_drawn) else { return false };
+        self.is_out_of_keys |= (objection.released.epoch(), objection.key) > (self.epoch, key);
+        true
     }
 
     pub fn heard_relay(&mut self, stale: Millis, now: Time) {
@@ -54,7 +74,7 @@ impl Witnesses {
 impl Config {
     pub fn learn_revocations(&mut self, news: &Revocations) {
         self.witnesses.released = self.witnesses.released.max(Some(news.released));
-        self.witnesses.is_erased = news.revision.epoch() < self.released().epoch();
+        self.witnesses.epoch = news.revision.epoch();
         for (id, revoked) in &news.revoked {
             if let Some(tenant) = self.tenants.get_mut(id) {
                 tenant.known_revoked = Some(*revoked);
@@ -62,7 +82,7 @@ impl Config {
         }
     }
 
-    fn released(&self) -> Revision {
+    pub fn released(&self) -> Revision {
         self.witnesses.released.unwrap_or_default()
     }
 
@@ -72,13 +92,14 @@ impl Config {
 
     /// Whether a relay has said that a restore has erased this host.
     pub fn is_erased(&self) -> bool {
-        self.witnesses.is_erased
+        self.witnesses.epoch < self.released().epoch()
     }
 
     /// Whether a witness knows that the tenant has taken something away since the version held.
     pub fn is_vetoed(&self, id: TenantId) -> bool {
         let heard = self.witnesses.heard.get(&id).zip(self.tenant(id));
         heard.is_some_and(|((_, revoked), tenant)| tenant.version < *revoked)
+            || self.witnesses.is_out_of_keys
     }
 
     /// The verdict on a port's packet, if the config may be too old to give one. `sender` is the agent that

@@ -2,7 +2,8 @@
 
 use meshgate_datapath::DropReason;
 use meshgate_model::{
-    Direction, Epoch, Id, Object, ObjectRef, Revision, Revocations, Rule, TenantId, Trust, Version,
+    Direction, Epoch, Id, Keyring, Object, ObjectRef, Revision, Revocations, Rule, Secret,
+    TenantId, Trust, Version,
 };
 
 use crate::world::*;
@@ -208,6 +209,31 @@ fn gateways_on_intact_disks_return_with_no_control_plane_and_so_does_the_last_on
         world.gateways[1].is_dead = other_is_dead;
         assert_eq!(serve(&mut world, 1_500).last(), Some(&owner));
     }
+}
+
+/// The whole of a rotation of the fleet's key.
+fn rotate(world: &mut World) {
+    world.edit(|cloud| {
+        let mut keyring = Keyring::new(Secret([9; 16]), 0);
+        (keyring.keys[0].number, keyring.sending) = (1, 1);
+        cloud.objects(TenantId::FLEET).insert(Id::SECRET, Object::Keyring(keyring));
+    });
+}
+
+#[test]
+fn a_witness_has_its_veto_although_the_old_disks_keys_are_gone() {
+    for island in [&[0, 1], &[0, HOSTS]] {
+        let (mut world, [local, _]) = host_on_old_disk(island, |world| {
+            rotate(world);
+            delete_gate(world)
+        });
+        assert!(!passes(&mut world, local, "10.0.0.5:7"), "{island:?}");
+        world.cut(0, false);
+        assert!(passes(&mut world, local, "10.0.0.5:8"));
+    }
+    let (mut world, _) = gateways_rebooted(true, &[0, 1, HOSTS, HOSTS + 1]);
+    rotate(&mut world);
+    assert_eq!(serve(&mut world, 4_000), []);
 }
 
 #[test]

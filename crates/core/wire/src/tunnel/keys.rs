@@ -67,6 +67,8 @@ pub struct PacketKey {
 pub struct PairKeys {
     shares: Vec<(u8, Box<[[u8; 16]]>)>,
     sending: u8,
+    /// The whole number of that key.
+    pub number: u32,
     retired: BTreeSet<HostId>,
     /// Each key has one place, and takes it from any other. A miss costs about as much as a packet.
     cache: Box<[Option<Cached>]>,
@@ -83,7 +85,7 @@ impl PairKeys {
     /// With no share yet, and room for about `cached` packet keys.
     pub fn new(cached: usize) -> Self {
         let cache = (0..cached.next_power_of_two()).map(|_| None).collect();
-        Self { shares: Vec::new(), sending: 0, retired: BTreeSet::new(), cache }
+        Self { shares: Vec::new(), sending: 0, number: 0, retired: BTreeSet::new(), cache }
     }
 
     /// Takes the fleet's keyring, as a relay has dealt it to this agent.
@@ -95,7 +97,7 @@ impl PairKeys {
             _ => None,
         };
         self.shares = keyring.keys.iter().filter_map(share).collect();
-        self.sending = low_bits(keyring.sending);
+        (self.sending, self.number) = (low_bits(keyring.sending), keyring.sending);
         self.retired = keyring.keys.iter().flat_map(|key| &key.retired).copied().collect();
         self.cache.fill_with(|| None);
     }

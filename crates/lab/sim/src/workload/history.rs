@@ -77,10 +77,6 @@ impl History {
         states.push(state);
     }
 
-    pub fn latest_versions(&self) -> impl Iterator<Item = (TenantId, Version)> {
-        self.states.iter().filter_map(|(&tenant, states)| Some((tenant, states.last()?.version)))
-    }
-
     pub fn latest(&self, tenant: TenantId) -> Option<&State> {
         self.states.get(&tenant)?.last()
     }

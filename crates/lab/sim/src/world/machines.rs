@@ -101,9 +101,6 @@ impl Machines {
         let files = match damage {
             Damage::None => return,
             Damage::Empty => Files::default(),
-            // Nothing can tell if most gateways come back from a reboot with rolled-back logs at
-            // once, with no relay to help. So that happens to one, and the others' logs are gone.
-            Damage::NoGuard if agent > self.fleet.gateway_agents().start => Files::default(),
             Damage::Old | Damage::NoGuard => copy.clone(),
             Damage::PowerLoss => disk.borrow().after_power_loss(&mut io.random),
             Damage::Torn => disk.borrow().copy().torn(copy, &mut io.random),
