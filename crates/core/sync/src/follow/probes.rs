@@ -12,6 +12,7 @@ pub(super) struct Probes {
     replies: Vec<Option<RelayProbe>>,
     /// The highest revision that each relay has ever answered with, or zero.
     highest: Vec<Revision>,
+    previous_best: Option<Revision>,
     /// How often each has been asked since it last answered.
     unanswered: Vec<u32>,
 }
@@ -21,6 +22,7 @@ impl Probes {
         Self {
             nonces: [None; 2],
             replies: vec![None; relays],
+            previous_best: None,
             highest: vec![Revision::ZERO; relays],
             unanswered: vec![0; relays],
         }
@@ -29,6 +31,7 @@ impl Probes {
     /// Begins a round, and returns what makes its question for each relay.
     pub fn begin(&mut self, nonce: u64) -> impl Fn(usize) -> RelayProbe + use<> {
         self.nonces = [Some(nonce), self.nonces[0]];
+        self.previous_best = self.best();
         self.replies.fill(None);
         move |relay| RelayProbe { nonce: nonce ^ relay as u64, ..RelayProbe::default() }
     }
@@ -60,8 +63,9 @@ impl Probes {
         self.unanswered[relay] >= 2 || self.best().is_none()
     }
 
-    pub fn highest(&self) -> Revision {
-        self.highest.iter().copied().max().unwrap_or_default()
+    /// The highest revision in the replies of this round and the one before.
+    pub fn latest_best(&self) -> Revision {
+        self.best().max(self.previous_best).unwrap_or_default()
     }
 
     pub fn all_have_answered_up_to(&self, revision: Revision) -> bool {

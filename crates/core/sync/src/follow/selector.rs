@@ -267,9 +267,9 @@ impl RelaySelector {
         }
     }
 
-    /// The most that a reply to a probe has claimed.
+    /// The most that a reply to a probe has lately claimed.
     pub fn highest_heard(&self) -> Revision {
-        self.probes.highest()
+        self.probes.latest_best()
     }
 
     /// Whether every relay has answered since this agent started, and none had more than `revision`.
