@@ -148,6 +148,18 @@ fn datagram(from: u32, to: u32, ports: (u16, u16)) -> Vec<u8> {
     ethernet_frame(own, next, &Packet::new(from, to, Kind::Udp).with_data([0; 100]).bytes())
 }
 
+/// Has two hosts shake hands, so that no packet that is timed waits for that.
+fn introduce(mut hosts: [(&mut Host, u32); 2]) {
+    let mut wire = Wire { keep: true, ..Wire::default() };
+    let (from, to) = (hosts[0].1, hosts[1].1);
+    hosts[0].0.from_vm(vm(from).0, &mut datagram(from, to, (1, 80)), NOW, &mut wire);
+    while let Some((_, mut bytes)) = wire.datagrams.pop() {
+        hosts.reverse();
+        let sender = host_ref(hosts[1].1 % HOSTS).tunnel;
+        hosts[0].0.from_tunnel(sender, &mut bytes, NOW, &mut wire);
+    }
+}
+
 /// The median time of a call, in nanoseconds. Each must pass its packet on.
 #[inline(never)] // So that a profiler can tell one figure from the next.
 fn median(frames: &[Vec<u8>], is_cold: bool, mut call: impl FnMut(&mut [u8], &mut Wire)) -> u128 {
@@ -175,6 +187,7 @@ fn packets(vms: u32, rules: u32) {
     let (entries, last) = (tenant(vms, rules), vms - 1);
     let (mut sender, mut random) = (start(0, files(), &entries), SmallRng::seed_from_u64(2));
     let mut receiver = start(last % HOSTS, files(), &entries);
+    introduce([(&mut sender, 0), (&mut receiver, last)]);
     print!("{vms:>6} {rules:>6}");
     for (is_cold, ports) in [(false, 1..10_000), (true, 20_000..20_200)] {
         if is_cold && std::env::args().any(|argument| argument == "warm") {
@@ -201,6 +214,8 @@ fn packets(vms: u32, rules: u32) {
 fn segments() {
     let entries = tenant(10, 10);
     let mut hosts = [0, 1].map(|index| start(index, files(), &entries));
+    let [first, second] = &mut hosts;
+    introduce([(first, 0), (second, 1)]);
     // The sender, its flags, how far each side has counted, and the bytes of data.
     let steps = [
         ("SYN", 0, "S", 0, 0, 0),
@@ -264,8 +279,8 @@ fn rebind(hosts: &mut [Host; 2], port: Port, from: u64, now: Duration) -> Durati
     hosts.iter_mut().for_each(|host| host.apply(&frame, now, &mut wire).unwrap());
     while !wire.datagrams.is_empty() {
         for (to, mut bytes) in std::mem::take(&mut wire.datagrams) {
-            hosts[usize::from(to == host_ref(1).tunnel)]
-                .from_tunnel(to, &mut bytes, now, &mut wire);
+            let at = u32::from(to == host_ref(1).tunnel);
+            hosts[at as usize].from_tunnel(host_ref(1 - at).tunnel, &mut bytes, now, &mut wire);
         }
     }
     began.elapsed()
@@ -279,6 +294,7 @@ fn restart_and_move(vms: u32, flows: u32) {
     // Answered flows, so that no quota is met.
     let (mut peer, mut wire) =
         (start(1, files(), &entries), Wire { keep: true, ..Wire::default() });
+    introduce([(&mut host, 0), (&mut peer, 1)]);
     for flow in 0..flows {
         let (to, port) = (1 + HOSTS * (flow >> 14), (flow & 0x3fff) as u16 + 1);
         host.from_vm(vm(0).0, &mut datagram(0, to, (port, 80)), NOW, &mut wire);
