@@ -13,3 +13,13 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="MeshgateAddressesNotFreed", alertstate="firing", severity="warning"}', value: 1}
           - {labels: 'ALERTS{alertname="MeshgatePublicPoolDraining", alertstate="firing", severity="critical"}', value: 1}
+  # A host has no relay while the keys are due.
+  - interval: 1m
+    input_series:
+      - {series: 'meshgate_api_rotation_awaits{agent="host-7"}', values: 1x20}
+      - {series: meshgate_api_rotation_awaits, values: 0x20}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 16m
+        exp_samples:
+          - {labels: 'ALERTS{agent="host-7", alertname="MeshgateRotationWaits", alertstate="firing", severity="warning"}', value: 1}
