@@ -117,3 +117,15 @@ fn only_most_agents_are_believed_that_the_store_has_gone_back() {
     assert_eq!(lost_epoch(&["host-0", "host-1", "stranger"]), None);
     assert_eq!(lost_epoch(&["host-0", "host-1", "gateway-0"]), Some(Epoch(3)));
 }
+
+/// The store is the same as if nothing had been retired, so only an agent can tell.
+#[test]
+fn a_wiped_store_knows_of_a_retirement_before_any_agent_has_called() {
+    let rig = &mut Rig::new("198.18.0.0/24");
+    let backup = rig.store.clone();
+    retire(rig, "host-0");
+    rig.store = backup.restored_over(None);
+    rig.feed(0);
+    let names = names(rig);
+    meshgate_testkit::expect_failure("T4", || assert!(!names.contains(&"host-0".into())));
+}

@@ -1,0 +1,11 @@
+# O2: an empty store told Nova that its VMs had no ports
+
+**How it showed.** A VM that was rebooted between the loss of the store and its restore lost its NIC for good.
+
+**Cause.** Nothing told a new cloud from a wiped one.
+
+**Fix.** While nothing has ever been written, `/v2.0` answers 503. The first `enrol` of an agent, or an operator's first POST, says that the cloud is new, so installing takes no new step. Once an agent of an earlier store has called, those are refused too, until `restore` or `new-epoch`. A server without `--relays` has no VMs, and is open.
+
+**Test.** `an_empty_store_answers_nobody_until_an_operator_has_enrolled_a_host`, `agents_show_that_an_empty_store_was_wiped`, `an_old_backup_in_a_wiped_store_lets_no_thief_back_and_cuts_no_host_off`.
+
+**Cost.** Tenants cannot use a cloud that has no agent and no public network yet. An operator who enrols or creates something before any agent has called still opens a wiped store.
