@@ -12,9 +12,9 @@ const LOWEST: IpAddr = IpAddr::V4(Ipv4Addr::UNSPECIFIED);
 const HIGHEST: IpAddr = IpAddr::V4(Ipv4Addr::BROADCAST);
 
 impl Tenant {
-    /// The routers on which this port needs NAT ranges: none unless it is bound.
+    /// The routers on which this port needs NAT ranges: none unless it has a binding.
     pub fn snat_routers(&self, port: &Port) -> SmallVec<[Id; 1]> {
-        let ips = port.object.fixed_ips.iter().filter(|_| port.object.binding.is_some());
+        let ips = port.object.fixed_ips.iter().filter(|_| port.has_any_binding());
         let mut routers: SmallVec<[Id; 1]> = ips
             .flat_map(|ip| self.routers_on(ip.subnet))
             .filter(|(_, router)| router.object.external && router.object.snat)

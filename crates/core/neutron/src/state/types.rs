@@ -166,6 +166,11 @@ pub struct Port {
 }
 
 impl Port {
+    /// Whether it has a binding, active or not. Its guest may run under either.
+    pub(crate) fn has_any_binding(&self) -> bool {
+        self.object.binding.is_some() || !self.inactive.is_empty()
+    }
+
     /// Whether it belongs to one of Nova's servers.
     pub fn is_novas(&self) -> bool {
         self.device_owner.starts_with("compute:")

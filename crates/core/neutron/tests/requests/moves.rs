@@ -88,7 +88,35 @@ fn the_host_alone_moves_a_port_and_its_latest_hosts_are_remembered() {
     api.refused(&format!("PUT ports/{port}"), typo, 400, "binding:host_id");
     let shown = api.set("port", &port, json!({"binding:host_id": null}));
     assert_eq!((&shown["status"], &shown["binding:vif_type"]), (&json!("DOWN"), &json!("unbound")));
-    assert_eq!(places(&api, &port), (None, None, vec![]));
+    let (binding, prepared, previous) = places(&api, &port);
+    assert_eq!((binding, prepared, previous[0], previous.len()), (None, None, 5, 256));
+}
+
+/// A rollback comes after the activation, and so deletes the active binding. The guest never left.
+#[test]
+fn a_port_that_is_bound_again_keeps_its_history_and_its_ranges() {
+    let (mut api, port) = booted();
+    let (bindings, ranges) = (format!("ports/{port}/bindings"), api.sent(&port).1.ranges);
+    api.ok(&format!("POST {bindings}"), json!({"binding": {"host": "host-2"}}));
+    api.ok(&format!("PUT {bindings}/host-2/activate"), json!(null));
+    api.delete(&format!("{bindings}/host-2"));
+    api.ok(&format!("PUT {bindings}/host-1/activate"), json!(null));
+    assert_eq!(places(&api, &port), (Some(1), None, vec![2, 1]));
+    assert_eq!(api.sent(&port).1.ranges, ranges);
+
+    api.delete(&format!("{bindings}/host-1"));
+    assert_eq!((places(&api, &port).2, api.sent(&port).1.ranges), (vec![1, 2, 1], vec![]));
+}
+
+#[test]
+fn a_port_with_only_an_inactive_binding_loses_its_ranges_with_its_routers_gateway() {
+    let (mut api, port) = booted();
+    api.ok(&format!("POST ports/{port}/bindings"), json!({"binding": {"host": "host-2"}}));
+    api.delete(&format!("ports/{port}/bindings/host-1"));
+    assert!(!api.sent(&port).1.ranges.is_empty());
+    let router = api.get("routers")["routers"][0]["id"].as_str().unwrap().to_owned();
+    api.set("router", &router, json!({"external_gateway_info": null}));
+    assert_eq!(api.sent(&port).1.ranges, []);
 }
 
 #[test]

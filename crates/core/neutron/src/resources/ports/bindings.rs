@@ -144,7 +144,7 @@ pub fn delete(edit: &mut Edit<'_>, id: Id, host: &str) -> Result<()> {
         make_active(edit, &mut port, old, old_host);
         placement::take_inactive(&mut port, host);
     } else if port.active.host == host {
-        placement::unbind(&mut port);
+        placement::unbind(edit, &mut port);
         port.active.profile.clear();
     } else {
         if placement::is_prepared_for(&port, host) {

@@ -148,7 +148,8 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
     if port.object.router.is_some() {
         return Err(owned_by_router(edit, id));
     }
-    placement::unbind(&mut port);
+    placement::unbind(edit, &mut port);
+    port.inactive.clear();
     ranges::settle(edit, &mut port);
     edit.remove(id);
     Ok(())

@@ -34,7 +34,7 @@ pub fn assign(edit: &mut Edit<'_>, id: Id, port: &mut Port, call: Call<'_>) -> R
             call.caller.require_admin("Setting binding:host_id")?;
         }
         if name.is_empty() {
-            unbind(port);
+            unbind(edit, port);
         } else {
             let host = read_host(edit, field)?;
             // Naming the host that it has calls off a move whose new host is gone.
@@ -141,7 +141,13 @@ fn abandon(port: &mut Port, prepared: Binding) {
 }
 
 fn succeed(port: &mut Port, binding: Binding) {
-    let Some(old) = port.object.binding.replace(binding) else { return };
+    end_binding(port);
+    port.object.binding = Some(binding);
+}
+
+/// Moves the binding into the port's history.
+fn end_binding(port: &mut Port) {
+    let Some(old) = port.object.binding.take() else { return };
     let PortDetail { previous, abandoned, .. } = port.detail_mut();
     previous.insert(0, old);
     previous.truncate(MAX_PREVIOUS_BINDINGS);
@@ -149,12 +155,12 @@ fn succeed(port: &mut Port, binding: Binding) {
     abandoned.retain(|&generation| generation >= oldest);
 }
 
-/// The VM is gone, so a later binding has no connections to fetch from where it ran.
-pub fn unbind(port: &mut Port) {
+/// The guest may run on and be bound again, so the history that leads to its connections is kept. It may
+/// have completed a prepared move, too.
+pub fn unbind(edit: &Edit<'_>, port: &mut Port) {
     port.active.host.clear();
-    port.object.binding = None;
-    port.detail_mut().previous.clear();
-    port.detail_mut().abandoned.clear();
+    roll_back(edit, port);
+    end_binding(port);
 }
 
 /// Whether a move is prepared to the host of this name.

@@ -62,7 +62,7 @@ fn read_ends(tenant: &Tenant, fields: Fields<'_>) -> Result<(Option<Id>, Option<
 
 fn unused_port(edit: &Edit<'_>, id: Id) -> Result<Port> {
     let mut port: Port = edit.copy(id)?;
-    let placed = port.object.binding.is_some() || !port.inactive.is_empty();
+    let placed = port.has_any_binding();
     if placed || !port.device_id.is_empty() || floating_ips::any_names(edit, id) {
         let message = format!(
             "Unable to complete operation on port {}. It already has an attached device, a \

@@ -61,7 +61,7 @@ fn delete(edit: &mut Edit<'_>, id: Id, _: &Caller) -> Result<()> {
 
 /// Grants or takes back NAT ranges on a subnet whose way to the outside has changed.
 fn settle_subnet(edit: &mut Edit<'_>, subnet: Id) -> Result<()> {
-    let is_bound = |&id: &Id| edit.get::<Port>(id).is_some_and(|p| p.object.binding.is_some());
+    let is_bound = |&id: &Id| edit.get::<Port>(id).is_some_and(Port::has_any_binding);
     for id in edit.ports_on(subnet).filter(is_bound).collect::<Vec<_>>() {
         ports::settle(edit, id, edit.copy(id)?);
     }
